@@ -5,9 +5,8 @@
 
 use cdg_core::Options;
 
-use crate::{Document, Store, StoreError};
+use crate::{Document, Error, Store, StoreError};
 
-const SNAPSHOT_NAME: &str = "index";
 /// The snapshot file with the delta count of the checkpoint. It is only a hint.
 const LENGTH_SNAPSHOT_NAME: &str = "index-length";
 /// A checkpoint replaces an open document, and so its caches, only if it has this many more deltas.
@@ -30,13 +29,11 @@ impl Checkpointer {
         if !options.reads_snapshots {
             return None;
         }
-        let [digest, index] = store.read_snapshot(SNAPSHOT_NAME)?.try_into().ok()?;
-        if digest[..] != store.compute_cache_digest(&index) {
-            return None;
-        }
-        let document = Document::from_checkpoint(store.clone(), options, &index)?;
+        let document = Document::from_checkpoint(store.clone(), options, |bytes| {
+            self.last_byte_count = bytes.len();
+            store.compute_cache_digest(bytes)
+        })?;
         let is_stored = store.contains_deltas(&document.get_graph().get_frontier());
-        self.last_byte_count = index.len();
         is_stored.ok()?.then_some(document)
     }
 
@@ -58,31 +55,22 @@ impl Checkpointer {
     }
 
     /// Writes a checkpoint if enough has been ingested since the last one.
-    pub fn save_if_due(&mut self, document: &Document) -> Result<(), StoreError> {
+    pub fn save_if_due(&mut self, document: &mut Document) -> Result<(), Error> {
         if self.new_series_count
             < MIN_INTERVAL_SERIES_COUNT.max(self.last_byte_count / MAX_BYTES_PER_NEW_SERIES)
         {
             return Ok(());
         }
-        let store = document.get_source();
+        let store = &document.get_source().clone();
         let newer_counts = document.get_graph().get_delta_count() + 1..=store.get_delta_count()?;
         if newer_counts.contains(&read_count(store, LENGTH_SNAPSHOT_NAME)) {
             return Ok(());
         }
-        let index = document.encode_checkpoint();
         *self = Self {
             new_series_count: 0,
-            last_byte_count: index.len(),
+            last_byte_count: document.save_checkpoint(|bytes| store.compute_cache_digest(bytes))?,
         };
-        store.write_snapshot(
-            SNAPSHOT_NAME,
-            &[
-                store.compute_cache_digest(&index).to_vec().into(),
-                index.into(),
-            ],
-            document.get_redaction_count(),
-        )?;
-        write_delta_count(document, LENGTH_SNAPSHOT_NAME)
+        Ok(write_delta_count(document, LENGTH_SNAPSHOT_NAME)?)
     }
 }
 

@@ -1,29 +1,112 @@
-//! The index as bytes: a cache that replaces ingesting the headers of a long history.
+//! The index as a snapshot: a cache that replaces ingesting the headers of a long history.
+//!
+//! ```text
+//! blocks = page_block* index digest
+//! index  = source_digest postcard(the checksum of each page block, the index)
+//! ```
 //!
 //! The encoding is derived from the in-memory structures, so it is not a stable format. It starts
 //! with a digest of their source code, and a build from other source code ignores it. The structures'
-//! invariants are not checked on decoding: a checkpoint must never come from another machine's
-//! messages, and whoever stores it must protect it with a checksum.
+//! invariants are not checked on decoding, so `digest` must be keyed.
+//!
+//! A large index keeps its old pages only in the page blocks, and reads them on demand.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cdg_graph::PageStore;
+use cdg_text::{BlockSource, Snapshot};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cache::PageBlocks;
 use crate::index::Index;
-use crate::{Document, Options, Source};
+use crate::{Document, Options, Result, Source};
 
 const SOURCE_DIGEST: &[u8] = env!("INDEX_SOURCE_DIGEST").as_bytes();
+const SNAPSHOT_NAME: &str = "index";
+
+/// Returns the block that `later_count` others follow.
+fn read_from_end(source: &dyn BlockSource, later_count: usize) -> Option<Vec<u8>> {
+    let (index, mut block) = (
+        source.get_block_count().checked_sub(later_count + 1)?,
+        Vec::new(),
+    );
+    source.read_block(index, &mut block).map(|()| block)
+}
 
 impl<S: Source> Document<S> {
-    /// Encodes what the ingested headers say.
-    pub fn encode_checkpoint(&self) -> Vec<u8> {
-        postcard::to_extend(&self.index, SOURCE_DIGEST.to_vec()).expect("the index is serializable")
+    /// Stores what the ingested headers say, signed by `compute_digest`. Returns the size of the part
+    /// that every checkpoint writes again.
+    pub fn save_checkpoint(
+        &mut self,
+        compute_digest: impl FnOnce(&[u8]) -> [u8; 32],
+    ) -> Result<usize> {
+        if self.index.limit_memory(0) > self.options.get_index_budget() / 4 {
+            self.move_index_pages();
+        }
+        let pages = self.index_pages.clone();
+        let mut blocks = pages.lock_blocks();
+        let mut checksums = blocks.checksums.clone();
+        let mut snapshot = Snapshot::from_stored(blocks.source.clone(), checksums.len());
+        for block in &blocks.unwritten {
+            checksums.push(xxh3_64(block));
+            snapshot.push_block(Bytes::copy_from_slice(block));
+        }
+        let index = postcard::to_extend(&(&checksums, &self.index), SOURCE_DIGEST.to_vec());
+        let index = index.expect("the index is serializable");
+        let (digest, byte_count) = (compute_digest(&index), index.len());
+        snapshot.push_block(index.into());
+        snapshot.push_block(Bytes::copy_from_slice(&digest));
+        self.write_snapshots(vec![(SNAPSHOT_NAME.to_owned(), snapshot)])?;
+        // Another process may replace the snapshot at any time.
+        if !checksums.is_empty()
+            && let Some(source) = self.loader.source.open_snapshot(SNAPSHOT_NAME)
+            && read_from_end(&*source, 0).is_some_and(|stored| stored == digest)
+        {
+            *blocks = PageBlocks {
+                source: Some(source.into()),
+                checksums,
+                ..PageBlocks::default()
+            };
+        }
+        Ok(byte_count)
     }
 
-    /// Restores the document that encoded `checkpoint`. `source` must hold its deltas.
-    /// Returns `None` for a checkpoint of another build.
-    pub fn from_checkpoint(source: S, options: Options, checkpoint: &[u8]) -> Option<Self> {
-        let index: Index = postcard::from_bytes(checkpoint.strip_prefix(SOURCE_DIGEST)?).ok()?;
-        Some(Self {
+    /// Restores the document that last saved a checkpoint in `source`. The caller must check that
+    /// `source` holds its deltas. Returns `None` if it is absent, damaged or of another build.
+    pub fn from_checkpoint(
+        mut source: S,
+        options: Options,
+        compute_digest: impl FnOnce(&[u8]) -> [u8; 32],
+    ) -> Option<Self> {
+        let snapshot = source.open_snapshot(SNAPSHOT_NAME)?;
+        let (digest, bytes) = (read_from_end(&*snapshot, 0)?, read_from_end(&*snapshot, 1)?);
+        let encoded = bytes
+            .strip_prefix(SOURCE_DIGEST)
+            .filter(|_| digest == compute_digest(&bytes))?;
+        let (checksums, index): (Vec<u64>, Index) = postcard::from_bytes(encoded).ok()?;
+        let mut document = Self {
             next_unprepared_run: index.runs.get_next_number(),
             index,
             ..Self::new(source, options)
-        })
+        };
+        if !checksums.is_empty() {
+            let blocks = PageBlocks {
+                source: Some(snapshot.into()),
+                checksums,
+                ..PageBlocks::default()
+            };
+            let mut buffer = Vec::new();
+            (0..blocks.checksums.len())
+                .try_for_each(|index| blocks.read_stored_block(index, &mut buffer))?;
+            *document.index_pages.lock_blocks() = blocks;
+            document.move_index_pages();
+        }
+        Some(document)
+    }
+
+    fn move_index_pages(&mut self) {
+        let store: Arc<dyn PageStore> = self.index_pages.clone();
+        self.index.visit_paged_lists(|list| list.move_pages(&store));
     }
 }

@@ -7,7 +7,7 @@ use cdg_delta::{Chunk, FileId, GitRecord, Run, SeriesTable};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use rustc_hash::FxHashSet;
 
-use crate::cache::{ExternalIds, Loader, WeaveCache};
+use crate::cache::{ExternalIds, IndexPages, Loader, WeaveCache};
 use crate::index::{Index, RunNumber};
 use crate::tree::{FileState, Tree};
 use crate::{Error, Result, Source};
@@ -53,6 +53,7 @@ pub struct Document<S> {
     /// The size of the index's old parts when it was last measured, and the series ingested since then.
     pub(crate) index_bytes: usize,
     pub(crate) unmeasured_series_count: usize,
+    pub(crate) index_pages: Arc<IndexPages>,
     pub(crate) tree: Tree,
     pub(crate) loader: Loader<S>,
     pub(crate) weaves: WeaveCache,
@@ -73,6 +74,7 @@ impl<S: Source> Document<S> {
             options,
             index: Index::default(),
             index_bytes: 0,
+            index_pages: Arc::default(),
             unmeasured_series_count: 0,
             tree: Tree::default(),
             loader: Loader::new(source, options),

@@ -14,4 +14,4 @@ pub use frontier::Frontier;
 pub use graph::{Graph, GraphError};
 pub use id::{ActorId, DeltaId, ParseIdError};
 pub use labels::ActorSet;
-pub use paged_vec::{PagedBytes, PagedList, PagedVec};
+pub use paged_vec::{PageAddress, PageStore, PagedBytes, PagedList, PagedVec};

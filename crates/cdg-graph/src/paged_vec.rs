@@ -4,41 +4,71 @@
 //! processes use only the latest items and a few others.
 
 use std::ops::{Index, IndexMut};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::page_codec::{PAGE_LENGTH, decode_page, encode_page};
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PageAddress {
+    pub block: u32,
+    pub offset: u32,
+    pub length: u32,
+}
+
+/// Holds encoded pages outside of memory.
+pub trait PageStore: Send + Sync {
+    fn append_page(&self, page: &[u8]) -> PageAddress;
+    fn read_page(&self, address: PageAddress) -> Vec<u8>;
+}
+
+#[derive(Serialize, Deserialize)]
+enum PageData<T> {
+    Changed(Vec<T>),
+    Encoded(Bytes),
+    Stored(PageAddress, #[serde(skip)] Option<Arc<dyn PageStore>>),
+}
+
+#[derive(Serialize, Deserialize)]
 struct Page<T> {
     /// Lets a search decode only one page.
     first: T,
-    items: OnceLock<Vec<T>>,
-    /// Empty if `items` has changed since it was decoded.
-    encoded: Box<[u8]>,
+    data: PageData<T>,
+    #[serde(skip, default = "OnceLock::new")]
+    decoded: OnceLock<Box<[T]>>,
 }
 
 impl<T: Copy + Serialize + DeserializeOwned> Page<T> {
-    fn new(first: T, encoded: Box<[u8]>) -> Self {
-        Self {
-            first,
-            items: OnceLock::new(),
-            encoded,
-        }
-    }
-
     fn from_items(items: &[T]) -> Self {
-        Self::new(items[0], encode_page(items))
+        Self {
+            first: items[0],
+            data: PageData::Encoded(encode_page(items).into()),
+            decoded: OnceLock::new(),
+        }
     }
 
     #[inline]
     fn get_items(&self) -> &[T] {
-        self.items.get_or_init(|| decode_page(&self.encoded))
+        match &self.data {
+            PageData::Changed(items) => items,
+            PageData::Encoded(page) => self.decoded.get_or_init(|| decode_page(page).into()),
+            PageData::Stored(address, store) => self.decoded.get_or_init(|| {
+                let store = store.as_ref().expect("move_pages follows deserialization");
+                decode_page(&store.read_page(*address)).into()
+            }),
+        }
+    }
+
+    fn is_decoded(&self) -> bool {
+        self.decoded.get().is_some() || matches!(self.data, PageData::Changed(_))
     }
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct PagedVec<T> {
     pages: Box<[Page<T>]>,
     /// The items after `pages`.
@@ -140,23 +170,41 @@ pub trait PagedList {
 
     /// Keeps only the encoded form of all but the latest items.
     fn compress(&mut self);
+
+    /// Moves the encoded pages to `store`, which must also have those that were moved before.
+    fn move_pages(&mut self, store: &Arc<dyn PageStore>);
 }
 
 impl<T: Copy + Serialize + DeserializeOwned> PagedList for PagedVec<T> {
     fn get_memory_bytes(&self) -> PagedBytes {
-        let decoded = self.pages.iter().filter(|page| page.items.get().is_some());
+        let decoded = self.pages.iter().filter(|page| page.is_decoded());
         let page_count = decoded.count() + self.list_old_pages().len();
-        let get_bytes = |page: &Page<T>| size_of_val(page) + page.encoded.len();
+        let get_bytes = |page: &Page<T>| match &page.data {
+            PageData::Encoded(page) => page.len(),
+            _ => 0,
+        };
         PagedBytes {
             compressed: self.pages.iter().map(get_bytes).sum(),
             compressible: page_count * size_of::<[T; PAGE_LENGTH]>(),
         }
     }
 
+    fn move_pages(&mut self, store: &Arc<dyn PageStore>) {
+        for page in &mut self.pages {
+            let address = match &page.data {
+                PageData::Changed(_) => continue,
+                PageData::Encoded(page) => store.append_page(page),
+                PageData::Stored(address, _) => *address,
+            };
+            page.data = PageData::Stored(address, Some(store.clone()));
+        }
+    }
+
     fn compress(&mut self) {
         for page in &mut self.pages {
-            if let Some(items) = page.items.take().filter(|_| page.encoded.is_empty()) {
-                *page = Page::from_items(&items);
+            page.decoded.take();
+            if let PageData::Changed(items) = &page.data {
+                *page = Page::from_items(items);
             }
         }
         let count = self.list_old_pages().len();
@@ -190,44 +238,14 @@ impl<T: Copy + Serialize + DeserializeOwned> IndexMut<usize> for PagedVec<T> {
             return &mut self.recent[index];
         }
         let page = &mut self.pages[index / PAGE_LENGTH];
-        page.get_items();
-        page.encoded = Box::default();
-        &mut page.items.get_mut().expect("the page is decoded")[index % PAGE_LENGTH]
-    }
-}
-
-impl<T: Copy + Serialize + DeserializeOwned> Serialize for Page<T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.encoded.is_empty() {
-            true => serializer.serialize_bytes(&encode_page(self.get_items())),
-            false => serializer.serialize_bytes(&self.encoded),
+        if !matches!(page.data, PageData::Changed(_)) {
+            page.data = PageData::Changed(page.get_items().to_vec());
+            page.decoded.take();
         }
-    }
-}
-
-impl<T: Copy + Serialize + DeserializeOwned> Serialize for PagedVec<T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let new_pages = Vec::from_iter(
-            self.list_old_pages()
-                .iter()
-                .map(|items| Page::from_items(items)),
-        );
-        let pages = self.pages.iter().chain(&new_pages);
-        let recent = &self.recent[new_pages.len() * PAGE_LENGTH..];
-        (Vec::from_iter(pages.map(|page| (page.first, page))), recent).serialize(serializer)
-    }
-}
-
-impl<'de, T: Copy + Serialize + DeserializeOwned> Deserialize<'de> for PagedVec<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (pages, recent): (Vec<(T, &[u8])>, _) = Deserialize::deserialize(deserializer)?;
-        let pages = pages
-            .into_iter()
-            .map(|(first, encoded)| Page::new(first, encoded.into()));
-        Ok(Self {
-            pages: pages.collect(),
-            recent,
-        })
+        match &mut page.data {
+            PageData::Changed(items) => &mut items[index % PAGE_LENGTH],
+            _ => unreachable!("the page was marked as changed"),
+        }
     }
 }
 
@@ -253,8 +271,8 @@ mod tests {
                 actual = postcard::from_bytes(&postcard::to_allocvec(&actual).unwrap()).unwrap();
             } else {
                 actual.compress();
+                assert_eq!(actual.get_memory_bytes().compressible, 0);
             }
-            assert_eq!(actual.get_memory_bytes().compressible, 0);
             for index in 0..=expected.len() {
                 assert_eq!(actual.partition_point(|item| item.0 < index), index);
             }

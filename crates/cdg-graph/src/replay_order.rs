@@ -66,24 +66,6 @@ impl GroupGraph {
         (self.parents.len() + self.parent_ends.len()) * size_of::<u32>()
     }
 
-    /// Lists, for each of the groups `first..=last`, its greatest ancestor below `first`, or 0.
-    pub fn list_latest_ancestors(&self, first: u32, last: u32) -> Vec<u32> {
-        let mut ancestors = Vec::with_capacity((last - first) as usize + 1);
-        for group in first..=last {
-            let get_ancestor = |&parent: &u32| {
-                parent
-                    .checked_sub(first)
-                    .map_or(parent, |index| ancestors[index as usize])
-            };
-            let ancestor = self
-                .get_parents(group as usize)
-                .map(get_ancestor)
-                .fold(0, u32::max);
-            ancestors.push(ancestor);
-        }
-        ancestors
-    }
-
     /// Returns an order of at least the groups `first..=last`.
     pub fn get_order(&self, first: u32, last: u32) -> Arc<ReplayOrder> {
         let mut order = self

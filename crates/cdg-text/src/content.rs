@@ -10,7 +10,8 @@
 use cdg_delta::binary::{Reader, write_varint};
 use cdg_delta::split_at_scalar;
 
-use crate::memory::reserve_gradually;
+use crate::memory::{PREFETCH_DISTANCE, prefetch_value, reserve_gradually};
+use crate::piece::Slice;
 use crate::storage::{BlockData, Storage};
 use crate::text_page::{TextBuffer, TextPage};
 use crate::{DamagedSnapshot, Result};
@@ -41,7 +42,29 @@ pub struct ContentReader<'a> {
 }
 
 impl ContentReader<'_> {
-    #[inline(always)]
+    #[inline(never)]
+    pub fn append_slices(&mut self, slices: &[Slice]) {
+        let pages = &self.content.pages[..];
+        let get_bytes = |slice: &Slice| match pages
+            .get((slice.content_start / PAGE_LENGTH) as usize)
+        {
+            Some(Page::Resident(page)) => page.get_bytes_from(slice.content_start % PAGE_LENGTH),
+            _ => &[],
+        };
+        for (index, slice) in slices.iter().enumerate() {
+            if let Some(upcoming) = slices.get(index + PREFETCH_DISTANCE) {
+                get_bytes(upcoming).first().map(prefetch_value);
+            }
+            if !self
+                .text
+                .try_append_short(get_bytes(slice), slice.get_length() as usize)
+            {
+                self.append_range(slice.content_start, slice.get_length());
+            }
+        }
+    }
+
+    #[inline(never)]
     pub fn append_range(&mut self, mut start: u32, length: u32) {
         let end = start + length;
         if end > self.content.length {
@@ -183,13 +206,6 @@ impl Content {
             }
         };
         self.pages.iter_mut().map(pack_page).collect()
-    }
-
-    #[inline(always)]
-    pub fn prefetch_character(&self, index: u32) {
-        if let Some(Page::Resident(page)) = self.pages.get((index / PAGE_LENGTH) as usize) {
-            page.prefetch_character(index % PAGE_LENGTH);
-        }
     }
 
     /// Returns a reader for about `length` characters.

@@ -1,4 +1,4 @@
-//! Control over memory: the growth of lists, and cache hints.
+//! Control over memory: the growth of lists, cache hints and wide instructions.
 
 /// Makes room for `count` more `items`. The lists of thousands of files grow during a download, so
 /// they start smaller and grow by less than usual.
@@ -6,6 +6,13 @@
 pub fn reserve_gradually<T>(items: &mut Vec<T>, count: usize) {
     if items.capacity() - items.len() < count {
         items.reserve_exact(count + (items.len() / 3).max(items.len().min(64)));
+    }
+}
+
+/// Makes room for `count` more `items`. If they must move for that, adds `growth` times their number.
+pub fn reserve_in_proportion<T>(items: &mut Vec<T>, count: usize, growth: f32) {
+    if items.capacity() - items.len() < count {
+        items.reserve_exact(count + (items.len() as f32 * growth) as usize);
     }
 }
 

@@ -95,10 +95,21 @@ impl Weave {
         }
     }
 
-    /// Returns the ascending `indexes` of queued segments in replay order.
+    /// Returns the ascending `indexes` of queued segments in replay order: branches stay together, and
+    /// follow each other in the order of their versions of the tree.
     fn sort_segments(&self, graph: &Graph, mut indexes: Vec<u32>) -> Vec<u32> {
         graph.sort_for_replay(&mut indexes, |&index| {
             self.queue.segments[index as usize].parent_clock
+        });
+        let end = self
+            .layer
+            .as_ref()
+            .map_or(u32::MAX, |layer| layer.get_first_stretch());
+        indexes.sort_by_cached_key(|&index| {
+            let clock = self.queue.segments[index as usize].parent_clock;
+            self.tree
+                .stretches
+                .estimate_included_count(graph, clock, end)
         });
         indexes
     }
@@ -131,16 +142,9 @@ impl Weave {
         {
             return vec![(order, false)];
         }
-        let mut layers = plan_layers(graph, &self.queue.segments, order, |indexes| {
+        plan_layers(graph, &self.queue.segments, order, |indexes| {
             self.is_worth_packing(indexes)
-        });
-        if layers.len() > 1 {
-            for (indexes, _) in &mut layers {
-                indexes.sort_unstable();
-                *indexes = self.sort_segments(graph, std::mem::take(indexes));
-            }
-        }
-        layers
+        })
     }
 
     /// Returns whether the segments at `indexes` justify a bulk merge, which packs the whole tree.
@@ -156,10 +160,15 @@ impl Weave {
     /// Merges the whole queue. The last bulk layer may stay open.
     fn merge_layers(&mut self, graph: &Graph, layers: Vec<(Vec<u32>, bool)>) -> Result<()> {
         use_buffers(|buffers| {
-            for (indexes, is_bulk) in layers {
+            let is_divided = layers.len() > 1;
+            for (mut indexes, is_bulk) in layers {
                 if is_bulk {
                     self.close_layer();
                     self.layer = Some(Box::new(Layer::new(&mut self.tree)));
+                }
+                if is_divided {
+                    indexes.sort_unstable();
+                    indexes = self.sort_segments(graph, indexes);
                 }
                 for index in indexes {
                     if self.layer.is_none()
@@ -200,19 +209,11 @@ impl Weave {
         let file_length = layer.update_view(&mut self.tree);
         let patch = self.queue.take_patch(index, file_length, buffers);
         self.invalid_deltas.extend(&patch.invalid_deltas);
-        let stretch = self.tree.stretches.add_stretch(Stretch {
+        self.tree.stretches.add_stretch(Stretch {
             start: id,
             length: (end_sequence - id.sequence) as u16,
         });
-        layer.add_patch(
-            &mut self.tree,
-            patch,
-            PatchOrigin {
-                stretch,
-                first_index: 0,
-            },
-            id.actor,
-        )?;
+        layer.add_patch(&mut self.tree, patch, id.actor, self.queue.edit_count)?;
         Ok(true)
     }
 

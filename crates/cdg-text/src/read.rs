@@ -6,7 +6,6 @@ use cdg_delta::split_at_scalar;
 use cdg_graph::{Clock, DeltaId, Graph};
 
 use crate::content::ContentReader;
-use crate::memory::PREFETCH_DISTANCE;
 use crate::piece::{DeletionLists, Piece, Slice, Stamp};
 use crate::stretches::{BASE_STRETCH, Stretches};
 use crate::{Result, Weave};
@@ -64,6 +63,13 @@ fn get_span(stretches: &Stretches, slice: Slice) -> Span {
     }
 }
 
+#[inline(never)]
+fn visit_slice_spans(stretches: &Stretches, slices: &[Slice], visit: &mut impl FnMut(Span)) {
+    for &slice in slices {
+        visit(get_span(stretches, slice))
+    }
+}
+
 impl Weave {
     /// Returns the number of Unicode scalar values at `clock`.
     pub fn get_length(&mut self, graph: &Graph, clock: Clock) -> Result<u32> {
@@ -92,13 +98,8 @@ impl Weave {
         let end = range.end.min(self.tree.get_text_length());
         let mut reader = self.content.create_reader(end.saturating_sub(range.start));
         self.tree.visit_slices(range, |tree, slices| {
-            for (index, &slice) in slices.iter().enumerate() {
-                if let Some(upcoming) = slices.get(index + PREFETCH_DISTANCE) {
-                    self.content.prefetch_character(upcoming.content_start);
-                }
-                reader.append_range(slice.content_start, slice.get_length());
-                visit(get_span(&tree.stretches, slice));
-            }
+            reader.append_slices(slices);
+            visit_slice_spans(&tree.stretches, slices, &mut visit);
         })?;
         reader.finish(&self.tree.storage)
     }
@@ -113,9 +114,7 @@ impl Weave {
     ) -> Result<()> {
         self.select_version(graph, clock)?;
         self.tree.visit_slices(range, |tree, slices| {
-            for &slice in slices {
-                visit(get_span(&tree.stretches, slice))
-            }
+            visit_slice_spans(&tree.stretches, slices, &mut visit)
         })
     }
 
@@ -248,14 +247,18 @@ impl Weave {
         anchors: &[(Clock, u32)],
         to: Clock,
     ) -> Result<Vec<Option<(u32, bool)>>> {
-        let mut characters = Vec::with_capacity(anchors.len());
-        for &(clock, offset) in anchors {
-            let is_in_range = offset < self.get_length(graph, clock)?;
-            characters.push(
-                is_in_range
-                    .then(|| self.tree.seek_character(offset + 1))
-                    .transpose()?,
-            );
+        self.merge_queue(graph)?;
+        let mut order = Vec::from_iter(anchors.iter().enumerate());
+        order.sort_by_cached_key(|(_, (clock, _))| {
+            self.tree
+                .stretches
+                .estimate_included_count(graph, *clock, u32::MAX)
+        });
+        let mut characters = vec![None; anchors.len()];
+        for (index, &(clock, offset)) in order {
+            if offset < self.get_length(graph, clock)? {
+                characters[index] = Some(self.tree.seek_character(offset + 1)?);
+            }
         }
         self.select_version(graph, to)?;
         let map_character = |character: Option<(_, Range<u16>)>| {

@@ -179,6 +179,24 @@ impl Stretches {
         (number, index as u16)
     }
 
+    /// Returns about the number of stretches below `end` that `clock` has. A binary search is monotonic in
+    /// its predicate, so the result for a version is never less than that for one of its ancestors.
+    pub fn estimate_included_count(&self, graph: &Graph, clock: Clock, end: u32) -> usize {
+        let stretches = self
+            .stretches
+            .get(RESERVED_STRETCH_COUNT..self.stretches.len().min(end as usize));
+        let stretches = stretches.unwrap_or_default();
+        let (mut start, mut end) = (0, stretches.len());
+        while start < end {
+            let middle = start.midpoint(end);
+            (start, end) = match graph.includes(clock, stretches[middle].start) {
+                true => (middle + 1, end),
+                false => (start, middle),
+            };
+        }
+        start
+    }
+
     pub fn get_clock(&self) -> Clock {
         self.clock
     }

@@ -1,7 +1,5 @@
 //! Text that is addressed by scalar index.
 
-use crate::memory::prefetch_value;
-
 /// Most ranges are at most this long, and a copy of fixed size does not branch on the length.
 const COPY_BYTES: usize = 32;
 const NON_ASCII: u8 = 0x80;
@@ -92,8 +90,8 @@ impl TextPage {
     }
 
     #[inline(always)]
-    pub fn prefetch_character(&self, index: u32) {
-        self.bytes.get(index as usize).map(prefetch_value);
+    pub fn get_bytes_from(&self, index: u32) -> &[u8] {
+        self.bytes.get(index as usize..).unwrap_or_default()
     }
 
     /// Lists the non-ASCII characters among `length` from `start` on, with their distances from `start`.
@@ -143,12 +141,23 @@ impl TextBuffer {
     #[inline(always)]
     pub fn append_range(&mut self, page: &TextPage, start: usize, length: usize) {
         let offset = self.extend_by(length);
-        match page.bytes[start..].first_chunk() {
-            Some(chunk) if length <= COPY_BYTES && is_ascii_chunk(chunk) => {
-                self.bytes[offset..offset + COPY_BYTES].copy_from_slice(chunk)
-            }
-            _ => self.copy_range(offset, page, start, length),
+        self.copy_range(offset, page, start, length)
+    }
+
+    /// Appends the first `length` of the `bytes` of a page, if one copy of fixed size can. Returns whether
+    /// it did.
+    #[inline(always)]
+    pub fn try_append_short(&mut self, bytes: &[u8], length: usize) -> bool {
+        if let (Some(source), Some(target)) = (
+            bytes.first_chunk(),
+            self.bytes[self.length..].first_chunk_mut(),
+        ) && (length <= COPY_BYTES) & is_ascii_chunk(source)
+        {
+            *target = *source;
+            self.length += length;
+            return true;
         }
+        false
     }
 
     /// As [`Self::append_range`], but fills the room at `offset`.

@@ -28,13 +28,13 @@ impl Replica {
 
     /// Saves the index and the files that are in memory, if they are due. It merges nothing.
     pub fn save_loaded_snapshots(&mut self) -> Result<(), Error> {
-        self.checkpointer.save_if_due(&self.document)?;
+        self.checkpointer.save_if_due(&mut self.document)?;
         Ok(self.document.save_snapshots().map(drop)?)
     }
 
     /// As [`Self::save_loaded_snapshots`], for at most one file. Returns whether it saved one.
     pub(crate) fn save_next_snapshot(&mut self) -> Result<bool, Error> {
-        self.checkpointer.save_if_due(&self.document)?;
+        self.checkpointer.save_if_due(&mut self.document)?;
         Ok(self.document.save_costliest_snapshots(1)? > 0)
     }
 

@@ -4,6 +4,7 @@ mod causes;
 mod chunks;
 mod external_ids;
 mod history_limit;
+mod index_pages;
 mod loader;
 mod lru;
 mod replay;
@@ -16,6 +17,7 @@ pub(crate) use self::causes::CauseTable;
 pub use self::causes::OriginSpan;
 pub(crate) use self::chunks::ChunkPart;
 pub(crate) use self::external_ids::ExternalIds;
+pub(crate) use self::index_pages::{IndexPages, PageBlocks};
 pub(crate) use self::loader::Loader;
 pub(crate) use self::weaves::WeaveCache;
 use crate::Options;
@@ -33,7 +35,7 @@ impl Options {
 
     /// Returns the budget of merged files between reads.
     fn get_weave_budget(self) -> usize {
-        self.memory_budget_bytes / 4
+        self.memory_budget_bytes / 5
     }
 
     /// Returns the budget of files while runs wait for their merge, including those runs.

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::weaves::CachedWeave;
 use crate::index::{Index, RunKind, RunNumber};
-use crate::{Document, Result, Source};
+use crate::{Document, MAIN_BRANCH, Result, Source};
 
 /// Replaying this much inserted text costs about as much as replaying one more delta.
 const BYTES_PER_REPLAY_UNIT: usize = 256;
@@ -99,6 +99,7 @@ impl CachedWeave {
         };
         self.has_unknown_deltas =
             self.has_unknown_deltas && !self.weave.is_within_graph(&index.graph);
+        self.merge_count += u64::from(!missing.is_empty());
         runs.extend(missing.into_iter().rev());
     }
 }
@@ -220,7 +221,14 @@ impl<S: Source> Document<S> {
             return Ok(false);
         }
         if cost < MIN_STEP_COST.min(self.options.snapshot_interval.max(1)) {
-            return Ok(self.resolve_next_file());
+            let has_resolved = self.resolve_next_file();
+            if has_resolved && self.resolvable_files.is_empty() {
+                // A manifest may not have arrived yet.
+                self.get_head(MAIN_BRANCH)
+                    .and_then(|head| self.check_out(&head))
+                    .ok();
+            }
+            return Ok(has_resolved);
         }
         self.next_unprepared_run = end;
         // The base text may not have arrived yet. The read that needs the file reports any error.
@@ -236,6 +244,7 @@ impl<S: Source> Document<S> {
         self.queue_runs(&mut weaves, runs)?;
         self.loader.keep_last_chunk();
         for mut cached in weaves {
+            cached.merge_count = 0;
             self.resolvable_files
                 .extend(cached.weave.prepare_merge().then_some(cached.file));
             self.insert_weave(cached);

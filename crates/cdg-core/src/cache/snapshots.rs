@@ -79,7 +79,7 @@ impl<S: Source> Document<S> {
         self.write_snapshots(vec![(name.to_owned(), vec![bytes.into()].into())])
     }
 
-    pub(super) fn write_snapshots(&mut self, snapshots: Vec<(String, Snapshot)>) -> Result<()> {
+    pub(crate) fn write_snapshots(&mut self, snapshots: Vec<(String, Snapshot)>) -> Result<()> {
         if !snapshots.is_empty() {
             let redaction_count = self.get_redaction_count();
             self.loader
@@ -171,8 +171,7 @@ impl<S: Source> Document<S> {
         let options = self.options;
         let due = self
             .weaves
-            .dirty
-            .values()
+            .list_weaves()
             .filter(|cached| cached.needs_snapshot(options));
         let mut files = Vec::from_iter(due.map(|cached| {
             let byte_count = SNAPSHOT_OVERHEAD_BYTES + cached.weave.get_total_bytes() as u64;

@@ -19,21 +19,33 @@ use crate::{Document, Error, Result, Source};
 /// Smaller weaves take less time to merge and read than waking other threads does.
 const MIN_PARALLEL_BYTES: usize = 256 << 10;
 
+const MAX_UNMEASURED_PAGE_COUNT: usize = 512;
+/// A file that this many reads have extended is being edited, and gets the smaller budget.
+const MIN_LIVE_MERGE_COUNT: u64 = 4;
+
 #[derive(Default)]
 pub(crate) struct WeaveCache {
-    /// The weaves that are cheap to load again.
-    clean: LruMap<FileId, Box<CachedWeave>>,
-    /// Those that wait for their merge or their snapshot.
-    pub(super) dirty: LruMap<FileId, Box<CachedWeave>>,
+    /// The weaves that wait for a large merge, or for their snapshot after it.
+    pending: LruMap<FileId, Box<CachedWeave>>,
+    others: LruMap<FileId, Box<CachedWeave>>,
 }
 
 impl WeaveCache {
     pub fn get_byte_count(&self) -> usize {
-        self.clean.get_byte_count() + self.dirty.get_byte_count()
+        self.others.get_byte_count() + self.pending.get_byte_count()
+    }
+
+    pub fn list_weaves(&self) -> impl Iterator<Item = &CachedWeave> {
+        self.pending
+            .values()
+            .chain(self.others.values())
+            .map(|cached| &**cached)
     }
 
     pub fn remove(&mut self, file: FileId) -> Option<Box<CachedWeave>> {
-        self.clean.remove(file).or_else(|| self.dirty.remove(file))
+        self.others
+            .remove(file)
+            .or_else(|| self.pending.remove(file))
     }
 }
 
@@ -46,6 +58,8 @@ pub(crate) struct CachedWeave {
     pub has_unknown_deltas: bool,
     /// The number of reads since the weave last had all runs.
     pub deferral_count: u32,
+    /// The number of reads that added runs since the weave was loaded or prepared.
+    pub merge_count: u64,
     /// The last version read. The weave has all of its runs.
     pub last_clock: Clock,
     /// The work, in deltas, of rebuilding the weave from the stored snapshot.
@@ -57,6 +71,10 @@ pub(crate) struct CachedWeave {
 }
 
 impl CachedWeave {
+    fn is_live(&self) -> bool {
+        self.merge_count >= MIN_LIVE_MERGE_COUNT
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         size_of::<Self>() + self.weave.get_memory_bytes()
     }
@@ -229,6 +247,7 @@ impl<S: Source> Document<S> {
             weave,
             offsets: OffsetCache::default(),
             deferral_count: 0,
+            merge_count: 0,
             last_clock: Clock::default(),
             replay_cost: 0,
             unspilled_bytes: 0,
@@ -256,9 +275,11 @@ impl<S: Source> Document<S> {
 
     pub(super) fn insert_weave(&mut self, cached: Box<CachedWeave>) {
         let byte_count = cached.get_memory_bytes();
-        let weaves = match cached.weave.has_unmerged_runs() || cached.needs_snapshot(self.options) {
-            true => &mut self.weaves.dirty,
-            false => &mut self.weaves.clean,
+        let is_pending = cached.weave.has_unmerged_runs()
+            || (!cached.is_live() && cached.needs_snapshot(self.options));
+        let weaves = match is_pending {
+            true => &mut self.weaves.pending,
+            false => &mut self.weaves.others,
         };
         weaves.insert(cached.file, cached, byte_count);
     }
@@ -268,20 +289,30 @@ impl<S: Source> Document<S> {
     pub(super) fn cache_weaves(&mut self, weaves: impl IntoIterator<Item = Box<CachedWeave>>) {
         let options = self.options;
         for mut cached in weaves {
-            if cached.get_memory_bytes() > cached.loaded_bytes + options.get_replay_budget() / 2
+            let budget = match cached.is_live() {
+                true => options.get_weave_budget(),
+                false => options.get_replay_budget(),
+            };
+            if cached.get_memory_bytes() > cached.loaded_bytes + budget / 2
                 && self.spill_weave(&mut cached).is_err()
             {
                 continue;
             }
             self.insert_weave(cached);
         }
-        let WeaveCache { clean, dirty } = &mut self.weaves;
+        // The reads of several files share pages, so they get a larger budget than ingestion.
+        if self.index_pages.lock_blocks().read_count > MAX_UNMEASURED_PAGE_COUNT {
+            self.index_pages.lock_blocks().read_count = 0;
+            self.index_bytes = self.index.limit_memory(options.get_replay_budget() / 2);
+        }
+        let WeaveCache { others, pending } = &mut self.weaves;
         let free_bytes = options
             .get_replay_budget()
-            .saturating_sub(dirty.get_byte_count());
+            .saturating_sub(pending.get_byte_count());
         let max_bytes = options.get_weave_budget();
-        clean.evict_to(free_bytes.min(max_bytes - self.index_bytes.min(max_bytes / 4 * 3)));
-        let mut evicted = dirty.evict_to(options.get_replay_budget());
+        let mut evicted =
+            others.evict_to(free_bytes.min(max_bytes - self.index_bytes.min(max_bytes / 4 * 3)));
+        evicted.extend(pending.evict_to(options.get_replay_budget()));
         evicted.retain(|cached| cached.needs_snapshot(options));
         // A lost snapshot only costs a replay, so a full disk must not fail the read that evicts.
         self.save_weaves(&mut evicted).ok();

@@ -90,7 +90,7 @@ impl Index {
         self.limit_memory(max_bytes)
     }
 
-    fn visit_paged_lists(&mut self, mut visit: impl FnMut(&mut dyn PagedList)) {
+    pub fn visit_paged_lists(&mut self, mut visit: impl FnMut(&mut dyn PagedList)) {
         self.graph.visit_paged_lists(&mut visit);
         self.runs.visit_paged_lists(&mut visit);
         self.files.visit_paged_lists(&mut visit);

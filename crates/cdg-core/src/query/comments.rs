@@ -95,9 +95,7 @@ impl FileReader<'_> {
     ) -> Result<Vec<(AnchoredRange, Range<u32>)>> {
         let (graph, clock) = (&self.index.graph, self.clock);
         let comments = list_comment_ranges(self.index, self.state, clock);
-        let mut comments = Vec::from_iter(comments.filter(|comment| is_selected(comment.delta)));
-        // Each comment selects its own version.
-        graph.sort_for_replay(&mut comments, |comment| comment.get_parent_clock(graph));
+        let comments = Vec::from_iter(comments.filter(|comment| is_selected(comment.delta)));
         let ranges = AnchoredRange::map_ranges(&comments, self.get_weave(), graph, clock)?;
         Ok(comments.into_iter().zip(ranges).collect())
     }

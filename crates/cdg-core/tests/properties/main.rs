@@ -76,13 +76,16 @@ fn deliver_randomly(rng: &mut StdRng, history: &History) -> Document<MemorySourc
         }
         if rng.random_bool(0.1) {
             document.update_snapshots(|| true).unwrap();
+            let (options, compute_digest) = (generate_options(rng), |bytes: &[u8]| {
+                blake3::hash(bytes).into()
+            });
+            document.save_checkpoint(compute_digest).unwrap();
             let mut source = document.get_source().clone();
             damage_snapshot(rng, history, &mut source);
-            let (options, checkpoint) = (generate_options(rng), document.encode_checkpoint());
             document = if rng.random() {
                 Document::open(source, options).unwrap()
             } else {
-                Document::from_checkpoint(source, options, &checkpoint).unwrap()
+                Document::from_checkpoint(source, options, compute_digest).unwrap()
             };
         }
     }

@@ -21,10 +21,10 @@ use crate::replay_order::GroupGraph;
 use crate::{ActorId, DeltaId, Frontier, PagedList, PagedVec};
 
 const MAX_JOINED_CLOCK_COUNT: usize = 256;
-/// Up to this many groups of segments replay in arrival order, which needs no traversal.
-const MAX_UNORDERED_GROUP_COUNT: usize = 16;
-/// Scanning this many groups takes about as long as one change to a distant version.
-const MAX_SCANNED_GROUPS_PER_ITEM: usize = 2048;
+/// Arrival order suits items of which each descends from the one this far before it.
+const MAX_UNORDERED_DISTANCE: usize = 32;
+/// In arrival order, `n` items can cost `n * n` retreats. Ordering one group costs this many.
+const RETREATS_PER_ORDERED_GROUP: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GraphError {
@@ -303,11 +303,14 @@ impl Graph {
         Some(chain.segments[*hint as usize].get_clock(number, id.sequence))
     }
 
-    /// Reorders `items`, in which ancestors come first, so that neighbors have similar parents: branches
-    /// stay together, and follow each other in the order of their latest ancestors outside `items`.
-    /// `get_clock` returns the result of [`Self::get_parent_clock`] for an item's first delta.
+    /// Reorders `items`, in which ancestors come first, so that branches stay together. `get_clock`
+    /// returns the result of [`Self::get_parent_clock`] for an item's first delta.
     pub fn sort_for_replay<T: Copy>(&self, items: &mut [T], get_clock: impl Fn(&T) -> Clock) {
-        if items.len() <= 2 {
+        let is_narrow = |window: &[T]| {
+            let Prefix { actor, count } = get_clock(&window[0]).own;
+            get_clock(&window[MAX_UNORDERED_DISTANCE]).get_count(&self.labels, actor) > count
+        };
+        if items.windows(MAX_UNORDERED_DISTANCE + 1).all(is_narrow) {
             return;
         }
         // Sequence numbers ascend within an actor, so each search starts where the actor's last one ended.
@@ -319,29 +322,21 @@ impl Graph {
                 &mut hints[actor as usize % 64],
             );
             *segment = chain.find_segment_from(*segment, count);
-            (u64::from(chain.segments[*segment].group), *item)
+            (chain.segments[*segment].group, *item)
         }));
         let group_count = entries.chunk_by(|left, right| left.0 == right.0).count();
-        if group_count > MAX_UNORDERED_GROUP_COUNT {
-            let groups = entries.iter().map(|&(group, _)| group as u32);
-            let (first, last) = (
-                groups.clone().fold(u32::MAX, u32::min),
-                groups.fold(0, u32::max),
-            );
+        let groups = entries.iter().map(|&(group, _)| group);
+        let (first, last) = (
+            groups.clone().fold(u32::MAX, u32::min),
+            groups.fold(0, u32::max),
+        );
+        if group_count.pow(2)
+            > RETREATS_PER_ORDERED_GROUP * (self.groups.parent_ends.len() - first as usize)
+        {
             let order = self.groups.get_order(first, last);
-            let is_sparse = (last - first) as usize > group_count * MAX_SCANNED_GROUPS_PER_ITEM;
-            let bases = if is_sparse {
-                Vec::new()
-            } else {
-                self.groups.list_latest_ancestors(first, last)
-            };
-            for (key, _) in &mut entries {
-                let base = bases
-                    .get(*key as usize - first as usize)
-                    .copied()
-                    .unwrap_or(0);
-                *key = u64::from(base) << 32 | u64::from(order.get_rank(*key as u32));
-            }
+            entries
+                .iter_mut()
+                .for_each(|(key, _)| *key = order.get_rank(*key));
         }
         entries.sort_by_key(|&(key, _)| key);
         items

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::summary::{StampTotals, SummaryWriter};
 use super::{Block, HAS_LATER_DELETIONS, LaterDeletion, MAX_ROW_COUNT, TARGET_ROW_COUNT};
 use crate::column::{set_rows, write_table};
+use crate::memory::run_vectorized;
 use crate::patch::{PatchOrigin, PatchPiece};
 use crate::piece::{DeletionLists, Depths, MAX_PIECE_LENGTH, Piece};
 use crate::storage::BlockData;
@@ -219,7 +220,10 @@ impl<'a> BlockWriter<'a> {
         }
         let [lengths, insertions, .., right_depths, left_depths] = &self.columns;
         let right_depths = &right_depths[..row_count];
-        let right_depth = right_depths.iter().copied().fold(u32::MAX, u32::min);
+        let right_depth = run_vectorized(
+            #[inline(always)]
+            || right_depths.iter().copied().fold(u32::MAX, u32::min),
+        );
         let get_key = |row: usize| OrderKey {
             right_depth,
             left_depth: left_depths[row],
@@ -227,7 +231,10 @@ impl<'a> BlockWriter<'a> {
                 .get_delta(self.summary.get_stretch(insertions[row] >> 1), 0)
                 .actor,
         };
-        let shallowest = (0..row_count).filter(|&row| right_depths[row] == right_depth);
+        let shallowest = right_depths
+            .iter()
+            .enumerate()
+            .filter_map(|(row, &depth)| (depth == right_depth).then_some(row));
         let min_key = shallowest.map(get_key).min().expect("a block has rows");
         let length: u32 = lengths[..row_count].iter().sum();
         self.output.clear();

@@ -90,28 +90,41 @@ impl Deletion {
 }
 
 struct ResolvedPatch {
-    pieces: Vec<PatchPiece>,
     first_ordinal: u32,
-    origin: PatchOrigin,
     actor: ActorId,
     /// Its ranges in the layer's lists.
     subtrees: Range<usize>,
     deletions: Range<usize>,
 }
 
-impl ResolvedPatch {
+/// The pieces of all patches.
+struct PatchPieces {
+    items: Vec<PatchPiece>,
+    first_ordinal: u32,
+    /// The stretch of the first patch. The others follow it.
+    first_stretch: u32,
+}
+
+impl PatchPieces {
     #[inline(always)]
-    fn get_pieces(&self, Range { start, end }: Range<u32>) -> &[PatchPiece] {
-        &self.pieces[(start - self.first_ordinal) as usize..(end - self.first_ordinal) as usize]
+    fn get_from(&self, ordinal: u32) -> &[PatchPiece] {
+        &self.items[(ordinal - self.first_ordinal) as usize..]
+    }
+
+    #[inline(always)]
+    fn get_origin(&self, patch: u32) -> PatchOrigin {
+        PatchOrigin {
+            stretch: self.first_stretch + patch,
+            first_index: 0,
+        }
     }
 
     /// Lists the pieces `ordinals` of `subtree`.
     #[inline(always)]
     fn list_pieces(&self, subtree: &Subtree, ordinals: Range<u32>) -> impl Iterator<Item = Piece> {
-        let (origin, root) = (self.origin, subtree.root);
-        self.get_pieces(ordinals)
-            .iter()
-            .map(move |piece| piece.unpack(origin, root))
+        let (origin, root) = (self.get_origin(subtree.patch), subtree.root);
+        let pieces = self.get_from(ordinals.start)[..ordinals.len()].iter();
+        pieces.map(move |piece| piece.unpack(origin, root))
     }
 }
 
@@ -120,7 +133,7 @@ pub struct Layer {
     leaves: Vec<u32>,
     /// The point of the tree's end sentinel.
     tree_end: Point,
-    next_ordinal: u32,
+    pieces: PatchPieces,
     patches: Vec<ResolvedPatch>,
     subtrees: Vec<Subtree>,
     deletions: Vec<Deletion>,
@@ -133,7 +146,11 @@ impl Layer {
         let mut layer = Self {
             leaves: vec![0; rank_count],
             tree_end: 0,
-            next_ordinal: (rank_count * LEAF_CAPACITY) as u32,
+            pieces: PatchPieces {
+                items: Vec::new(),
+                first_ordinal: (rank_count * LEAF_CAPACITY) as u32,
+                first_stretch: tree.stretches.counts.len() as u32,
+            },
             patches: Vec::new(),
             subtrees: Vec::new(),
             deletions: Vec::new(),
@@ -143,9 +160,12 @@ impl Layer {
         layer
     }
 
+    pub fn get_first_stretch(&self) -> u32 {
+        self.pieces.first_stretch
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
-        let piece_count = self.next_ordinal as usize - self.leaves.len() * LEAF_CAPACITY;
-        piece_count * size_of::<PatchPiece>()
+        size_of_val(&self.pieces.items[..])
             + size_of_val(&self.patches[..])
             + size_of_val(&self.subtrees[..])
             + size_of_val(&self.deletions[..])

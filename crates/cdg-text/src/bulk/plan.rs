@@ -20,7 +20,7 @@ use crate::queue::Segment;
 /// The least mean number of other branches beside a segment for which a bulk merge is faster.
 pub const MIN_LAYER_WIDTH: u32 = if cfg!(test) { 0 } else { 8 };
 /// Each descendant in a layer builds a view of its ancestors, which costs as much as this many branches.
-const WIDTH_PER_DESCENDANT: u64 = if cfg!(test) { 0 } else { 3 };
+const WIDTH_PER_DESCENDANT: u64 = if cfg!(test) { 0 } else { 2 };
 const MIN_LAYER_SEGMENT_COUNT: usize = 4;
 /// A layer is divided while its mean edit has more descendant segments in it than this.
 const MAX_MEAN_DESCENDANT_COUNT: u64 = if cfg!(test) { 4 } else { 8 };

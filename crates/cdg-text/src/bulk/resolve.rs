@@ -5,8 +5,8 @@ use cdg_graph::ActorId;
 use super::view::ViewRange;
 use super::{Deletion, Layer, Point, ResolvedPatch, Subtree, create_point};
 use crate::Result;
-use crate::memory::reserve_gradually;
-use crate::patch::{Patch, PatchOrigin};
+use crate::memory::{reserve_gradually, reserve_in_proportion};
+use crate::patch::Patch;
 use crate::piece::{Depths, Piece, Stamp};
 use crate::tree::PieceTree;
 
@@ -44,16 +44,28 @@ impl ViewCursor {
 }
 
 impl Layer {
-    /// Adds `patch`, whose parents are the selected version, and takes its pieces.
+    /// Adds `patch`, whose parents are the selected version and whose stretch is the last one. At most
+    /// `later_edit_count` edits follow it in this round.
     pub fn add_patch(
         &mut self,
         tree: &mut PieceTree,
         patch: &mut Patch,
-        origin: PatchOrigin,
         actor: ActorId,
+        later_edit_count: usize,
     ) -> Result<()> {
-        let (first_ordinal, first_subtree, first_deletion) =
-            (self.next_ordinal, self.subtrees.len(), self.deletions.len());
+        let (first_subtree, first_deletion) = (self.subtrees.len(), self.deletions.len());
+        let first_ordinal = self.pieces.first_ordinal + self.pieces.items.len() as u32;
+        let (origin, mut next_ordinal) = (
+            self.pieces.get_origin(self.patches.len() as u32),
+            first_ordinal,
+        );
+        // An edit adds about one piece, so this estimates the final sizes and saves copies.
+        let growth =
+            (later_edit_count as f32 / (self.pieces.items.len() + 1) as f32).clamp(0.25, 16.0);
+        reserve_in_proportion(&mut self.pieces.items, patch.pieces.len(), growth);
+        reserve_in_proportion(&mut self.subtrees, patch.changes.len(), growth);
+        reserve_in_proportion(&mut self.deletions, 8 * patch.changes.len(), growth);
+        self.pieces.items.extend_from_slice(&patch.pieces);
         let mut cursor = ViewCursor::default();
         for change in &patch.changes {
             if let Some(stamp) = change.get_deletion(origin) {
@@ -67,28 +79,20 @@ impl Layer {
             }
             let left = cursor.seek_offset(&self.view.ranges, change.offset);
             let Placement { point, root, .. } = self.place_subtree(tree, left, actor)?;
-            reserve_gradually(&mut self.subtrees, 1);
             self.subtrees.push(Subtree {
                 point,
                 root,
                 root_index: change.index,
                 patch: self.patches.len() as u32,
-                first_ordinal: self.next_ordinal,
-                end_ordinal: self.next_ordinal + change.count,
+                first_ordinal: next_ordinal,
+                end_ordinal: next_ordinal + change.count,
             });
-            self.next_ordinal += change.count;
+            next_ordinal += change.count;
         }
         std::mem::swap(&mut self.view.last_changes, &mut patch.changes);
-        // A buffer with spare capacity is kept for the next patch.
-        let is_exact = patch.pieces.len() == patch.pieces.capacity();
+        reserve_gradually(&mut self.patches, 1);
         self.patches.push(ResolvedPatch {
-            pieces: if is_exact {
-                std::mem::take(&mut patch.pieces)
-            } else {
-                patch.pieces.clone()
-            },
             first_ordinal,
-            origin,
             actor,
             subtrees: first_subtree..self.subtrees.len(),
             deletions: first_deletion..self.deletions.len(),
@@ -154,8 +158,7 @@ impl Layer {
             let subtree = &self.subtrees[self
                 .subtrees
                 .partition_point(|subtree| subtree.end_ordinal <= ordinal)];
-            let mut pieces =
-                self.patches[subtree.patch as usize].list_pieces(subtree, ordinal..ordinal + 1);
+            let mut pieces = self.pieces.list_pieces(subtree, ordinal..ordinal + 1);
             let depth = pieces.next().expect("the range has one piece").right_depth
                 + u32::from(left.start as u16)
                 + 1;
@@ -190,7 +193,7 @@ impl Layer {
         let patch = &self.patches[subtree.patch as usize];
         let list_pieces = || {
             let ordinals = (start >> 16) as u32..subtree.end_ordinal;
-            patch
+            self.pieces
                 .list_pieces(subtree, ordinals.clone())
                 .zip(ordinals)
                 .filter_map(|(mut piece, ordinal)| {

@@ -78,10 +78,7 @@ impl Layer {
         graph: &Graph,
         clock: Clock,
     ) -> Result<()> {
-        let first_stretch = self
-            .patches
-            .first()
-            .map_or(u32::MAX, |patch| patch.origin.stretch);
+        let first_stretch = self.get_first_stretch();
         let (view, mut changed_stretch_count) = (&mut self.view, 0);
         tree.select_version_with(graph, clock, |stretch| {
             changed_stretch_count += 1;
@@ -139,8 +136,12 @@ impl Layer {
 
     fn apply_last_patch(&mut self) {
         let (view, patch) = (&mut self.view, &self.patches[self.patches.len() - 1]);
+        let (origin, piece_count) = (
+            self.pieces.get_origin(0),
+            self.pieces.get_from(patch.first_ordinal).len(),
+        );
         let new_subtrees = &self.subtrees[patch.subtrees.clone()];
-        let capacity = view.ranges.len() + view.last_changes.len() + patch.pieces.len();
+        let capacity = view.ranges.len() + view.last_changes.len() + piece_count;
         let mut old_ranges = std::mem::replace(&mut view.ranges, Vec::with_capacity(capacity));
         let (mut index, mut offset) = (0, 0);
         // Passes the old characters before `end`, and appends them to `ranges` if that is set.
@@ -174,7 +175,7 @@ impl Layer {
         };
         let mut subtrees = new_subtrees.iter();
         for change in &view.last_changes {
-            let is_deletion = change.get_deletion(patch.origin).is_some();
+            let is_deletion = change.get_deletion(origin).is_some();
             advance_to(
                 change.offset + u32::from(!is_deletion),
                 Some(&mut view.ranges),
@@ -183,7 +184,10 @@ impl Layer {
                 advance_to(change.offset + change.count, None);
             } else if let Some(subtree) = subtrees.next() {
                 let ordinals = subtree.first_ordinal..subtree.end_ordinal;
-                let pieces = patch.list_pieces(subtree, ordinals.clone()).zip(ordinals);
+                let pieces = self
+                    .pieces
+                    .list_pieces(subtree, ordinals.clone())
+                    .zip(ordinals);
                 view.ranges
                     .extend(pieces.filter(|(piece, _)| !piece.has_deletion()).map(
                         |(piece, ordinal)| ViewRange {
@@ -219,13 +223,10 @@ impl Layer {
         let view = &mut self.view;
         view.subtrees.clear();
         view.deleted.clear();
-        for patch in view
-            .patches
-            .iter()
-            .map(|&patch| &self.patches[patch as usize])
-        {
+        for &number in &view.patches {
+            let patch = &self.patches[number as usize];
             let subtrees = self.subtrees[patch.subtrees.clone()].iter();
-            let count = counts[patch.origin.stretch as usize];
+            let count = counts[self.pieces.get_origin(number).stretch as usize];
             view.subtrees
                 .extend(subtrees.filter(|subtree| subtree.root_index < count));
             view.deleted.extend(
@@ -296,7 +297,8 @@ impl Layer {
             let subtree = &subtrees[index as usize];
             let ordinals = (range.start >> 16) as u32..((range.end - 1) >> 16) as u32 + 1;
             let cursor = &mut deletion_cursors[subtree.patch as usize];
-            for (piece, ordinal) in self.patches[subtree.patch as usize]
+            for (piece, ordinal) in self
+                .pieces
                 .list_pieces(subtree, ordinals.clone())
                 .zip(ordinals)
             {

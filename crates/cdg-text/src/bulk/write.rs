@@ -5,7 +5,9 @@
 
 use std::ops::Range;
 
-use super::{Deletion, Layer, Point, create_point, sort_by_point, sort_subtrees, visit_ranges};
+use super::{
+    Deletion, Layer, Point, Subtree, create_point, sort_by_point, sort_subtrees, visit_ranges,
+};
 use crate::block::{Block, BlockWriter, LaterDeletion};
 use crate::memory::{PREFETCH_DISTANCE, prefetch_value};
 use crate::piece::{Piece, Stamp};
@@ -188,7 +190,7 @@ impl Layer {
     }
 
     fn write_blocks(&self, tree: &PieceTree) -> Vec<Block> {
-        let (subtrees, patches) = (&self.subtrees[..], &self.patches[..]);
+        let (subtrees, pieces) = (&self.subtrees[..], &self.pieces);
         let mut subtree_cursors = self.list_cursors(subtrees.iter().map(|subtree| subtree.point));
         let mut cursors = self.list_cursors(self.deletions.iter().map(Deletion::get_point));
         let mut writer = RowWriter {
@@ -209,24 +211,19 @@ impl Layer {
                 if let Some(index) = index {
                     // Neighboring subtrees come from different patches, too many for the hardware to prefetch.
                     if let Some(upcoming) = subtrees.get(index as usize + PREFETCH_DISTANCE) {
-                        let ordinals = upcoming.first_ordinal..upcoming.end_ordinal;
-                        let pieces = patches[upcoming.patch as usize].get_pieces(ordinals);
-                        for index in [0, pieces.len() / 2, pieces.len() - 1] {
-                            prefetch_value(&pieces[index]);
-                        }
+                        prefetch_value(&pieces.get_from(upcoming.first_ordinal)[0]);
+                        prefetch_value(&pieces.get_from(upcoming.end_ordinal - 1)[0]);
                     }
-                    let subtree = &subtrees[index as usize];
-                    let (patch, root) = (&patches[subtree.patch as usize], subtree.root);
+                    let Subtree { patch, root, .. } = subtrees[index as usize];
+                    let origin = pieces.get_origin(patch);
                     return writer.write_range(
                         range,
-                        &mut cursors[subtree.patch as usize],
-                        |ordinal| {
-                            patch.get_pieces(ordinal..ordinal + 1)[0].unpack(patch.origin, root)
-                        },
+                        &mut cursors[patch as usize],
+                        |ordinal| pieces.get_from(ordinal)[0].unpack(origin, root),
                         |blocks, ordinals| {
                             blocks.push_patch_pieces(
-                                patch.get_pieces(ordinals),
-                                patch.origin.stretch,
+                                &pieces.get_from(ordinals.start)[..ordinals.len()],
+                                origin.stretch,
                                 root,
                             )
                         },

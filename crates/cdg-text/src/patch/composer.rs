@@ -51,12 +51,11 @@ impl Node {
         PatchPiece {
             content_start: self.start,
             right_depth: self.right_depth,
-            left_depth: self.left_depth,
-            insertion_index: self.insertion_index,
-            deletion_index: self.deletion_index,
-            packed_length: (self.length as u16) << 3
-                | ((self.deletion_step + 1) as u16) << 1
-                | u16::from(self.is_typed),
+            packed_length: u32::from(self.left_depth) << 16
+                | self.length << 3
+                | ((self.deletion_step + 1) as u32) << 1
+                | u32::from(self.is_typed),
+            packed_indexes: u32::from(self.deletion_index) << 16 | u32::from(self.insertion_index),
         }
     }
 }

@@ -36,11 +36,10 @@ pub struct Change {
 pub struct PatchPiece {
     content_start: u32,
     right_depth: u32,
-    left_depth: u16,
-    insertion_index: u16,
-    deletion_index: u16,
-    /// `length << 3 | (deletion step + 1) << 1 | insertion step`.
-    packed_length: u16,
+    /// `left depth << 16 | length << 3 | (deletion step + 1) << 1 | insertion step`.
+    packed_length: u32,
+    /// `deletion index << 16 | insertion index`. The former is 0 without a deletion.
+    packed_indexes: u32,
 }
 
 #[derive(Default)]
@@ -80,20 +79,27 @@ impl PatchPiece {
     pub fn unpack(self, origin: PatchOrigin, root: Depths) -> Piece {
         let insertion = Stamp {
             stretch: origin.stretch,
-            index: origin.first_index + self.insertion_index,
+            index: origin.first_index + self.packed_indexes as u16,
             step: (self.packed_length & 1) as i8,
         };
-        let mut piece = Piece::new(insertion, self.content_start, self.packed_length >> 3);
+        let mut piece = Piece::new(
+            insertion,
+            self.content_start,
+            self.packed_length as u16 >> 3,
+        );
         let step = (self.packed_length >> 1 & 3) as i8 - 1;
         let is_deleted = step != NOT_DELETED;
         piece.set_first_deletion(Stamp {
             stretch: u32::from(is_deleted) * origin.stretch,
-            index: u16::from(is_deleted) * origin.first_index.wrapping_add(self.deletion_index),
+            index: u16::from(is_deleted)
+                * origin
+                    .first_index
+                    .wrapping_add((self.packed_indexes >> 16) as u16),
             step: i8::from(is_deleted) * step,
         });
         piece.right_depth = root.right.wrapping_add(self.right_depth);
         piece.left_depth =
-            (u32::from(self.right_depth == 0) * root.left).wrapping_add(self.left_depth.into());
+            (u32::from(self.right_depth == 0) * root.left).wrapping_add(self.packed_length >> 16);
         piece
     }
 }
@@ -122,10 +128,10 @@ impl PackedPatch {
             [
                 piece.content_start,
                 piece.right_depth,
-                piece.left_depth.into(),
-                piece.insertion_index.into(),
-                piece.deletion_index.into(),
-                piece.packed_length.into(),
+                piece.packed_length >> 16,
+                piece.packed_length & 0xffff,
+                piece.packed_indexes >> 16,
+                piece.packed_indexes & 0xffff,
             ]
         });
         write_table(&mut output, &columns.pieces, patch.pieces.len());
@@ -156,14 +162,15 @@ impl PackedPatch {
                 deletion_step: (stamp & 3) as i8 - 1,
             }),
         );
-        patch.pieces = Vec::from_iter(list_rows(&columns.pieces).map(|row| PatchPiece {
-            content_start: row[0],
-            right_depth: row[1],
-            left_depth: row[2] as u16,
-            insertion_index: row[3] as u16,
-            deletion_index: row[4] as u16,
-            packed_length: row[5] as u16,
-        }));
+        patch.pieces.clear();
+        patch
+            .pieces
+            .extend(list_rows(&columns.pieces).map(|row| PatchPiece {
+                content_start: row[0],
+                right_depth: row[1],
+                packed_length: row[2] << 16 | row[3],
+                packed_indexes: row[4] << 16 | row[5],
+            }));
         Some(())
     }
 
