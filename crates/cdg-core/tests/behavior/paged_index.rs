@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use cdg_core::{Document, MAIN_BRANCH, MemorySource, Options, Source, Unit, Writer};
+use cdg_delta::FileMode;
 use cdg_graph::ActorId;
 
 fn compute_digest(bytes: &[u8]) -> [u8; 32] {
@@ -22,7 +23,9 @@ fn old_versions_keep_their_provenance_when_the_index_is_paged() {
             .begin_transaction(&mut writers[index % 3], None, 0)
             .unwrap();
         if index == 0 {
-            transaction.create_file("file", "").unwrap();
+            transaction
+                .create_file("file", "", FileMode::Regular)
+                .unwrap();
         }
         transaction
             .edit_file("file", &[(index as u64 / 2, 0, "x")], Unit::Scalar)

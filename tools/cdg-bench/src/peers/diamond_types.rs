@@ -41,9 +41,9 @@ pub fn merge_logs(input: &[Bytes]) -> Result<Vec<String>> {
     for bytes in input {
         log.decode_and_add(bytes)?;
     }
-    Ok(vec![
-        Box::leak(Box::new(log.checkout_tip()))
-            .content()
-            .to_string(),
-    ])
+    let branch = Box::leak(Box::new(log.checkout_tip()));
+    let text = branch.content().to_string();
+    let agent = log.get_or_create_agent_id("editor");
+    branch.insert(log, agent, 0, "x");
+    Ok(vec![text])
 }

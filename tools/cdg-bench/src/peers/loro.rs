@@ -48,7 +48,10 @@ impl PeerDocument for LoroDoc {
 pub fn merge_updates(input: &[Bytes]) -> Result<Vec<String>> {
     let document = Box::leak(Box::new(LoroDoc::default()));
     document.import_updates(&Vec::from_iter(input.iter().map(|bytes| &bytes[..])))?;
-    document.read_texts(None)
+    let texts = document.read_texts(None)?;
+    document.get_text(super::FIRST_TEXT_NAME).insert(0, "x")?;
+    document.commit();
+    Ok(texts)
 }
 
 impl HistoryDocument for LoroDoc {

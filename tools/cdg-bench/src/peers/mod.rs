@@ -18,6 +18,9 @@ use rustc_hash::FxHashMap;
 
 use crate::merge::Edits;
 
+/// The busiest file. A merge ends with an edit to it, to show that the state is editable.
+const FIRST_TEXT_NAME: &str = "0";
+
 /// One writer's document in another library.
 pub trait PeerDocument: Sized {
     fn new(peer_id: u64) -> Result<Self>;

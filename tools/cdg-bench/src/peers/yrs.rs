@@ -81,7 +81,10 @@ pub fn merge_updates(input: &[Bytes]) -> Result<Vec<String>> {
     };
     let document = Box::leak(Box::new(Doc::default()));
     document.transact_mut().apply_update(update)?;
-    document.read_texts(None)
+    let texts = document.read_texts(None)?;
+    let text = document.get_or_insert_text(super::FIRST_TEXT_NAME);
+    text.insert(&mut document.transact_mut(), 0, "x");
+    Ok(texts)
 }
 
 /// Returns one update for each run of `actor`. A document cannot change its client ID, so a new one
