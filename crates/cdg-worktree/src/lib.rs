@@ -14,6 +14,7 @@
 
 mod agent_trace;
 mod automatic;
+mod blob_collection;
 mod capture;
 mod clock;
 pub mod diff;

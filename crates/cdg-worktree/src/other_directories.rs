@@ -96,6 +96,8 @@ impl Layout {
         if thread.open_store()?.get_counts()?.unacknowledged_count > 0 {
             return Ok(false);
         }
+        let request_path = self.get_collection_request_path();
+        File::create(&request_path).add_context("create", &request_path)?;
         // After the first rename, an interrupted deletion cannot leave a partial store in use.
         let trash = tempfile::tempdir_in(repository_directory)
             .add_context("create a directory in", repository_directory)?;

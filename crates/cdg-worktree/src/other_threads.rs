@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use cdg_client::{Replica, Store};
+use cdg_graph::DeltaId;
 
 use crate::error::Result;
 use crate::layout::Layout;
@@ -21,6 +22,23 @@ impl OtherThreads {
             layout: layout.clone(),
             replicas: VecDeque::new(),
         }
+    }
+
+    /// Opens the thread that has `delta`, and is or was called `name`.
+    pub(crate) fn find_replica(
+        &mut self,
+        name: &str,
+        delta: DeltaId,
+    ) -> Result<Option<&mut Replica>> {
+        for thread in self.layout.list_threads()? {
+            if (thread.get_name() == name || thread.get_requested_name() == Some(name))
+                && let Some(replica) = self.open_replica(thread.get_name())?
+                && replica.get_document().get_graph().contains(delta)
+            {
+                return self.open_replica(thread.get_name());
+            }
+        }
+        Ok(None)
     }
 
     /// Returns `None` if the repository has no store for `thread`.

@@ -20,8 +20,10 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, IoContext, Result};
 use crate::json::{read_json_file, write_json_file};
 use crate::layout::{create_private_directory, generate_id, list_names, lock_file};
+use crate::origins::record_rename;
 use crate::record::{find_first_import, list_git_changes};
 
+pub(crate) const BLOB_DIRECTORY_NAME: &str = "blobs";
 const DESCRIPTION_FILE_NAME: &str = "thread.json";
 const HOST_FILE_NAME: &str = "host.json";
 const TIMELINE_FILE_NAME: &str = "timeline.json";
@@ -263,7 +265,7 @@ impl LocalThread {
         Ok(Store::open_with_shared_blobs(
             directory,
             self.get_name(),
-            &self.repository_directory.join("blobs"),
+            &self.repository_directory.join(BLOB_DIRECTORY_NAME),
         )?)
     }
 
@@ -290,6 +292,9 @@ impl LocalThread {
         if remote_store.get_counts()?.delta_count > 0 {
             thread.resolve_collision(remote_store)?;
             thread.open_store()?;
+        }
+        if let Some(old_name) = thread.get_requested_name() {
+            record_rename(&self.repository_directory, old_name, &thread)?;
         }
         fs::remove_file(&marker).add_context("remove", &marker)?;
         Ok(thread)

@@ -3,15 +3,16 @@
 //! A blob keeps its ID when a range of it is redacted, so its extent's checksum verifies it.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, BlobRange};
+use cdg_delta::{BlobId, BlobRange, Operation, decode_manifest_part};
 
-use super::Store;
 use super::data_files::Payload;
-use super::error::Result;
+use super::error::{Result, StoreError};
 use super::redactions::RedactionTargets;
 use super::state::{Edit, State};
+use super::{Batch, Store};
 
 /// Holds the IDs of the blobs that were downloaded with redacted ranges.
 const UNVERIFIED_BLOBS_KEY: &str = "unverified_blobs";
@@ -166,6 +167,39 @@ impl Store {
             }
         }
         self.update_unverified_blobs(|ids| ids.retain(|other| *other != id))
+    }
+
+    /// Lists the blobs that the deltas of this store need, including the files of its imports.
+    pub fn list_used_blobs(&self) -> Result<BTreeSet<BlobId>> {
+        let mut ids = BTreeSet::new();
+        for header in self.read_blob_headers()? {
+            ids.extend(header.list_blobs());
+            let is_import = matches!(header.operation, Operation::Import { .. });
+            for &part in header.list_blobs().iter().filter(|_| is_import) {
+                if let Some(bytes) = self.read_blob(part)? {
+                    let entries = decode_manifest_part(&bytes)
+                        .map_err(|error| StoreError::new_corrupt("manifest", error))?;
+                    ids.extend(entries.iter().map(|entry| entry.blob));
+                }
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Creates a blob store in `directory` with the redactions of this one, and those of `ids` that it has.
+    pub fn copy_blobs(&self, ids: &BTreeSet<BlobId>, directory: &Path) -> Result<()> {
+        let (copy, mut edits) = (Self::open(directory, "")?, self.lock_state()?.list_edits());
+        edits.retain(|edit| matches!(edit, Edit::SetRedactions(_) | Edit::SetMetadata(..)));
+        copy.shared.log.commit(|_, _| Ok(Some(edits.clone())))?;
+        for &id in ids {
+            let blobs = Vec::from_iter(self.read_blob(id)?.map(|content| (id, content)));
+            copy.commit_unsynced(Batch {
+                blobs,
+                ..Batch::default()
+            })?;
+        }
+        copy.seal()?;
+        copy.shared.log.flush_all_commits()
     }
 
     /// Returns the blob's content, or `None` when it is absent or erased.

@@ -34,6 +34,8 @@ pub(super) struct Log {
     required_number: AtomicU64,
     /// A descriptor reports a write error only once, so one thread at a time flushes.
     durability: Mutex<Durability>,
+    /// A shared lock of the directory. Shared blobs are not collected while any process holds one.
+    _usage_lock: Option<std::fs::File>,
 }
 
 #[derive(Default)]
@@ -51,6 +53,10 @@ pub(super) struct Appended {
 impl Log {
     pub fn open(disk: Arc<dyn Disk>, directory: &Path, seal_interval_bytes: u64) -> Result<Self> {
         let log = Self {
+            // Where a directory cannot be locked, a collection cannot lock it either.
+            _usage_lock: std::fs::File::open(directory)
+                .ok()
+                .filter(|file| file.lock_shared().is_ok()),
             file: Mutex::new(LogFile::open_last(&*disk, directory)?),
             watermark: Watermark::open(&*disk, directory),
             disk,

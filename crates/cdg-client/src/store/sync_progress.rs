@@ -31,6 +31,20 @@ impl From<StoreError> for client::StoreError {
 }
 
 impl Store {
+    /// Reads the headers of the runs that name a blob.
+    pub(super) fn read_blob_headers(&self) -> super::error::Result<Vec<RunHeader>> {
+        self.shared.log.retry_read(|| {
+            let (entries, mut headers) = (self.lock_state()?.chunks.clone(), Vec::new());
+            for entry in entries {
+                let summary = RunSummary::from_chunk(&entry.read_chunk(&self.shared.files, false)?)
+                    .map_err(|error| report_corrupt_chunk(&entry, error))?;
+                headers.extend(summary.blob_headers);
+                headers.extend(summary.redactions.into_iter().map(|run| run.header));
+            }
+            Ok(headers)
+        })
+    }
+
     /// Commits `batch` together with the sync state as `update` changes it, and returns the number
     /// of new deltas. Starts again when another process changes the state in between.
     fn commit_with_state(
@@ -171,16 +185,7 @@ impl ReplicaStore for Store {
     }
 
     fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>> {
-        Ok(self.shared.log.retry_read(|| {
-            let (entries, mut headers) = (self.lock_state()?.chunks.clone(), Vec::new());
-            for entry in entries {
-                let summary = RunSummary::from_chunk(&entry.read_chunk(&self.shared.files, false)?)
-                    .map_err(|error| report_corrupt_chunk(&entry, error))?;
-                headers.extend(summary.blob_headers);
-                headers.extend(summary.redactions.into_iter().map(|run| run.header));
-            }
-            Ok(headers)
-        })?)
+        Ok(self.read_blob_headers()?)
     }
 
     fn replace_partial_download(&mut self, bytes: Option<&[u8]>) {

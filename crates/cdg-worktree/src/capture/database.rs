@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, Params, Row, Transaction, TransactionBehavior, params};
@@ -70,15 +70,6 @@ impl Database {
                 directory: path.with_file_name(""),
             },
         })
-    }
-
-    /// Returns a time that is not before the last commit.
-    pub(super) fn get_write_time(&self) -> SystemTime {
-        let time = self
-            .log_path
-            .metadata()
-            .and_then(|metadata| metadata.modified());
-        time.unwrap_or_else(|_| SystemTime::now())
     }
 
     /// Creates or replaces a copy of this database at `path`, atomically.

@@ -2,7 +2,7 @@
 //! git would commit, together with the state of the repository at the same moment.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use cdg_delta::BlobId;
 
@@ -162,11 +162,9 @@ impl Capture {
         scope: &Scope,
         written_paths: Option<&[String]>,
     ) -> Result<DiskState> {
+        let is_call_end = written_paths.is_some();
         let written_paths = written_paths.unwrap_or_default();
-        let (preexisting_paths, index_time) = (
-            self.list_preexisting_paths()?,
-            self.database.get_write_time(),
-        );
+        let preexisting_paths = self.list_preexisting_paths()?;
         if written_paths
             .iter()
             .any(|path| preexisting_paths.contains(path))
@@ -225,7 +223,7 @@ impl Capture {
                     self.find_removal_time(&scan, times.listing_time_ms, written_paths)?,
                 ))
             });
-            let state = self.select_changes(scan, &rules, written_paths, index_time)?;
+            let state = self.select_changes(scan, &rules, written_paths, is_call_end)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
             let latest_git = self.refresh_git_state(&new_git)?;
             if latest_git == new_git || attempt_count > MAX_SCAN_ATTEMPT_COUNT {
@@ -284,52 +282,33 @@ impl Capture {
         Ok(Scope::All)
     }
 
-    /// Both halves of a move must be in one scan. If one is being written, lists the paths that may
-    /// belong to the move, which then wait for one more scan.
-    fn list_unsettled_moves(
-        &self,
-        scan: &Scan,
-        index_time: SystemTime,
-    ) -> Result<BTreeSet<String>> {
-        let read_creation_time = |change: &DiskChange| {
-            self.layout
-                .get_root()
-                .join(&change.path)
-                .symlink_metadata()
-                .ok()?
-                .created()
-                .ok()
-        };
-        let mut moved_files = Vec::from_iter(
-            scan.changes
-                .iter()
-                .filter(|change| change.old_entry.is_none()),
-        );
-        if moved_files.is_empty() {
+    /// Both halves of a move must be in one scan. If a file is being written, lists the paths that
+    /// may belong to one move with it, which then wait for one more scan.
+    fn list_unsettled_moves(&self, scan: &Scan, is_call_end: bool) -> Result<BTreeSet<String>> {
+        let is_creation = |change: &DiskChange| change.old_entry.is_none();
+        if !scan.changes.iter().any(is_creation) {
             return Ok(BTreeSet::new());
         }
-        // A moved file is older than the last update of the index.
-        let (requested_paths, root) = (self.list_requested_paths()?, self.open_root()?);
-        moved_files.retain(|change| {
-            !requested_paths.contains(&change.path)
-                && read_creation_time(change) <= Some(index_time)
-        });
-        let Some(min_time) = moved_files.iter().copied().map(read_creation_time).min() else {
-            return Ok(BTreeSet::new());
-        };
-        // Its old path is absent, or has a newer file.
-        let old_paths = scan.changes.iter().filter(|change| {
-            change.old_entry.is_some()
-                && (change.file.is_none() || read_creation_time(change) > min_time)
-        });
-        moved_files.extend(old_paths);
-        if moved_files.iter().all(|change| change.is_settled(&root)) {
-            moved_files.clear();
-        }
-        Ok(moved_files
+        let (delayed_paths, root) = (self.list_requested_paths()?, self.open_root()?);
+        let changes = scan
+            .changes
             .iter()
-            .map(|change| change.path.clone())
-            .collect())
+            .filter(|change| !delayed_paths.contains(&change.path));
+        if !changes.clone().any(is_creation)
+            || changes.clone().all(|change| change.is_settled(&root))
+        {
+            return Ok(BTreeSet::new());
+        }
+        // The text that a call has written would lose its cause in a later scan.
+        if is_call_end
+            && changes
+                .clone()
+                .any(|change| is_creation(change) && change.is_settled(&root))
+        {
+            return Ok(BTreeSet::new());
+        }
+        let changes = changes.filter(|change| !is_call_end || change.file.is_none());
+        Ok(changes.map(|change| change.path.clone()).collect())
     }
 
     /// Converts the changes of `scan` to their stored form. One that may not be recorded, or not
@@ -339,10 +318,10 @@ impl Capture {
         mut scan: Scan,
         rules: &FileRules,
         written_paths: &[String],
-        index_time: SystemTime,
+        is_call_end: bool,
     ) -> Result<DiskState> {
         let (mut unsettled_paths, mut refused_paths) = (
-            self.list_unsettled_moves(&scan, index_time)?,
+            self.list_unsettled_moves(&scan, is_call_end)?,
             BTreeSet::new(),
         );
         for copy in list_temporary_copies(self.layout.get_root(), &scan, written_paths) {

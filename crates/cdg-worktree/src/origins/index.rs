@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cdg_delta::BlobId;
-use cdg_graph::Frontier;
-use rusqlite::{Connection, OptionalExtension, Params, params};
+use cdg_graph::{Frontier, Graph};
+use rusqlite::{Connection, OptionalExtension, Params, Transaction, TransactionBehavior, params};
 use serde::{Deserialize, Serialize};
 
 use super::TracedSpan;
@@ -120,6 +120,27 @@ impl OriginIndex {
             latest_time_ms = *time_ms;
         }
         self.remove_versions_before(latest_time_ms.saturating_sub(RETENTION_MS) as i64)?;
+        Ok(transaction.commit()?)
+    }
+
+    /// Gives `new_name` to the versions of `old_name` that `graph` contains.
+    pub fn rename_thread(&self, old_name: &str, new_name: &str, graph: &Graph) -> Result<()> {
+        let transaction =
+            Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
+        for id in self.query_ids("SELECT id FROM versions WHERE thread = ?", [old_name])? {
+            let file = FileVersion {
+                thread: new_name.into(),
+                ..self.read_version(id)?
+            };
+            if file.version.iter().all(|delta| graph.contains(*delta)) {
+                let sql = "UPDATE versions SET thread = ?, record = ? WHERE id = ?";
+                transaction.execute(
+                    sql,
+                    params![new_name, append_checksum("", encode_json(&file)), id],
+                )?;
+            }
+        }
+        transaction.execute("DELETE FROM imports", [])?;
         Ok(transaction.commit()?)
     }
 

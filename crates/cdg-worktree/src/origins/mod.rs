@@ -6,6 +6,7 @@
 mod index;
 mod matching;
 mod search;
+mod thread_names;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub use cdg_client::TracedSpan;
 pub(crate) use index::{FileVersion, LineEvent, OriginIndex, VersionId};
 pub(crate) use matching::Lines;
 pub(crate) use search::{LineStatus, Search};
+pub(crate) use thread_names::record_rename;
 
 use crate::capture::Capture;
 use crate::error::{Error, IoContext, Result};
@@ -29,6 +31,7 @@ use crate::other_threads::OtherThreads;
 use crate::record::{IMPORT_AUTHOR, list_git_changes};
 use crate::worktree::Worktree;
 
+const INDEX_FILE_NAME: &str = "origins.sqlite";
 /// Bounds the recursion through imports that have not been traced before.
 const MAX_IMPORT_DEPTH: usize = 128;
 
@@ -101,7 +104,7 @@ impl OriginSources {
         mut run: impl FnMut(&mut OriginFinder<'_>) -> Result<T>,
     ) -> Result<T> {
         let layout = capture.get_layout();
-        let path = layout.get_repository_directory().join("origins.sqlite");
+        let path = layout.get_repository_directory().join(INDEX_FILE_NAME);
         let mut try_run = || {
             let mut sources = match cache.take() {
                 Some(sources) => sources,
@@ -219,7 +222,8 @@ impl OriginFinder<'_> {
         };
         let characters = document.list_characters(version, path, offset, length)?;
         let file = document.map_file(version, path, |reader| Ok(reader.get_entry().file))?;
-        let spans = trace_stored_origins(document, file, &characters)?;
+        let mut spans = trace_stored_origins(document, file, &characters)?;
+        thread_names::update_thread_names(document, &mut spans);
         let imports = document.list_imports(version)?;
         let import = (characters.iter().map(|span| span.character))
             .rfind(|character| imports.iter().any(|(delta, _)| *delta == character.delta));

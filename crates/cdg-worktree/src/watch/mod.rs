@@ -78,6 +78,9 @@ pub fn watch_repository(
             layout.acquire_lock(LockKind::Watch)?
         }
     };
+    if let Err(error) = layout.collect_blobs() {
+        report(WatchEvent::Failed(&error.format_chain()));
+    }
     let mut watcher = RepositoryWatcher {
         layout,
         server: ServerConfig::find(servers)?,

@@ -164,6 +164,10 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
     let mut checkout = worktree.update_files()?;
     let context = "cannot sync; all changes are saved locally";
     let mut report = result.context(context)?;
+    for thread in worktree.get_layout().list_threads()? {
+        // Its new name may add a delta to other threads. Its own sync reports a failure.
+        thread.claim_name(|store| sync_store(store).map(drop)).ok();
+    }
     if worktree.get_store().get_counts()?.unacknowledged_count > 0 {
         // Updating the files has saved deltas, such as the deletion of a duplicate change.
         let second = worktree.sync_thread(sync_store).context(context)?;
@@ -217,6 +221,14 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
         Ok(())
     })?;
     worktree.save_snapshots()?;
+    let layout = worktree.get_layout().clone();
+    drop(worktree);
+    if let Err(error) = layout.collect_blobs() {
+        eprintln!(
+            "warning: cannot delete unused blobs: {}",
+            escape_controls(&error.format_chain())
+        );
+    }
     let failure_count = previous_threads
         .iter()
         .filter(|thread| thread.error.is_some() && !thread.is_deleted)

@@ -236,3 +236,24 @@ fn a_rename_whose_old_path_is_reused_after_a_git_command_keeps_the_causes() {
     checkout.run_shell("git switch -q main; mv tax.py old.py; echo 'import old' > tax.py");
     assert_eq!(checkout.list_causes("old.py:1:1"), ["tool: Edit"]);
 }
+
+#[test]
+fn origins_follow_a_thread_that_takes_a_free_name() {
+    let (_cluster, first) = crate::syncing::start_host();
+    first.run_cdg("sync");
+    let second = first.clone_repository("second", "");
+    second.run_git("commit -q --allow-empty -m unrelated");
+    second.init_thread();
+    second
+        .start_agent("claude")
+        .run_edit("t1", "tax.py", "7", "9");
+    second.run_cdg("init --thread shop/next");
+    let name = second.run_json("sync")["previous_threads"][0]["thread"].take();
+    assert_ne!(name, THREAD);
+    assert_eq!(second.list_causes("tax.py:1:8"), ["tool: Edit"]);
+    second.run_cdg("clone shop/next ../reader");
+    assert_eq!(
+        second.get_sibling("reader").get_blame("tax.py:1:8")["thread"],
+        name
+    );
+}

@@ -180,3 +180,28 @@ impl Checkout {
         wait_until("all threads to be acknowledged", DEFAULT_TIMEOUT, probe).unwrap();
     }
 }
+
+#[test]
+fn pruning_a_thread_deletes_the_blobs_that_no_other_thread_uses() {
+    let (_cluster, checkout) = start_host();
+    checkout.run_shell(
+        "head -c 3000000 /dev/urandom > large.bin; head -c 9000 /dev/urandom > kept.bin",
+    );
+    checkout.run_cdg("sync");
+    checkout.remove_file("large.bin");
+    checkout.run_cdg("init --thread shop/next");
+    let measure_blobs = || {
+        checkout
+            .run_shell("du -sb .git/cdg/blobs | cut -f1")
+            .trim()
+            .parse::<u64>()
+            .unwrap()
+    };
+    let old_size = measure_blobs();
+    checkout.run_cdg("sync --prune");
+    assert!(measure_blobs() + 2_000_000 < old_size);
+    assert_eq!(checkout.run_cdg("show HEAD:tax.py"), TAX_SOURCE);
+    checkout.run_shell(&format!(
+        "{BINARY} fork ../fork; cmp kept.bin ../fork/kept.bin"
+    ));
+}

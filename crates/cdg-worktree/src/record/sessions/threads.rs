@@ -93,7 +93,7 @@ impl SessionWriter<'_, '_> {
             return Ok(Some(message));
         };
         let mut threads = OtherThreads::new(self.capture.get_layout());
-        let Some(replica) = threads.open_replica(thread)? else {
+        let Some(replica) = threads.find_replica(thread, message)? else {
             return Ok(None);
         };
         let mut copy = None;

@@ -66,6 +66,7 @@ impl Workflow {
         let (checkout, temporary_path) = (&self.checkouts[index], "saving");
         let absolute_path = checkout.root.join(path);
         match style {
+            BackupFile | RemoveFirst if !absolute_path.exists() => checkout.write_file(path, text),
             InPlace => checkout.write_file(path, text),
             TemporaryFile => {
                 checkout.write_file(temporary_path, text);
