@@ -253,11 +253,28 @@ fn ignore_would_block(result: io::Result<()>) -> io::Result<()> {
 }
 
 #[cfg(target_os = "linux")]
+impl Drop for Attempt {
+    /// Resets a connection that is in retransmission backoff. A FIN would wait behind its data, and
+    /// the node would hold the connection for up to two more minutes.
+    fn drop(&mut self) {
+        if self.is_connected && read_tcp_info(&self.stream).tcpi_retransmits > 2 {
+            let _ = socket2::SockRef::from(&self.stream).set_linger(Some(Default::default()));
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
 fn read_round_trip_ms(stream: &TcpStream) -> u64 {
+    let info = read_tcp_info(stream);
+    (u64::from(info.tcpi_rtt) + 4 * u64::from(info.tcpi_rttvar)) / 1000
+}
+
+#[cfg(target_os = "linux")]
+fn read_tcp_info(stream: &TcpStream) -> libc::tcp_info {
     let descriptor = std::os::fd::AsRawFd::as_raw_fd(stream);
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: all zeros is a valid `tcp_info`, and the kernel writes at most `length` bytes of it.
-    let info = unsafe {
+    unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
         libc::getsockopt(
             descriptor,
@@ -267,8 +284,7 @@ fn read_round_trip_ms(stream: &TcpStream) -> u64 {
             &mut length,
         );
         info
-    };
-    (u64::from(info.tcpi_rtt) + 4 * u64::from(info.tcpi_rttvar)) / 1000
+    }
 }
 
 #[cfg(not(target_os = "linux"))]
