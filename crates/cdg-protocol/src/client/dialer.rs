@@ -95,6 +95,8 @@ pub struct Dialer {
     is_reconnecting: bool,
     /// Whether the current connection was restarted. All clients of its node may then be moving at once.
     is_restarted: bool,
+    /// Whether no server was reachable for a time since the session was last on its host.
+    has_had_outage: bool,
     spread_ms: u64,
 }
 
@@ -120,6 +122,7 @@ impl Dialer {
             has_history: false,
             is_reconnecting: false,
             is_restarted: false,
+            has_had_outage: false,
             spread_ms: MIN_SPREAD_MS,
         }
     }
@@ -257,6 +260,9 @@ impl Dialer {
         {
             self.accept_hint(address.clone());
         }
+        if self.probes.len() == MAX_PROBE_COUNT && current.get_stall_start_ms().is_none() {
+            self.close_probes_after_outage(transport);
+        }
         let probe_ms = self.probe_ms.unwrap_or(now_ms + delay_ms);
         self.probe_ms = Some(probe_ms.max(self.get_handshake_deadline_ms(current)));
         if !self.has_answer() && self.probe_ms <= Some(now_ms) {
@@ -274,6 +280,21 @@ impl Dialer {
             };
             self.probe_ms = Some(now_ms + delay_ms);
             self.start_probe(transport, address);
+        }
+    }
+
+    /// When the first of several probes connects, the others soon would too. A whole office may be
+    /// returning, so each client makes one handshake, and moves to its host only gradually.
+    fn close_probes_after_outage(&mut self, transport: &mut Transport) {
+        if self.probes.iter().all(|probe| !probe.is_connected) {
+            self.has_had_outage = true;
+        } else if self.has_had_outage {
+            for probe in std::mem::take(&mut self.probes) {
+                match probe.is_connected {
+                    true => self.probes.push_back(probe),
+                    false => probe.close(transport),
+                }
+            }
         }
     }
 
@@ -355,10 +376,11 @@ impl Dialer {
             self.close_probes(transport);
         }
         let Some(host) = host else {
-            self.hint_ms = None;
+            (self.hint_ms, self.has_had_outage) = (None, false);
             return;
         };
-        let spread_ms = if self.is_restarted {
+        let is_mass_move = self.is_restarted || self.has_had_outage;
+        let spread_ms = if is_mass_move {
             self.spread_ms
         } else {
             self.spread_ms.min(MAX_HINT_DELAY_MS)
@@ -367,7 +389,7 @@ impl Dialer {
         let hint_ms = self
             .hint_ms
             .get_or_insert_with(|| now_ms + transport.draw_number(spread_ms));
-        if transport.progress_ms == now_ms && self.is_restarted && !self.is_hint_retry {
+        if transport.progress_ms == now_ms && is_mass_move && !self.is_hint_retry {
             *hint_ms = hint_ms.saturating_sub(HINT_ADVANCE_MS);
         }
         if *hint_ms <= now_ms {
@@ -650,6 +672,21 @@ mod tests {
         };
         assert!(matches!(list_probe_times(true)[..], [..=3600]));
         assert!(matches!(list_probe_times(false)[..], [3601..=72_100]));
+    }
+
+    #[test]
+    fn only_the_first_probe_that_connects_after_an_outage_is_kept() {
+        let (mut dialer, mut transport) = create_dialer();
+        let current = dialer.open_socket(&mut transport).unwrap();
+        for now_ms in (0..40_000).step_by(100) {
+            transport.now_ms = now_ms;
+            dialer.advance_probes(&mut transport, &current, None, Relocation::Never);
+        }
+        assert_eq!(dialer.probes.len(), MAX_PROBE_COUNT);
+        let expected_id = dialer.probes[1].id;
+        dialer.probes[1].handle_connected();
+        dialer.advance_probes(&mut transport, &current, None, Relocation::Never);
+        assert!(dialer.probes.iter().map(|probe| probe.id).eq([expected_id]));
     }
 
     #[test]
