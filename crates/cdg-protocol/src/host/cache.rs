@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::entry::{ENTRY_OVERHEAD_BYTES, Entry, ItemNumber};
+use super::entry::{Content, ENTRY_OVERHEAD_BYTES, Entry, ItemNumber};
 use super::jobs::JobClass;
 use super::joining::is_joinable;
 use super::log_reader::LogReader;
@@ -174,6 +174,9 @@ fn read_values(
             let chunk = log.read_chunk(&entry)?;
             decoded_bytes += chunk.get_decoded_bytes();
             entry.chunk = (&chunk).into();
+        } else if let Content::Inline(bytes) = &mut entry.chunk.content {
+            // A slice would retain its whole block or write batch, which the cache does not count.
+            *bytes = Bytes::copy_from_slice(bytes);
         }
         values.push(CacheValue::Entry(Arc::new(entry)));
     }
