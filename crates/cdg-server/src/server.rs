@@ -17,7 +17,7 @@ use crate::bulk_pacer::BulkPacer;
 use crate::client::{Backend, ClientContext, serve_clients};
 use crate::config::{Config, MIB};
 use crate::counters::Counters;
-use crate::descriptors::fit_descriptor_limit;
+use crate::descriptors::{fit_descriptor_limit, reserve_segment_descriptors};
 use crate::forwarding::{Links, RequestForwarder, RoutePublisher, Routes};
 use crate::http::{HttpContext, create_router, serve_http};
 use crate::inbox::{Event, Inbox};
@@ -147,6 +147,11 @@ pub fn run_server(
     )?;
     tracing::info!(node_id = config.node_id, %address, tls = tls.is_some(), version = env!("CARGO_PKG_VERSION"), "node started");
     peer_runtime.spawn(serve_peers(peer_listener, peer_context));
+    client_runtime.spawn(reserve_segment_descriptors(
+        config.limits,
+        inbox.clone(),
+        client_context.get_connection_slots(),
+    ));
     client_runtime.spawn(serve_clients(client_listener, client_context.clone()));
     client_runtime.spawn(serve_http(
         http_listener,

@@ -121,6 +121,11 @@ impl ClientContext {
         })
     }
 
+    /// Each client within `max_connections` holds one permit.
+    pub fn get_connection_slots(&self) -> Arc<Semaphore> {
+        self.slots.admitted.clone()
+    }
+
     /// Returns `None` if the connection must be closed without a reply.
     fn admit_connection(
         self: &Arc<Self>,
