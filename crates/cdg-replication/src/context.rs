@@ -1,6 +1,6 @@
 //! Node-wide state that every group reads or writes: outputs, peers and the shared log.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -62,8 +62,8 @@ pub(crate) struct Context {
 
     /// Planned handovers that may still start before the next tick.
     pub handover_budget: usize,
-    /// The nodes that are catching up in some group that this node leads.
-    pub lagging_nodes: BTreeSet<NodeId>,
+    /// The nodes that were recently behind in a group that this node leads, each with the last such tick.
+    pub lagging_nodes: BTreeMap<NodeId, u64>,
     /// When the first transfer since the last checkpoint had all its chunks.
     pub transfer_end_tick: Option<u64>,
     /// Only the counters are maintained here.
@@ -97,7 +97,7 @@ impl Context {
             is_store_stalled: false,
             stalled_ticks: 0,
             handover_budget: usize::MAX,
-            lagging_nodes: BTreeSet::new(),
+            lagging_nodes: BTreeMap::new(),
             transfer_end_tick: None,
             metrics: Metrics::default(),
             record: Vec::new(),

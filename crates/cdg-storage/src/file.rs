@@ -9,6 +9,8 @@ use crate::disk::{Disk, DiskFile, DiskSpace};
 use crate::error::{Result, StorageError};
 use crate::pacing::WritePacer;
 
+/// A large file is synced in steps of this size, because a log sync waits behind each step.
+pub(crate) const SYNC_INTERVAL_BYTES: usize = 1 << 20;
 const DIRECTORY_DESCRIPTION: &str = "the data directory";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

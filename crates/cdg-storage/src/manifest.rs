@@ -25,7 +25,7 @@ use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, append_checksum, verify_checksum, write_bytes, write_varint};
 
 use crate::error::{self, StorageError};
-use crate::file::{Directory, FileName};
+use crate::file::{Directory, FileName, SYNC_INTERVAL_BYTES};
 use crate::key::{Key, KeyRef};
 use crate::segment::{Location, Segment, SegmentMetadata};
 use crate::store::{FrozenMemtable, LayoutMetadata, RangeTombstone, SealedFile};
@@ -94,8 +94,10 @@ impl Manifest {
 
     pub fn write_to(&self, directory: &Directory) -> error::Result<()> {
         let file = directory.create_file(FileName::TemporaryManifest)?;
-        file.write_at(0, &self.encode())?;
-        file.sync_data()?;
+        for (index, part) in self.encode().chunks(SYNC_INTERVAL_BYTES).enumerate() {
+            file.write_at((index * SYNC_INTERVAL_BYTES) as u64, part)?;
+            file.sync_data()?;
+        }
         directory.rename_file(&FileName::TemporaryManifest, &FileName::Manifest)?;
         directory.sync_names()
     }
@@ -240,5 +242,6 @@ fn read_tombstone(reader: &mut Reader<'_>) -> Result<RangeTombstone, DecodeError
         start: read_key(reader)?,
         end: read_key(reader)?,
         generation: reader.read_varint()?,
+        is_due: true,
     })
 }

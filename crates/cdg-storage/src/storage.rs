@@ -362,7 +362,8 @@ impl Storage {
         } else if self.is_checkpoint_running() && layer_count < YIELDING_LAYER_COUNT {
             0
         } else {
-            let erasure_backlog = usize::from(layout.has_due_tombstones()) * LAYERS_PER_DOUBLING;
+            let erasure_backlog =
+                usize::from(layout.get_pending_erasure_count() > 0) * LAYERS_PER_DOUBLING;
             layout.count_excess_layers() + erasure_backlog
         }
     }

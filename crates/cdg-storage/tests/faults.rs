@@ -427,7 +427,7 @@ fn deleted_shards_wait_for_one_erasure_but_delay_no_other() {
     storage.get_store().delete_shard(0);
     assert_eq!(storage.get_store().get(0, &create_key(0)).unwrap(), None);
     assert!(!storage.is_checkpoint_required());
-    (0..100).for_each(|_| storage.handle_tick());
+    (0..600).for_each(|_| storage.handle_tick());
     assert!(storage.is_checkpoint_required());
     run_checkpoint(&mut storage);
     assert!(!disk.contains_bytes(&create_value(0)));
@@ -436,7 +436,7 @@ fn deleted_shards_wait_for_one_erasure_but_delay_no_other() {
     storage.get_store().erase_key(2, &create_key(0));
     storage.get_store().delete_shard(3);
     assert!(storage.is_checkpoint_required());
-    assert_ne!(storage.get_metrics().pending_erasure_count, 0);
+    assert_eq!(storage.get_metrics().pending_erasure_count, 1);
     run_checkpoint(&mut storage);
     assert!(!disk.contains_bytes(&create_value(2)));
 }

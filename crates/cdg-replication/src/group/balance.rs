@@ -100,7 +100,7 @@ impl Group {
             let preferred = target.first().copied().filter(is_successor);
             preferred.filter(|node| {
                 self.get_matched_index(*node) >= leadership.recent_commit_index
-                    && !context.lagging_nodes.contains(node)
+                    && !context.lagging_nodes.contains_key(node)
             })
         } else {
             target.iter().copied().find(is_successor)

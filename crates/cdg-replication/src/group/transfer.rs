@@ -301,6 +301,14 @@ impl Group {
         }
     }
 
+    /// Returns the node that the outstanding or the next request goes to.
+    pub fn get_chunk_source(&self) -> Option<NodeId> {
+        match self.transfer.as_ref()?.stage {
+            Stage::Queued(source) | Stage::Requested { source, .. } => Some(source.node),
+            Stage::AwaitingSource | Stage::Copied { .. } => None,
+        }
+    }
+
     pub fn has_chunk_request(&self) -> bool {
         matches!(
             self.transfer,

@@ -39,25 +39,27 @@ impl TransferScheduler {
             .saturating_add(budget);
     }
 
-    /// Requests chunks in shard order, so that few shards are incomplete for long.
+    /// Requests chunks equally from all sources, and from each in shard order, so that few shards
+    /// are incomplete for long.
     pub fn request_chunks(&mut self, context: &mut Context, groups: &mut [Group]) {
         let may_request = !self.is_paused
             && !context.is_store_stalled
             && context.metrics.transfer_bytes < self.byte_limit;
-        let mut outstanding_count = groups
-            .iter()
-            .filter(|group| group.has_chunk_request())
-            .count();
-        for group in groups {
-            if may_request
-                && outstanding_count < MAX_OUTSTANDING_CHUNKS
-                && group.request_chunk(context, self.last_request_id + 1)
-            {
-                outstanding_count += 1;
-                self.last_request_id += 1;
+        let requested = groups.iter().filter(|group| group.has_chunk_request());
+        let mut sources = Vec::from_iter(requested.filter_map(Group::get_chunk_source));
+        for max_count in (1..=MAX_OUTSTANDING_CHUNKS).filter(|_| may_request) {
+            for group in &mut *groups {
+                if sources.len() < MAX_OUTSTANDING_CHUNKS
+                    && let Some(source) = group.get_chunk_source()
+                    && sources.iter().filter(|&&other| other == source).count() < max_count
+                    && group.request_chunk(context, self.last_request_id + 1)
+                {
+                    sources.push(source);
+                    self.last_request_id += 1;
+                }
             }
         }
-        let is_idle = may_request && outstanding_count == 0;
+        let is_idle = may_request && sources.is_empty();
         let is_due = |tick: &mut u64| is_idle || context.tick >= *tick + MAX_CHECKPOINT_DELAY_TICKS;
         if context.transfer_end_tick.take_if(is_due).is_some() {
             context.outputs.push_back(Output::CheckpointRequired);
@@ -66,6 +68,22 @@ impl TransferScheduler {
 }
 
 impl Replication {
+    /// A node that has caught up stays listed for as long as a handover of all shards would take. Its
+    /// clients, which may still be arriving here, then do not move twice at once.
+    pub(super) fn update_lagging_nodes(&mut self) {
+        let (context, groups) = (&mut self.context, self.groups.iter());
+        let nodes = groups
+            .clone()
+            .flat_map(|group| group.list_lagging_nodes(context));
+        let entries = Vec::from_iter(nodes.map(|node| (node, context.tick)));
+        context.lagging_nodes.extend(entries);
+        let hold_ticks =
+            groups.filter(|group| group.is_serving()).count() / self.max_handovers_per_tick;
+        context
+            .lagging_nodes
+            .retain(|_, tick| context.tick <= *tick + hold_ticks as u64);
+    }
+
     /// Evicts first the entries that no reachable replica needs, then any. Each affected shard costs
     /// a transfer, so the shards that are affected already go first, then the largest logs.
     pub(super) fn enforce_retention_budget(&mut self) {

@@ -157,13 +157,9 @@ impl Replication {
             self.handover_tick = context.tick;
         }
         self.update_conditions();
+        self.update_lagging_nodes();
 
         let context = &mut self.context;
-        let lagging_nodes = self
-            .groups
-            .iter()
-            .flat_map(|group| group.list_lagging_nodes(context));
-        context.lagging_nodes = lagging_nodes.collect();
         let moving_groups = self
             .groups
             .iter()

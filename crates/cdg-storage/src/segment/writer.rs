@@ -5,11 +5,9 @@ use std::sync::Arc;
 use super::block::BlockBuilder;
 use super::{Location, Segment, SegmentMetadata, TREE_HEIGHT, Value};
 use crate::error::Result;
-use crate::file::{Directory, File, FileName};
+use crate::file::{Directory, File, FileName, SYNC_INTERVAL_BYTES};
 use crate::key::{Key, KeyRef};
 
-/// The file is synced in steps of this size, because a log sync waits behind each step.
-const SYNC_INTERVAL_BYTES: usize = 1 << 20;
 const ROOT_LEVEL: usize = TREE_HEIGHT - 1;
 
 pub(crate) struct SegmentWriter {

@@ -30,10 +30,10 @@ const MAX_UNMERGED_LAYER_COUNT: usize = 24;
 const MIN_SEALING_SEGMENT_COUNT: u64 = 4;
 /// The large values of one shard are a long run if at most this many such runs fill a memtable.
 const MAX_SEALED_RUN_COUNT: usize = 64;
-/// Lazy tombstones are erased together, when there has been no new one for this long.
-const LAZY_ERASURE_DELAY_TICKS: u32 = 100;
-/// Every read visits all tombstones.
-const MAX_LAZY_TOMBSTONE_COUNT: usize = 512;
+/// All tombstones become due together, when there has been no new one for this long.
+const ERASURE_DELAY_TICKS: u32 = 600;
+/// They also become due at this count, because every read visits all of them.
+const MAX_DELAYED_TOMBSTONE_COUNT: usize = 512;
 
 /// Segments with ascending, disjoint key ranges.
 pub(super) type Layer = Vec<Segment>;
@@ -65,7 +65,7 @@ pub(crate) struct Layout {
     pub(super) layers: Arc<Vec<Layer>>,
     /// Includes the tombstones of memtables that are not flushed yet.
     pub(super) tombstones: Arc<Vec<RangeTombstone>>,
-    /// While this is above zero, all tombstones are lazy and none is erased.
+    /// The time until all tombstones are due.
     erasure_delay_ticks: u32,
     /// The input layers of each unfinished compaction, oldest first. The next layer is its output.
     compactions: Vec<Range<usize>>,
@@ -162,25 +162,24 @@ impl Layout {
     }
 
     pub fn handle_tick(&mut self) {
+        if self.erasure_delay_ticks == 1 || self.tombstones.len() > MAX_DELAYED_TOMBSTONE_COUNT {
+            let tombstones = Arc::make_mut(&mut self.tombstones).iter_mut();
+            tombstones.for_each(|tombstone| tombstone.is_due = true);
+        }
         self.erasure_delay_ticks = self.erasure_delay_ticks.saturating_sub(1);
     }
 
-    pub(super) fn add_tombstone(&mut self, tombstone: RangeTombstone, is_lazy: bool) {
-        let is_delayed = is_lazy
-            && !self.has_due_tombstones()
-            && self.tombstones.len() < MAX_LAZY_TOMBSTONE_COUNT;
-        self.erasure_delay_ticks = u32::from(is_delayed) * LAZY_ERASURE_DELAY_TICKS;
+    pub(super) fn add_tombstone(&mut self, tombstone: RangeTombstone) {
+        if !tombstone.is_due {
+            self.erasure_delay_ticks = ERASURE_DELAY_TICKS;
+        }
         Arc::make_mut(&mut self.tombstones).push(tombstone);
-    }
-
-    pub fn has_due_tombstones(&self) -> bool {
-        self.erasure_delay_ticks == 0 && !self.tombstones.is_empty()
     }
 
     /// Returns the number of due range tombstones, and of replaced segments that still exist.
     pub fn get_pending_erasure_count(&self) -> usize {
-        usize::from(self.has_due_tombstones()) * self.tombstones.len()
-            + self.obsolete_segments.len()
+        let tombstones = self.tombstones.iter().filter(|tombstone| tombstone.is_due);
+        tombstones.count() + self.obsolete_segments.len()
     }
 
     /// Counts the layers by which the tiers exceed their size.
@@ -265,22 +264,23 @@ impl Layout {
 
     /// The layers come first, because their erasure shows which sealed files are affected.
     pub fn poll_erasure(&mut self) -> Option<ErasureJob> {
-        if self.erasure_delay_ticks > 0 {
-            return None;
-        }
+        let due_tombstones = Vec::from_iter(
+            self.list_flushed_tombstones()
+                .filter(|tombstone| tombstone.is_due),
+        );
         let in_layers = self.layers.iter().flatten().find_map(|segment| {
             let is_damaged = !segment.lost_offsets.is_empty();
             (is_damaged
-                || self
-                    .list_flushed_tombstones()
+                || due_tombstones
+                    .iter()
                     .any(|tombstone| tombstone.applies_to(segment)))
             .then_some((segment, is_damaged, None))
         });
         let (segment, is_rewrite_required, sealed_id) = in_layers.or_else(|| {
             self.sealed_files.iter().find_map(|(&id, file)| {
                 (file.needs_rewrite()
-                    || self
-                        .list_flushed_tombstones()
+                    || due_tombstones
+                        .iter()
                         .any(|tombstone| file.needs_erasure(tombstone)))
                 .then(|| (&file.segment, file.needs_rewrite(), Some(id)))
             })

@@ -65,22 +65,23 @@ impl SegmentStore {
     /// Deletes the keys in `start..end` and schedules the physical erasure of their values.
     /// Without `end`, the range extends to the end of `shard`.
     pub fn erase_range(&mut self, shard: ShardId, start: &[u8], end: Option<&[u8]>) {
-        self.add_tombstone(KeyRange::new(shard, start, end), false);
+        self.add_tombstone(KeyRange::new(shard, start, end), true);
     }
 
     /// Deletes all keys of `shard`. Their erasure only frees space, so it may wait for others.
     pub fn delete_shard(&mut self, shard: ShardId) {
-        self.add_tombstone(KeyRange::new(shard, &[], None), true);
+        self.add_tombstone(KeyRange::new(shard, &[], None), false);
     }
 
-    fn add_tombstone(&mut self, range: KeyRange<'_>, is_lazy: bool) {
+    fn add_tombstone(&mut self, range: KeyRange<'_>, is_due: bool) {
         self.memtable.remove_range(range);
         let tombstone = RangeTombstone {
             start: range.start.to_key(),
             end: range.end.to_key(),
             generation: self.memtable.generation,
+            is_due,
         };
-        self.layout.add_tombstone(tombstone, is_lazy);
+        self.layout.add_tombstone(tombstone);
     }
 
     /// Returns the current state of `shard`, without copying entries or reading the disk.
@@ -125,11 +126,12 @@ impl SegmentStore {
         frozen.map_or(0, FrozenMemtable::get_byte_count)
     }
 
-    /// Returns whether a range was erased since [`Self::freeze_memtable`].
+    /// Returns whether a tombstone from after the last [`Self::freeze_memtable`] is due.
     pub(crate) fn has_new_tombstones(&self) -> bool {
-        let newest = self.layout.tombstones.last();
-        self.layout.has_due_tombstones()
-            && newest.is_some_and(|tombstone| tombstone.generation == self.memtable.generation)
+        let tombstones = self.layout.tombstones.iter().rev();
+        tombstones
+            .take_while(|tombstone| tombstone.generation == self.memtable.generation)
+            .any(|tombstone| tombstone.is_due)
     }
 
     /// Starts a new memtable, and returns the job that flushes the current one.

@@ -15,6 +15,8 @@ pub(crate) struct RangeTombstone {
     pub end: Key,
     /// The tombstone deletes entries of lower generations.
     pub generation: u64,
+    /// Whether its erasure must start now. It is not stored, so all are due after a restart.
+    pub is_due: bool,
 }
 
 impl RangeTombstone {

@@ -189,6 +189,32 @@ fn rebuild_keeps_its_progress_while_the_log_is_evicted() {
 }
 
 #[test]
+fn rebuilding_node_leads_only_after_its_last_shard() {
+    const SHARD_COUNT: u32 = 12;
+    let mut cluster = start_cluster(ClusterOptions {
+        shard_count: SHARD_COUNT,
+        transfer_bytes_per_tick: 2000,
+        ..ClusterOptions::default()
+    });
+    for shard in 0..SHARD_COUNT {
+        let leader = cluster.get_node(1).unwrap().get_leader(shard).unwrap();
+        let mut batch = WriteBatch::default();
+        (0..10).for_each(|index| batch.put(format!("key{index}"), vec![0; 2000]));
+        let id = cluster.send_request(leader, ShardRequest::Write { shard, batch });
+        assert!(wait_for_response(&mut cluster, id).is_some());
+        cluster.run_for(SECOND);
+    }
+    restart_with_disk(&mut cluster, 3, Default::default());
+    assert!((0..600).any(|_| {
+        cluster.run_for(SECOND / 10);
+        get_metrics(&mut cluster, 3).led_shard_count > 0
+    }));
+    // Each leader knows only of its own shards.
+    assert!(get_metrics(&mut cluster, 3).transfer_bytes > 200_000);
+    assert_recovers_with_keys(&mut cluster, &["key9"]);
+}
+
+#[test]
 fn damaged_block_of_a_leader_is_repaired_in_place() {
     for power_loss_ms in (0..400).step_by(20) {
         let (mut cluster, [damaged, ..]) = start_group();
