@@ -64,9 +64,9 @@ impl<S: Source> Loader<S> {
         self.chunks.insert_runs(runs);
     }
 
-    /// Frees the chunks that a replay has consumed.
-    pub fn keep_last_chunk(&mut self) {
-        self.chunks.evict_to(0);
+    /// Frees the chunks that a replay has consumed, except the last one and up to `max_bytes`.
+    pub fn evict_chunks(&mut self, max_bytes: usize) {
+        self.chunks.evict_to(max_bytes);
     }
 
     pub fn clear_chunks(&mut self) {

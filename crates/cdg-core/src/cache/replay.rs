@@ -22,6 +22,8 @@ const RUN_COST: u64 = 64;
 const STEP_COST: u64 = 100_000;
 /// Less is merged quickly enough when it is read.
 const MIN_STEP_COST: u64 = 2000;
+/// A replay of this many files leaves little in a chunk that a later read needs.
+const MIN_STREAMED_FILE_COUNT: usize = 64;
 /// The size of a queued run without its edits and its text.
 const RUN_OVERHEAD_BYTES: usize = 128;
 
@@ -171,6 +173,9 @@ impl<S: Source> Document<S> {
                     free_bytes += cached.unspilled_bytes;
                     self.spill_weave(cached)?;
                 }
+                if weaves.len() >= MIN_STREAMED_FILE_COUNT {
+                    self.loader.evict_chunks(options.get_chunk_budget() / 4);
+                }
                 if free_bytes == 0 {
                     free_bytes = self.spill_largest_weaves(weaves)?;
                 }
@@ -242,7 +247,7 @@ impl<S: Source> Document<S> {
             .flat_map(|(cached, index)| cached.list_missing_runs(&self.index, index));
         let runs = runs.filter(|run| run.run < end).collect();
         self.queue_runs(&mut weaves, runs)?;
-        self.loader.keep_last_chunk();
+        self.loader.evict_chunks(0);
         for mut cached in weaves {
             cached.merge_count = 0;
             self.resolvable_files

@@ -306,12 +306,11 @@ impl<S: Source> Document<S> {
             self.index_bytes = self.index.limit_memory(options.get_replay_budget() / 2);
         }
         let WeaveCache { others, pending } = &mut self.weaves;
-        let free_bytes = options
-            .get_replay_budget()
-            .saturating_sub(pending.get_byte_count());
-        let max_bytes = options.get_weave_budget();
-        let mut evicted =
-            others.evict_to(free_bytes.min(max_bytes - self.index_bytes.min(max_bytes / 4 * 3)));
+        let (max_bytes, used_bytes) = (
+            options.get_weave_budget(),
+            self.index_bytes + pending.get_byte_count(),
+        );
+        let mut evicted = others.evict_to(max_bytes.saturating_sub(used_bytes).max(max_bytes / 4));
         evicted.extend(pending.evict_to(options.get_replay_budget()));
         evicted.retain(|cached| cached.needs_snapshot(options));
         // A lost snapshot only costs a replay, so a full disk must not fail the read that evicts.
