@@ -5,6 +5,7 @@
 
 mod archive;
 mod combine;
+mod commands;
 mod commit_links;
 mod deep_thread;
 mod digest;
@@ -21,7 +22,6 @@ mod peers;
 mod plot;
 mod replay;
 mod report;
-mod scaling;
 mod scratch;
 mod shapes;
 mod storm;
@@ -64,10 +64,8 @@ enum Command {
     CommitLinks(commit_links::Arguments),
     /// Search for the graph shape that is slowest to merge
     Shapes(shapes::Arguments),
-    /// Time difficult histories at 1x and 10x
-    Scaling(scaling::Arguments),
-    /// Run one case of `scaling` at one size, in this process, for a profiler
-    ScalingCase(scaling::CaseArguments),
+    /// Time every RPC method, command and viewer query on many histories, at 1x and 10x
+    Commands(commands::Arguments),
     /// Connect two new TUN devices by a slow or lossy link, until standard input closes
     #[cfg(target_os = "linux")]
     EmulateLink(link::Arguments),
@@ -75,6 +73,12 @@ enum Command {
     Combine(combine::Arguments),
     /// Draw storm or fleet reports as an SVG chart
     Plot(plot::Arguments),
+    #[command(hide = true)]
+    MeasureProcess {
+        sample_path: std::path::PathBuf,
+        #[arg(required = true, trailing_var_arg = true)]
+        command: Vec<String>,
+    },
     #[command(hide = true)]
     QueryStore { job: String },
     #[cfg(feature = "peers")]
@@ -97,8 +101,11 @@ fn main() -> ExitCode {
         Command::LocalStore(arguments) => local_store::run_command(&arguments),
         Command::CommitLinks(arguments) => commit_links::run_command(&arguments),
         Command::Shapes(arguments) => shapes::run_command(&arguments),
-        Command::Scaling(arguments) => scaling::run_command(&arguments),
-        Command::ScalingCase(arguments) => scaling::run_worker(&arguments),
+        Command::Commands(arguments) => commands::run_command(&arguments),
+        Command::MeasureProcess {
+            sample_path,
+            command,
+        } => commands::measure_process(&sample_path, &command),
         #[cfg(target_os = "linux")]
         Command::EmulateLink(arguments) => link::run_command(&arguments),
         Command::Plot(arguments) => plot::run_command(&arguments),

@@ -23,12 +23,29 @@ pub fn get_peak_memory_mib(pid: u32) -> Option<f64> {
 
 /// Returns the user and system CPU time of this process.
 pub fn get_cpu_time_ms() -> f64 {
+    read_clock_ms(libc::CLOCK_PROCESS_CPUTIME_ID)
+}
+
+/// Returns the user and system CPU time of a running process, or 0 outside Linux.
+pub fn get_process_cpu_ms(_pid: u32) -> f64 {
+    #[cfg(target_os = "linux")]
+    {
+        let mut clock = 0;
+        // SAFETY: `clock` is writable for the duration of the call.
+        if unsafe { libc::clock_getcpuclockid(_pid as libc::pid_t, &mut clock) } == 0 {
+            return read_clock_ms(clock);
+        }
+    }
+    0.0
+}
+
+fn read_clock_ms(clock: libc::clockid_t) -> f64 {
     let mut time = libc::timespec {
         tv_sec: 0,
         tv_nsec: 0,
     };
     // SAFETY: `time` is a valid, writable timespec for the duration of the call.
-    unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
+    unsafe { libc::clock_gettime(clock, &mut time) };
     time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
 }
 

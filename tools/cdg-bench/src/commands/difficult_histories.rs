@@ -4,7 +4,6 @@ use cdg_core::MAIN_BRANCH;
 use cdg_delta::{FileId, Operation, Role, Run, SpliceWriter};
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rand::prelude::*;
-use serde::Serialize;
 
 use crate::workload::deep_thread::get_fork_version;
 use crate::workload::{ActorLog, Corpus, SizeArguments};
@@ -13,8 +12,7 @@ pub const SHARED_FILE_PATH: &str = "shared.rs";
 const SHARED_FILE_LENGTH: u32 = 10_000;
 
 /// Each description gives the size at 1x. At 10x, the first number is ten times larger.
-#[derive(Clone, Copy, Debug, clap::ValueEnum, Serialize)]
-#[serde(rename_all = "kebab-case")]
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Case {
     /// 300 concurrent actors each type 1,000 characters at the end of one file
     AppendAtOnePosition,
