@@ -22,6 +22,8 @@ const MIN_DOWNLOAD_DELTA_COUNT: u64 = 10_000;
 const MIN_LARGE_DOWNLOAD_DELTA_COUNT: u64 = 500_000;
 /// The longest time for which the snapshots after a download wait for the process to be idle.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A request that delays the next call for this long has probably merged the download.
+const MIN_BULK_READ_TIME: Duration = Duration::from_millis(500);
 /// While requests arrive, saving a snapshot is followed by a pause this many times as long.
 const SNAPSHOT_BACKOFF_FACTOR: u32 = 10;
 /// The delay after a failure, such as a full disk.
@@ -41,6 +43,9 @@ pub struct Maintenance {
     /// The process's count of downloaded deltas at the last call, and when it last rose by much.
     downloaded_count: u64,
     download_time: Option<Instant>,
+    /// Whether a long request has followed the download, which restarts `download_time` once.
+    has_read_download: bool,
+    step_end_time: Instant,
     has_merges_to_prepare: bool,
     /// `downloaded_count` when the last pass over all files started.
     covered_download_count: u64,
@@ -60,6 +65,8 @@ impl Default for Maintenance {
             change_time: now,
             downloaded_count: 0,
             download_time: None,
+            has_read_download: false,
+            step_end_time: now,
             has_merges_to_prepare: false,
             covered_download_count: 0,
             requested_deadline: None,
@@ -83,6 +90,7 @@ impl Maintenance {
             (self.next_check_time, self.has_merges_to_prepare) =
                 (Instant::now() + RETRY_DELAY, false);
         }
+        self.step_end_time = Instant::now();
         if self.has_merges_to_prepare {
             Duration::ZERO
         } else if self.is_request_pending() {
@@ -138,6 +146,11 @@ impl Maintenance {
         let previous_count = std::mem::replace(&mut self.downloaded_count, downloaded_count);
         if downloaded_count >= previous_count + MIN_DOWNLOAD_DELTA_COUNT {
             (self.download_time, self.has_merges_to_prepare) = (Some(now), true);
+            self.has_read_download = false;
+        } else if !self.has_read_download && now >= self.step_end_time + MIN_BULK_READ_TIME {
+            // The requests that use the result of that read come next.
+            self.download_time = self.download_time.map(|_| now);
+            self.has_read_download = true;
         }
         if let Some(worker) = self.worker.take_if(|worker| worker.is_finished()) {
             let duration = worker.start_time.elapsed();
@@ -180,8 +193,12 @@ impl Maintenance {
             && self
                 .download_time
                 .is_some_and(|time| now >= time + IDLE_TIMEOUT);
-        if !is_overdue && replica.save_next_snapshot()? {
-            let backoff_factor = if is_idle { 0 } else { SNAPSHOT_BACKOFF_FACTOR };
+        if replica.save_next_snapshot()? {
+            let backoff_factor = if is_idle || is_overdue {
+                0
+            } else {
+                SNAPSHOT_BACKOFF_FACTOR
+            };
             self.next_check_time =
                 Instant::now() + (now.elapsed() * backoff_factor).min(IDLE_TIMEOUT);
         } else if is_overdue || is_idle && !is_growing && replica.are_snapshots_stale()? {

@@ -10,7 +10,8 @@
 //! ```
 //!
 //! `sum` adds the first 128 bits of each message's `BLAKE3(depth id role parent-or-id author text)`,
-//! so messages can be read in any order. Depth and ID determine the transcript order.
+//! so messages can be read in any order, and a stored sum can be updated.
+//! Depth and ID determine the transcript order.
 //!
 //! Provenance is the greedy partition of the characters into [`OriginSpan`]s, so it does not depend
 //! on how a replica's weave happens to be fragmented.
@@ -31,6 +32,13 @@ use crate::{Document, FileReader, Message, OriginSpan, Result, Source};
 
 /// BLAKE3 needs inputs of several kilobytes to use its widest SIMD instructions.
 const BUFFER_BYTES: usize = 32 << 10;
+/// A version, and the sum of its messages.
+const MESSAGE_SUM_NAME: &str = "message-sum-1";
+/// Updating the sum takes about this many times as long for each delta as computing it does.
+const SUM_UPDATE_COST_FACTOR: u64 = 8;
+const MAX_QUICK_UPDATE_DELTA_COUNT: u64 = 1024;
+/// The messages that an update holds in memory.
+const BATCH_MESSAGE_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StateHash(pub [u8; 32]);
@@ -206,14 +214,78 @@ impl<S: Source> Document<S> {
         &mut self,
         version: &[DeltaId],
     ) -> Result<(StateHash, StateHash)> {
-        let clock = self.get_clock(version)?;
-        let message_sum = self.sum_message_hashes(clock)?;
+        let message_sum = self.compute_message_sum(version)?;
         Ok(self.hash_records(version, [0, message_sum])?.into())
     }
 
     /// As [`Self::compute_state_hash`], without the messages. It reads no transcript.
     pub fn compute_file_hash(&mut self, version: &[DeltaId]) -> Result<StateHash> {
         Ok(self.hash_records(version, [0])?[0])
+    }
+
+    /// Starts from the stored sum, if that is of a nearby version.
+    fn compute_message_sum(&mut self, version: &[DeltaId]) -> Result<u128> {
+        let (clock, interval) = (self.get_clock(version)?, self.options.snapshot_interval);
+        let stored = self.read_cached(MESSAGE_SUM_NAME).and_then(|bytes| {
+            let (version, sum): (Frontier, u128) = postcard::from_bytes(&bytes).ok()?;
+            Some((self.get_clock(&version).ok()?, sum))
+        });
+        let [mut cost, update_cost] = [Clock::default(), stored.unwrap_or_default().0].map(|other| {
+            let mut distance = 0;
+            (self.index.graph).diff_clocks(other, clock, |_, from, to| distance += u64::from(from.abs_diff(to)));
+            distance
+        });
+        let mut sum = None;
+        if let Some((stored_clock, stored_sum)) = stored
+            && update_cost <= cost / SUM_UPDATE_COST_FACTOR + MAX_QUICK_UPDATE_DELTA_COUNT
+        {
+            sum = self.compute_sum_difference([stored_clock, clock])?.map(|difference| stored_sum.wrapping_add(difference));
+            cost = sum.map_or(cost, |_| update_cost);
+        }
+        let sum = sum.map_or_else(|| self.sum_message_hashes(clock), Ok)?;
+        if cost >= interval.max(1) {
+            let bytes = postcard::to_extend(&(version, sum), Vec::new()).expect("the sum is serializable");
+            // A full or read-only disk must not fail the query.
+            self.write_cached(MESSAGE_SUM_NAME, bytes).ok();
+        }
+        Ok(sum)
+    }
+
+    /// Returns the sum of the second of `clocks` minus that of the first. Returns `None` if a changed
+    /// message is in a cycle of late parents, which also changes the others in it.
+    fn compute_sum_difference(&mut self, clocks @ [from, to]: [Clock; 2]) -> Result<Option<u128>> {
+        let mut ids = Vec::from_iter(self.index.list_transcript(to, from, None));
+        ids.extend(self.index.list_transcript(from, to, None));
+        self.sort_for_reading(&mut ids);
+        let mut external_ids = Vec::new();
+        for (&id, clock) in ids.iter().flat_map(|id| clocks.map(|clock| (id, clock))) {
+            if self.index.graph.includes(clock, id) {
+                let (message, external_id) = self.load_message(id, Some(clock))?;
+                if message.parent.is_none() && self.index.find_late_parent(id, Some(clock)).is_some() {
+                    return Ok(None);
+                }
+                external_ids.extend(external_id);
+            }
+        }
+        if !external_ids.is_empty() {
+            self.update_external_ids()?;
+        }
+        // A message can hide the others with its external ID.
+        for external_id in external_ids {
+            ids.extend(self.list_external_messages(&external_id, None, None)?);
+        }
+        self.sort_for_reading(&mut ids);
+        let mut hasher = MessageHasher::default();
+        for clock in clocks {
+            hasher.sum = hasher.sum.wrapping_neg();
+            let included_ids = ids.iter().copied().filter(|&id| self.index.graph.includes(clock, id));
+            for ids in Vec::from_iter(included_ids).chunks(BATCH_MESSAGE_COUNT) {
+                for message in self.load_listed_messages(ids, clock)? {
+                    hasher.add_message(&self.index, &message);
+                }
+            }
+        }
+        Ok(Some(hasher.sum))
     }
 
     /// Decodes each chunk once. Only the messages whose chunks are scattered, that have a late parent

@@ -51,7 +51,7 @@ impl Index {
 
     /// Lists in transcript order the messages of `clock` after `after` that a delta outside `since`
     /// created, extended or gave a parent.
-    fn list_transcript(
+    pub(super) fn list_transcript(
         &self,
         clock: Clock,
         since: Clock,
@@ -117,7 +117,7 @@ impl Index {
     }
 
     /// Returns the parent that the latest write in `scope` gave to `message`.
-    fn find_late_parent(&self, message: DeltaId, scope: Scope) -> Option<DeltaId> {
+    pub(super) fn find_late_parent(&self, message: DeltaId, scope: Scope) -> Option<DeltaId> {
         let writes = self
             .parent_writes
             .get(&message)?

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use super::runner::{Cell, THREAD, abridge_value};
 
 const PAGE_LENGTH: usize = 10;
+const MAX_VIEWER_CHAIN_LENGTH: usize = 12;
 /// These commands read no thread. `rpc` and `web` have the cells of their methods.
 pub const UNTIMED_COMMANDS: [&str; 8] = [
     "cluster", "delete", "demo", "help", "rpc", "serve", "token", "web",
@@ -302,7 +303,9 @@ impl Subject {
             trace.file.to_string(),
             format!("{delta}.{}", trace.character.offset),
         );
-        let chain = json!({"messages": Value::from_iter(self.chain.iter().map(|item| json!({"message": item.message, "time": item.time})))});
+        let (root, descendants) = self.chain.split_last().context("the chain is empty")?;
+        let chain = descendants.iter().take(MAX_VIEWER_CHAIN_LENGTH - 1).chain([root]);
+        let chain = json!({"messages": Value::from_iter(chain.map(|item| json!({"message": item.message, "time": item.time})))});
         let origin =
             json!({"offset": offset, "origin": {"delta": delta, "cause": {"chain": chain}}});
         let recent = document.list_recent_message_ids(head, None, limit)?;
@@ -431,7 +434,6 @@ impl Subject {
         let BlameSpan {
             offset,
             delta,
-            message,
             ..
         } = self.character;
         let prefix = String::from_iter(text.chars().take(offset as usize));
@@ -490,11 +492,6 @@ impl Subject {
                 "",
                 json!({"has_state_mismatch": false, "damaged_snapshot_count": 0}),
             ),
-            (
-                "redact --dry-run",
-                &format!("redact --dry-run --thread-only --text {secret}"),
-                json!({}),
-            ),
             ("export agent-trace", "", json!({"version": "0.1.0"})),
             (
                 "export git",
@@ -503,7 +500,12 @@ impl Subject {
             ),
             (
                 "comment on a line",
-                &format!("comment {location} -m Why?"),
+                &format!("comment {location} -m {secret}"),
+                json!({}),
+            ),
+            (
+                "redact --dry-run",
+                &format!("redact --dry-run --thread-only --text {secret}"),
                 json!({}),
             ),
             ("add --reset-ignore-rules", "", json!({"paths": []})),
@@ -512,7 +514,7 @@ impl Subject {
             ("resolve", &format!("resolve {path}"), json!({})),
             (
                 "restore",
-                &format!("restore --source {message} {path}"),
+                &format!("restore --source {delta} {old_path}"),
                 json!({"blocked_files": []}),
             ),
             ("switch", "switch fork-{n}", json!({"branch": "fork-{n}"})),

@@ -4,7 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use cdg_core::{Document, MAIN_BRANCH, MemorySource};
-use cdg_delta::{Chunk, Run};
+use cdg_delta::{Chunk, Role, Run};
+use cdg_graph::ActorId;
 use clap::{Parser, ValueEnum};
 
 use super::difficult_histories::Case;
@@ -14,7 +15,8 @@ use crate::shapes::Shape;
 use crate::workload::backlog::{ForkPoint, generate_backlog};
 use crate::workload::deep_thread::DeepThread;
 use crate::workload::{
-    Corpus, Generator, Profile, SizeArguments, Totals, WorkloadArguments, create_reference_document,
+    ActorLog, Corpus, Generator, Profile, SizeArguments, Totals, WorkloadArguments,
+    create_reference_document,
 };
 
 const PROFILES: [&str; 4] = ["mixed", "agent", "typing", "keystroke"];
@@ -26,6 +28,8 @@ const SHAPES: [(&str, &str); 3] = [
 ];
 /// At 1x, a profile or a shape has this fraction of a full storm.
 const STORM_FRACTION: f64 = 0.1;
+/// A clone reconciles a few tips, which would change the head. So a history ends in one tip, or in many.
+const MIN_UNJOINED_TIP_COUNT: usize = 16;
 const FORK_COUNT: usize = 300;
 const FORK_DELTA_COUNT: u32 = 50_000;
 
@@ -134,9 +138,17 @@ impl History {
                 chunks,
             });
         }
-        let groups = generate_runs(name, size)?;
-        let chunks = Vec::from_iter(groups.iter().flat_map(|runs| Chunk::encode_all(runs)));
+        let mut groups = generate_runs(name, size)?;
+        let mut chunks = Vec::from_iter(groups.iter().flat_map(|runs| Chunk::encode_all(runs)));
         let (mut reference, mut totals) = (ingest_chunks(&chunks)?, Totals::default());
+        let head = reference.get_head(MAIN_BRANCH)?;
+        if head.len() < MIN_UNJOINED_TIP_COUNT {
+            let mut log = ActorLog::new(ActorId(size.seed), head, MAIN_BRANCH);
+            log.add_message(Role::User, "Join the tips");
+            groups.push(log.take_runs());
+            chunks.push(Chunk::encode(&groups[groups.len() - 1]));
+            reference.add_chunk(chunks[chunks.len() - 1].clone())?;
+        }
         totals.add_runs(groups.iter().flatten());
         totals.add_chunks(&chunks);
         ensure!(

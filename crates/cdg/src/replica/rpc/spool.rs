@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use serde::Serialize;
-
 use super::output::write_json;
 
-const MAX_MEMORY_BYTES: u64 = 16 << 20;
+const MAX_MEMORY_BYTES: u64 = 4 << 20;
+/// The capacity of a pipe.
+const COPY_BYTES: usize = 64 << 10;
 
 pub struct Spool {
     directory: PathBuf,
@@ -34,11 +34,11 @@ impl Spool {
     }
 
     /// On a full or read-only disk, the member stays in memory.
-    pub fn add_member(&self, name: &str, value: impl Serialize) -> Member {
-        let mut bytes = Vec::new();
+    pub fn add_member(&self, name: &str, text: String) -> Member {
+        let mut bytes = Vec::with_capacity(name.len() + text.len() + text.len() / 8 + 8);
         write_json(&mut bytes, name);
         bytes.push(b':');
-        write_json(&mut bytes, value);
+        write_json(&mut bytes, text);
         let length = bytes.len();
         let previous_bytes = self.byte_count.fetch_add(length as u64, Ordering::Relaxed);
         if let Some(offset) = previous_bytes.checked_sub(MAX_MEMORY_BYTES)
@@ -52,22 +52,27 @@ impl Spool {
     }
 
     pub fn write_object(&self, members: &[Member], output: &mut impl Write) -> io::Result<()> {
-        let mut buffer = Vec::new();
+        let mut buffer = vec![0; COPY_BYTES];
         output.write_all(b"{")?;
         for (index, member) in members.iter().enumerate() {
             if index > 0 {
                 output.write_all(b",")?;
             }
-            output.write_all(match *member {
-                Member::InMemory(ref bytes) => bytes,
+            match *member {
+                Member::InMemory(ref bytes) => output.write_all(bytes)?,
                 Member::InFile { offset, length } => {
-                    let file = self.file.get().and_then(Option::as_ref);
-                    buffer.resize(length, 0);
-                    (file.expect("the member is in the file"))
-                        .read_exact_at(&mut buffer, offset)?;
-                    &buffer
+                    let file = self
+                        .file
+                        .get()
+                        .and_then(Option::as_ref)
+                        .expect("the member is in the file");
+                    for start in (0..length).step_by(COPY_BYTES) {
+                        let part = &mut buffer[..COPY_BYTES.min(length - start)];
+                        file.read_exact_at(part, offset + start as u64)?;
+                        output.write_all(part)?;
+                    }
                 }
-            })?;
+            }
         }
         output.write_all(b"}")
     }
