@@ -1,11 +1,12 @@
 //! Who wrote a delta, and which edit first wrote a range of text. `cdg blame` and the viewer share this.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
 use cdg_core::{CharacterSpan, Source};
-use cdg_delta::{CharacterId, FileId, Origin, RunHeader};
+use cdg_delta::{CharacterId, FileId, Origin};
 use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
 
@@ -95,14 +96,19 @@ pub fn trace_stored_origins(
     characters: &[CharacterSpan],
 ) -> cdg_core::Result<Vec<TracedSpan>> {
     let thread = Arc::<str>::from(document.get_source().get_thread());
-    let (mut spans, mut last_header) = (Vec::new(), None::<RunHeader>);
+    let mut deltas = Vec::from_iter(characters.iter().map(|span| span.character.delta));
+    document.sort_for_reading(&mut deltas);
+    // By the last delta of each run.
+    let (mut authors, mut deltas) = (BTreeMap::new(), deltas.into_iter().peekable());
+    while let Some(delta) = deltas.next() {
+        let header = document.get_run_structure(delta)?;
+        while deltas.next_if(|&next| header.contains(next)).is_some() {}
+        authors.insert(header.get_last_id(), header.author);
+    }
+    let mut spans = Vec::new();
     for span in characters {
         let delta = span.character.delta;
-        let has_delta = |header: &RunHeader| (header.id..=header.get_last_id()).contains(&delta);
-        let header = match last_header.take().filter(has_delta) {
-            Some(header) => header,
-            None => document.get_run_structure(delta)?,
-        };
+        let (_, author) = authors.range(delta..).next().expect("the run was loaded");
         let (message, certainty, attribution) = document.get_cause(delta)?;
         let stored = attribution.and_then(|attribution| attribution.origin.clone());
         let mut origin = stored.unwrap_or_else(|| Origin {
@@ -110,7 +116,7 @@ pub fn trace_stored_origins(
             file,
             character: CharacterId { delta, offset: 0 },
             message,
-            author: header.author.clone(),
+            author: author.clone(),
             certainty,
         });
         origin.character.offset = (origin.character.offset).saturating_add(span.character.offset);
@@ -120,7 +126,6 @@ pub fn trace_stored_origins(
             length: span.length,
             origin,
         });
-        last_header = Some(header);
     }
     Ok(spans)
 }

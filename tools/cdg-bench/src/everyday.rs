@@ -13,7 +13,7 @@ use cdg_testkit::{Cluster, RpcProcess, wait_until};
 use serde_json::{Value, json};
 
 use crate::report::{Distribution, measure_time, print_report};
-use crate::system::get_peak_memory_mib;
+use crate::system::{get_peak_memory_mib, get_process_cpu_ms};
 use crate::target::{
     AUTHOR, STEP_TIMEOUT, Target, TargetArguments, create_thread_name, save_chunks, save_snapshots,
     start_driver,
@@ -200,7 +200,8 @@ impl<'a> SeededThread<'a> {
         let head = history.get_head();
         let entries = history.document.list_files(&head)?;
         let mut get_length = create_length_reader(&mut history.document, head.clone())?;
-        let (mut start_times, mut merge_times) = (Vec::new(), Vec::new());
+        let (mut start_times, mut merge_times, mut merge_cpu_times) =
+            (Vec::new(), Vec::new(), Vec::new());
         for index in 0..sample_count {
             let branch = format!("subagent-{index}");
             let fork = json!({ "branch": branch, "version": head });
@@ -231,16 +232,19 @@ impl<'a> SeededThread<'a> {
                 );
                 process.call("edit_file", json!({ "path": path, "splices": splices }))?;
             }
+            let start_cpu_ms = get_process_cpu_ms(process.get_pid());
             let merge_back = || {
                 process.call("switch_branch", json!({ "branch": MAIN_BRANCH }))?;
                 process.call("merge_branch", json!({ "branch": branch }))?;
                 call_sync(&mut process)
             };
             merge_times.push(measure_time(merge_back)?.1);
+            merge_cpu_times.push(get_process_cpu_ms(process.get_pid()) - start_cpu_ms);
         }
         Ok(json!({
             "start_as_branch_ms": Distribution::from_iter(start_times),
             "merge_back_ms": Distribution::from_iter(merge_times),
+            "merge_back_cpu_ms": Distribution::from_iter(merge_cpu_times),
             "peak_memory_mib": get_peak_memory_mib(process.get_pid()),
         }))
     }

@@ -230,21 +230,27 @@ impl<S: Source> Document<S> {
             let (version, sum): (Frontier, u128) = postcard::from_bytes(&bytes).ok()?;
             Some((self.get_clock(&version).ok()?, sum))
         });
-        let [mut cost, update_cost] = [Clock::default(), stored.unwrap_or_default().0].map(|other| {
-            let mut distance = 0;
-            (self.index.graph).diff_clocks(other, clock, |_, from, to| distance += u64::from(from.abs_diff(to)));
-            distance
-        });
+        let [mut cost, update_cost] =
+            [Clock::default(), stored.unwrap_or_default().0].map(|other| {
+                let mut distance = 0;
+                (self.index.graph).diff_clocks(other, clock, |_, from, to| {
+                    distance += u64::from(from.abs_diff(to))
+                });
+                distance
+            });
         let mut sum = None;
         if let Some((stored_clock, stored_sum)) = stored
             && update_cost <= cost / SUM_UPDATE_COST_FACTOR + MAX_QUICK_UPDATE_DELTA_COUNT
         {
-            sum = self.compute_sum_difference([stored_clock, clock])?.map(|difference| stored_sum.wrapping_add(difference));
+            sum = self
+                .compute_sum_difference([stored_clock, clock])?
+                .map(|difference| stored_sum.wrapping_add(difference));
             cost = sum.map_or(cost, |_| update_cost);
         }
         let sum = sum.map_or_else(|| self.sum_message_hashes(clock), Ok)?;
         if cost >= interval.max(1) {
-            let bytes = postcard::to_extend(&(version, sum), Vec::new()).expect("the sum is serializable");
+            let bytes =
+                postcard::to_extend(&(version, sum), Vec::new()).expect("the sum is serializable");
             // A full or read-only disk must not fail the query.
             self.write_cached(MESSAGE_SUM_NAME, bytes).ok();
         }
@@ -261,7 +267,9 @@ impl<S: Source> Document<S> {
         for (&id, clock) in ids.iter().flat_map(|id| clocks.map(|clock| (id, clock))) {
             if self.index.graph.includes(clock, id) {
                 let (message, external_id) = self.load_message(id, Some(clock))?;
-                if message.parent.is_none() && self.index.find_late_parent(id, Some(clock)).is_some() {
+                if message.parent.is_none()
+                    && self.index.find_late_parent(id, Some(clock)).is_some()
+                {
                     return Ok(None);
                 }
                 external_ids.extend(external_id);
@@ -278,7 +286,10 @@ impl<S: Source> Document<S> {
         let mut hasher = MessageHasher::default();
         for clock in clocks {
             hasher.sum = hasher.sum.wrapping_neg();
-            let included_ids = ids.iter().copied().filter(|&id| self.index.graph.includes(clock, id));
+            let included_ids = ids
+                .iter()
+                .copied()
+                .filter(|&id| self.index.graph.includes(clock, id));
             for ids in Vec::from_iter(included_ids).chunks(BATCH_MESSAGE_COUNT) {
                 for message in self.load_listed_messages(ids, clock)? {
                     hasher.add_message(&self.index, &message);

@@ -1,6 +1,6 @@
 //! `cdg blame`: from a character, a line or a file to the messages that caused it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::Arc;
 
@@ -229,6 +229,17 @@ impl Threads {
             .map(|replica| replica.get_document()))
     }
 
+    /// Returns one of `spans` for each message, in an order in which loading them decodes few chunks.
+    fn select_message_spans<'a>(
+        &mut self,
+        spans: impl Iterator<Item = &'a TracedSpan>,
+    ) -> Vec<&'a TracedSpan> {
+        let spans: HashMap<_, _> = spans.map(|span| (span.origin.message, span)).collect();
+        let mut messages = Vec::from_iter(spans.keys().copied());
+        self.worktree.get_document().sort_for_reading(&mut messages);
+        messages.iter().map(|message| spans[message]).collect()
+    }
+
     fn list_indexed_messages(&self, span: &TracedSpan) -> Vec<MessageView> {
         list_message_chain(
             &self.indexed_messages,
@@ -409,10 +420,11 @@ fn print_file_blame(
             (json!(path), json!(version), json!(lines));
         return format.print_result(&result, |_| Ok(()));
     }
-    let causes = numbered_spans
-        .iter()
-        .map(|span| threads.load_origin(span))
-        .collect::<Result<Vec<_>>>()?;
+    let mut causes = BTreeMap::new();
+    for span in threads.select_message_spans(numbered_spans.into_iter()) {
+        causes.insert(numbers[&span.origin.message], threads.load_origin(span)?);
+    }
+    let causes = Vec::from_iter(causes.into_values());
     let labels = Vec::from_iter(lines.iter().map(|line| {
         let number = numbers[&line.message];
         let label = format!("[{number}] {}", causes[number - 1].authorship);
@@ -453,12 +465,7 @@ fn describe_spans(
 ) -> Result<serde_json::Value> {
     let inputs = threads.inputs.clone();
     let (mut views, mut descriptions) = (HashMap::new(), Vec::new());
-    for span @ TracedSpan {
-        offset,
-        length,
-        origin,
-    } in spans
-    {
+    for span @ TracedSpan { origin, .. } in threads.select_message_spans(spans.iter()) {
         if !views.contains_key(&origin.message)
             && let Some(document) = threads.open_document(span.get_thread())?
         {
@@ -473,6 +480,13 @@ fn describe_spans(
                     .map(|view| (view.message, view)),
             );
         }
+    }
+    for TracedSpan {
+        offset,
+        length,
+        origin,
+    } in spans
+    {
         descriptions.push(json!({
             "offset": offset, "length": length,
             "thread": origin.thread, "message": origin.message, "certainty": origin.certainty,

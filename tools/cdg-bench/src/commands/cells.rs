@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use super::runner::{Cell, THREAD, abridge_value};
 
 const PAGE_LENGTH: usize = 10;
+const MAX_BLAMED_FILE_LENGTH: u32 = 100_000;
 const MAX_VIEWER_CHAIN_LENGTH: usize = 12;
 /// These commands read no thread. `rpc` and `web` have the cells of their methods.
 pub const UNTIMED_COMMANDS: [&str; 8] = [
@@ -22,6 +23,8 @@ pub struct Subject {
     head: Frontier,
     paths: Vec<String>,
     path: String,
+    /// The largest file of at most [`MAX_BLAMED_FILE_LENGTH`], or else the smallest.
+    blamed_path: String,
     text: String,
     character: BlameSpan,
     /// The cause of the character, then its parents.
@@ -42,7 +45,14 @@ impl Subject {
             .clone();
         let character =
             document.blame_file(&head, &path, (length / 2).into(), Some(1), Unit::Scalar)?[0];
+        let blamed_file = lengths.iter().min_by_key(|(length, _)| {
+            (
+                *length > MAX_BLAMED_FILE_LENGTH,
+                length.abs_diff(MAX_BLAMED_FILE_LENGTH),
+            )
+        });
         Ok(Self {
+            blamed_path: blamed_file.map_or(&path, |(_, path)| path).clone(),
             paths: lengths.into_iter().map(|(_, path)| path).collect(),
             text: document.read_file(&head, &path)?,
             chain: document.list_message_chain(character.message)?,
@@ -304,7 +314,10 @@ impl Subject {
             format!("{delta}.{}", trace.character.offset),
         );
         let (root, descendants) = self.chain.split_last().context("the chain is empty")?;
-        let chain = descendants.iter().take(MAX_VIEWER_CHAIN_LENGTH - 1).chain([root]);
+        let chain = descendants
+            .iter()
+            .take(MAX_VIEWER_CHAIN_LENGTH - 1)
+            .chain([root]);
         let chain = json!({"messages": Value::from_iter(chain.map(|item| json!({"message": item.message, "time": item.time})))});
         let origin =
             json!({"offset": offset, "origin": {"delta": delta, "cause": {"chain": chain}}});
@@ -431,16 +444,18 @@ impl Subject {
             text,
             ..
         } = self;
-        let BlameSpan {
-            offset,
-            delta,
-            ..
-        } = self.character;
+        let BlameSpan { offset, delta, .. } = self.character;
         let prefix = String::from_iter(text.chars().take(offset as usize));
         let (line, start) = prefix.split('\n').enumerate().last().unwrap_or_default();
         let location = format!("{path}:{}:{}", line + 1, start.chars().count() + 1);
         let recent = document.list_recent_message_ids(head, None, PAGE_LENGTH)?;
         let (head_cause, ..) = document.get_cause(head[head.len() - 1])?;
+        let blamed_text = document.read_file(head, &self.blamed_path)?;
+        let blamed_lines = Value::from_iter(
+            blamed_text
+                .split_inclusive('\n')
+                .map(|line| json!({"length": line.chars().count()})),
+        );
         let secret = "text-that-no-history-has";
         let cells = [
             (
@@ -477,6 +492,11 @@ impl Subject {
                 "blame a character",
                 &format!("blame {location}"),
                 json!({"delta": delta, "messages": self.chain}),
+            ),
+            (
+                "blame a file",
+                &format!("blame {}", self.blamed_path),
+                json!({"lines": blamed_lines}),
             ),
             ("conflicts -n 10", "", json!({"conflicts": conflicts})),
             ("comment -n 10", "", json!({"comments": comments})),
