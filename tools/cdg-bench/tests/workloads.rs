@@ -194,13 +194,20 @@ fn everyday_wire_sizes_meet_their_targets() {
 }
 
 #[test]
-fn every_scaling_case_matches_the_model() {
-    let report = run_benchmark("scaling --scale 0.001");
-    for case in report["cases"].as_array().unwrap() {
-        assert!(
-            case["at_10x"]["model_checked_file_count"].as_u64() > Some(0),
-            "{case}"
-        );
+fn every_method_and_command_has_a_verified_cell() {
+    let report = run_benchmark("commands --histories mixed --factors 1 --scale 0.003 --nodes 1");
+    let cells = &report["histories"]["mixed"]["at_1x"]["cells"];
+    for name in ["rpc get_state_hash", "viewer trace_range", "cdg status"] {
+        assert!(cells[name][1]["time_ms"].is_number(), "{name}");
+    }
+}
+
+#[test]
+fn every_difficult_history_matches_the_model() {
+    let report = run_benchmark("commands --scale 0.001 --factors 10 --cells library");
+    for (name, history) in report["histories"].as_object().unwrap() {
+        let file_count = history["at_10x"]["model_checked_file_count"].as_u64();
+        assert!(file_count > Some(0), "{name}");
     }
 }
 
