@@ -275,5 +275,8 @@ seeds on 745be70.
 The harness then excused `unavailable` for the rest of a process's life after one files-first sync, and on every store after a restore
 with such a process. [Restored text](restored-text.md) has the exact check and its findings.
 
-Two of 24 later runs lacked a new file after a successful `cdg sync`. Both times the harness's write of it had taken 40 ms instead of 1, which fits a
+Three of 24 later runs lacked a new file after a successful `cdg sync`. In the two that recorded times, the harness's write of it had taken 40 ms instead of 1, which fits a
 fork in another thread whose child then held the descriptor. The sync silently skipped any file that was open for writing. It now waits, and then names the file.
+
+On bb62db2, 6,000 new simulator seeds passed, and 26 of 27 fault runs, with 37 restores and 27 forced recoveries. In the other run a paused client died of SIGHUP at
+about the time that the shell which had started the harness exited, as under [wrong guesses](#wrong-guesses).

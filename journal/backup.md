@@ -60,12 +60,13 @@ the barriers of the uploading user, and the client sends one after its redaction
 
 ## Size of an increment
 
-Three local nodes held 49 MB from `cdg-bench fleet --scale 0.04`. Three further runs added 9.6 to 9.9 MB each, measured as the growth of a full backup.
+Three local nodes held about 50 MB from `cdg-bench fleet --scale 0.04`. Three further runs added 9.6 to 10 MB each, measured as the growth of a full backup.
 
 | Stored form of a changed page | Downloaded / new | Growth of the directory / new |
 | --- | --- | --- |
 | Whole | 1.13, 1.36, 1.22 | 3.8, 4.8, 5.5 |
-| **Its differences from the previous page** | 1.12, 1.25, 1.34 | 1.01, 1.01, 1.01 |
+| Its differences from the previous page | 1.12, 1.25, 1.34 | 1.01, 1.01, 1.01 |
+| **The same, with the spans described below** | 1.04, 1.05, 1.06 | 1.01, 1.02, 1.02 |
 
 A base page would keep erased text after its generation is pruned, so pruning first stores its dependents whole. A directory at its `--keep` limit therefore
 writes as much as before, but holds less. Storing the newest page whole and the old one as a difference would rewrite old generations in every run.
