@@ -11,7 +11,7 @@ use cdg_graph::DeltaId;
 use serde_json::{Value, json};
 
 use crate::error::Result;
-use crate::origins::{TracedSpan, is_from_git};
+use crate::origins::{OriginSources, TracedSpan, is_from_git};
 use crate::other_threads::OtherThreads;
 use crate::worktree::Worktree;
 
@@ -36,12 +36,19 @@ pub fn build_agent_trace(
     let mut entries = worktree.get_document().list_files(version)?;
     entries.retain(|entry| entry.blob.is_none() && entry.imported_blob.is_none());
     let paths = Vec::from_iter(entries.iter().map(|entry| &*entry.path));
+    let mut sources = None;
     for paths in paths.chunks(MERGED_FILE_COUNT) {
         for (path, text) in paths
             .iter()
             .zip(worktree.get_document().read_files(version, paths)?)
         {
-            let ranges = list_line_ranges(&text, &worktree.trace_text(version, path, 0, None)?);
+            let spans = OriginSources::use_finder(
+                &mut sources,
+                &worktree.capture,
+                worktree.replica.get_document(),
+                |finder| finder.trace_text(&finder.thread.clone(), version, path, 0, None),
+            )?;
+            let ranges = list_line_ranges(&text, &spans);
             for link in ranges.keys() {
                 links.entry(link.0).or_default().insert(link.clone());
             }

@@ -70,11 +70,22 @@ fn create_fork(parent: &Layout, root: &Path, repository: &Repository) -> Result<
         let commit = Worktree::open(parent.clone())?
             .find_first_import()?
             .map(|(_, commit)| commit);
-        load_commit(&capture, None, repository, commit.as_deref())?;
+        load_commit(&capture, None, repository, commit.as_deref(), None)?;
     }
-    capture.inherit_ignore_rules(&Capture::open(parent.clone())?)?;
-    capture.note_preexisting_paths(None)?;
-    capture.confirm_seeded_head()?;
+    // Each step waits for its own git processes, and the agent waits for all of them.
+    let steps: [fn(&Capture) -> Result<()>; 3] = [
+        |capture| capture.note_preexisting_paths(None),
+        |capture| capture.refresh_rules().map(drop),
+        Capture::confirm_seeded_head,
+    ];
+    std::thread::scope(|scope| {
+        let layout = &layout;
+        let threads = steps.map(|step| scope.spawn(move || step(&Capture::open(layout.clone())?)));
+        capture.inherit_ignore_rules(&Capture::open(parent.clone())?)?;
+        threads
+            .into_iter()
+            .try_for_each(|thread| thread.join().expect("the step has not panicked"))
+    })?;
     layout.activate()?;
     if parent.try_acquire_lock(LockKind::Record)?.is_some() {
         Worktree::open(layout.clone())?.start_nested_branch()?;

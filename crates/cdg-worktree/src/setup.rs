@@ -68,17 +68,25 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
 
     let is_new = worktree.replica.get_head()?.is_empty();
     let mut imported_count = 0;
+    let previous_capture = previous.as_ref().map(|previous| &previous.capture);
     if is_new {
-        imported_count = import_commit(&mut worktree, &repository, commit.as_deref())?;
+        imported_count = import_commit(
+            &mut worktree,
+            &repository,
+            commit.as_deref(),
+            previous_capture,
+        )?;
     } else if !worktree.load_state()?.has_joined() {
         join_at_commit(&mut worktree, &repository, MAIN_BRANCH)?;
     }
     if let Some(previous) = &mut previous {
         worktree.continue_conversations(previous)?;
         worktree.capture.inherit_ignore_rules(&previous.capture)?;
-        worktree
-            .capture
-            .note_preexisting_paths(Some(&previous.capture))?;
+        if !is_new {
+            worktree
+                .capture
+                .note_preexisting_paths(Some(&previous.capture))?;
+        }
     }
     worktree.open_recorder()?.verify_index()?;
     worktree.get_layout().activate()?;
@@ -122,8 +130,15 @@ fn import_commit(
     worktree: &mut Worktree,
     repository: &Repository,
     commit: Option<&str>,
+    previous: Option<&Capture>,
 ) -> Result<usize> {
-    let manifest = seed_checkout(worktree, Some(worktree.get_store()), repository, commit)?;
+    let manifest = seed_checkout(
+        worktree,
+        Some(worktree.get_store()),
+        repository,
+        commit,
+        previous,
+    )?;
     let file_count = manifest.len();
     let mut recorder = worktree.open_recorder()?;
     recorder.join_branch(MAIN_BRANCH, Frontier::default(), true)?;
@@ -158,7 +173,7 @@ fn join_at_commit(worktree: &mut Worktree, repository: &Repository, branch: &str
             });
         }
     };
-    seed_checkout(worktree, None, repository, commit.as_deref())?;
+    seed_checkout(worktree, None, repository, commit.as_deref(), None)?;
     let mut recorder = worktree.open_recorder()?;
     recorder.join_branch(branch, base, false)?;
     // Uncommitted changes may be the thread's own, from before the directory's state was deleted.
@@ -170,14 +185,15 @@ fn seed_checkout(
     store: Option<&Store>,
     repository: &Repository,
     commit: Option<&str>,
+    previous: Option<&Capture>,
 ) -> Result<Vec<ManifestEntry>> {
     let capture = &worktree.capture;
-    let manifest = load_commit(capture, store, repository, commit)?;
+    let manifest = load_commit(capture, store, repository, commit, previous)?;
     capture
         .get_database()
         .save_copy(&capture.get_layout().get_seed_database_path())?;
     capture.confirm_seeded_head()?;
-    capture.note_preexisting_paths(None)?;
+    capture.note_preexisting_paths(previous)?;
     Ok(manifest)
 }
 
@@ -284,6 +300,7 @@ pub(crate) fn load_commit(
     store: Option<&Store>,
     repository: &Repository,
     commit: Option<&str>,
+    previous: Option<&Capture>,
 ) -> Result<Vec<ManifestEntry>> {
     let mut entries = commit.map_or(Ok(Vec::new()), |commit| repository.list_tree(commit, &[]))?;
     entries.retain(|entry| is_recordable_path(&entry.path));
@@ -302,6 +319,7 @@ pub(crate) fn load_commit(
                 .iter()
                 .map(|file| (&*file.path, create_entry(file))),
         ),
+        previous,
     )?;
     Ok(manifest)
 }

@@ -203,9 +203,10 @@ impl Database {
 
     /// Erases the earlier versions of all pages.
     pub(super) fn truncate_log(&self) -> Result<()> {
+        // A passive checkpoint does the fsyncs without blocking hooks.
         Ok(self
             .connection
-            .execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
+            .execute_batch("PRAGMA wal_checkpoint(PASSIVE); PRAGMA wal_checkpoint(TRUNCATE)")?)
     }
 
     pub(super) fn add_ignored_paths(&self, paths: &[String]) -> Result<()> {

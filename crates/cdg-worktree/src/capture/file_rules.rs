@@ -93,8 +93,8 @@ impl Capture {
     }
 
     /// Returns the current rules, and applies changes of git's index to the file index. The caller
-    /// holds the scan lock.
-    pub(super) fn refresh_rules(&self) -> Result<FileRules> {
+    /// holds the scan lock, unless the directory is not active yet.
+    pub(crate) fn refresh_rules(&self) -> Result<FileRules> {
         // This changes the fingerprint of the rules, and so comes first.
         if let Some(repository) = self.get_checkout() {
             repository.track_command_time();

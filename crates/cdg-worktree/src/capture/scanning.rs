@@ -27,6 +27,10 @@ const UNSETTLED_GIT_KEY: &str = "unsettled_git";
 const SKIPPED_PATHS_KEY: &str = "skipped_paths";
 /// The paths that the next complete scan inspects, although no notification may name them.
 const REQUESTED_PATHS_KEY: &str = "requested_paths";
+/// For each unsettled path, the number of consecutive scans that have left it out.
+const DELAY_COUNTS_KEY: &str = "delay_counts";
+/// A file that stays open, such as a log, delays other changes by at most this many scans.
+const MAX_DELAY_COUNT: u8 = 4;
 const MAX_SCAN_ATTEMPT_COUNT: usize = 3;
 const MAX_CONVERSION_BATCH_BYTES: usize = 128 << 20;
 /// A creation or removal is recorded only if it lasts this long. `sed -i` and editors pass through
@@ -115,12 +119,26 @@ impl DiskChange {
 }
 
 impl Capture {
-    /// Fills the index with the files that git checked out from `commit`.
-    pub fn seed_index(&self, commit: Option<&str>, entries: &[(&str, IndexEntry)]) -> Result<()> {
+    /// Fills the index with the files that git checked out from `commit`. Those that are equal in the
+    /// directory's `previous` thread keep their fingerprints, so that no scan reads them again.
+    pub fn seed_index(
+        &self,
+        commit: Option<&str>,
+        entries: &[(&str, IndexEntry)],
+        previous: Option<&Capture>,
+    ) -> Result<()> {
         let mut index = IndexEditor::new(&self.database);
-        entries
-            .iter()
-            .try_for_each(|(path, entry)| index.insert_entry(path, *entry))?;
+        let mut previous_index = previous.map(|previous| IndexEditor::new(&previous.database));
+        for &(path, mut entry) in entries {
+            if let Some(previous_index) = &mut previous_index
+                && let Some(known) = previous_index
+                    .get_entry(path)?
+                    .filter(|known| known.has_same_content(&entry))
+            {
+                (entry.fingerprint, entry.disk_digest) = (known.fingerprint, known.disk_digest);
+            }
+            index.insert_entry(path, entry)?;
+        }
         self.database.run_transaction(|| {
             self.database
                 .set_value(GIT_STATE_KEY, &GitState::from_commit(commit))?;
@@ -283,17 +301,17 @@ impl Capture {
     }
 
     /// Both halves of a move must be in one scan. If a file is being written, lists the paths that
-    /// may belong to one move with it, which then wait for one more scan.
+    /// may belong to one move with it, which then wait for a later scan.
     fn list_unsettled_moves(&self, scan: &Scan, is_call_end: bool) -> Result<BTreeSet<String>> {
         let is_creation = |change: &DiskChange| change.old_entry.is_none();
         if !scan.changes.iter().any(is_creation) {
             return Ok(BTreeSet::new());
         }
-        let (delayed_paths, root) = (self.list_requested_paths()?, self.open_root()?);
+        let (delay_counts, root) = (self.load_delay_counts()?, self.open_root()?);
         let changes = scan
             .changes
             .iter()
-            .filter(|change| !delayed_paths.contains(&change.path));
+            .filter(|change| delay_counts.get(&change.path) != Some(&MAX_DELAY_COUNT));
         if !changes.clone().any(is_creation)
             || changes.clone().all(|change| change.is_settled(&root))
         {
@@ -536,6 +554,17 @@ impl Capture {
     pub(super) fn save_index(&self, mut state: DiskState) -> Result<()> {
         if state.is_complete {
             self.database.set_value(GIT_STATE_KEY, &state.new_git)?;
+            let old_counts = self.load_delay_counts()?;
+            let counts = state.unsettled_paths.iter().map(|path| {
+                (
+                    path,
+                    old_counts
+                        .get(path)
+                        .map_or(1, |count| MAX_DELAY_COUNT.min(count + 1)),
+                )
+            });
+            self.database
+                .set_value(DELAY_COUNTS_KEY, &BTreeMap::from_iter(counts))?;
             self.get_checkout()
                 .into_iter()
                 .for_each(Repository::reset_listing_time);
@@ -552,6 +581,13 @@ impl Capture {
             self.database.set_value(SKIPPED_PATHS_KEY, &state.skipped)?;
         }
         IndexEditor::with_records(&self.database, state.records).save()
+    }
+
+    fn load_delay_counts(&self) -> Result<BTreeMap<String, u8>> {
+        Ok(self
+            .database
+            .get_value(DELAY_COUNTS_KEY)?
+            .unwrap_or_default())
     }
 
     fn list_requested_paths(&self) -> Result<BTreeSet<String>> {
