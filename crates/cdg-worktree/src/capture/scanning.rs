@@ -215,6 +215,9 @@ impl Capture {
                 &self.database.read_directories(&scope)?,
                 &exclusions,
             )?;
+            if scan.has_concurrent_rename && attempt_count <= MAX_SCAN_ATTEMPT_COUNT {
+                continue;
+            }
             let creations = scan
                 .changes
                 .iter()

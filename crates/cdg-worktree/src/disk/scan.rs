@@ -80,6 +80,8 @@ pub struct Scan {
     pub ignored_paths: Vec<String>,
     /// When a name last changed in a directory that was listed.
     pub rename_time_ms: u64,
+    /// Whether a name changed in a directory while it was read, so that half of a move may be missing.
+    pub has_concurrent_rename: bool,
 }
 
 /// What a scan leaves out when it finds a new name.
@@ -175,6 +177,14 @@ impl Scanner<'_> {
             directory.check_names(&mut record)?;
             let mut scan = self.scan.lock();
             scan.rename_time_ms = scan.rename_time_ms.max(metadata.get_change_time_ms());
+        }
+
+        if directory.is_modified
+            && handle
+                .get_metadata()
+                .is_ok_and(|later| later.get_fingerprint() != metadata.get_fingerprint())
+        {
+            self.scan.lock().has_concurrent_rename = true;
         }
 
         let scan_child = |name: &String| {

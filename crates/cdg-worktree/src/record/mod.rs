@@ -229,6 +229,17 @@ impl<'a> Recorder<'a> {
             let path_base = self.state.path_bases.get(&change.path).cloned();
             groups.entry(path_base).or_default().push(change);
         }
+        // Text may have moved from a later group to an earlier one.
+        for (path_base, changes) in groups.iter().skip(1) {
+            let base = self.restrict_to_branch(path_base.clone().unwrap_or_default())?;
+            let updates = files::plan_updates(self.replica.get_document(), &base, changes)?;
+            let group = ChangeGroup {
+                base: &base,
+                time_ms,
+                is_checkout: matches!(origin, Origin::Git(_)),
+            };
+            self.index_removals(&group, &updates)?;
+        }
         for (path_base, changes) in groups {
             let (kind, base) = match path_base {
                 Some(base) => (BaseKind::Paths, self.restrict_to_branch(base)?),

@@ -83,6 +83,15 @@ impl Recorder<'_> {
         })
     }
 
+    /// Makes the text that `updates` will remove an origin for changes that are recorded before them.
+    pub(super) fn index_removals(
+        &mut self,
+        group: &ChangeGroup<'_>,
+        updates: &[FileUpdate],
+    ) -> Result<()> {
+        self.use_origin_finder(|finder| group.index_removed_lines(finder, updates).map(drop))
+    }
+
     /// As [`Self::assign_origins`], for `updates` at `base` that restore files of `source`.
     pub fn assign_restored_origins(
         &mut self,

@@ -155,3 +155,22 @@ fn a_stale_save_keeps_a_merged_change_and_follows_a_rename() {
     );
     checkout.run_failing("show HEAD:tax.py");
 }
+
+#[test]
+fn text_that_a_stale_save_moves_to_another_file_keeps_its_cause() {
+    let (checkout, line) = (
+        Checkout::create_thread(),
+        "from decimal import Decimal, ROUND_HALF_UP\n",
+    );
+    checkout
+        .start_agent("claude")
+        .run_edit("t1", "tax.py", "RATE", &format!("{line}RATE"));
+    checkout
+        .create_fork("fork")
+        .run_shell("echo '# end' >> tax.py");
+    checkout.run_cdg("merge fork");
+    checkout.write_file("tax.py", TAX_SOURCE);
+    checkout.write_file("other.py", line);
+    assert_eq!(checkout.list_causes("other.py:1:1"), ["tool: Edit"]);
+    assert!(checkout.run_cdg("show HEAD:tax.py").ends_with("# end\n"));
+}
