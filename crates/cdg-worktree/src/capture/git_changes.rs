@@ -382,7 +382,11 @@ impl<'a> Evidence<'a> {
             sources.extend(
                 ranked
                     .into_iter()
-                    .filter(|((_, saved), content)| content.as_ref() != Some(saved))
+                    // The file may have been touched, or edited and reverted, after git wrote it.
+                    .filter(|((entry, saved), content)| {
+                        content.as_ref() != Some(saved)
+                            || self.repository.is_indexed_since(&entry.path, self.old)
+                    })
                     .map(|((entry, _), content)| FileChange {
                         path: entry.path.clone(),
                         content,

@@ -180,7 +180,8 @@ impl Capture {
         scope: &Scope,
         written_paths: Option<&[String]>,
     ) -> Result<DiskState> {
-        let is_call_end = written_paths.is_some();
+        // A later scan would lose the cause of a call's edits, and a command needs them at once.
+        let is_urgent = written_paths.is_some() || matches!(scope, Scope::All);
         let written_paths = written_paths.unwrap_or_default();
         let preexisting_paths = self.list_preexisting_paths()?;
         if written_paths
@@ -244,7 +245,7 @@ impl Capture {
                     self.find_removal_time(&scan, times.listing_time_ms, written_paths)?,
                 ))
             });
-            let state = self.select_changes(scan, &rules, written_paths, is_call_end)?;
+            let state = self.select_changes(scan, &rules, written_paths, is_urgent)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
             let latest_git = self.refresh_git_state(&new_git)?;
             if latest_git == new_git || attempt_count > MAX_SCAN_ATTEMPT_COUNT {
@@ -304,8 +305,8 @@ impl Capture {
     }
 
     /// Both halves of a move must be in one scan. If a file is being written, lists the paths that
-    /// may belong to one move with it, which then wait for a later scan.
-    fn list_unsettled_moves(&self, scan: &Scan, is_call_end: bool) -> Result<BTreeSet<String>> {
+    /// may belong to one move with it, which then wait for a later scan. If `is_urgent`, only removals wait.
+    fn list_unsettled_moves(&self, scan: &Scan, is_urgent: bool) -> Result<BTreeSet<String>> {
         let is_creation = |change: &DiskChange| change.old_entry.is_none();
         if !scan.changes.iter().any(is_creation) {
             return Ok(BTreeSet::new());
@@ -320,15 +321,35 @@ impl Capture {
         {
             return Ok(BTreeSet::new());
         }
-        // The text that a call has written would lose its cause in a later scan.
-        if is_call_end
+        if is_urgent
             && changes
                 .clone()
                 .any(|change| is_creation(change) && change.is_settled(&root))
         {
             return Ok(BTreeSet::new());
         }
-        let changes = changes.filter(|change| !is_call_end || change.file.is_none());
+        let read_creation_time = |change: &DiskChange| {
+            self.layout
+                .get_root()
+                .join(&change.path)
+                .symlink_metadata()
+                .ok()?
+                .created()
+                .ok()
+        };
+        let min_time = changes
+            .clone()
+            .filter(|change| is_creation(change))
+            .filter_map(read_creation_time)
+            .min();
+        // A file that has taken the old path is newer than the moved one, unless that was saved since.
+        let is_new = |change| {
+            read_creation_time(change).is_none_or(|time| {
+                Some(time + Duration::from_millis(OPEN_FILE_IDLE_MS)) >= min_time
+            })
+        };
+        let changes =
+            changes.filter(|change| change.file.is_none() || (!is_urgent && is_new(change)));
         Ok(changes.map(|change| change.path.clone()).collect())
     }
 
@@ -339,10 +360,10 @@ impl Capture {
         mut scan: Scan,
         rules: &FileRules,
         written_paths: &[String],
-        is_call_end: bool,
+        is_urgent: bool,
     ) -> Result<DiskState> {
         let (mut unsettled_paths, mut refused_paths) = (
-            self.list_unsettled_moves(&scan, is_call_end)?,
+            self.list_unsettled_moves(&scan, is_urgent)?,
             BTreeSet::new(),
         );
         for copy in list_temporary_copies(self.layout.get_root(), &scan, written_paths) {

@@ -172,6 +172,21 @@ impl Repository {
             || self.is_index_locked()
     }
 
+    /// Returns whether git's index has the metadata of a write to `path` that followed `state`.
+    pub(crate) fn is_indexed_since(&self, path: &str, state: &GitState) -> bool {
+        let read_time_ms = || {
+            let output = self.query(&["ls-files", "--debug", "--", path]).ok()??;
+            let (seconds, nanoseconds) = output
+                .split_once("\n  ctime: ")?
+                .1
+                .lines()
+                .next()?
+                .split_once(':')?;
+            Some(seconds.parse::<u64>().ok()? * 1000 + nanoseconds.parse::<u64>().ok()? / 1_000_000)
+        };
+        state.time_ms > 0 && read_time_ms() >= Some(state.time_ms)
+    }
+
     /// Returns whether `object` was a loose object, as staged content is, before `path` was written.
     pub(crate) fn had_loose_object(&self, object: &str, path: &str) -> bool {
         let (prefix, rest) = object.split_at(2);

@@ -114,7 +114,12 @@ impl Workflow {
 
     fn save_insertion(&mut self, index: usize, path: &str, text: &str, line: &str) {
         let text = self.insert_at_random(text, line);
-        self.save_file(index, path, &text, &format!("insert {line}"));
+        self.save_file(
+            index,
+            path,
+            &text,
+            &format!("insert {line} at {}", text.find(line).unwrap()),
+        );
         self.expectations[index].add_line(line);
     }
 
@@ -150,7 +155,7 @@ impl Workflow {
                 index,
                 &path,
                 &text.replace(line, ""),
-                &format!("delete {}", line.trim_end()),
+                &format!("delete {} at {}", line.trim_end(), text.find(line).unwrap()),
             );
             self.expectations[index].remove_line(line.trim_end());
             line.trim_end().to_owned()

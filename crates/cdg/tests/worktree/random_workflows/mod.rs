@@ -2,7 +2,7 @@
 //! doubled, garbled, leaked or linked to a wrong message.
 //!
 //! `CDG_FIRST_SEED`, `CDG_SEED_COUNT` and `CDG_THREAD_COUNT` select other seeds. A seed fixes the
-//! actions, but not the timing of watchers and kills.
+//! actions, but not the timing of watchers and kills. `CDG_KEEP_FAILURES` keeps the checkouts of failed seeds.
 
 mod editing;
 mod git_commands;
@@ -251,6 +251,13 @@ fn run_seed(endpoint: &Endpoint, seed: u64) -> Result<(), String> {
     let mut workflow = Workflow::start(endpoint, seed);
     catch_unwind(AssertUnwindSafe(|| workflow.run_steps())).map_err(|panic| {
         let reason = panic.downcast_ref::<String>().cloned().unwrap_or_default();
+        if std::env::var_os("CDG_KEEP_FAILURES").is_some() {
+            workflow.log_step(
+                0,
+                format!("kept in {}", workflow.checkouts[0].root.display()),
+            );
+            std::mem::forget(workflow.upstream.clone());
+        }
         format!("{reason}\n  {}", workflow.log.join("\n  "))
     })
 }
