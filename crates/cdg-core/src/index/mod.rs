@@ -5,6 +5,7 @@ mod files;
 mod ingestion;
 mod register;
 mod runs;
+mod sequence_list;
 mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -12,6 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::FileNumber;
+use super::sequence_list::SequenceList;
 
 /// A new dependent of an actor is compared with this many of its latest ones.
 const COMPARED_DEPENDENT_COUNT: usize = 16;
@@ -69,7 +70,7 @@ impl RunRecord {
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 struct ActorRuns {
     /// The sequence number of each message.
-    messages: Vec<u32>,
+    messages: SequenceList,
     /// The first sequence number of each record.
     records: PagedVec<(u32, RunNumber)>,
     /// The other actors with a delta whose cause or parent is of this actor. They may repeat.
@@ -80,7 +81,9 @@ impl ActorRuns {
     /// Returns the number of messages and of records that start at or before `sequence`.
     fn count_started(&self, sequence: u32) -> (usize, usize) {
         (
-            self.messages.partition_point(|&start| start <= sequence),
+            self.messages
+                .as_slice()
+                .partition_point(|&start| start <= sequence),
             self.records
                 .partition_point(|&(start, _)| start <= sequence),
         )
@@ -196,7 +199,7 @@ impl RunTable {
         let actor = self.actors.get(&id.actor)?;
         let (message_count, record_count) = actor.count_started(id.sequence);
         let record_start = actor.records.get(record_count).map(|(start, _)| start);
-        let starts = actor.messages.get(message_count).into_iter();
+        let starts = actor.messages.as_slice().get(message_count).into_iter();
         starts.chain(record_start).min().copied()
     }
 
@@ -205,7 +208,7 @@ impl RunTable {
         let messages = self
             .actors
             .get(&actor)
-            .map_or(&[][..], |runs| &runs.messages);
+            .map_or(&[][..], |runs| runs.messages.as_slice());
         let messages = &messages[..messages.partition_point(|&start| start < sequences.end)];
         &messages[messages.partition_point(|&start| start < sequences.start)..]
     }

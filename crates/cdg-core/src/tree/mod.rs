@@ -161,6 +161,7 @@ impl Tree {
             }
         }
         tree.states.reserve(files.len());
+        tree.paths.reserve(files.len());
         for file in files {
             tree.update_state(file, index);
         }

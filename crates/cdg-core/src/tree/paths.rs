@@ -27,6 +27,10 @@ pub(crate) fn list_parent_directories(path: &str) -> impl Iterator<Item = &str> 
 }
 
 impl PathTable {
+    pub fn reserve(&mut self, path_count: usize) {
+        self.claims.reserve(path_count);
+    }
+
     pub fn add_claim(&mut self, path: &Arc<str>, file: FileId) {
         let files = self.claims.entry(path.clone()).or_default();
         files.insert(files.partition_point(|other| *other < file), file);

@@ -10,11 +10,19 @@ use serde_json::{Value, json};
 use super::{QueryReader, Result, truncate_text};
 
 const MAX_MARKED_CONFLICT_COUNT: usize = 500;
+/// A click waits for this query, so it marks fewer conflicts in a file that is longer than this.
+const LONG_FILE_LENGTH: u64 = 1_000_000;
+const MAX_LONG_FILE_CONFLICT_COUNT: usize = 20;
 const MAX_QUOTE_LENGTH: usize = 4000;
 
 impl QueryReader<'_> {
     pub(super) fn list_annotated_ranges(&mut self, version: &[DeltaId], path: &str) -> Result {
-        let (path, limit) = (Some(path), Some(MAX_MARKED_CONFLICT_COUNT));
+        let limit = match self.document.get_file_length(version, path, Unit::Scalar) {
+            Ok(LONG_FILE_LENGTH..) => MAX_LONG_FILE_CONFLICT_COUNT,
+            // Listing the conflicts reports any error that matters.
+            _ => MAX_MARKED_CONFLICT_COUNT,
+        };
+        let (path, limit) = (Some(path), Some(limit));
         let mut conflicts = self
             .document
             .list_conflicts(version, path, limit, Unit::Scalar)?;

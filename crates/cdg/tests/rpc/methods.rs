@@ -306,3 +306,41 @@ fn large_messages_files_and_batches_round_trip() {
         100_001
     );
 }
+
+#[test]
+fn lists_have_pages() {
+    let (_directory, mut replica) = create_replica(None);
+    let (message, mut comments) = (replica.append_prompt("Create"), Vec::new());
+    for name in ["a", "b", "c"] {
+        replica.request(
+            "create_file",
+            json!({"path": name, "text": name, "cause": message}),
+        );
+        let comment = json!({"path": name, "offset": 0, "length": 1, "text": name});
+        comments.push(replica.request("add_comment", comment)["comment"].take());
+        replica.request("create_branch", json!({"branch": name, "switch": false}));
+    }
+    for (method, field, expected) in [
+        ("list_files", "paths", json!(["b"])),
+        ("read_files", "files", json!({"b": "b"})),
+        ("list_branches", "branches", json!(["b"])),
+    ] {
+        assert_eq!(
+            replica.request(method, json!({"after": "a", "limit": 1}))[field],
+            expected
+        );
+    }
+    let changes = replica.request(
+        "list_changes",
+        json!({"message": message, "skip": 1, "limit": 1}),
+    );
+    assert_eq!(
+        changes["spans"],
+        json!([{"path": "b", "offset": 0, "length": 1}])
+    );
+    let page = replica.request("list_comments", json!({"after": comments[0], "limit": 1}));
+    assert_eq!(
+        page["comments"],
+        replica.request("list_comments", json!({"path": "b"}))["comments"]
+    );
+}

@@ -99,6 +99,8 @@ impl Effect {
 
 pub(super) struct EditMap {
     spans: Vec<EditSpan>,
+    /// The index of the first span of each slot, up to the last slot that has one.
+    slot_starts: Vec<usize>,
 }
 
 impl EditMap {
@@ -150,14 +152,17 @@ impl EditMap {
             }
             position += span.length;
         })?;
-        Ok(Self { spans })
+        let mut slot_starts = Vec::new();
+        for (index, span) in spans.iter().enumerate() {
+            slot_starts.resize(slot_starts.len().max(span.slot + 1), index);
+        }
+        Ok(Self { spans, slot_starts })
     }
 
     fn list_slots(&self, slots: RangeInclusive<usize>) -> &[EditSpan] {
-        let spans = &self.spans[self
-            .spans
-            .partition_point(|span| span.slot < *slots.start())..];
-        &spans[..spans.partition_point(|span| span.slot <= *slots.end())]
+        let get_start =
+            |slot: usize| (self.slot_starts.get(slot).copied()).unwrap_or(self.spans.len());
+        &self.spans[get_start(*slots.start())..get_start(slots.end() + 1)]
     }
 
     pub fn list_line_edits(&self, line: usize) -> &[EditSpan] {

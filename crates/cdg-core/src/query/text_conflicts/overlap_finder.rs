@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cdg_delta::ConflictRecord;
-use cdg_graph::{ActorId, DeltaId, Frontier, Graph};
+use cdg_graph::{ActorId, Clock, DeltaId, Frontier, Graph};
 use rustc_hash::FxHashMap;
 
 use super::edit_map::{EditMap, EditSpan, Effect};
@@ -176,6 +176,10 @@ impl OverlapFinder<'_> {
                 .get(index + 1)
                 .map_or(self.lines.get_count(), |next| next.lines.start);
             let Region { lines, sides } = &mut regions[index];
+            let clocks = sides
+                .iter()
+                .filter_map(|&side| self.graph.get_delta_clock(side));
+            let sides = &Vec::from_iter(clocks);
             while lines.start > min_line && self.is_changed_by_some(lines.start - 1, sides) {
                 lines.start -= 1;
             }
@@ -202,16 +206,13 @@ impl OverlapFinder<'_> {
     }
 
     /// Returns whether `line` has an edit that some of `sides` descend from, but not all.
-    fn is_changed_by_some(&self, line: usize, sides: &[DeltaId]) -> bool {
+    fn is_changed_by_some(&self, line: usize, sides: &[Clock]) -> bool {
         self.edits.list_line_edits(line).iter().any(|span| {
             let (start, end) = (
                 span.get_earliest_id().sequence,
                 span.get_latest_id().sequence + 1,
             );
-            let clocks = sides
-                .iter()
-                .filter_map(|&side| self.graph.get_delta_clock(side));
-            let mut counts = clocks.map(|clock| {
+            let mut counts = sides.iter().map(|&clock| {
                 self.graph
                     .get_included_count(clock, span.first_id.actor)
                     .clamp(start, end)
