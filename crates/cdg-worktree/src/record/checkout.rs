@@ -39,8 +39,10 @@ use crate::layout::LockKind;
 const RESULT_KEY: &str = "checkout";
 /// Bounds the file contents in memory.
 const MAX_BATCH_BYTES: usize = 256 << 20;
-/// The files that are merged and read together.
-const PARALLEL_READ_COUNT: usize = 256;
+/// The files that are read together. Edited ones share chunks, so each group may decode all of those.
+const MAX_GROUP_FILE_COUNT: usize = 16_384;
+/// Of those, the files whose content is a blob, which may be large.
+const MAX_GROUP_BLOB_COUNT: usize = 256;
 /// For more files than this, one sync of the file system is faster than one for each file.
 const MAX_FSYNC_COUNT: usize = 1000;
 
@@ -396,10 +398,7 @@ impl Recorder<'_> {
         let (document, target) = (self.replica.get_document(), &progress.checkout.target);
         let (mut writes, mut byte_count) = (Vec::new(), 0);
         while byte_count < MAX_BATCH_BYTES && !paths.is_empty() {
-            let group = paths
-                .split_off(..paths.len().min(PARALLEL_READ_COUNT))
-                .unwrap_or_default();
-            for (path, content) in read_contents(document, target, group)? {
+            for (path, content) in read_next_contents(document, target, paths)? {
                 let mut write = FileWrite::new(path, progress.index.get_entry(path)?, content);
                 let is_current = write
                     .expected
@@ -552,14 +551,17 @@ impl Recorder<'_> {
     }
 }
 
-/// Reads those of `paths` that are files in `version`.
-fn read_contents<'a>(
+/// Consumes a group of `paths`, and reads those of them that are files in `version`.
+fn read_next_contents<'a>(
     document: &mut Document,
     version: &Frontier,
-    paths: &[&'a String],
+    paths: &mut &[&'a String],
 ) -> Result<Vec<(&'a str, FileContent)>> {
     let (mut contents, mut edited_paths, mut modes) = (Vec::new(), Vec::new(), Vec::new());
-    for &path in paths {
+    while edited_paths.len() < MAX_GROUP_FILE_COUNT
+        && contents.len() < MAX_GROUP_BLOB_COUNT
+        && let Some(&path) = paths.split_off_first()
+    {
         match document.find_file(version, path)? {
             Some(entry) if entry.blob.or(entry.imported_blob).is_none() => {
                 edited_paths.push(path.as_str());
