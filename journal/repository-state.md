@@ -34,3 +34,10 @@ The last row is the price of reading git's configuration, index, reflog and stas
 
 Sharing the blobs alone left 580 kB for each thread. That was the file index of the thread that the directory had left: its rows were deleted,
 but the database had not been checkpointed.
+
+## Collecting shared blobs
+
+A store skips a blob that the shared store has, and names it in a later commit, so deleting in place races with every open store. A trash
+with a second phase would avoid a lock, but frees space only at the next collection. Instead each open store holds a shared lock of its
+directory. The collector copies the used blobs without a lock, and exchanges the directories only if it gets all locks and no store has
+changed. The cost is that a running watcher postpones the collection until its next start.

@@ -19,10 +19,6 @@ of git or of merging: it accepts whatever git writes, and checks only what cdg c
 **Wrong guesses.** Two lost links looked like a race with an open file, and were deterministic. The first rule for equal insertions
 would also have merged equal replacements of two adjacent lines, which loses one. It now does nothing if both sides delete there.
 
-**What the ledger exempts.** It scans after a rename, around the deletion of a line, and before a person's `git clean`, because the
-disk alone does not hold the evidence. It accepts two copies of a line from a copied checkout inside a reported conflict. It makes no
-edit within a line, since two of those give a mixed line and a conflict by design.
-
 **Planted bugs,** with 10 seeds each:
 
 | Bug | Failing seeds | Report |
@@ -46,18 +42,53 @@ found two more losses of this kind: no older version was remembered for a checko
 reached other checkouts. A creation with the exact old content of a committed path is now explained as that path's move. Other
 creations still rule it out, because a scan has only hashes of the removed files and cannot recognize an edited move.
 
-**Open fault.** Seed 3063 fails. A copy uploads an edit that was pending in the original, someone moves that line to another file,
+**A copied checkout.** Seed 3063 failed. A copy uploads an edit that was pending in the original, someone moves that line to another file,
 and then the original records the edit too. The first copy is deleted by then, so the second is not recognized, and the line is doubled.
 Matching deleted text as well would also delete an equal line that someone wrote independently, which is worse than a doubled one.
 
 ## A sweep of 1,800 seeds
 
 On 745be70, 1,793 seeds passed. Seed 540786 lost a line, because a rename after `git clean` made the clean count as `rm`; b1fa686
-fixes that. The other six are open, and their causes are inferred from their steps, not confirmed.
+fixes that. The other six had these causes; [duplicate-edits.md](duplicate-edits.md) has the design for the first two rows.
 
-| Seeds | Failure | Likely cause |
+| Seeds | Failure | Cause |
 | --- | --- | --- |
 | 520684, 531089, 521061 | A doubled line, or a deleted one that returns | A copied checkout records a pending line again after its first copy was moved or deleted |
 | 520818 | A doubled line | Two checkouts move lines of one file at once, and both diffs insert the same line |
-| 540886 | A doubled line, in one run of six | A sync that is killed during a rename |
-| 530645 | An agent's line has no recorded call | A stash and pop, a killed watcher, and a rename that reuses the path |
+| 530645 | An agent's line has no recorded call | The origin search knew a file only by its current path |
+| 540886 | A doubled line, in one run of six | Not found: it passed nine runs before any change. The first two rows of the next table fit its steps. |
+
+## A stricter ledger
+
+The ledger now checks that the checkouts of one branch are equal, that all of them and a new clone are equal on `main`, that nothing is
+left to upload or write, and that nobody leaves `main` before git can have written a file. It no longer accepts two copies inside a
+conflict, scans after every rename or before every deletion, or skips a stale save of a renamed file. At first 4% of the seeds failed.
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| A doubled file | A scan took the removal of a moved file while its new path was open, or overlapped the rename | The related changes wait, and an overlapping scan is repeated |
+| A doubled line | The bases of single files were joined without a merge check | They are reconciled like received tips |
+| A lost link | A paste was recorded before its cut, which had another base | All removals of a scan are indexed first |
+| A lost line | `git restore` and then a save of the same text hid git's write | The time in git's index counts as evidence |
+| A lost line | A stale save that moves a line was closest to a version before that line | The four closest versions are tested |
+
+Waiting for one scan was not enough, because two hooks can each meet an open file. Recognizing a moved file by its creation time failed,
+because a save by rename replaces it. Delaying every change made `blame` miss an edit beside an open log, so commands delay only removals.
+
+**What it still exempts,** because the disk holds no evidence or git gives the same result:
+
+- It scans around the deletion of a line that may be a remote change. With another edit, that has the bytes of a stale save.
+- It scans before a person's partial `git clean` that follows another listing, and between a rename and a git command that writes files.
+- It moves or deletes each line, and renames each file, once. It makes no edit within a line.
+
+## Stale saves and `git clean`, again
+
+Older bases were in the recorder's state, which every write saves, and so were limited to an hour, 64 files and 8 versions. They are now
+rows of the capture database, written with the checkout journal. That also replaced the separate lists for large and for killed checkouts.
+
+Access times were considered as evidence for stale saves, and not built. An unread file does not prove a stale save (`echo on > flag`),
+any `grep` makes a file read, and a save by rename discards the time.
+
+For `git clean`, the recorder now pairs removals with creations, since it has the content, so a new file no longer rules it out.
+`git status; git clean -f a` and `git status; rm a` differ only in the time of the last git command. Under `relatime` a file records
+every access only while its modification time is later, so that of `.git/config` is kept in the future.

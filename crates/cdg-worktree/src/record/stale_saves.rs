@@ -18,6 +18,8 @@ use crate::lineage::{is_stale_save, measure_distance};
 const MAX_TIP_COUNT: usize = 512;
 /// The search ends after this many consecutive versions that are farther from the saved text than a later one.
 const MAX_FARTHER_COUNT: usize = 8;
+/// A save that moves a line can be closer to a version before that line than to its own base.
+const MAX_CANDIDATE_COUNT: usize = 4;
 
 fn format_key(path: &str) -> String {
     format!("older_bases/{path}")
@@ -80,11 +82,11 @@ impl Recorder<'_> {
             source_digest.is_some() && content.as_text().map(compute_digest) == source_digest
         };
         let closest = match &current {
-            Some(current) if is_source(current) || current.as_text().is_none() => None,
-            _ => self.find_closest_base(path, bases, current.as_ref(), saved, is_source)?,
+            Some(current) if is_source(current) || current.as_text().is_none() => Vec::new(),
+            _ => self.list_closest_bases(path, bases, current.as_ref(), saved, is_source)?,
         };
         let older_text = closest
-            .as_ref()
+            .first()
             .and_then(|(_, older)| older.as_text())
             .unwrap_or_default();
         if attribution.has_informed_call(path, [older_text, current_text, saved_text]) {
@@ -102,7 +104,7 @@ impl Recorder<'_> {
                 older != saved && !match_renames(&[&older_file], &[&saved_file]).is_empty()
             }
         };
-        let Some((base, _)) = closest.filter(|(_, older)| is_stale(older)) else {
+        let Some((base, _)) = closest.into_iter().find(|(_, older)| is_stale(older)) else {
             return Ok(None);
         };
         let message = format!(
@@ -112,17 +114,17 @@ impl Recorder<'_> {
         Ok(Some(base))
     }
 
-    /// Returns the one of `bases` whose content `is_source`, or else is closest to `saved`.
-    fn find_closest_base(
+    /// Lists the one of `bases` whose content `is_source`, or else those closest to `saved`, closest first.
+    fn list_closest_bases(
         &mut self,
         path: &str,
         bases: Vec<Frontier>,
         current: Option<&FileContent>,
         saved: &FileContent,
         is_source: impl Fn(&FileContent) -> bool,
-    ) -> Result<Option<(Frontier, FileContent)>> {
+    ) -> Result<Vec<(Frontier, FileContent)>> {
         let (document, current_base) = (self.replica.get_document(), self.state.get_base(path));
-        let (mut closest, mut min_distance, mut farther_count) = (None, usize::MAX, 0);
+        let (mut closest, mut min_distance, mut farther_count) = (Vec::new(), usize::MAX, 0);
         for (index, base) in bases.into_iter().enumerate().rev() {
             // The directory may have left the branch of `base`, or its store may have been rolled back.
             if (farther_count < MAX_FARTHER_COUNT || index == 0)
@@ -133,7 +135,7 @@ impl Recorder<'_> {
                     read_content(document, &base, path)?.filter(|older| Some(older) != current)
             {
                 if is_source(&older) {
-                    return Ok(Some((base, older)));
+                    return Ok(vec![(base, older)]);
                 }
                 let distance = measure_distance(Some(&older), saved);
                 farther_count = if distance > min_distance {
@@ -141,11 +143,15 @@ impl Recorder<'_> {
                 } else {
                     0
                 };
-                if distance < min_distance {
-                    (closest, min_distance) = (Some((base, older)), distance);
-                }
+                min_distance = min_distance.min(distance);
+                closest.push((distance, (base, older)));
+                closest.sort_by_key(|(distance, _)| *distance);
+                closest.truncate(MAX_CANDIDATE_COUNT);
             }
         }
-        Ok(closest)
+        Ok(closest
+            .into_iter()
+            .map(|(_, candidate)| candidate)
+            .collect())
     }
 }

@@ -174,3 +174,17 @@ fn text_that_a_stale_save_moves_to_another_file_keeps_its_cause() {
     assert_eq!(checkout.list_causes("other.py:1:1"), ["tool: Edit"]);
     assert!(checkout.run_cdg("show HEAD:tax.py").ends_with("# end\n"));
 }
+
+#[test]
+fn a_stale_save_that_moves_the_line_of_an_earlier_remote_change_keeps_the_later_one() {
+    check_save(
+        ["a b c", "one a b c", "a b c one", "two a b c one"],
+        1,
+        |local| {
+            run_sync(local);
+            let remote = local.get_sibling("shop");
+            remote.replace_text(PATH, "a", "two\na");
+            [&remote, local].into_iter().for_each(run_sync);
+        },
+    );
+}
