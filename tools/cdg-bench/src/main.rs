@@ -14,6 +14,7 @@ mod fleet;
 mod git_merges;
 #[cfg(target_os = "linux")]
 mod link;
+mod live_replica;
 mod local_store;
 mod merge;
 mod model;
@@ -60,6 +61,8 @@ enum Command {
     Everyday(everyday::Arguments),
     /// Time saves to one store from many processes, downloads, and a store of single keystrokes
     LocalStore(local_store::Arguments),
+    /// Measure the memory of a replica that receives and reads millions of single saves
+    LiveReplica(live_replica::Arguments),
     /// Replay a git repository's commits as agent tasks, and check the prompt behind every character
     CommitLinks(commit_links::Arguments),
     /// Search for the graph shape that is slowest to merge
@@ -98,6 +101,7 @@ fn main() -> ExitCode {
         Command::Storm(arguments) => storm::run_command(&arguments),
         Command::Fleet(arguments) => fleet::run_command(&arguments),
         Command::Everyday(arguments) => everyday::run_command(&arguments),
+        Command::LiveReplica(arguments) => live_replica::run_command(&arguments),
         Command::LocalStore(arguments) => local_store::run_command(&arguments),
         Command::CommitLinks(arguments) => commit_links::run_command(&arguments),
         Command::Shapes(arguments) => shapes::run_command(&arguments),

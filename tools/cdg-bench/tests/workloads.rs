@@ -30,6 +30,12 @@ fn assert_failure(command: &mut Command, expected: &str) {
 }
 
 #[test]
+fn live_replica_reads_every_save() {
+    let report = run_benchmark("live-replica --saves 5000 --writers 5 --files 3");
+    assert_eq!(report["samples"][9]["saves"], 5000);
+}
+
+#[test]
 fn merge_matches_the_model_for_every_profile() {
     for profile in PROFILES {
         let report = run_benchmark(&format!(
