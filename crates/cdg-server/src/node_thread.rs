@@ -21,7 +21,7 @@ use crate::counters::Counters;
 use crate::forwarding::{RequestForwarder, RoutePublisher};
 use crate::inbox::{Event, Inbox, ShardReply, create_retry_refusal};
 use crate::peer::PeerLinks;
-use crate::turn_pacer::TurnPacer;
+use crate::turn_pacer::{ThreadGroup, TurnPacer};
 
 /// Waking a task from outside its runtime can cost a system call. Beyond this many in one turn,
 /// the node thread starts one task that wakes the others.
@@ -52,7 +52,7 @@ pub(crate) fn spawn_node_thread(
     inbox: Arc<Inbox>,
     counters: Arc<Counters>,
     peers: PeerLinks,
-    bulk_pacer: BulkPacer,
+    (bulk_pacer, turn_pacer): (BulkPacer, Arc<TurnPacer>),
     routes: RoutePublisher,
     forwarder: RequestForwarder,
 ) -> Result<oneshot::Receiver<Result<(), NodeError>>, ServerError> {
@@ -83,8 +83,8 @@ pub(crate) fn spawn_node_thread(
         forwarders: FxHashMap::from_iter([(None, forwarder.into())]),
     };
     let (sender, result) = oneshot::channel();
-    spawn_thread("cdg-node", || {
-        drop(sender.send(node_thread.run_event_loop()))
+    spawn_thread("cdg-node", move || {
+        drop(sender.send(node_thread.run_event_loop(&turn_pacer)))
     })?;
     Ok(result)
 }
@@ -123,11 +123,9 @@ pub(crate) fn spawn_thread(
 }
 
 impl NodeThread {
-    fn run_event_loop(mut self) -> Result<(), NodeError> {
-        let start_time = self.start_time;
+    fn run_event_loop(mut self, pacer: &TurnPacer) -> Result<(), NodeError> {
         let mut events = Vec::new();
         let mut timeout = Duration::ZERO;
-        let mut pacer = TurnPacer::default();
         loop {
             self.inbox.take_events(&mut events, timeout);
             let turn_start_time = Instant::now();
@@ -155,7 +153,8 @@ impl NodeThread {
                 .lock()
                 .record_sample(turn_duration);
             if !has_more_work {
-                thread::sleep(pacer.record_turn(start_time.elapsed()));
+                pacer.set_connection_count(self.outboxes.len());
+                pacer.wait_for_turn(ThreadGroup::Node);
             }
         }
     }

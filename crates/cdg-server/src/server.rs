@@ -27,6 +27,7 @@ use crate::peer::{PeerContext, PeerLinks, serve_peers};
 use crate::redaction::RedactionService;
 use crate::tls::Tls;
 use crate::transport::bind_listener;
+use crate::turn_pacer::{ThreadGroup, TurnPacer};
 use crate::viewer::ClusterThreads;
 use crate::worker::WorkerCommandFactory;
 use crate::{ServerError, Service};
@@ -63,8 +64,19 @@ pub fn run_server(
     let worker_count = std::thread::available_parallelism()
         .map_or(1, usize::from)
         .min(MAX_CLIENT_WORKER_COUNT);
-    let client_runtime = create_runtime("cdg-client", worker_count)?;
-    let peer_runtime = create_runtime("cdg-peer", PEER_WORKER_COUNT.min(worker_count))?;
+    let turn_pacer = Arc::new(TurnPacer::new());
+    let client_runtime = create_runtime(
+        "cdg-client",
+        worker_count,
+        turn_pacer.clone(),
+        ThreadGroup::Clients,
+    )?;
+    let peer_runtime = create_runtime(
+        "cdg-peer",
+        PEER_WORKER_COUNT.min(worker_count),
+        turn_pacer.clone(),
+        ThreadGroup::Peers,
+    )?;
     let client_listener = bind_service(config, Service::Client, &client_runtime)?;
     let peer_listener = bind_service(config, Service::Peer, &peer_runtime)?;
     let http_listener = bind_service(config, Service::Http, &client_runtime)?;
@@ -136,12 +148,13 @@ pub fn run_server(
     );
 
     let peers = PeerLinks::new(peer_context.clone(), peer_runtime.handle().clone());
+    let bulk_pacer = BulkPacer::new(u64::from(limits.bulk_window_mib.get()) * MIB as u64);
     let node_result = spawn_node_thread(
         node,
         inbox.clone(),
         counters,
         peers,
-        BulkPacer::new(u64::from(limits.bulk_window_mib.get()) * MIB as u64),
+        (bulk_pacer, turn_pacer),
         RoutePublisher::new(routes, config.node_id),
         forwarder,
     )?;
@@ -231,10 +244,16 @@ async fn hand_over_leadership(inbox: &Inbox) {
     tracing::info!(is_complete, duration_ms, "handed over leadership; stopping");
 }
 
-fn create_runtime(thread_name: &str, worker_count: usize) -> Result<Runtime, ServerError> {
+fn create_runtime(
+    thread_name: &str,
+    worker_count: usize,
+    pacer: Arc<TurnPacer>,
+    group: ThreadGroup,
+) -> Result<Runtime, ServerError> {
     Builder::new_multi_thread()
         .thread_name(thread_name)
         .worker_threads(worker_count)
+        .on_thread_park(move || pacer.wait_for_turn(group))
         .enable_all()
         .build()
         .map_err(ServerError::Thread)
