@@ -68,6 +68,14 @@ impl Group {
             timeout_ticks,
             ..
         } = self.election_timer;
+        // A slow leader may need seconds to finish its own handover.
+        let timeout_ticks = match context
+            .peers
+            .has_any_condition(self.raft.leader_id, Condition::SLOW)
+        {
+            true => timeout_ticks.min(HEARTBEAT_TICKS + 1),
+            false => timeout_ticks,
+        };
         // A degraded node leads only if no other replica does.
         let delay_ticks = if context.peers.can_lead(self.raft.id) {
             0

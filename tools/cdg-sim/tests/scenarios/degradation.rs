@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cdg_node::NodeId;
 use cdg_replication::{Condition, Conditions};
-use cdg_sim::cluster::Cluster;
+use cdg_sim::cluster::{Cluster, LinkState};
 use cdg_storage::Disk;
 
 use crate::support::*;
@@ -92,6 +92,30 @@ fn leader_that_pauses_repeatedly_hands_over_within_five_seconds() {
             Condition::SlowResponses
         );
     }
+}
+
+#[test]
+fn followers_replace_a_slow_leader_that_cannot_finish_its_handover() {
+    let (mut cluster, [slow, followers @ ..]) = start_group();
+    run_busy(&mut cluster, 5 * SECOND);
+    pause_repeatedly(&mut cluster, &[slow], SECOND * 6 / 5, SECOND / 50, 2);
+    // Without the acknowledgements of its last entries, the leader cannot start a handover.
+    for follower in followers {
+        cluster.set_link(follower, slow, LinkState::Cut);
+    }
+    run_busy(&mut cluster, SECOND / 100);
+    pause_repeatedly(&mut cluster, &[slow], SECOND * 6 / 5, SECOND / 50, 1);
+    assert_eq!(
+        get_conditions(&mut cluster, followers[0], slow),
+        Condition::SlowResponses
+    );
+    cluster.update_conditions(slow, |conditions| conditions.is_paused = true);
+    run_busy(&mut cluster, SECOND);
+    assert!(
+        list_leaders(&mut cluster)
+            .iter()
+            .any(|node| followers.contains(node))
+    );
 }
 
 #[test]
