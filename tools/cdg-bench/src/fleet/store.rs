@@ -26,6 +26,7 @@ struct Upload {
 #[derive(Clone, Copy, Default)]
 struct ActorState {
     length: u32,
+    acknowledged_length: u32,
     /// The scheduled time of the last received delta.
     scheduled_us: u64,
 }
@@ -201,13 +202,16 @@ impl ReplicaStore for CheckingStore<'_> {
             }
         }
         for &(actor, length) in &progress.acknowledged {
-            let is_acknowledged =
-                |upload: &mut Upload| upload.range.actor == actor && upload.range.end <= length;
-            while let Some(upload) = self.uploads.pop_front_if(is_acknowledged) {
-                let scheduled_us = upload.runs[0].header.time_ms;
-                self.acknowledged_times
-                    .extend((scheduled_us != UNSCHEDULED).then_some(scheduled_us));
-            }
+            let state = self.actors.entry(actor).or_default();
+            state.acknowledged_length = state.acknowledged_length.max(length);
+        }
+        let is_acknowledged = |upload: &mut Upload| {
+            upload.range.end <= self.actors[&upload.range.actor].acknowledged_length
+        };
+        while let Some(upload) = self.uploads.pop_front_if(is_acknowledged) {
+            let scheduled_us = upload.runs[0].header.time_ms;
+            self.acknowledged_times
+                .extend((scheduled_us != UNSCHEDULED).then_some(scheduled_us));
         }
         if new_count > 0 && self.uploads.is_empty() && std::mem::take(&mut self.has_blob_content) {
             self.blobs
@@ -246,5 +250,31 @@ impl ReplicaStore for CheckingStore<'_> {
             self.add_blob(id, content);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cdg_delta::Role;
+
+    use super::*;
+    use crate::workload::ActorLog;
+
+    #[test]
+    fn actors_may_be_acknowledged_in_any_order() {
+        let mut store = CheckingStore::new(None);
+        for number in [1, 2] {
+            let mut log = ActorLog::new(ActorId(number), Default::default(), "main");
+            log.add_message(Role::User, "text");
+            store.save_upload(log.take_runs(), number).unwrap();
+        }
+        let acknowledged = vec![(ActorId(2), 1), (ActorId(1), 1)];
+        store
+            .commit_progress(&Progress {
+                acknowledged,
+                ..Progress::default()
+            })
+            .unwrap();
+        assert_eq!(store.acknowledged_times, [1, 2]);
     }
 }
