@@ -519,6 +519,7 @@ impl Engine {
         let level = storage.get_space_level();
         replication.set_store_stalled(storage.is_stalled());
         replication.set_transfers_paused(storage.is_congested());
+        replication.set_spare_disk_space(storage.has_spare_space());
         replication.set_condition(Condition::LowDiskSpace, level >= SpaceLevel::Low);
         replication.set_condition(Condition::FullDisk, level == SpaceLevel::Full);
     }
@@ -545,7 +546,8 @@ impl Engine {
     fn apply_cluster_status(&mut self) {
         self.publish_cluster_identity();
         let status = self.replication.get_status();
-        if status.is_healthy {
+        // A rebuild may need the space of the quarantined files to finish.
+        if status.is_healthy || (status.is_writable && !self.store.storage.has_spare_space()) {
             self.store.storage.remove_quarantined_files();
         }
         for shard_status in status.shards {

@@ -193,6 +193,19 @@ fn corruption_at_start_is_repaired() {
 }
 
 #[test]
+fn a_rebuild_gets_the_space_of_the_quarantined_files() {
+    let mut cluster = start_with_entries(3, 50);
+    let disk = cluster.disks[&1].clone();
+    let manifest = disk.create_file("manifest").unwrap();
+    manifest.write_at(0, &vec![1; 1 << 20]).unwrap();
+    disk.set_capacity(1 << 30);
+    disk.set_capacity((1 << 30) - disk.get_space().unwrap().available_bytes + (48 << 10));
+    cluster.start_node(1).unwrap();
+    assert!(has_quarantined_files(&disk));
+    wait_for_entries(&mut cluster, 50);
+}
+
+#[test]
 fn a_node_without_peers_stops_on_corruption_and_keeps_its_files() {
     let mut cluster = start_with_entries(1, 50);
     corrupt_segments(&cluster.disks[&1]);

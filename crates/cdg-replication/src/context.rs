@@ -57,6 +57,7 @@ pub(crate) struct Context {
     /// Bytes that this node has proposed as a serving leader and not yet applied.
     pub unapplied_bytes: usize,
     pub is_store_stalled: bool,
+    pub has_spare_disk_space: bool,
     /// Ticks since the disk was last idle or made progress.
     pub stalled_ticks: u64,
 
@@ -95,6 +96,7 @@ impl Context {
             forced_recovery: None,
             unapplied_bytes: 0,
             is_store_stalled: false,
+            has_spare_disk_space: true,
             stalled_ticks: 0,
             handover_budget: usize::MAX,
             lagging_nodes: BTreeMap::new(),

@@ -29,6 +29,8 @@ use crate::store::{FlushJob, FrozenMemtable, Layout, LayoutMetadata, Scrubber, S
 /// Writes stall at this layer count, because the cost of a read is proportional to it.
 const MAX_LAYER_COUNT: usize = 64;
 const CONGESTED_LAYER_COUNT: usize = 40;
+/// Free space below this fraction of the stored data is needed for uploads and compactions.
+const SPARE_SPACE_DIVISOR: u64 = 6;
 /// Below this layer count, compactions run at their lowest rate during a checkpoint.
 const YIELDING_LAYER_COUNT: usize = 32;
 
@@ -54,6 +56,7 @@ pub struct Storage {
     removing_file_count: usize,
     quarantined_files: Vec<FileName>,
     space_level: SpaceLevel,
+    has_spare_space: bool,
     metrics: StorageMetrics,
 }
 
@@ -169,6 +172,7 @@ impl Storage {
             removing_file_count: 0,
             quarantined_files,
             space_level: SpaceLevel::Sufficient,
+            has_spare_space: true,
             metrics: StorageMetrics::default(),
         };
         storage.measure_space();
@@ -233,6 +237,11 @@ impl Storage {
         }
     }
 
+    /// Returns whether the disk has space for data that the cluster can do without.
+    pub fn has_spare_space(&self) -> bool {
+        self.has_spare_space
+    }
+
     /// Returns whether background writes should pause, because [`Self::is_stalled`] is near.
     pub fn is_congested(&self) -> bool {
         self.store.get_memtable_bytes() >= self.config.memtable_bytes
@@ -288,8 +297,9 @@ impl Storage {
             worker.delay_ticks = worker.delay_ticks.saturating_sub(1);
         }
         self.scrubber.handle_tick(&self.store.layout);
-        self.store.layout.handle_tick();
+        self.store.layout.handle_tick(self.space_level);
         self.measure_space();
+        self.update_spare_space();
         self.compaction_pacer
             .set_backlog(self.compute_compaction_backlog());
     }
@@ -375,6 +385,15 @@ impl Storage {
         self.space_level = self
             .space_level
             .compute_next(space.available_bytes, self.config.reserve_bytes as u64);
+    }
+
+    /// Visits every segment, so it runs only once in a tick.
+    fn update_spare_space(&mut self) {
+        let segments = self.store.layout.list_segments();
+        let stored_bytes: u64 = segments.map(Segment::get_byte_count).sum();
+        let min_spare_bytes =
+            (stored_bytes / SPARE_SPACE_DIVISOR).max(2 * self.config.reserve_bytes as u64);
+        self.has_spare_space = self.metrics.disk_available_bytes >= min_spare_bytes;
     }
 
     fn schedule_retry(&mut self, job: Job) {

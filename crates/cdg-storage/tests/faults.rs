@@ -440,3 +440,18 @@ fn deleted_shards_wait_for_one_erasure_but_delay_no_other() {
     run_checkpoint(&mut storage);
     assert!(!disk.contains_bytes(&create_value(2)));
 }
+
+#[test]
+fn a_deleted_shard_is_erased_at_once_when_disk_space_is_low() {
+    let disk = SimulatedDisk::default();
+    let (mut storage, _) = open_storage(&disk).unwrap();
+    storage.get_store().put(0, create_key(0), create_value(0));
+    run_checkpoint(&mut storage);
+    disk.set_capacity(1 << 30);
+    disk.set_capacity((1 << 30) - disk.get_space().unwrap().available_bytes + (48 << 10));
+    storage.get_store().delete_shard(0);
+    (0..2).for_each(|_| storage.handle_tick());
+    assert!(storage.is_checkpoint_required());
+    run_checkpoint(&mut storage);
+    assert!(!disk.contains_bytes(&create_value(0)));
+}

@@ -24,7 +24,7 @@ use crate::context::Context;
 use crate::format::packet::{Chunk, Message, TransferOffer};
 use crate::history::{History, get_epoch};
 use crate::replica_set::LogPosition;
-use crate::{JournalCursor, KeyRange, NodeId, Output, TransferRange};
+use crate::{JournalCursor, KeyRange, MemberState, NodeId, Output, TransferRange};
 
 /// The interval at which a receiver asks whether a requested chunk is still in transit.
 const CHUNK_POLL_TICKS: u64 = 20;
@@ -331,6 +331,7 @@ impl Group {
         let Some(range) = progress
             .get_next_range()
             .filter(|_| !self.must_preserve_disk_space(context))
+            .filter(|_| context.has_spare_disk_space || !self.is_replacing_lost_node(context))
         else {
             return false;
         };
@@ -355,6 +356,13 @@ impl Group {
             };
         }
         true
+    }
+
+    fn is_replacing_lost_node(&self, context: &Context) -> bool {
+        self.replicas.learners.contains(&self.raft.id)
+            && context.membership.list_peers().any(|(node, member)| {
+                member.state == MemberState::Lost && self.replicas.contains(node)
+            })
     }
 
     /// Ends the request `id`, if it is outstanding. The transfer then waits for a source.

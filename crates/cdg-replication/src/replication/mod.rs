@@ -354,6 +354,12 @@ impl Replication {
         self.context.is_store_stalled = is_stalled;
     }
 
+    /// Without spare disk space, the node does not copy the replicas of a lost node.
+    pub fn set_spare_disk_space(&mut self, has_spare_space: bool) {
+        let had_spare_space = mem::replace(&mut self.context.has_spare_disk_space, has_spare_space);
+        self.needs_transfer_scheduling |= has_spare_space && !had_spare_space;
+    }
+
     /// Pauses incoming transfers, so that they never make the store stall live writes.
     pub fn set_transfers_paused(&mut self, is_paused: bool) {
         let was_paused = mem::replace(&mut self.transfer_scheduler.is_paused, is_paused);

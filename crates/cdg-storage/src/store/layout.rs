@@ -18,8 +18,8 @@ use super::tombstone::RangeTombstone;
 use crate::config::StorageConfig;
 use crate::error::{Damage, Result};
 use crate::file::Directory;
-
 use crate::segment::{Segment, SegmentMetadata};
+use crate::space::SpaceLevel;
 
 /// The size ratio between adjacent tiers, and the number of layers that fills a tier.
 const TIER_FACTOR: u64 = 4;
@@ -161,8 +161,11 @@ impl Layout {
         self.damage_generation
     }
 
-    pub fn handle_tick(&mut self) {
-        if self.erasure_delay_ticks == 1 || self.tombstones.len() > MAX_DELAYED_TOMBSTONE_COUNT {
+    pub fn handle_tick(&mut self, space_level: SpaceLevel) {
+        if self.erasure_delay_ticks == 1
+            || space_level != SpaceLevel::Sufficient
+            || self.tombstones.len() > MAX_DELAYED_TOMBSTONE_COUNT
+        {
             let tombstones = Arc::make_mut(&mut self.tombstones).iter_mut();
             tombstones.for_each(|tombstone| tombstone.is_due = true);
         }

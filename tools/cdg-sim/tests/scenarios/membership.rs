@@ -3,7 +3,7 @@
 use cdg_node::{ClusterStatus, MembershipChange};
 use cdg_replication::{MemberState, MembershipError};
 use cdg_sim::cluster::{ClusterOptions, StopMode, format_address};
-use cdg_storage::SimulatedDisk;
+use cdg_storage::{Disk, SimulatedDisk};
 
 use crate::support::*;
 
@@ -105,6 +105,31 @@ fn replicas_of_a_lost_node_are_created_again_and_move_back() {
         assert_recovers_with_keys(&mut cluster, &["key"]);
         assert_even_load(&wait_until_healthy(&mut cluster));
     }
+}
+
+#[test]
+fn replicas_of_a_lost_node_wait_for_spare_disk_space() {
+    let mut cluster = start_cluster(create_options(4, 16));
+    for node in 1..=3 {
+        // The free space is between the reserve and twice the reserve.
+        cluster.inject_disk_error(node, |disk| {
+            let file = disk.create_file("unrelated").unwrap();
+            disk.set_capacity(20 << 20);
+            let available_bytes = disk.get_space().unwrap().available_bytes;
+            file.set_length(available_bytes - (120 << 10)).unwrap();
+        });
+    }
+    cluster.stop_node(4, StopMode::PowerLoss);
+    cluster.run_for(TIMEOUT);
+    let status = get_status(&mut cluster, 1);
+    assert_eq!(status.nodes[3].state, MemberState::Lost);
+    assert!(status.is_writable && !status.is_healthy);
+
+    for node in 1..=3 {
+        cluster.inject_disk_error(node, |disk| disk.set_capacity(40 << 20));
+    }
+    cluster.run_for(TIMEOUT);
+    assert!(get_status(&mut cluster, 1).is_healthy);
 }
 
 #[test]
