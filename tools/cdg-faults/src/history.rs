@@ -58,17 +58,40 @@ pub enum Action {
     },
     /// `cdg clone` produced files with these hashes. An empty file has `None`.
     CloneBlobs(BTreeMap<String, Option<String>>),
+    Checkout(StoreId, CheckoutAction),
     BackUp,
     /// All nodes have exited, and the latest backup replaces their data.
     Restore,
     /// The redacted texts that remain in the files of the healthy cluster's nodes.
     SearchNodes(BTreeSet<String>),
-    /// The redacted texts that remain in replicas which synced after the redaction was acknowledged.
+    /// The ignored texts in replicas, or the redacted ones in replicas which synced after the
+    /// redaction was acknowledged.
     SearchReplicas(BTreeSet<String>),
     /// Only counted; the checker demands the same with and without it.
     Fault {
         name: String,
         target: String,
+    },
+}
+
+/// What happened in one working directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CheckoutAction {
+    /// An agent's turn inserted the unique `line`.
+    WriteLine {
+        line: String,
+        prompt: String,
+    },
+    /// `cdg sync` or `cdg clone` succeeded.
+    Sync,
+    FailSync(String),
+    /// The inserted lines of all files on disk.
+    ReadLines(Vec<String>),
+    /// The inserted lines of one file at one version, each with its prompt.
+    Blame {
+        revision: String,
+        lines: Vec<(String, String)>,
     },
 }
 

@@ -66,7 +66,7 @@ enum Command {
         output_dir: PathBuf,
         #[arg(long, default_value_t = 60)]
         duration_s: u64,
-        /// Number of client groups, each with eight clients
+        /// Number of client groups, each with eleven clients
         #[arg(long, default_value_t = 1)]
         groups: usize,
     },

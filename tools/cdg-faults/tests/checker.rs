@@ -589,6 +589,46 @@ fn rejects_missing_and_altered_blobs() {
     }
 }
 
+/// One checkout writes a line and syncs. Another one syncs, and reads it.
+fn create_checkout_history() -> History {
+    let blame = json!({"blame": {"revision": "1:f", "lines": [["x", "task"]]}});
+    let mut history = History::default();
+    for (label, checkout, action) in [
+        (
+            "write",
+            WRITER,
+            json!({"write_line": {"line": "x", "prompt": "task"}}),
+        ),
+        ("local read", WRITER, json!({"read_lines": ["x"]})),
+        ("local blame", WRITER, blame.clone()),
+        ("upload", WRITER, json!("sync")),
+        ("download", READER, json!("sync")),
+        ("read", READER, json!({"read_lines": ["x"]})),
+        ("blame", READER, blame),
+    ] {
+        history.add_action(label, json!({"checkout": [checkout, action]}));
+    }
+    history
+}
+
+#[test]
+fn rejects_wrong_lines_and_prompts_in_checkouts() {
+    use Promise::*;
+    create_checkout_history().assert_accepted();
+    for (label, field, value, expected) in [
+        ("local read", "read_lines", json!([]), SavedDeltasSurvive),
+        ("read", "read_lines", json!([]), AcknowledgedDeltasArrive),
+        ("read", "read_lines", json!(["x", "x"]), CompleteState),
+        ("read", "read_lines", json!(["x", "y"]), CompleteState),
+        ("blame", "blame/lines/0/1", json!("other task"), Provenance),
+        ("blame", "blame/lines", json!([]), Convergence),
+    ] {
+        create_checkout_history()
+            .set_field(label, &format!("/checkout/1/{field}"), value)
+            .assert_violates(expected);
+    }
+}
+
 #[test]
 fn rejects_syncs_without_the_required_role() {
     for (label, access) in [("writer", "read"), ("reader", "revoked")] {

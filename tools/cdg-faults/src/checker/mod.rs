@@ -5,6 +5,7 @@
 //! acknowledgements since its backup began, and that a damaged store may return errors.
 
 mod blobs;
+mod checkouts;
 mod graph;
 mod state;
 mod stores;
@@ -15,8 +16,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 
 use self::blobs::BlobChecker;
+use self::checkouts::CheckoutChecker;
 use self::stores::StoreChecker;
-use crate::history::{Action, Event, Outcome};
+use crate::history::{Action, CheckoutAction, Event, Outcome};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Promise {
@@ -86,6 +88,16 @@ impl Summary {
             Action::Fault { name, .. } => *self.faults.entry(name.clone()).or_default() += 1,
             Action::SyncBlob { .. } => self.add_count("blob_syncs", 1),
             Action::SearchReplicas(_) => self.add_count("replica_searches", 1),
+            Action::Checkout(_, action) => {
+                let name = match action {
+                    CheckoutAction::WriteLine { .. } => "checkout_edits",
+                    CheckoutAction::Sync => "checkout_syncs",
+                    CheckoutAction::FailSync(_) => "checkout_sync_errors",
+                    CheckoutAction::ReadLines(_) => "checkout_reads",
+                    CheckoutAction::Blame { .. } => "checkout_blames",
+                };
+                self.add_count(name, 1);
+            }
             Action::BackUp => self.add_count("backups", 1),
             Action::Call(call) => {
                 self.add_count("calls", 1);
@@ -130,14 +142,17 @@ fn check_thread(events: &[&Event], summary: &mut Summary) -> Result<(), Violatio
     boundaries.sort_by_key(|&(time_us, is_end, _)| (time_us, is_end));
     let mut stores = StoreChecker::new(events);
     let mut blobs = BlobChecker::default();
+    let mut checkouts = CheckoutChecker::default();
     let mut end_us = 0;
     let result = boundaries.into_iter().try_for_each(|(_, is_end, event)| {
         end_us = event.end_us;
         if is_end {
             blobs.end_event(event)?;
+            checkouts.end_event(event)?;
             stores.end_event(event)
         } else {
             blobs.start_event(event);
+            checkouts.start_event(event);
             stores.start_event(event)
         }
     });

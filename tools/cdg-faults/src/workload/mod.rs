@@ -2,6 +2,7 @@
 
 mod access;
 mod blobs;
+mod checkouts;
 mod client;
 mod edits;
 mod erasure;
@@ -36,6 +37,8 @@ enum ThreadKind {
     Ephemeral,
     /// One client writes binary files through working directories.
     Blobs,
+    /// That many clients each run an agent in a git checkout. The first is the owner.
+    Checkouts(usize),
 }
 
 struct Thread {
@@ -104,6 +107,8 @@ impl<'a> Workload<'a> {
             ("shared", ThreadKind::Shared),
             ("ephemeral", ThreadKind::Ephemeral),
             ("blobs", ThreadKind::Blobs),
+            ("checkout", ThreadKind::Checkouts(1)),
+            ("guest", ThreadKind::Checkouts(2)),
         ];
         let threads = (0..group_count).flat_map(|group| {
             kinds.map(|(prefix, kind)| Thread::new(format!("{project}/{prefix}-{group}"), kind))
@@ -126,6 +131,10 @@ impl<'a> Workload<'a> {
         workload.destroy_stores()?;
         // `cdg clone` needs an existing thread.
         for thread in &workload.threads {
+            if let ThreadKind::Checkouts(count) = thread.kind {
+                checkouts::create_checkouts(&workload, thread, count)?;
+                continue;
+            }
             let mut replica = workload.start_new_replica(thread)?;
             replica.append_message("start")?;
             replica.sync_thread(DEFAULT_TIMEOUT)?;
@@ -160,6 +169,14 @@ impl<'a> Workload<'a> {
                         }
                         spawn_client(access::run_unauthorized_client);
                     }
+                    ThreadKind::Checkouts(count) => {
+                        for index in 0..count {
+                            let random = StdRng::from_rng(random);
+                            handles.push(scope.spawn(move || {
+                                checkouts::run_checkout_client(self, thread, index, random)
+                            }));
+                        }
+                    }
                     ThreadKind::Ephemeral => spawn_client(client::run_ephemeral_client),
                     ThreadKind::Blobs => {
                         spawn_client(blobs::run_blob_client);
@@ -184,6 +201,10 @@ impl<'a> Workload<'a> {
         for thread in self.threads.iter().chain(&self.threads) {
             if thread.kind == ThreadKind::Blobs {
                 blobs::clone_thread(self, thread, DEFAULT_TIMEOUT)?;
+                continue;
+            }
+            if let ThreadKind::Checkouts(_) = thread.kind {
+                checkouts::read_new_clone(self, thread, DEFAULT_TIMEOUT)?;
                 continue;
             }
             let mut replica = self.start_new_replica(thread)?;
