@@ -16,7 +16,8 @@
 //! which distinguishes a newer format from a damaged version byte.
 //!
 //! Version 1 lacks `start`, the sealed files and `scrub_number`. Its log and segments are valid in
-//! version 2, so its migration replaces only the manifest.
+//! later versions, so its migration replaces only the manifest. Version 3 has the layout of version 2,
+//! whose release cannot decode the newer values.
 
 use std::sync::Arc;
 
@@ -31,7 +32,7 @@ use crate::segment::{Location, Segment, SegmentMetadata};
 use crate::store::{FrozenMemtable, LayoutMetadata, RangeTombstone, SealedFile};
 
 const MAGIC: [u8; 8] = *b"cdg-node";
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const MAX_LIST_LENGTH: usize = 1 << 24;
 /// Without this room, the fields after a large checkpoint would double the buffer.
 const RESERVED_LAYOUT_BYTES: usize = 1 << 20;
@@ -81,7 +82,7 @@ impl ManifestJob {
 }
 
 impl Manifest {
-    /// Replaces a manifest of version 1 at once, so that its release no longer opens the directory.
+    /// Replaces a manifest of an earlier version at once, so that its release no longer opens the directory.
     pub fn read_from(directory: &Directory) -> error::Result<Self> {
         let bytes = directory.open_file(FileName::Manifest)?.read_all()?;
         let manifest = Self::decode(&bytes)
@@ -143,7 +144,7 @@ impl Manifest {
         }
         let is_format1 = match reader.read_u8()? {
             1 => true,
-            FORMAT_VERSION => false,
+            2..=FORMAT_VERSION => false,
             version => return Err(DecodeError::UnsupportedVersion(version)),
         };
         let read_segment = if is_format1 {

@@ -24,8 +24,9 @@ use crate::NodeAddress;
 use crate::secret::MemberSecrets;
 use crate::transport::Stream;
 
-const MAGIC: [u8; 8] = *b"cdgpeer2";
-const FORMAT1_MAGIC: [u8; 8] = *b"cdgpeer1";
+/// Its version also covers the replicated values, because any follower can become their host.
+const MAGIC: [u8; 8] = *b"cdgpeer3";
+const EARLIER_MAGICS: [[u8; 8]; 2] = [*b"cdgpeer1", *b"cdgpeer2"];
 
 type Nonce = [u8; 32];
 
@@ -103,10 +104,10 @@ impl Session<'_> {
     async fn run_acceptor(&self, mut stream: Stream) -> io::Result<Stream> {
         match read_array(&mut stream).await? {
             MAGIC => Ok(()),
-            FORMAT1_MAGIC => {
-                Err("the peer uses format 1; upgrade it to this release and restart it")
+            magic if EARLIER_MAGICS.contains(&magic) => {
+                Err("the peer runs an earlier release; upgrade it to this release and restart it")
             }
-            _ => Err("the connection does not use version 2 of the peer protocol"),
+            _ => Err("the connection does not use version 3 of the peer protocol"),
         }
         .map_err(io::Error::other)?;
         let nonces = [read_array(&mut stream).await?, rand::random()];
@@ -178,16 +179,18 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn peer_of_format_1_is_told_to_upgrade() {
-        let (mut near, far) = tokio::io::duplex(1024);
-        near.write_all(&FORMAT1_MAGIC).await.unwrap();
-        let session = Session {
-            secrets: &ClusterSecret::generate().into(),
-            acceptor_id: 1,
-            tls_binding: [0; 32],
-        };
-        let error = session.run_acceptor(Box::new(far)).await.err().unwrap();
-        assert!(error.to_string().contains("upgrade"), "{error}");
+    async fn peer_of_an_earlier_release_is_told_to_upgrade() {
+        for magic in EARLIER_MAGICS {
+            let (mut near, far) = tokio::io::duplex(1024);
+            near.write_all(&magic).await.unwrap();
+            let session = Session {
+                secrets: &ClusterSecret::generate().into(),
+                acceptor_id: 1,
+                tls_binding: [0; 32],
+            };
+            let error = session.run_acceptor(Box::new(far)).await.err().unwrap();
+            assert!(error.to_string().contains("upgrade"), "{error}");
+        }
     }
 
     #[tokio::test]
