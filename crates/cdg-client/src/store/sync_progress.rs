@@ -16,6 +16,9 @@ use super::outline::ChunkOutline;
 use super::{Batch, LeaseKind, Store, StoreError, Upload};
 
 pub(super) const STATE_KEY: &str = "sync/state";
+/// In a repository's blob store: the state of its threads that have never synced. It names the
+/// repository's cluster, so that they refuse any other.
+const INITIAL_STATE_KEY: &str = "sync/initial_state";
 
 pub(super) const PARTIAL_DOWNLOAD_FILE: &str = "partial-download";
 
@@ -60,9 +63,26 @@ impl Store {
             batch.swap_metadata(STATE_KEY, stored, state.to_bytes());
             match batch.commit(None) {
                 Err(StoreError::MetadataChanged(_)) => {}
-                result => return Ok(result?.new_delta_count),
+                result => {
+                    let new_delta_count = result?.new_delta_count;
+                    self.update_initial_state(&state)?;
+                    return Ok(new_delta_count);
+                }
             }
         }
+    }
+
+    fn update_initial_state(&self, state: &SyncState) -> Result<()> {
+        if let Some(blob_store) = &self.shared.blob_store
+            && let Some(bytes) = state.create_initial_state().map(|state| state.to_bytes())
+            && blob_store.get_metadata(INITIAL_STATE_KEY)?.as_deref() != Some(&bytes)
+        {
+            blob_store.commit_unsynced(Batch {
+                metadata: vec![(INITIAL_STATE_KEY.into(), Some(bytes))],
+                ..Batch::default()
+            })?;
+        }
+        Ok(())
     }
 }
 
@@ -73,7 +93,11 @@ fn decode_state(bytes: Option<&[u8]>) -> Result<SyncState> {
 
 impl ReplicaStore for Store {
     fn get_sync_state(&mut self) -> Result<SyncState> {
-        decode_state(self.get_metadata(STATE_KEY)?.as_deref())
+        let stored = match (self.get_metadata(STATE_KEY)?, &self.shared.blob_store) {
+            (None, Some(blob_store)) => blob_store.get_metadata(INITIAL_STATE_KEY)?,
+            (stored, _) => stored,
+        };
+        decode_state(stored.as_deref())
     }
 
     fn list_unacknowledged(&mut self) -> Result<Vec<DeltaRange>> {

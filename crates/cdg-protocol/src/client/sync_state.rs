@@ -156,6 +156,16 @@ impl SyncState {
         (self.log_timeline, [self.downloaded, self.acknowledged])
     }
 
+    /// Returns the state of a new store of the same cluster, if that cluster holds any delta of this one.
+    pub fn create_initial_state(&self) -> Option<Self> {
+        let has_deltas = self.downloaded.offset > 0 || self.acknowledged.offset > 0;
+        (has_deltas && matches!(self.cluster, ExpectedCluster::Id(_))).then(|| Self {
+            cluster: self.cluster,
+            timeline: self.timeline,
+            ..Self::default()
+        })
+    }
+
     /// Forgets the log, and makes `cluster` the store's cluster.
     pub fn reset(&mut self, cluster: ClusterId) {
         *self = Self {

@@ -155,6 +155,21 @@ fn adopting_another_cluster_moves_every_thread() {
 }
 
 #[test]
+fn a_new_thread_refuses_another_cluster_than_that_of_its_repository() {
+    let (_cluster, mut checkout) = start_host();
+    checkout.run_cdg("sync");
+    checkout.run_cdg("init --thread shop/second");
+    let other_cluster = Cluster::start(BINARY, 1).unwrap();
+    checkout.endpoint = Some(other_cluster.get_endpoint());
+    assert!(checkout.run_failing("sync").contains("--adopt-cluster"));
+    assert!(!checkout.run_cdg("threads").contains("shop/"));
+    checkout.run_cdg("sync --adopt-cluster");
+    checkout.run_cdg("init --thread shop/third");
+    checkout.run_cdg("sync");
+    assert_eq!(checkout.run_cdg("threads").matches("shop/").count(), 3);
+}
+
+#[test]
 fn a_clone_that_could_not_reach_the_host_can_be_repeated() {
     let (cluster, checkout) = start_host();
     checkout.run_cdg("sync");
