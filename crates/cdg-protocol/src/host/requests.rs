@@ -1,5 +1,6 @@
 //! Requests outside a session. The driver bounds how many of a connection's run at once.
 
+use super::blobs::check_stored_erasures;
 use super::catalog::{self, ThreadStatus};
 use super::jobs::JobClass;
 use super::sessions::create_deletion_refusal;
@@ -155,9 +156,13 @@ impl Host {
             {
                 return Err(Refusal::NotFound(format!("thread {name} does not exist")));
             }
+            check_stored_erasures(reader, shard, &name)?;
             Ok(name)
         };
         self.spawn_request_job(connection, shard, id, run, move |host, name| {
+            if let Err(refusal) = host.check_running_erasures(&name) {
+                return host.answer_request(connection, id, Err(refusal));
+            }
             if let Some(thread) = host.threads.find_id(shard, &name) {
                 host.unload_thread(thread, &create_deletion_refusal(&name));
             }

@@ -296,6 +296,23 @@ fn blob_is_erased_exactly_if_its_redaction_commits_wherever_the_client_and_the_h
         let is_erased = read_stored_blob(&mut world, id).is_none();
         assert_eq!(is_erased, has_delta, "delay_ms is {delay_ms}");
         outcomes.push(is_erased);
+
+        // A deletion of the thread must not cancel the erasure.
+        let mut world = World::new();
+        world.job_duration_ms = 50;
+        world.restore_backup(&backup);
+        let thread = THREAD.parse().unwrap();
+        let deletion = Request::DeleteThread { thread };
+        let (mut connection, request) = (world.connect_raw("root:admin"), deletion.clone());
+        world.send_frame(&mut connection, ClientFrame::Request { id: 1, request });
+        world.advance_time(1000);
+        world.job_duration_ms = 0;
+        world.advance_time(100);
+        assert_eq!(
+            world.send_request("root:admin", deletion),
+            Ok(Response::Done)
+        );
+        assert_eq!(read_stored_blob(&mut world, id).is_none(), has_delta);
     }
     assert!(outcomes.contains(&true) && outcomes.contains(&false));
 }

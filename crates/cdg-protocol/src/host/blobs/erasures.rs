@@ -14,7 +14,7 @@ use crate::host::thread_table::ThreadId;
 use crate::host::{ConnectionId, Host};
 use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::wire::{BlobOperation, BlobRedaction, BlobResult};
-use crate::{ShardId, ThreadName};
+use crate::{Refusal, ShardId, ThreadName};
 
 const RETRY_DELAY_MS: u64 = 250;
 
@@ -48,7 +48,43 @@ fn read_operations(
     Ok((user, redactions.map(Into::into).collect()))
 }
 
+/// Delays the deletion of `thread` while `is_erasing`, because it would remove the work key and its entry.
+fn delay_deletion(thread: &ThreadName, is_erasing: bool) -> Result<(), Refusal> {
+    if !is_erasing {
+        return Ok(());
+    }
+    Err(Refusal::Retry {
+        delay_ms: RETRY_DELAY_MS as u32,
+        reason: format!("redacted blobs of thread {thread} are not erased yet"),
+    })
+}
+
+/// Refuses for now if `thread` has the work key of an erasure.
+pub(in crate::host) fn check_stored_erasures(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+    thread: &ThreadName,
+) -> Result<(), Refusal> {
+    let [start, end] =
+        [0, u64::MAX].map(|offset| ThreadKey::BlobErasure.build_work_key(thread, offset));
+    let mut has_key = false;
+    reader.scan(shard, &start, &end, &mut |_, _| {
+        has_key = true;
+        false
+    })?;
+    delay_deletion(thread, has_key)
+}
+
 impl Host {
+    /// Refuses for now if an erasure of `thread` is running.
+    pub(in crate::host) fn check_running_erasures(
+        &self,
+        thread: &ThreadName,
+    ) -> Result<(), Refusal> {
+        let mut erasures = self.blobs.erasures.values();
+        delay_deletion(thread, erasures.any(|erasure| erasure.thread == *thread))
+    }
+
     /// Starts to erase the blobs of the committed entry of redactions at `offset`, if it names any.
     pub(in crate::host) fn start_blob_erasure(&mut self, thread: ThreadId, offset: u64) {
         let (shard, thread) = (

@@ -16,6 +16,7 @@ use cdg_delta::BlobId;
 use rustc_hash::FxHashMap;
 
 use self::erasures::Erasures;
+pub(super) use self::erasures::check_stored_erasures;
 use self::expiry::UnfinishedBlobs;
 use self::format1::Migration;
 use self::storage::BlobScope;
