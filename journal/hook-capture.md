@@ -98,3 +98,16 @@ runs of each had shown no difference. It was not measured on an idle machine.
   not fix it. The cause was the reverse: git finished between the scan and the read of `HEAD`, so the move was consumed with no changed
   files. Git's state is now read before and after the scan.
 - Random sessions over six paths showed that an empty directory blocked a remote file of the same name.
+
+## Three smaller costs
+
+On 10,000 small files, with an optimized debug build at a load of about 90; three alternating runs, in ms.
+
+| Change | Before | After |
+| --- | --- | --- |
+| A worktree's first hook runs its git queries in parallel: wall time | 276, 266, 275 | 228, 174, 74 |
+| `export agent-trace` opens the origin index once: CPU | 183, 226, 142 | 93, 93, 139 |
+| A later `init` reuses fingerprints, and lists untracked files once: CPU | 717, 678, 477 | 646, 506, 616 (within the noise) |
+| The hook reserves its input buffer, for a 13 MB prompt: CPU (removed again) | 102, 121, 121 | 105, 105, 108 |
+
+In that hook, 59% of the samples are the kernel zeroing new pages.

@@ -289,6 +289,14 @@ impl Recorder<'_> {
         }
         // Both halves of a move must have one base.
         for [from, to] in moves {
+            if self.state.unverified_paths.contains(from)
+                && let Ok(index) = changes.binary_search_by_key(&to, |change| &change.path)
+                && let Some(content) = &changes[index].content
+                && let Some(base) = self.find_closest_version(from, content)?
+            {
+                self.state.path_bases.insert(from.clone(), base);
+                paths.push(from);
+            }
             if let Some(base) = self.state.path_bases.get(from).cloned() {
                 self.state.path_bases.entry(to.clone()).or_insert(base);
             }
@@ -300,7 +308,8 @@ impl Recorder<'_> {
     fn find_moves<'c>(&mut self, changes: &'c [FileChange]) -> Result<Vec<[&'c String; 2]>> {
         let mut sources = Vec::new();
         for change in changes.iter().filter(|_| changes.len() > 1) {
-            let has_own_base = self.state.path_bases.contains_key(&change.path)
+            let has_own_base = self.state.unverified_paths.contains(&change.path)
+                || self.state.path_bases.contains_key(&change.path)
                 || !self.load_older_bases(&change.path)?.is_empty();
             sources.extend(has_own_base.then_some(change));
         }
@@ -312,7 +321,10 @@ impl Recorder<'_> {
             removed.extend(old.map(|old| (path, (path.clone(), old))));
         }
         for FileChange { path, content } in changes.iter().filter(|_| !removed.0.is_empty()) {
-            if document.find_file(state.get_base(path), path)?.is_none() {
+            // The thread may already have a move to an unverified path.
+            if !state.unverified_paths.contains(path)
+                && document.find_file(state.get_base(path), path)?.is_none()
+            {
                 created.extend(content.clone().map(|new| (path, (path.clone(), new))));
             }
         }

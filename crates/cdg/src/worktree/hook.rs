@@ -8,7 +8,6 @@ use serde_json::json;
 
 use super::output::FormatArguments;
 
-const INPUT_CAPACITY_BYTES: usize = 32 << 20;
 const AGENTS: [Agent; 2] = [Agent::Claude, Agent::Codex];
 
 #[derive(clap::Subcommand)]
@@ -46,8 +45,7 @@ pub fn run_hook(command: HookCommand) -> Result<()> {
         HookCommand::Claude(arguments) => (Agent::Claude, arguments),
         HookCommand::Codex(arguments) => (Agent::Codex, arguments),
     };
-    // Unused capacity is never touched, and growing the buffer would copy a large payload.
-    let mut input = Vec::with_capacity(INPUT_CAPACITY_BYTES);
+    let mut input = Vec::new();
     // After a failed read, the truncated payload is reported as invalid.
     std::io::stdin().read_to_end(&mut input).ok();
     handle_hook(

@@ -131,3 +131,13 @@ fn a_move_within_a_file_neither_doubles_nor_restores_a_line() {
         );
     }
 }
+
+#[test]
+fn a_copy_records_a_move_that_reuses_the_path_of_a_changed_file() {
+    let (_cluster, origin) = create_origin();
+    let [original, _] = create_pair(&origin, "tax");
+    original.run_shell("cp -a . ../copy; sed -i /RATE.=/d tax.py; cd ../copy; mv tax.py old.py; echo 'import old' > tax.py");
+    let expected = original.read_file("tax.py");
+    sync_all(&[original.clone(), original.get_sibling("copy")]);
+    assert_eq!(original.read_file("old.py"), expected);
+}
