@@ -1,8 +1,9 @@
 //! Exports the thread's changes as a git commit.
 //!
 //! Each file that the thread has changed is merged into the target commit. The base of that merge
-//! is the last state that both have: an earlier export, or else their common git commit. So an
-//! export never reverts a commit that the thread has not seen.
+//! is the last state that both have: a `git commit` of one of the thread's versions of the file, an
+//! earlier export, or else their common git commit. So an export never reverts a commit that the
+//! thread has not seen.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -69,29 +70,38 @@ fn merge_changes(
     repository: &Repository,
     parent: Option<&str>,
 ) -> Result<Files> {
-    let import: Frontier = find_first_import(document, version)?
-        .into_iter()
-        .map(|(delta, _)| delta)
-        .collect();
+    let first_import = find_first_import(document, version)?;
+    let import: Frontier = first_import.iter().map(|(delta, _)| *delta).collect();
     let exported = parent
         .map(|parent| find_exported_version(document, version, repository, parent))
         .transpose()?
         .flatten();
-    let start = exported.as_ref().unwrap_or(&import);
+    let start = exported.as_ref().map_or(&import, |(_, version)| version);
+    let common_commit = parent
+        .map(|parent| find_common_commit(document, version, repository, parent))
+        .transpose()?
+        .flatten();
+    let known_commits = [
+        first_import.as_ref().map(|(_, commit)| commit),
+        exported.as_ref().map(|(commit, _)| commit),
+        common_commit.as_ref(),
+    ];
+    let mut committed_files = Files::new();
+    if let Some(parent) = parent {
+        let range = repository.format_range(parent, known_commits.into_iter().flatten());
+        committed_files = find_committed_files(document, start, version, repository, &range)?;
+    }
     let changed = document
         .list_changed_files(start, version)?
         .into_iter()
         .flat_map(|diff| [diff.old, diff.new]);
-    let paths = BTreeSet::from_iter(changed.flatten().map(|entry| entry.path.to_string()));
+    let mut paths = BTreeSet::from_iter(changed.flatten().map(|entry| entry.path.to_string()));
+    paths.extend(committed_files.keys().cloned());
     let read_commit = |commit: Option<&str>| {
         commit.map_or(Ok(Files::new()), |commit| {
             repository.read_paths(commit, &paths)
         })
     };
-    let common_commit = parent
-        .map(|parent| find_common_commit(document, version, repository, parent))
-        .transpose()?
-        .flatten();
     let (mut target_files, mut common_files) =
         (read_commit(parent)?, read_commit(common_commit.as_deref())?);
 
@@ -105,7 +115,9 @@ fn merge_changes(
     });
     for ((path, own), start_file) in paths.iter().zip(own_files?).zip(start_files?) {
         let (target, mut bases) = (target_files.remove(path).flatten(), vec![start_file]);
-        if let Some(common) = common_files.remove(path) {
+        if let Some(committed) = committed_files.remove(path) {
+            bases = vec![committed];
+        } else if let Some(common) = common_files.remove(path) {
             bases.insert(usize::from(exported.is_some()), common);
         }
         let merges = bases
@@ -127,6 +139,70 @@ fn merge_changes(
     Ok(files)
 }
 
+/// Returns each file's latest content in the commits of `range` that it also had in the thread,
+/// after `start` and up to `version`. `git commit` changes no file, so the thread has no record of it.
+fn find_committed_files(
+    document: &mut Document,
+    start: &[DeltaId],
+    version: &[DeltaId],
+    repository: &Repository,
+    range: &[String],
+) -> Result<Files> {
+    let mut files = Files::new();
+    if repository.list_path_commits(range, ".")?.is_empty() {
+        return Ok(files);
+    }
+    for (path, deltas) in list_deltas_by_path(document, start, version)? {
+        let mut contents = Vec::new();
+        for commit in repository.list_path_commits(range, &path)? {
+            contents.extend(
+                repository
+                    .read_paths(&commit, &[path.clone()].into())?
+                    .into_values(),
+            );
+        }
+        for delta in deltas {
+            if contents.is_empty() {
+                break;
+            }
+            let content = read_content(document, &[delta], &path)?;
+            if let Some(index) = contents.iter().position(|committed| *committed == content) {
+                contents.truncate(index);
+                files.insert(path.clone(), content);
+            }
+        }
+    }
+    Ok(files)
+}
+
+/// Lists the deltas of `version` that `start` lacks under the paths that they change.
+fn list_deltas_by_path(
+    document: &mut Document,
+    start: &[DeltaId],
+    version: &[DeltaId],
+) -> Result<BTreeMap<String, Vec<DeltaId>>> {
+    let mut deltas_by_path = BTreeMap::<_, Vec<_>>::new();
+    let (mut pending, mut visited) = (version.to_vec(), BTreeSet::new());
+    while let Some(last) = pending.pop() {
+        if !visited.insert(last) || document.contains_version(start, &[last])? {
+            continue;
+        }
+        let header = document.get_run_structure(last)?;
+        let offsets = (0..=last.sequence - header.id.sequence).rev();
+        let deltas = offsets.map(|offset| header.id.advance_by(offset));
+        let diffs = document.list_changed_files(&header.parents, &[header.id])?;
+        let entries = diffs.into_iter().flat_map(|diff| [diff.old, diff.new]);
+        for path in BTreeSet::from_iter(entries.flatten().map(|entry| entry.path.to_string())) {
+            deltas_by_path
+                .entry(path)
+                .or_default()
+                .extend(deltas.clone());
+        }
+        pending.extend(header.parents.iter());
+    }
+    Ok(deltas_by_path)
+}
+
 /// Passes `files` through the target's filters as a checkout and a `git add` would. That leaves
 /// stored content as it is, unless a directory without these filters wrote it.
 fn normalize_files(repository: &Repository, files: &mut Files) -> Result<()> {
@@ -143,13 +219,13 @@ fn normalize_files(repository: &Repository, files: &mut Files) -> Result<()> {
     Ok(())
 }
 
-/// Returns the latest ancestor of `version` that an export has put into the history of `commit`.
+/// Returns the latest export of an ancestor of `version` in the history of `commit`, and that ancestor.
 fn find_exported_version(
     document: &mut Document,
     version: &[DeltaId],
     repository: &Repository,
     commit: &str,
-) -> Result<Option<Frontier>> {
+) -> Result<Option<(String, Frontier)>> {
     let parse_version = |value: String| {
         value
             .split(',')
@@ -159,8 +235,8 @@ fn find_exported_version(
     let mut exported = repository
         .list_trailers(commit, VERSION_TRAILER)?
         .into_iter()
-        .filter_map(parse_version);
-    Ok(exported.find(|exported| {
+        .filter_map(|(commit, value)| Some((commit, parse_version(value)?)));
+    Ok(exported.find(|(_, exported)| {
         document
             .contains_version(version, exported)
             .unwrap_or(false)

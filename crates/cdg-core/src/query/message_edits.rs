@@ -123,6 +123,8 @@ impl<S: Source> Document<S> {
             if let Some(file) = run
                 .file
                 .filter(|_| index.graph.includes(clock, run.get_id()))
+                // A merge's conflict record changes no file, and only borrows a cause.
+                && index.files[file].conflict_records.iter().all(|(id, _)| *id != run.get_id())
             {
                 let find_path = || {
                     Some(

@@ -124,9 +124,30 @@ impl Repository {
         Ok(output.status.success().then(|| output.stdout.into()))
     }
 
-    /// Lists the values of the trailer `key` in `commit` and its latest ancestors, newest first.
-    pub(crate) fn list_trailers(&self, commit: &str, key: &str) -> Result<Vec<String>> {
-        let format = format!("--format=%(trailers:key={key},valueonly)");
+    /// Returns the `git rev-list` arguments for the history of `tip` without that of `excluded_commits`.
+    pub(crate) fn format_range<'a>(
+        &self,
+        tip: &str,
+        excluded_commits: impl Iterator<Item = &'a String>,
+    ) -> Vec<String> {
+        let bases = excluded_commits.filter_map(|commit| self.find_merge_base(commit, tip));
+        bases
+            .map(|base| format!("^{base}"))
+            .chain([tip.to_owned()])
+            .collect()
+    }
+
+    /// Lists the latest commits of `range` that change `path`, newest first.
+    pub(crate) fn list_path_commits(&self, range: &[String], path: &str) -> Result<Vec<String>> {
+        let mut arguments = vec!["rev-list", "--topo-order", "-n100"];
+        arguments.extend(range.iter().map(String::as_str).chain(["--", path]));
+        let output = self.query(&arguments)?.unwrap_or_default();
+        Ok(output.lines().map(str::to_owned).collect())
+    }
+
+    /// Lists `(commit, value)` for the trailer `key` in `commit` and its latest ancestors, newest first.
+    pub(crate) fn list_trailers(&self, commit: &str, key: &str) -> Result<Vec<(String, String)>> {
+        let format = format!("--format=%H %(trailers:key={key},valueonly,unfold,separator=%x20)");
         let output = self
             .query(&[
                 "log",
@@ -139,8 +160,12 @@ impl Repository {
             .unwrap_or_default();
         Ok(output
             .lines()
-            .filter(|line| !line.is_empty())
-            .map(str::to_owned)
+            .filter_map(|line| line.split_once(' '))
+            .flat_map(|(commit, values)| {
+                values
+                    .split_whitespace()
+                    .map(|value| (commit.to_owned(), value.to_owned()))
+            })
             .collect())
     }
 

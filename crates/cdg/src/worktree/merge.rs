@@ -17,6 +17,7 @@ use super::sync::print_checkout;
 
 const CONFLICT_HINT: &str = "The files hold both sides' edits. Correct them (`cdg conflicts --markers` separates the sides), \
      or accept them with `cdg resolve PATH`.";
+const MARKERS_HINT: &str = "Correct each conflict in its file, and delete its markers, or accept it with `cdg resolve PATH`.";
 
 #[derive(clap::Args)]
 pub struct MergeArguments {
@@ -88,7 +89,11 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
         }
         print_conflicts(printer, &description)?;
         if report.is_some() && !conflicts.is_empty() {
-            printer.print_line(CONFLICT_HINT)?;
+            printer.print_line(if arguments.markers {
+                MARKERS_HINT
+            } else {
+                CONFLICT_HINT
+            })?;
         }
         Ok(())
     })?;

@@ -145,7 +145,12 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
     printer.print_line(match status.unacknowledged_count {
         0 if status.unsynced_threads.is_empty() => format!("{saved} saved, all acknowledged"),
         0 => format!("{saved} saved"),
-        count => format!("{saved} saved, {count} not acknowledged (use `cdg sync`)"),
+        count if status.unsynced_threads.is_empty() => {
+            format!("{saved} saved, {count} not acknowledged (use `cdg sync`)")
+        }
+        count => {
+            format!("{saved} saved; in all threads, {count} not acknowledged (use `cdg sync`)")
+        }
     })?;
     if status.pending_transcript_bytes > 0 {
         printer.print_line(super::sync::format_pending_transcripts(

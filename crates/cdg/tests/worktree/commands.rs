@@ -83,6 +83,28 @@ fn a_comment_follows_its_text() {
 }
 
 #[test]
+fn export_includes_edits_that_follow_a_git_commit() {
+    let checkout = Checkout::create_thread();
+    checkout.replace_text("tax.py", "7", "9");
+    checkout.run_shell("seq 9 > edited.txt; echo draft > removed.txt");
+    checkout.run_cdg("status");
+    checkout.commit_all();
+    checkout.run_shell(
+        "git worktree add -q ../other -b exported && cd ../other && seq 10 > edited.txt && git commit -qam append && git switch -qd",
+    );
+    checkout.replace_text("tax.py", "9", "7");
+    checkout.run_shell("seq 2 9 > edited.txt; rm removed.txt");
+
+    checkout.run_cdg("export git -b exported");
+    assert_eq!(checkout.run_git("show exported:tax.py"), TAX_SOURCE);
+    assert_eq!(
+        checkout.run_git("show exported:edited.txt"),
+        "2\n3\n4\n5\n6\n7\n8\n9\n10\n"
+    );
+    assert_eq!(checkout.run_git("ls-tree exported removed.txt"), "");
+}
+
+#[test]
 fn export_writes_a_commit_and_an_agent_trace() {
     let (checkout, prompt) = create_history();
     let status = checkout.run_git("status --porcelain --branch");

@@ -12,9 +12,7 @@ fn create_marked_checkout() -> Checkout {
     checkout.run_failing("merge subagent --markers");
     let text = checkout.read_file("tax.py");
     assert!(
-        text.starts_with("<<<<<<< ")
-            && text.contains("\nRATE = 8\n")
-            && text.contains("\nRATE = 9\n"),
+        text.starts_with("<<<<<<< main ") && text.contains("\nRATE = 8\n=======\nRATE = 9\n"),
         "{text}"
     );
     checkout
@@ -44,6 +42,25 @@ fn edits_outside_markers_are_recorded_and_the_markers_are_not() {
             .locate_text("=======")
             .unwrap()
             .is_empty()
+    );
+}
+
+#[test]
+fn a_conflict_is_not_logged_as_a_change_by_the_last_message() {
+    let checkout = Checkout::create_thread();
+    checkout
+        .create_fork("subagent")
+        .replace_text("tax.py", "7", "9");
+    checkout.replace_text("tax.py", "7", "8");
+    let agent = checkout.start_agent("claude");
+    for _ in 0..5 {
+        agent.submit_prompt("Explain the rate");
+    }
+    checkout.run_failing("merge subagent");
+    let log = checkout.run_cdg("log --oneline -- tax.py");
+    assert!(
+        log.contains("Changed on disk") && !log.contains("Explain"),
+        "{log}"
     );
 }
 

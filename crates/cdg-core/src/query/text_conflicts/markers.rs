@@ -65,7 +65,8 @@ impl MarkedText {
 }
 
 impl<S: Source> Document<S> {
-    /// Returns the text file at `path` with its overlaps as conflict markers.
+    /// Returns the text file at `path` with its overlaps as conflict markers. As in git, the side
+    /// of the branch that was merged into comes first.
     pub fn format_conflict_markers(
         &mut self,
         version: &[cdg_graph::DeltaId],
@@ -85,7 +86,15 @@ impl<S: Source> Document<S> {
         let (mut text, mut blocks, mut end) = (String::new(), Vec::new(), 0);
         let conflicts = self.list_conflicts(version, Some(path), None, Unit::Scalar)?;
         let details = self.describe_conflicts(version, &conflicts, Unit::Scalar)?;
-        for (conflict, detail) in conflicts.iter().zip(details) {
+        let latest_delta = version
+            .iter()
+            .max_by_key(|&&id| self.index.get_order_key(id));
+        let latest_run = latest_delta.map(|&id| self.get_run_structure(id));
+        let own_branch = latest_run.transpose()?.map(|header| header.branch);
+        for (conflict, mut detail) in conflicts.iter().zip(details) {
+            detail
+                .sides
+                .sort_by_key(|side| Some(&side.branch) != own_branch.as_ref());
             let Some((offset, length)) = conflict.offset.zip(conflict.length) else {
                 continue;
             };
