@@ -22,6 +22,7 @@ use crate::{Result, Weave};
 /// Packing this many pieces takes as long as merging one edit.
 const PACKED_PIECES_PER_EDIT: usize = if cfg!(test) { 200 } else { 32 };
 const MIN_BULK_EDIT_COUNT: usize = if cfg!(test) { 2 } else { 256 };
+const LAYER_PIECES_PER_TAIL_EDIT: usize = if cfg!(test) { 1 } else { 4 };
 
 /// Each round of resolution sweeps over the tree's versions, so it waits for one edit for this many pieces.
 const PIECES_PER_PREPARED_EDIT: usize = if cfg!(test) { 50 } else { 6 };
@@ -147,12 +148,16 @@ impl Weave {
         })
     }
 
-    /// Returns whether the segments at `indexes` justify a bulk merge, which packs the whole tree.
-    fn is_worth_packing(&self, indexes: &[u32]) -> bool {
-        let edit_count: usize = indexes
+    fn count_edits(&self, indexes: &[u32]) -> usize {
+        indexes
             .iter()
             .map(|&index| self.queue.segments[index as usize].edit_count as usize)
-            .sum();
+            .sum()
+    }
+
+    /// Returns whether the segments at `indexes` justify a bulk merge, which packs the whole tree.
+    fn is_worth_packing(&self, indexes: &[u32]) -> bool {
+        let edit_count = self.count_edits(indexes);
         edit_count >= MIN_BULK_EDIT_COUNT
             && edit_count * PACKED_PIECES_PER_EDIT >= self.tree.estimate_packing_cost()
     }
@@ -162,8 +167,16 @@ impl Weave {
         use_buffers(|buffers| {
             let is_divided = layers.len() > 1;
             for (mut indexes, is_bulk) in layers {
-                if is_bulk {
+                // A short tail of a layer is cheaper in it than in the packed tree.
+                let piece_count = self
+                    .layer
+                    .as_ref()
+                    .map_or(0, |layer| layer.get_piece_count());
+                if is_bulk || self.count_edits(&indexes) > piece_count / LAYER_PIECES_PER_TAIL_EDIT
+                {
                     self.close_layer();
+                }
+                if is_bulk {
                     self.layer = Some(Box::new(Layer::new(&mut self.tree)));
                 }
                 if is_divided {

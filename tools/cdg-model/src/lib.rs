@@ -43,8 +43,10 @@ pub struct FugueTree {
     nodes: Vec<Node>,
     /// The delta of each splice.
     splices: Vec<Option<DeltaId>>,
-    /// A splice and the next entry. Entries are numbered from 1.
-    deletions: Vec<(u32, u32)>,
+    /// A splice, the node that it deletes, and that node's next entry. Entries are numbered from 1.
+    deletions: Vec<(u32, u32, u32)>,
+    /// The number of `deletions` at each selection. Until the next one, the splices form a chain.
+    selection_starts: Vec<usize>,
     /// The visible nodes of the selected version, as a gap buffer. `after_gap` is in reverse order.
     before_gap: Vec<u32>,
     after_gap: Vec<u32>,
@@ -57,6 +59,7 @@ impl FugueTree {
             nodes: vec![Node::default()],
             splices: vec![None],
             deletions: Vec::new(),
+            selection_starts: vec![0],
             before_gap: Vec::new(),
             after_gap: Vec::new(),
         };
@@ -66,7 +69,7 @@ impl FugueTree {
         tree
     }
 
-    /// Selects the version of the deltas that satisfy `includes`. Returns the number of its characters.
+    /// Selects the version of the deltas that satisfy `includes`. Returns the cost, in visited items.
     pub fn select_version(&mut self, includes: impl Fn(DeltaId) -> bool) -> usize {
         let mut order = self.list_nodes(&includes);
         let (count, successors) = (order.len(), order.iter().chain([&ROOT]));
@@ -76,9 +79,17 @@ impl FugueTree {
             let node = &mut self.nodes[number as usize];
             (node.has_right_child, node.successor) = (has_right_child, successor);
         }
-        order.retain(|&number| !self.list_deleters(number).any(&includes));
+        let mut is_deleted = vec![false; self.nodes.len()];
+        self.selection_starts.push(self.deletions.len());
+        for &[start, end] in self.selection_starts.array_windows() {
+            let deletions = self.deletions[start..end].iter();
+            let included = deletions
+                .take_while(|(splice, ..)| self.splices[*splice as usize].is_some_and(&includes));
+            included.for_each(|&(_, number, _)| is_deleted[number as usize] = true);
+        }
+        order.retain(|&number| !is_deleted[number as usize]);
         (self.before_gap, self.after_gap) = (order, Vec::new());
-        count
+        count + self.selection_starts.len()
     }
 
     /// Returns the length of the text at the selected version.
@@ -108,7 +119,7 @@ impl FugueTree {
         self.splices.push(Some(id));
         for number in after.drain(after.len() - delete_count..) {
             let head = &mut self.nodes[number as usize].last_deletion;
-            self.deletions.push((splice, *head));
+            self.deletions.push((splice, number, *head));
             *head = self.deletions.len() as u32;
         }
         text.chars()
@@ -151,7 +162,7 @@ impl FugueTree {
         let mut next = self.nodes[number as usize].last_deletion;
         std::iter::from_fn(move || {
             let splice;
-            (splice, next) = self.deletions[next.checked_sub(1)? as usize];
+            (splice, _, next) = self.deletions[next.checked_sub(1)? as usize];
             self.splices[splice as usize]
         })
     }

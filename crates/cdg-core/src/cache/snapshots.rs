@@ -115,10 +115,12 @@ impl<S: Source> Document<S> {
         reason = "the weaves move between this list and the cache"
     )]
     pub(super) fn save_weaves(&mut self, weaves: &mut Vec<Box<CachedWeave>>) -> Result<()> {
-        let index = &self.index;
+        // Each thread's heap keeps some memory, so a few small evictions do not use the pool.
+        let byte_count: usize = weaves.iter().map(|cached| cached.get_memory_bytes()).sum();
+        let (index, is_large) = (&self.index, byte_count >= self.options.get_step_bytes() / 4);
         let encoded = map_items(
             std::mem::take(weaves),
-            self.options.is_parallel,
+            self.options.is_parallel && is_large,
             |mut cached| (cached.weave.encode_snapshot(&index.graph), cached),
         );
         let mut snapshots = Vec::new();

@@ -19,6 +19,8 @@ use crate::{Document, Error, Result, Source};
 /// Smaller weaves take less time to merge and read than waking other threads does.
 const MIN_PARALLEL_BYTES: usize = 256 << 10;
 
+/// About the size of a small file after its replay.
+const MIN_LOADED_BYTES: usize = 12 << 10;
 const MAX_UNMEASURED_PAGE_COUNT: usize = 512;
 /// A file that this many reads have extended is being edited, and gets the smaller budget.
 const MIN_LIVE_MERGE_COUNT: u64 = 4;
@@ -164,14 +166,20 @@ impl<S: Source> Document<S> {
         clocks: &[Clock],
         mut visit: impl FnMut(&mut Self, Vec<(usize, Box<CachedWeave>)>) -> Result<bool>,
     ) -> Result<bool> {
+        // Files that were first edited at about the same time share their chunks.
+        let mut order = Vec::from_iter(0..states.len());
+        order.sort_by_cached_key(|&index| {
+            let record = self.index.files.find_record(states[index].entry.file)?;
+            record.splice_runs.get(0).copied()
+        });
         let mut end = 0;
         while end < states.len() {
             let (start, mut weaves, mut loaded_bytes) = (end, Vec::new(), 0);
             while end < states.len() && loaded_bytes <= self.options.get_weave_budget() {
                 let cached_bytes = self.weaves.get_byte_count();
-                let cached = self.take_weave(&states[end])?;
+                let cached = self.take_weave(&states[order[end]])?;
                 if cached_bytes == self.weaves.get_byte_count() {
-                    loaded_bytes += cached.get_memory_bytes();
+                    loaded_bytes += cached.get_memory_bytes().max(MIN_LOADED_BYTES);
                 }
                 weaves.push(cached);
                 end += 1;
@@ -180,7 +188,7 @@ impl<S: Source> Document<S> {
                 Err(Error::DamagedSnapshot(_)) => continue,
                 result => result?,
             }
-            let mut weaves = Vec::from_iter((start..).zip(weaves));
+            let mut weaves = Vec::from_iter(order[start..].iter().copied().zip(weaves));
             weaves.sort_by_cached_key(|(_, cached)| {
                 let sign = if cached.weave.has_unmerged_runs() {
                     1

@@ -164,6 +164,10 @@ impl Layer {
         self.pieces.first_stretch
     }
 
+    pub fn get_piece_count(&self) -> usize {
+        self.pieces.items.len()
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         size_of_val(&self.pieces.items[..])
             + size_of_val(&self.patches[..])

@@ -177,6 +177,15 @@ fn list_set_bits(mut mask: u32) -> impl Iterator<Item = usize> {
     })
 }
 
+/// Returns the sum of the first `count` of `lengths`. A loop that ends there would be mispredicted.
+#[inline(always)]
+fn sum_prefix<T: Copy + Into<u32>, const N: usize>(lengths: &[T; N], count: usize) -> u32 {
+    let masks = &const { &[[u32::MAX; N], [0; N]] }.as_flattened()[N - count..][..N];
+    (0..N)
+        .map(|index| lengths[index].into() & masks[index])
+        .sum()
+}
+
 impl Leaf {
     fn new(parent: ParentLink, next: u32) -> Self {
         Self {
@@ -305,9 +314,10 @@ impl PieceTree {
     pub fn compute_leaf_offset(&self, leaf: &Leaf) -> u32 {
         let (mut offset, mut link) = (0, leaf.parent);
         while let Some(branch) = self.branches.get(link.branch as usize) {
-            offset += branch.visible_lengths[self.selection.get_index()][..link.slot as usize]
-                .iter()
-                .sum::<u32>();
+            offset += sum_prefix(
+                &branch.visible_lengths[self.selection.get_index()],
+                link.slot as usize,
+            );
             link = branch.parent;
         }
         offset

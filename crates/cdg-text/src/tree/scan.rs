@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{NO_NODE, PieceTree, Position, list_set_bits};
+use super::{NO_NODE, PieceTree, Position, list_set_bits, sum_prefix};
 use crate::block::BlockReader;
 use crate::piece::Slice;
 use crate::{DamagedSnapshot, Result};
@@ -10,8 +10,9 @@ use crate::{DamagedSnapshot, Result};
 /// Computes the tree offsets of ascending positions.
 pub struct OffsetScanner<'a> {
     tree: &'a PieceTree,
-    position: Position,
-    offset: u32,
+    /// The last leaf, and its tree offset.
+    leaf: u32,
+    leaf_start: u32,
 }
 
 impl<'a> OffsetScanner<'a> {
@@ -23,18 +24,16 @@ impl<'a> OffsetScanner<'a> {
     #[inline(always)]
     pub fn compute_offset(&mut self, position: Position, offset: u16) -> u32 {
         let leaf = &self.tree.leaves[position.leaf as usize];
-        if position.leaf != self.position.leaf {
-            (self.position.index, self.offset) = (0, self.tree.compute_leaf_offset(leaf));
+        if std::mem::replace(&mut self.leaf, position.leaf) != position.leaf {
+            self.leaf_start = self.tree.compute_leaf_offset(leaf);
         }
         let lengths = leaf.get_lengths(self.tree.selection);
-        let passed =
-            &lengths[std::mem::replace(&mut self.position, position).index..position.index];
-        self.offset += passed.iter().map(|&length| u32::from(length)).sum::<u32>();
-        if offset == 0 || lengths[position.index] == leaf.pieces[position.index].length {
-            return self.offset + u32::from(offset);
+        let start = self.leaf_start + sum_prefix(lengths, position.index);
+        if !leaf.has_partial_piece {
+            return start + u32::from(offset.min(lengths[position.index]));
         }
         let visible = self.tree.get_visible_range(position);
-        self.offset + u32::from(offset.clamp(visible.start, visible.end) - visible.start)
+        start + u32::from(offset.clamp(visible.start, visible.end) - visible.start)
     }
 }
 
@@ -43,11 +42,8 @@ impl PieceTree {
         self.publish_edits();
         OffsetScanner {
             tree: self,
-            position: Position {
-                leaf: NO_NODE,
-                index: 0,
-            },
-            offset: 0,
+            leaf: NO_NODE,
+            leaf_start: 0,
         }
     }
 
