@@ -35,6 +35,9 @@ const PATH_LIFETIME_US: u64 = 10_000_000;
 /// Clocks drift, so the window is drained when the last unloaded probe is this old.
 const MAX_BASELINE_AGE_US: u64 = 1_000_000;
 const BASELINE_SAMPLE_COUNT: usize = 7;
+/// Sockets can still hold downloads when the window is drained. During downloads, the unloaded delay
+/// therefore rises only as fast as two clocks can diverge: by this fraction of the elapsed time.
+const MAX_DRIFT_DIVISOR: u64 = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Probe {
@@ -59,6 +62,7 @@ struct Path {
     one_way_delay_us: MovingMedian,
     round_trip_us: MovingMedian,
     last_echo_us: u64,
+    last_unloaded_probe: Option<Probe>,
 }
 
 #[derive(Default)]
@@ -161,7 +165,16 @@ impl BulkPacer {
         let one_way_delay_us = echo.received_us.wrapping_sub(probe.sent_us) as i64;
         if probe.queued_bytes == 0 {
             let path = self.paths.entry(echo.peer).or_default();
-            path.one_way_delay_us.add_sample(one_way_delay_us);
+            let previous = path.last_unloaded_probe.replace(probe);
+            let max_delay_us =
+                match previous.filter(|previous| previous.sent_bytes != probe.sent_bytes) {
+                    Some(previous) => (path.one_way_delay_us.median).saturating_add_unsigned(
+                        probe.sent_us.saturating_sub(previous.sent_us) / MAX_DRIFT_DIVISOR,
+                    ),
+                    None => i64::MAX,
+                };
+            path.one_way_delay_us
+                .add_sample(one_way_delay_us.min(max_delay_us));
             path.round_trip_us
                 .add_sample(now_us.saturating_sub(probe.sent_us) as i64);
         }
@@ -295,6 +308,18 @@ mod tests {
         Link::new(600, 2000).assert_steady_state(9000);
         Link::new(125, 200).assert_steady_state(11_000);
         Link::new(1250, 30_000).assert_steady_state(40_000);
+    }
+
+    #[test]
+    fn a_standing_queue_does_not_become_the_unloaded_delay() {
+        let mut link = Link::new(1250, 200);
+        link.send_downloads(SECOND_US);
+        link.round_trip_us += 60_000;
+        link.send_downloads(15 * SECOND_US);
+        assert_eq!(link.pacer.window_bytes, MIN_WINDOW_BYTES);
+        link.advance_time(2 * SECOND_US);
+        link.send_downloads(5 * SECOND_US);
+        assert!(link.pacer.window_bytes > 8 * MIN_WINDOW_BYTES);
     }
 
     #[test]
