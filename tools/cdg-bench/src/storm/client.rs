@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cdg_client::sync::{ServerConfig, SyncDriver, Until};
@@ -82,6 +82,7 @@ pub struct LibraryClient {
     driver: SyncDriver,
     commits: mpsc::Receiver<()>,
     _listener: Listener,
+    start_time: Instant,
     acknowledged_times: Option<mpsc::Receiver<Result<u64>>>,
 }
 
@@ -95,6 +96,7 @@ impl LibraryClient {
             replica,
             driver: start_driver(ServerConfig::from_environment(None)?, &store)?,
             commits,
+            start_time: Instant::now(),
             _listener: store.add_listener(move |_| _ = commit_sender.try_send(())),
             acknowledged_times: None,
         })
@@ -107,6 +109,7 @@ impl StormClient for LibraryClient {
     }
 
     fn connect(&mut self) -> Result<()> {
+        self.start_time = Instant::now();
         self.driver.set_live_until(Some(Until::Files));
         let (sender, receiver) = mpsc::channel();
         self.acknowledged_times = Some(receiver);
@@ -125,15 +128,15 @@ impl StormClient for LibraryClient {
         if self.replica.prepare_merges()? {
             return Ok(());
         }
-        let describe_stall = || {
-            format!(
+        // The listener misses the commits of other processes.
+        if self.commits.recv_timeout(STATUS_INTERVAL).is_err() {
+            ensure!(
+                self.start_time.elapsed() < STEP_TIMEOUT,
                 "the download stalled; last error: {:?}",
                 self.driver.get_status().last_error
-            )
-        };
-        self.commits
-            .recv_timeout(STEP_TIMEOUT)
-            .with_context(describe_stall)
+            );
+        }
+        Ok(())
     }
 
     fn get_status(&mut self) -> Result<Status> {
