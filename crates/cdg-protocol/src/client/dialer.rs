@@ -58,6 +58,8 @@ pub enum Relocation {
     Never,
     Later,
     Now,
+    /// As `Now`, and the host is dialed without a delay.
+    BeforeUpload,
 }
 
 pub struct Dialer {
@@ -224,8 +226,13 @@ impl Dialer {
                 .host_hint
                 .as_ref()
                 .filter(|_| self.follows_hints && relocation != Relocation::Never);
+            if relocation == Relocation::BeforeUpload
+                && !(self.is_hint_retry && self.hint_ms.is_some())
+            {
+                self.hint_ms = Some(now_ms);
+            }
             self.follow_host_hint(transport, host);
-            is_replaced = relocation == Relocation::Now
+            is_replaced = matches!(relocation, Relocation::Now | Relocation::BeforeUpload)
                 && (self.probes.iter()).any(|probe| probe.has_answered && !probe.is_suspected());
         } else {
             self.probe_during_handshake(transport, current);

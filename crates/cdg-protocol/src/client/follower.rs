@@ -47,15 +47,24 @@ impl FollowerConnection {
         Some(self.socket.get_connect_start_ms()? + self.connect_timeout_ms?)
     }
 
-    /// Returns the delegation if this client's network has no route to the address.
-    pub fn take_fetch_if_unreachable(&mut self, now_ms: u64) -> Option<Delegation> {
+    /// Returns the delegation if this client's network has no route to the address, or if that is a member
+    /// although the `session` is with a site node.
+    pub fn take_fetch_if_unusable(&mut self, now_ms: u64, session: &Socket) -> Option<Delegation> {
         let has_failed = self.connect_timeout_ms.is_some()
             && !self.socket.is_connected
             && self.socket.error.is_some();
         let is_late = self
             .get_connect_deadline_ms()
             .is_some_and(|time_ms| time_ms <= now_ms);
-        Some(self.fetch.take_if(|_| has_failed || is_late)?.delegation)
+        let is_off_site = session.is_only_route
+            && self.socket.has_answered
+            && !self.socket.is_only_route
+            && self.socket.address != session.address;
+        Some(
+            self.fetch
+                .take_if(|_| has_failed || is_late || is_off_site)?
+                .delegation,
+        )
     }
 
     pub fn start_fetch(&mut self, request: FetchRequest) {
@@ -113,5 +122,36 @@ impl FollowerConnection {
         fetch_deadline_ms
             .min(connect_deadline_ms.unwrap_or(u64::MAX))
             .min(self.socket.get_deadline_ms(now_ms))
+    }
+}
+
+/// Maps the host's `source` to one of the site nodes or ingresses in `servers`, so that the host's
+/// balancing of its sources balances those. Clients of `current` choose among its neighbours.
+pub fn select_entry_point(servers: &[String], current: &str, (index, count): (u32, u32)) -> String {
+    let (index, count) = (index as usize, (count as usize).max(1));
+    let position = servers.iter().position(|server| server == current);
+    position
+        .map_or(current, |position| {
+            &servers[(position - position % count + index) % servers.len()]
+        })
+        .to_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sources_map_to_distinct_entry_points() {
+        let servers = ["a", "b", "c", "d", "e", "f"].map(String::from);
+        let list_choices = |server_count: usize, current| {
+            [0, 1, 2]
+                .map(|index| select_entry_point(&servers[..server_count], current, (index, 3)))
+                .concat()
+        };
+        assert_eq!(list_choices(1, "a"), "aaa");
+        assert_eq!(list_choices(3, "c"), "abc");
+        assert_eq!(list_choices(6, "e"), "def");
+        assert_eq!(list_choices(3, "x"), "xxx");
     }
 }

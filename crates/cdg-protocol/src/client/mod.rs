@@ -467,7 +467,9 @@ impl SyncClient {
             session
                 .redaction_check
                 .start_if_due(self.transport.now_ms, store)?;
-            session.send_uploads(self.transport.now_ms, store)?;
+            if session.relocation_deadline_ms.is_none() {
+                session.send_uploads(self.transport.now_ms, store)?;
+            }
             session.send_state_hash(&mut self.state_hash_report);
         }
         let is_files_first =
@@ -558,14 +560,16 @@ impl SyncClient {
 
     /// Ends the session if a probe has found a better connection.
     fn advance_probes(&mut self) {
-        let Some(session) = &self.session else {
+        let Some(session) = &mut self.session else {
             return;
         };
+        let is_early = session.poll_early_relocation(self.transport.now_ms);
         let is_long_lived = self.live_until.is_some() || self.requests.get_round_count() > 1;
         let relocation = match (
             is_long_lived,
             self.requests.is_empty() && session.can_relocate(),
         ) {
+            _ if is_early => Relocation::BeforeUpload,
             (false, _) => Relocation::Never,
             (true, false) => Relocation::Later,
             (true, true) => Relocation::Now,
@@ -577,6 +581,12 @@ impl SyncClient {
             && let Some(socket) = self.end_session()
         {
             socket.close(&mut self.transport);
+        } else if let Some(session) = self
+            .session
+            .as_mut()
+            .filter(|_| self.dialer.probes.is_empty())
+        {
+            session.relocation_deadline_ms = None;
         }
     }
 

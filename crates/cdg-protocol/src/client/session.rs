@@ -3,7 +3,7 @@
 
 use super::blobs::{BlobPipeline, RedactionCheck, Transfers};
 use super::dialer::Failure;
-use super::follower::FollowerConnection;
+use super::follower::{FollowerConnection, select_entry_point};
 use super::inbox::Inbox;
 use super::lease::LeaseState;
 use super::requests::SyncRequests;
@@ -18,7 +18,14 @@ use crate::wire::{
 };
 use crate::{ClusterIdentity, ExpectedCluster, Refusal, ThreadName};
 
+/// How long a relayed session with a large backlog waits for a connection to its host.
+const RELOCATION_TIMEOUT_MS: u64 = 250;
+/// A more distant client uploads through the relay, because a handshake would cost it more.
+const MAX_RELOCATION_ROUND_TRIP_MS: u64 = 75;
+
 pub struct Session {
+    /// Uploads wait until then.
+    pub relocation_deadline_ms: Option<u64>,
     thread: ThreadName,
     pub socket: Socket,
     pub follower: Option<FollowerConnection>,
@@ -56,6 +63,7 @@ impl Session {
             redaction_check: RedactionCheck::new(&thread),
             thread,
             socket,
+            relocation_deadline_ms: None,
             follower: None,
             unreachable_addresses: Vec::new(),
             is_open: false,
@@ -277,11 +285,20 @@ impl Session {
                 ServerFrame::Response { id, result } => self.blobs.add_response(id, result),
                 ServerFrame::Barrier { id, offset } => requests.handle_barrier(id, offset),
                 ServerFrame::Delegate {
+                    source,
                     address,
                     number,
                     delegation,
                 } => {
                     self.delegation_number = number;
+                    let address = match self.socket.is_only_route {
+                        true => select_entry_point(
+                            &transport.configured_servers,
+                            &self.socket.address,
+                            source,
+                        ),
+                        false => address,
+                    };
                     self.start_delegation(transport, address, delegation);
                 }
                 ServerFrame::Recall => {
@@ -392,10 +409,7 @@ impl Session {
         if address.is_empty() {
             address = self.socket.host_hint.clone().unwrap_or_default();
         }
-        if address.is_empty()
-            || self.socket.is_only_route
-            || self.unreachable_addresses.contains(&address)
-        {
+        if address.is_empty() || self.unreachable_addresses.contains(&address) {
             address.clone_from(&self.socket.address);
         }
         if self
@@ -421,7 +435,7 @@ impl Session {
             return;
         };
         // Behind a load balancer, the fetch takes the session's route, and any node serves it.
-        if let Some(delegation) = follower.take_fetch_if_unreachable(transport.now_ms) {
+        if let Some(delegation) = follower.take_fetch_if_unusable(transport.now_ms, &self.socket) {
             let address = follower.socket.address.clone();
             self.unreachable_addresses.push(address.clone());
             return self.start_delegation(transport, address, delegation);
@@ -490,6 +504,20 @@ impl Session {
                 || self.inbox.has_acknowledgements)
     }
 
+    /// Returns whether the session should move to its host before it uploads. A relayed backlog shares
+    /// one connection with all others of its relay, which that node's downloads can starve.
+    pub fn poll_early_relocation(&mut self, now_ms: u64) -> bool {
+        if self.is_open
+            && std::mem::take(&mut self.uploader.has_large_backlog)
+            && self.socket.link.round_trip_ms <= MAX_RELOCATION_ROUND_TRIP_MS
+        {
+            self.relocation_deadline_ms = Some(now_ms + RELOCATION_TIMEOUT_MS);
+        }
+        self.relocation_deadline_ms
+            .take_if(|deadline_ms| *deadline_ms <= now_ms);
+        self.relocation_deadline_ms.is_some()
+    }
+
     pub fn handle_blob_responses(
         &mut self,
         transport: &mut Transport,
@@ -554,6 +582,7 @@ impl Session {
             self.inbox.get_commit_ms(),
             self.blobs.get_deadline_ms(now_ms),
             self.lease.get_deadline_ms(),
+            self.relocation_deadline_ms,
             self.transcripts.get_deadline_ms(),
             self.redaction_check
                 .get_deadline_ms()

@@ -30,6 +30,7 @@ const MAX_RESTART_BYTES: usize = 256 << 10;
 /// The most actors in a session's first offer. It keeps the handshake under 256 bytes.
 const SAMPLE_COUNT: usize = 8;
 const MAX_EARLY_DELTA_COUNT: u64 = 1000;
+const MIN_LARGE_BACKLOG_DELTA_COUNT: u64 = 10_000;
 /// Fits TCP's initial congestion window, together with the handshake.
 const MAX_EARLY_UPLOAD_BYTES: usize = 12 << 10;
 
@@ -73,6 +74,8 @@ pub struct Uploader {
     /// For a token without the write role: the error that a local save causes.
     role_error: Option<SyncError>,
     has_refused_saves: bool,
+    /// Set by the first offer.
+    pub has_large_backlog: bool,
     queue: UploadQueue,
     /// The entries whose transcripts the host lacks, and that the store may be able to fill.
     missing_transcripts: BTreeMap<u64, DeltaRanges>,
@@ -351,6 +354,8 @@ impl Uploader {
             (self.phase, self.is_drained) = (Phase::Streaming, true);
             return Ok(());
         }
+        self.has_large_backlog = matches!(self.phase, Phase::Starting)
+            && count_deltas(&ranges) >= MIN_LARGE_BACKLOG_DELTA_COUNT;
         let is_sample = ranges.len() > max_count && matches!(self.phase, Phase::Starting);
         if ranges.len() > max_count {
             ranges = sample_ranges(&ranges, max_count);

@@ -3,7 +3,7 @@
 //! Sessions get a source in round-robin order. Nodes and links differ in speed, so a source that
 //! runs out of downloads later takes some from the source that has the most.
 //!
-//! A follower reads its own replica. Any other member relays the download from the host, which sends
+//! A follower reads its own replica. Any other member relays the download from a follower, which sends
 //! it each payload only once, so it is used only if it gets several sessions.
 
 use std::collections::BTreeSet;
@@ -161,6 +161,7 @@ impl Host {
         self.outbox.send_frame(
             connection,
             ServerFrame::Delegate {
+                source: (index as u32, addresses.len() as u32 + 1),
                 address,
                 number,
                 delegation,

@@ -35,6 +35,9 @@ type Offer = Vec<(ActorId, u32)>;
 
 struct Lease {
     expiry_ms: u64,
+    /// What the offer has added to the rate limiter, until the first upload. A client that leaves before
+    /// that returns it.
+    unused_delta_count: u64,
     offer: Offer,
 }
 
@@ -52,19 +55,18 @@ pub struct Negotiation {
 impl Negotiation {
     pub fn renew_lease(&mut self, connection: ConnectionId, now_ms: u64) {
         if let Some(lease) = self.leases.get_mut(&connection) {
-            lease.expiry_ms = now_ms + LEASE_DURATION_MS;
+            (lease.expiry_ms, lease.unused_delta_count) = (now_ms + LEASE_DURATION_MS, 0);
         }
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.waiting_offers
             .retain(|(other, _)| *other != connection);
-        for (actor, _) in self
-            .leases
-            .remove(&connection)
-            .into_iter()
-            .flat_map(|lease| lease.offer)
-        {
+        let Some(lease) = self.leases.remove(&connection) else {
+            return;
+        };
+        self.virtual_time_deltas -= lease.unused_delta_count;
+        for (actor, _) in lease.offer {
             if self
                 .holders
                 .get(&actor)
@@ -95,11 +97,8 @@ impl Negotiation {
         now_ms: u64,
         is_busy: bool,
     ) -> bool {
-        let delta_count: u64 = offer
-            .iter()
-            .map(|&(actor, length)| u64::from(length.saturating_sub(index.get_length(actor))))
-            .sum();
-        if delta_count < *PACED_DELTA_COUNTS.start() {
+        let delta_count = count_paced_deltas(offer, index);
+        if delta_count == 0 {
             return true;
         }
         if is_busy
@@ -107,8 +106,8 @@ impl Negotiation {
         {
             return false;
         }
-        self.virtual_time_deltas = self.virtual_time_deltas.max(now_ms * INVITED_DELTAS_PER_MS)
-            + delta_count.min(*PACED_DELTA_COUNTS.end());
+        self.virtual_time_deltas =
+            self.virtual_time_deltas.max(now_ms * INVITED_DELTAS_PER_MS) + delta_count;
         true
     }
 
@@ -129,6 +128,7 @@ impl Negotiation {
             connection,
             Lease {
                 expiry_ms: now_ms + LEASE_DURATION_MS,
+                unused_delta_count: count_paced_deltas(&offer, index),
                 offer,
             },
         );
@@ -182,6 +182,17 @@ impl Host {
                 .send_frame(connection, create_inventory(&offer, index));
             negotiation.grant_lease(connection, offer, index, self.now_ms);
         }
+    }
+}
+
+/// Returns what `offer` counts in the rate limiter.
+fn count_paced_deltas(offer: &Offer, index: &LogIndex) -> u64 {
+    let counts = offer
+        .iter()
+        .map(|&(actor, length)| u64::from(length.saturating_sub(index.get_length(actor))));
+    match counts.sum::<u64>() {
+        count if count < *PACED_DELTA_COUNTS.start() => 0,
+        count => count.min(*PACED_DELTA_COUNTS.end()),
     }
 }
 

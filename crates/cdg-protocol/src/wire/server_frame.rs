@@ -148,8 +148,10 @@ pub enum ServerFrame {
         offset: u64,
     },
     /// The client should fetch from `address` in place of any earlier delegation, then resume. An
-    /// empty address means the one that the client dialed.
+    /// empty address means the host.
     Delegate {
+        /// The index of `address` among the thread's sources, and their number.
+        source: (u32, u32),
         address: String,
         number: u64,
         delegation: Delegation,
@@ -327,11 +329,14 @@ impl ServerEncoder {
                 write_varint(output, *offset);
             }
             ServerFrame::Delegate {
+                source,
                 address,
                 number,
                 delegation,
             } => {
                 output.push(tag::DELEGATE);
+                write_varint(output, source.0.into());
+                write_varint(output, source.1.into());
                 write_str(output, address);
                 write_varint(output, *number);
                 delegation.encode(output);
@@ -477,6 +482,7 @@ impl ClientDecoder {
                 offset: reader.read_varint()?,
             },
             tag::DELEGATE => ServerFrame::Delegate {
+                source: (reader.read_u32()?, reader.read_u32()?),
                 address: reader.read_str()?.to_owned(),
                 number: reader.read_varint()?,
                 delegation: Delegation::decode(reader)?,

@@ -1,10 +1,10 @@
 //! Overload and slow readers.
 
-use cdg_protocol::client::{MemoryStore, SyncError};
+use cdg_protocol::client::{ClientConfig, MemoryStore, SyncClient, SyncError};
 use cdg_protocol::host::HostConfig;
-use cdg_protocol::wire::{ClientFrame, ServerFrame, Upload};
+use cdg_protocol::wire::{ClientFrame, ServerEncoder, ServerFrame, Upload};
 
-use crate::harness::{SHARD_COUNT, WRITER_TOKEN, World};
+use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World, parse_name};
 use crate::writer::Writer;
 
 #[test]
@@ -175,5 +175,30 @@ fn large_uploads_start_in_arrival_order_even_if_the_first_ones_stall() {
     world.advance_time(1000);
     for session in &mut sessions[1..] {
         assert_eq!(world.receive_frames(session), expected);
+    }
+}
+
+#[test]
+fn relayed_session_moves_to_its_host_before_a_large_upload_if_it_can() {
+    for (host, expected_socket) in [("0", 2), ("2", 1)] {
+        let (mut world, mut writer) = (World::new(), Writer::new(1));
+        world.nodes[2].is_silent = true;
+        let replica = world.add_replica();
+        let config =
+            ClientConfig::new(vec!["0".into()], WRITER_TOKEN.into(), parse_name(THREAD), 0);
+        world.replicas[replica].client = SyncClient::new(config);
+        world.save_run(replica, writer.write_message("prompt"));
+        for offset in 0..10_000 {
+            world.save_run(replica, writer.write_keystroke(offset));
+        }
+        let request = world.start_sync(replica);
+        world.advance_replica(replica);
+        let (mut hint, host) = (Vec::new(), Some(host.into()));
+        ServerEncoder::default().encode_frame(&ServerFrame::Relayed { host }, &mut hint);
+        world.replicas[replica].client.handle_bytes(1, &hint);
+        world.finish_sync(replica, request).unwrap();
+        assert_eq!(world.list_open_sockets(replica), [expected_socket]);
+        assert_eq!(world.get_metrics().duplicate_run_count, 0);
+        world.assert_convergence();
     }
 }

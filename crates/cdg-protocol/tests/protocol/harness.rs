@@ -354,6 +354,13 @@ impl World {
         Some(replica)
     }
 
+    pub fn list_open_sockets(&self, replica: usize) -> Vec<SocketId> {
+        let clients = self.pipes.values().filter_map(|pipe| pipe.client);
+        clients
+            .filter_map(|(index, socket)| (index == replica).then_some(socket))
+            .collect()
+    }
+
     pub fn cut_connections(&mut self) {
         for id in self.pipes.keys().copied().collect::<Vec<_>>() {
             if let Some(replica) = self.remove_pipe(id) {

@@ -240,6 +240,7 @@ fn list_server_frames() -> Vec<ServerFrame> {
         },
         ServerFrame::Barrier { id: 1, offset: 2 },
         ServerFrame::Delegate {
+            source: (1, 3),
             address: "a:1".into(),
             number: 3,
             delegation: DELEGATION,

@@ -1,7 +1,7 @@
 //! Passes the frames of an authenticated connection to the node thread, or to the thread's host.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -186,15 +186,16 @@ impl Client {
             }
             _ if state.relay.is_some() => {}
             ClientFrame::Open(ref request) => {
-                state.relay = self.open_relay(state, &request.thread).await?
+                state.relay = self.open_relay(state, &request.thread, None).await?
             }
             ClientFrame::Route { ref thread } => {
-                state.relay = self.open_relay(state, thread).await?
+                state.relay = self.open_relay(state, thread, None).await?
             }
             ClientFrame::Fetch(ref request)
                 if !(state.is_local_fetch || self.has_replica(&request.thread).await) =>
             {
-                state.relay = self.open_relay(state, &request.thread).await?;
+                let follower = self.select_follower(&request.thread).await;
+                state.relay = self.open_relay(state, &request.thread, follower).await?;
             }
             ClientFrame::Fetch(_) => state.is_local_fetch = true,
             _ => {}
@@ -228,11 +229,33 @@ impl Client {
         inbox.call_node(move |node| node.is_readable(shard)).await == Ok(true)
     }
 
-    /// Waits until `thread` has a host. Returns `None` if this node must answer.
+    /// Returns the follower from which this node relays downloads. Supplying every member would fill the
+    /// host's link. The choice is stable, because each link carries a payload once.
+    async fn select_follower(&self, thread: &ThreadName) -> Option<Arc<str>> {
+        static CHOICE: LazyLock<u32> = LazyLock::new(rand::random);
+        let Backend::Member { inbox, .. } = &self.context.backend else {
+            return None;
+        };
+        let shard = self.context.routes.get_shard(thread);
+        let address = inbox.call_node(move |node| {
+            let replication = node.get_replication();
+            let status = replication.get_status().shards.swap_remove(shard as usize);
+            let mut followers = status.voters;
+            followers.retain(|&node| Some(node) != status.leader && !replication.is_degraded(node));
+            let index = (*CHOICE as usize)
+                .checked_rem(followers.len())
+                .filter(|_| !replication.is_replica(shard))?;
+            replication.get_address(followers[index]).map(Arc::from)
+        });
+        address.await.ok()?
+    }
+
+    /// Waits until `thread` has a host, and relays to it or to `follower`. Returns `None` if this node must answer.
     async fn open_relay(
         &self,
         state: &mut SessionState,
         thread: &ThreadName,
+        follower: Option<Arc<str>>,
     ) -> Result<Option<Box<Relay>>, Refusal> {
         let (context, token) = (&self.context, &self.forwarder.token);
         let (address, stream, host) = if let Backend::Site(upstream) = &context.backend {
@@ -247,7 +270,7 @@ impl Client {
             let open_stream = async {
                 let result = context
                     .links
-                    .open_connection(&address, Lane::Sessions, token)
+                    .open_connection(follower.as_ref().unwrap_or(&address), Lane::Sessions, token)
                     .await;
                 if result.is_err() {
                     tokio::time::sleep(FAILOVER_TIMEOUT).await;
