@@ -42,7 +42,8 @@ pub struct Arguments {
     /// The sizes of each history
     #[arg(long, value_delimiter = ',', default_value = "1,10")]
     factors: Vec<u32>,
-    /// Run only the cells whose names start with one of these, and the downloads
+    /// Run only the cells whose names start with one of these, and the downloads. A cell that follows
+    /// writes fails without them
     #[arg(long, value_delimiter = ',', default_value = "")]
     cells: Vec<String>,
     /// Keep the generated histories in this directory, for later runs
