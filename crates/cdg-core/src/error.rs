@@ -4,7 +4,7 @@ use cdg_delta::{BlobId, DecodeError, FileId, PathError};
 use cdg_graph::{DeltaId, GraphError};
 use serde::Serialize;
 
-use crate::{SourceError, Unit};
+use crate::Unit;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -121,5 +121,28 @@ impl Error {
             | Self::CorruptChunk { .. } => ErrorKind::Corrupt,
             Self::Source(error) => error.get_kind(),
         }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{cause}")]
+pub struct SourceError {
+    kind: ErrorKind,
+    cause: Box<dyn std::error::Error + Send + Sync>,
+}
+
+impl SourceError {
+    pub fn new(
+        kind: ErrorKind,
+        cause: impl Into<Box<dyn std::error::Error + Send + Sync>>,
+    ) -> Self {
+        Self {
+            kind,
+            cause: cause.into(),
+        }
+    }
+
+    pub fn get_kind(&self) -> ErrorKind {
+        self.kind
     }
 }

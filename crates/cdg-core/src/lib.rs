@@ -29,6 +29,7 @@ mod write;
 pub use cdg_delta::MAIN_BRANCH;
 pub use cdg_text::{BlockSource, Snapshot};
 pub use document::{Document, Options};
+pub use error::SourceError;
 pub use error::{Error, ErrorKind, Result};
 pub use memory::MemorySource;
 pub use query::{
@@ -37,7 +38,7 @@ pub use query::{
     MarkedText, Message, MessageEdit, Occurrences, OriginSpan, Redaction, SearchGap, SearchedBlobs,
     StateHash, TextBounds, Timeline,
 };
-pub use source::{Source, SourceError};
+pub use source::Source;
 pub use tree::FileEntry;
 pub use unit::Unit;
 pub use write::{Commit, MAX_FILE_LENGTH, Transaction, Writer};

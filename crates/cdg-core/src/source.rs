@@ -5,7 +5,7 @@ use cdg_delta::{BlobId, Chunk};
 use cdg_graph::DeltaId;
 use cdg_text::{BlockSource, Snapshot};
 
-use crate::ErrorKind;
+use crate::error::SourceError;
 
 /// Stored chunks, blobs and snapshots. Only the thread that calls the document calls the source.
 ///
@@ -38,27 +38,4 @@ pub trait Source {
         snapshots: Vec<(String, Snapshot)>,
         redaction_count: usize,
     ) -> Result<(), SourceError>;
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("{cause}")]
-pub struct SourceError {
-    kind: ErrorKind,
-    cause: Box<dyn std::error::Error + Send + Sync>,
-}
-
-impl SourceError {
-    pub fn new(
-        kind: ErrorKind,
-        cause: impl Into<Box<dyn std::error::Error + Send + Sync>>,
-    ) -> Self {
-        Self {
-            kind,
-            cause: cause.into(),
-        }
-    }
-
-    pub fn get_kind(&self) -> ErrorKind {
-        self.kind
-    }
 }

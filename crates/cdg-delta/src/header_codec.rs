@@ -19,8 +19,8 @@ use smallvec::SmallVec;
 
 use crate::binary::{Reader, write_bytes, write_optional_str, write_signed, write_varint};
 use crate::limits::{
-    MAX_CANDIDATE_COUNT, MAX_PARENT_COUNT, MAX_REDACTED_RANGE_COUNT, MAX_REFERENCE_COUNT,
-    check_limit,
+    MAX_CANDIDATE_COUNT, MAX_CHUNK_RUN_COUNT, MAX_PARENT_COUNT, MAX_REDACTED_RANGE_COUNT,
+    MAX_REFERENCE_COUNT, check_limit,
 };
 use crate::message_group::{GroupDecoder, GroupEncoder, GroupEnd};
 use crate::run::validate_delta_count;
@@ -762,5 +762,26 @@ impl HeaderDecoder {
             },
             _ => return Err(DecodeError::Invalid("unknown operation tag")),
         })
+    }
+}
+
+impl SeriesTable {
+    /// Decodes the `run_count` runs of a chunk's header column and message groups.
+    pub(crate) fn decode(
+        headers: &[u8],
+        mut groups: GroupDecoder<'_>,
+        run_count: usize,
+    ) -> Result<Self, DecodeError> {
+        check_limit("run count", run_count, MAX_CHUNK_RUN_COUNT)?;
+        let mut decoder = HeaderDecoder::default();
+        let message_count = groups.get_message_count();
+        let capacity = (run_count.saturating_sub(2 * message_count)).min(headers.len());
+        let mut table = Self::with_capacity(capacity, message_count);
+        let (mut reader, mut decoded_count) = (Reader::new(headers), 0);
+        while decoded_count < run_count {
+            decoded_count += decoder.read_row(&mut reader, &mut groups, &mut table)?;
+        }
+        check_limit("decoded run count", decoded_count, run_count)?;
+        reader.expect_end().and(groups.expect_end()).map(|()| table)
     }
 }

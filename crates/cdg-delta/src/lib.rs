@@ -10,6 +10,7 @@ pub mod binary;
 mod body;
 mod chunk;
 mod conflict_record;
+mod content_range;
 mod edit;
 mod error;
 pub mod format1;
@@ -33,6 +34,7 @@ pub use attribution::{Attribution, Certainty, Origin};
 pub use body::{RunBody, Splice, SpliceWriter, split_at_scalar};
 pub use chunk::{Chunk, FileBodies};
 pub use conflict_record::ConflictRecord;
+pub use content_range::{BlobRange, TextRange};
 pub use edit::{Edit, EditKind, Edits};
 pub use error::DecodeError;
 pub use git_record::GitRecord;
@@ -42,9 +44,7 @@ pub use keystroke_times::KeystrokeTimes;
 pub use manifest::{ManifestEntry, decode_manifest_part, encode_manifest};
 pub use message_group::GroupedMessage;
 pub use path::{PathError, validate_path};
-pub use redaction::{
-    BlobRange, REDACTION_PLACEHOLDER, TextRange, list_redacted_parts, redact_blob,
-};
+pub use redaction::{REDACTION_PLACEHOLDER, list_redacted_parts, redact_blob};
 pub use run::{FileMode, MAIN_BRANCH, Operation, Role, Run, RunHeader};
 pub use series::{RunSeries, SeriesKind, SeriesTable};
 pub use stream::{StreamDecoder, StreamEncoder};

@@ -1,6 +1,7 @@
 //! Size limits. Writers check them before the local commit, and decoders before they allocate.
 
 use crate::DecodeError;
+pub use crate::path::MAX_PATH_BYTES;
 
 /// The largest run: one message, comment or batch of splices.
 pub const MAX_RUN_BYTES: usize = 64 << 20;
@@ -27,8 +28,6 @@ pub const MAX_PARENT_COUNT: usize = 65_536;
 pub const MAX_REFERENCE_COUNT: usize = 65_536;
 /// The most ranges in a redaction delta. A copy of it travels with each log entry that it names.
 pub const MAX_REDACTED_RANGE_COUNT: usize = 256;
-/// The longest file path.
-pub const MAX_PATH_BYTES: usize = 4096;
 /// The longest branch name, author, external ID or commit name.
 pub const MAX_NAME_BYTES: usize = 1024;
 

@@ -1,6 +1,7 @@
 //! The rules for file paths inside a thread.
 
-use crate::limits::MAX_PATH_BYTES;
+/// The longest file path.
+pub const MAX_PATH_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PathError {

@@ -6,9 +6,6 @@ use std::borrow::Cow;
 
 use cdg_graph::{ActorId, DeltaId};
 
-use crate::binary::Reader;
-use crate::header_codec::HeaderDecoder;
-use crate::limits::{MAX_CHUNK_RUN_COUNT, check_limit};
 use crate::message_group::{GroupDecoder, GroupEnd};
 use crate::{DecodeError, GroupedMessage, Operation, Role, RunHeader};
 
@@ -170,25 +167,13 @@ pub struct SeriesTable {
 }
 
 impl SeriesTable {
-    /// Decodes the `run_count` runs of a chunk's header column and message groups.
-    pub(crate) fn decode(
-        headers: &[u8],
-        mut groups: GroupDecoder<'_>,
-        run_count: usize,
-    ) -> Result<Self, DecodeError> {
-        check_limit("run count", run_count, MAX_CHUNK_RUN_COUNT)?;
-        let (mut table, mut decoder) = (Self::default(), HeaderDecoder::default());
-        let message_count = groups.get_message_count();
-        let capacity = (run_count.saturating_sub(2 * message_count)).min(headers.len());
-        table.rows.reserve_exact(capacity);
-        table.parents.reserve_exact(2 * capacity);
-        table.messages.reserve_exact(message_count);
-        let (mut reader, mut decoded_count) = (Reader::new(headers), 0);
-        while decoded_count < run_count {
-            decoded_count += decoder.read_row(&mut reader, &mut groups, &mut table)?;
+    pub(crate) fn with_capacity(row_count: usize, message_count: usize) -> Self {
+        Self {
+            rows: Vec::with_capacity(row_count),
+            parents: Vec::with_capacity(2 * row_count),
+            messages: Vec::with_capacity(message_count),
+            ..Self::default()
         }
-        check_limit("decoded run count", decoded_count, run_count)?;
-        reader.expect_end().and(groups.expect_end()).map(|()| table)
     }
 
     /// Extends the last row to the message group that it starts.

@@ -7,6 +7,7 @@ use cdg_protocol::store::WriteBatch;
 use cdg_protocol::wire::{Request, ServerFrame};
 use cdg_replication::{Lane, NodeId, ShardId};
 
+use crate::scans::Page;
 use crate::{Job, NodeError};
 
 #[derive(Debug)]
@@ -63,14 +64,6 @@ pub enum ShardRequest {
 pub enum ShardResponse {
     Written,
     Page(Page),
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Page {
-    /// Keys and values, in ascending key order.
-    pub entries: Vec<(Bytes, Bytes)>,
-    /// The start of the next page, which may be empty. `None` at the end of the range.
-    pub next_key: Option<Bytes>,
 }
 
 impl ShardRequest {

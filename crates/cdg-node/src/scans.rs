@@ -5,8 +5,6 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use cdg_storage::{ShardSnapshot, StorageError};
 
-use crate::Page;
-
 #[derive(Debug)]
 pub(crate) struct Scan {
     pub request_id: u64,
@@ -75,4 +73,12 @@ impl ScanQueue {
         let queued = self.jobs.drain(..).map(|job| job.scan.request_id);
         running.into_iter().chain(queued).collect()
     }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Page {
+    /// Keys and values, in ascending key order.
+    pub entries: Vec<(Bytes, Bytes)>,
+    /// The start of the next page, which may be empty. `None` at the end of the range.
+    pub next_key: Option<Bytes>,
 }

@@ -4,7 +4,7 @@ use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_varint};
 use cdg_graph::DeltaId;
 
-use crate::cursor::{read_actor, write_actor};
+use crate::range::{read_actor, write_actor};
 
 /// Random, and kept by a restore.
 pub type ClusterId = [u8; 16];

@@ -62,14 +62,6 @@ fn hash_length(actor: ActorId, length: u32) -> u64 {
     mix_bits(mix_bits(actor.0) ^ u64::from(length))
 }
 
-pub(crate) fn write_actor(output: &mut Vec<u8>, actor: ActorId) {
-    output.extend_from_slice(&actor.0.to_le_bytes());
-}
-
-pub(crate) fn read_actor(reader: &mut Reader<'_>) -> Result<ActorId, DecodeError> {
-    Ok(ActorId(u64::from_le_bytes(reader.read_array()?)))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

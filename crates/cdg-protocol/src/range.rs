@@ -6,7 +6,6 @@ use cdg_delta::{DecodeError, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
 use smallvec::SmallVec;
 
-use crate::cursor::{read_actor, write_actor};
 use crate::wire::write_list;
 
 /// The deltas of `actor` with sequence numbers in `start..end`.
@@ -74,4 +73,12 @@ pub(crate) fn read_ranges(reader: &mut Reader<'_>) -> Result<DeltaRanges, Decode
         }
         Ok(DeltaRange { actor, start, end })
     })
+}
+
+pub(crate) fn write_actor(output: &mut Vec<u8>, actor: ActorId) {
+    output.extend_from_slice(&actor.0.to_le_bytes());
+}
+
+pub(crate) fn read_actor(reader: &mut Reader<'_>) -> Result<ActorId, DecodeError> {
+    Ok(ActorId(u64::from_le_bytes(reader.read_array()?)))
 }

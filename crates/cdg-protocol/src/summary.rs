@@ -12,7 +12,7 @@ use cdg_graph::DeltaId;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::cursor::{read_actor, write_actor};
+use crate::range::{read_actor, write_actor};
 use crate::wire::write_list;
 use crate::{DeltaRange, DeltaRanges};
 

@@ -2,23 +2,18 @@
 
 use std::collections::BTreeMap;
 
+use crate::limits::{MAX_ADDRESS_BYTES, MAX_MEMBER_COUNT, MAX_ZONE_BYTES, REPLICATION_FACTOR};
 use crate::{NodeId, OpenError};
 
 /// Interval at which the driver calls [`crate::Replication::handle_tick`].
 pub const TICK_INTERVAL_MS: u64 = 100;
 pub const DEFAULT_SHARD_COUNT: u32 = 256;
-/// Largest proposal or transfer chunk.
-pub const MAX_PAYLOAD_BYTES: usize = 192 << 20;
 /// Largest packet or log record.
 pub const MAX_PACKET_BYTES: usize = 200 << 20;
 
 pub(crate) const MAX_SHARD_COUNT: u32 = 4096;
-pub(crate) const MAX_MEMBER_COUNT: usize = 128;
-pub(crate) const MAX_ADDRESS_BYTES: usize = 300;
-pub(crate) const MAX_ZONE_BYTES: usize = 64;
 /// Limit for members, former members and nodes that are known only from their packets.
 pub(crate) const MAX_PEER_COUNT: usize = 64 * MAX_MEMBER_COUNT;
-pub(crate) const REPLICATION_FACTOR: usize = 3;
 /// A group has one extra voter while a replica moves. This also limits its learners.
 pub(crate) const MAX_VOTER_COUNT: usize = REPLICATION_FACTOR + 1;
 /// Size limit of an append message with more than one entry.

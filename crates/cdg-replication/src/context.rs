@@ -8,9 +8,10 @@ use rand::rngs::StdRng;
 
 use crate::format::packet::Envelope;
 use crate::format::record::{Change, write_change};
+use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::membership::Membership;
 use crate::output::take_bytes;
-use crate::peers::{Incarnation, IncarnationTable, Peers};
+use crate::peers::Peers;
 use crate::replica_set::ReplicaSet;
 use crate::{Conditions, Config, GroupId, Metrics, NodeId, Output};
 

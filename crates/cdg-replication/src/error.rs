@@ -4,7 +4,7 @@ use cdg_delta::DecodeError;
 use thiserror::Error;
 
 use crate::NodeId;
-use crate::config::{
+use crate::limits::{
     MAX_ADDRESS_BYTES, MAX_MEMBER_COUNT, MAX_PAYLOAD_BYTES, MAX_ZONE_BYTES, REPLICATION_FACTOR,
 };
 

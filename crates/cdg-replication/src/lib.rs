@@ -18,9 +18,12 @@ mod error;
 mod format;
 mod group;
 mod history;
+mod incarnation;
 mod latency;
 mod leader_balancer;
+mod limits;
 mod membership;
+mod metrics;
 mod output;
 mod peers;
 mod placement;
@@ -29,19 +32,18 @@ mod replication;
 mod status;
 
 pub use condition::{Condition, Conditions};
-pub use config::{
-    Config, DEFAULT_SHARD_COUNT, MAX_PACKET_BYTES, MAX_PAYLOAD_BYTES, TICK_INTERVAL_MS,
-    is_valid_zone,
-};
+pub use config::{Config, DEFAULT_SHARD_COUNT, MAX_PACKET_BYTES, TICK_INTERVAL_MS, is_valid_zone};
 pub use error::{MembershipError, Mismatch, NotLeader, OpenError, PacketError, ProposalError};
 pub use format::checkpoint::{create_initial_checkpoint, list_initial_shards};
 pub use leader_balancer::ShardLoad;
+pub use limits::MAX_PAYLOAD_BYTES;
 pub use membership::{MemberState, MembershipChange};
+pub use metrics::Metrics;
 pub use output::{
     Checkpoint, ChunkRequest, JournalAppend, JournalCursor, KeyRange, Lane, Output, TransferRange,
 };
 pub use replication::Replication;
-pub use status::{ClusterStatus, Metrics, NodeStatus, ShardStatus};
+pub use status::{ClusterStatus, NodeStatus, ShardStatus};
 
 /// Nonzero identifier of a node. It is configuration, so it survives the loss of the node's disk.
 pub type NodeId = u64;

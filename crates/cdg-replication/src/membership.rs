@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::{MAX_MEMBER_COUNT, REPLICATION_FACTOR, is_valid_address, is_valid_zone};
+use crate::config::{is_valid_address, is_valid_zone};
+use crate::limits::{MAX_MEMBER_COUNT, REPLICATION_FACTOR};
 use crate::placement::{PlacedNode, balance_placement, count_zones};
 use crate::{Config, GroupId, MembershipError, NodeId};
 

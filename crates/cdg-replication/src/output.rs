@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::peers::Incarnation;
+use crate::incarnation::Incarnation;
 use crate::{NodeId, ShardId};
 
 const MAX_REUSED_BUFFER_BYTES: usize = 256 << 10;

@@ -14,21 +14,13 @@ use std::mem;
 
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, MAX_PEER_COUNT};
 use crate::format::packet::{Envelope, Header, Message, Ping, write_envelope, write_header};
+use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::latency::{LatencyWindow, NodeLatency};
 use crate::membership::Membership;
 use crate::output::take_bytes;
 use crate::{Condition, Conditions, Config, Lane, NodeId, Output};
 
 const TARGET_PACKET_BYTES: usize = 1 << 20;
-
-/// Orders the processes of one node. `number` is at least 1, and `nonce` makes the value unique.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Incarnation {
-    pub number: u64,
-    pub nonce: u64,
-}
-
-pub(crate) type IncarnationTable = BTreeMap<NodeId, Incarnation>;
 
 #[derive(Default)]
 struct Peer {

@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::NodeId;
-use crate::config::REPLICATION_FACTOR;
+use crate::limits::REPLICATION_FACTOR;
 
 /// The ring offsets of a leader's successor and of its other follower.
 const FOLLOWER_OFFSETS: [[isize; 2]; 4] = [[1, -1], [-1, 1], [2, 1], [-2, -1]];

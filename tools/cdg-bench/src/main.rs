@@ -9,6 +9,7 @@ mod commands;
 mod commit_links;
 mod deep_thread;
 mod digest;
+mod edits;
 mod everyday;
 mod fleet;
 mod git_merges;

@@ -9,16 +9,16 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cdg_core::{Document, MAIN_BRANCH, MemorySource, Options, Unit, Writer};
-use cdg_delta::{Chunk, Run, join_runs};
+use cdg_delta::{Chunk, join_runs};
 use cdg_graph::ActorId;
 use clap::ValueEnum;
 use rand::prelude::{SeedableRng, SliceRandom, SmallRng};
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::archive::{read_archive, write_archive};
 use crate::digest::compute_hash;
+use crate::edits::Edits;
 use crate::model::Model;
 #[cfg(feature = "peers")]
 use crate::peers;
@@ -86,29 +86,6 @@ enum Engine {
     Loro,
     #[cfg(feature = "peers")]
     DiamondTypes,
-}
-
-/// The edits to merge: a history, and concurrent backlogs that each start at its end.
-pub struct Edits {
-    pub history: Vec<Run>,
-    pub backlogs: Vec<Vec<Run>>,
-}
-
-impl Edits {
-    pub fn list_runs(&self) -> impl Iterator<Item = &Run> {
-        self.history.iter().chain(self.backlogs.iter().flatten())
-    }
-
-    /// Encodes each backlog separately, as its replica would.
-    fn encode_chunks(&self) -> Vec<Chunk> {
-        let mut chunks = Chunk::encode_all(&self.history);
-        chunks.par_extend(
-            self.backlogs
-                .par_iter()
-                .flat_map(|runs| Chunk::encode_all(runs)),
-        );
-        chunks
-    }
 }
 
 /// Checksums of a set of texts, in any order.

@@ -1,9 +1,10 @@
 //! Stored chunks, and the ways to find them: by delta, by what a reader lacks, and by what is unsent.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cdg_delta::Chunk;
 use cdg_delta::limits::{TARGET_CHUNK_BYTES, TARGET_TRANSCRIPT_BYTES};
+use cdg_delta::{Chunk, Run};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_protocol::client::PendingTranscript;
 use serde::{Deserialize, Serialize};
@@ -237,5 +238,33 @@ impl Store {
         };
         let entries = state.chunks.iter().filter(|entry| entry.is_pending());
         Ok(entries.map(describe).collect())
+    }
+}
+
+impl Store {
+    /// Returns the unacknowledged redactions whose actor has a `get_sent_length` of 0.
+    pub(super) fn read_unsent_redactions(
+        &self,
+        get_sent_length: &dyn Fn(ActorId) -> u32,
+    ) -> Result<Vec<Run>> {
+        self.shared.log.retry_read(|| {
+            let state = self.lock_state()?;
+            let ids: BTreeSet<_> = (state.redactions.actors.iter())
+                .filter(|&&actor| state.actors.get_state(actor).acknowledged_length == 0)
+                .filter(|&&actor| get_sent_length(actor) == 0)
+                .map(|&actor| DeltaId::new(actor, 0))
+                .collect();
+            let entries = state.find_chunks(ids.iter().map(|&id| id.into()));
+            drop(state);
+            let mut runs = Vec::new();
+            // A redaction without its transcript has no time, so it can only be sent in its chunk.
+            for entry in entries.iter().filter(|entry| !entry.is_pending()) {
+                let headers = entry.read_chunk(&self.shared.files, true)?.decode_headers();
+                let headers = headers.map_err(|error| report_corrupt_chunk(entry, error))?;
+                let headers = (headers.into_iter()).filter(|header| ids.contains(&header.id));
+                runs.extend(headers.map(Run::from));
+            }
+            Ok(runs)
+        })
     }
 }

@@ -188,10 +188,11 @@ impl<'a> PreparedBatch<'a> {
             .filter(|payload| matches!(payload, Payload::Inline(_)))
             .collect();
         let byte_count: usize = payloads.iter().map(|payload| payload.get_length()).sum();
+        let count_redactions = || Ok(store.shared.log.lock_state()?.redactions.get_count());
         let mut writer = store
             .shared
             .files
-            .create_writer(&store.shared.log, plan.redactions.get_count());
+            .create_writer(plan.redactions.get_count(), count_redactions);
         // Few transcripts are ever read, and files parts are merged at once.
         writer.is_uncached = !self.batch.transcripts.is_empty();
         for payload in payloads {
@@ -247,7 +248,8 @@ impl<'a> PreparedBatch<'a> {
         if !lengths.is_empty() {
             edits.push(Edit::Acknowledge(lengths));
         }
-        edits.extend(state.users.list_upload_edits(&batch.uploads));
+        let user_ranges = state.users.list_changed_ranges(&batch.uploads);
+        edits.extend(user_ranges.map(|(users, ranges)| Edit::SetUsers(users, ranges)));
         let is_unchanged = |(key, value): &(String, Option<Vec<u8>>)| {
             state.metadata.get(key).map(|stored| &stored[..]) == value.as_deref()
         };

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::{Disk, DiskFile, OpenMode, ignore_not_found};
 use super::error::{IoContext, Result, StoreError};
-use super::log::Log;
 
 pub(super) const DATA_DIRECTORY: &str = "data";
 /// Smaller payloads share a system call.
@@ -114,10 +113,15 @@ impl DataFiles {
         Ok(())
     }
 
-    /// Returns a writer for payloads that reflect `redaction_count` redactions of `log`.
-    pub fn create_writer<'a>(&'a self, log: &'a Log, redaction_count: usize) -> DataWriter<'a> {
+    /// Returns a writer for payloads that reflect `redaction_count` redactions.
+    /// `count_redactions` returns how many the store has now.
+    pub fn create_writer<'a>(
+        &'a self,
+        redaction_count: usize,
+        count_redactions: impl Fn() -> Result<usize> + Send + Sync + 'a,
+    ) -> DataWriter<'a> {
         DataWriter {
-            log,
+            count_redactions: Box::new(count_redactions),
             redaction_count,
             files: self,
             file: None,
@@ -220,7 +224,7 @@ fn erase_file_gaps(file: &dyn DiskFile, mut ranges: Vec<Range<u64>>) -> io::Resu
 /// Writes one data file, which it creates for the first payload. Dropping it removes the file, unless
 /// [`Self::mark_referenced`] was called.
 pub(super) struct DataWriter<'a> {
-    log: &'a Log,
+    count_redactions: Box<dyn Fn() -> Result<usize> + Send + Sync + 'a>,
     redaction_count: usize,
     files: &'a DataFiles,
     file: Option<(DataFileId, Arc<dyn DiskFile>)>,
@@ -240,7 +244,7 @@ impl DataWriter<'_> {
                 let file = file.add_context("create a file in", &self.files.directory)?;
                 let id = self.file.insert(file).0;
                 // The erasure for any later redaction removes the file.
-                if self.log.lock_state()?.redactions.get_count() != self.redaction_count {
+                if (self.count_redactions)()? != self.redaction_count {
                     return Err(StoreError::ConcurrentRedaction);
                 }
                 id

@@ -6,12 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, BlobRange, Chunk, DecodeError, Operation, Run, TextRange, redact_blob};
-use cdg_graph::{ActorId, DeltaId};
+use cdg_delta::{BlobId, BlobRange, Chunk, DecodeError, Operation, TextRange, redact_blob};
+use cdg_graph::ActorId;
 use serde::{Deserialize, Serialize};
 
-use super::Store;
-use super::chunks::report_corrupt_chunk;
 use super::error::Result;
 use super::ranges::SequenceRange;
 
@@ -145,33 +143,5 @@ impl Redactions {
         let ranges = self.blob_ranges.get(&id);
         let redacted = ranges.and_then(|ranges| redact_blob(id, &content, ranges));
         Some(redacted.map_or(content, Bytes::from))
-    }
-}
-
-impl Store {
-    /// Returns the unacknowledged redactions whose actor has a `get_sent_length` of 0.
-    pub(super) fn read_unsent_redactions(
-        &self,
-        get_sent_length: &dyn Fn(ActorId) -> u32,
-    ) -> Result<Vec<Run>> {
-        self.shared.log.retry_read(|| {
-            let state = self.lock_state()?;
-            let ids: BTreeSet<_> = (state.redactions.actors.iter())
-                .filter(|&&actor| state.actors.get_state(actor).acknowledged_length == 0)
-                .filter(|&&actor| get_sent_length(actor) == 0)
-                .map(|&actor| DeltaId::new(actor, 0))
-                .collect();
-            let entries = state.find_chunks(ids.iter().map(|&id| id.into()));
-            drop(state);
-            let mut runs = Vec::new();
-            // A redaction without its transcript has no time, so it can only be sent in its chunk.
-            for entry in entries.iter().filter(|entry| !entry.is_pending()) {
-                let headers = entry.read_chunk(&self.shared.files, true)?.decode_headers();
-                let headers = headers.map_err(|error| report_corrupt_chunk(entry, error))?;
-                let headers = (headers.into_iter()).filter(|header| ids.contains(&header.id));
-                runs.extend(headers.map(Run::from));
-            }
-            Ok(runs)
-        })
     }
 }

@@ -65,7 +65,8 @@ impl Store {
         let (files, log) = (&self.shared.files, &self.shared.log);
         let redaction_count = input.redactions.get_count();
         // Joined chunks and tables are replaced by later seals, and blobs are not.
-        let mut writers = [(); 3].map(|()| files.create_writer(log, redaction_count));
+        let count_redactions = || Ok(log.lock_state()?.redactions.get_count());
+        let mut writers = [(); 3].map(|()| files.create_writer(redaction_count, count_redactions));
         let [chunk_writer, table_writer, blob_writer] = &mut writers;
         let replacements = self.rewrite_chunks(input, chunk_writer)?;
         let item_edit = self.rewrite_items(input, table_writer, blob_writer)?;

@@ -159,7 +159,8 @@ impl State {
         let mut edits = Vec::from_iter(self.identity.clone().map(Edit::SetIdentity));
         edits.extend(self.chunks.iter().cloned().map(Edit::AddChunk));
         edits.push(Edit::Acknowledge(self.actors.list_acknowledged_lengths()));
-        edits.extend(self.users.list_edits());
+        let user_ranges = self.users.list_ranges();
+        edits.extend(user_ranges.map(|(users, ranges)| Edit::SetUsers(users, ranges)));
         let metadata = self.metadata.clone().into_iter();
         edits.extend(metadata.map(|(key, value)| Edit::SetMetadata(key, Some(value))));
         let tables = self.items.tables.iter().cloned().enumerate();

@@ -12,7 +12,6 @@ use smallvec::SmallVec;
 use super::Store;
 use super::error::Result;
 use super::ranges::SequenceRange;
-use super::state::Edit;
 
 /// Consecutive deltas, and the authenticated user who uploaded them according to the host.
 #[derive(Clone, Debug)]
@@ -95,13 +94,13 @@ impl UserMap {
         }
     }
 
-    pub fn list_edits(&self) -> impl Iterator<Item = Edit> {
+    pub fn list_ranges(&self) -> impl Iterator<Item = UserRanges> {
         let spans = self.0.values().flatten();
         group_by_users(spans.map(|(range, users)| (*range, Users::clone(users))))
     }
 
-    /// Lists the edits that record what `uploads` change.
-    pub fn list_upload_edits(&self, uploads: &[Upload]) -> impl Iterator<Item = Edit> {
+    /// Lists the ranges whose users `uploads` change.
+    pub fn list_changed_ranges(&self, uploads: &[Upload]) -> impl Iterator<Item = UserRanges> {
         let spans = uploads.iter().map(|upload| {
             let (uploader, restorer) = (upload.uploader.clone(), upload.restorer.clone());
             (upload.get_range(), Users { uploader, restorer })
@@ -112,9 +111,11 @@ impl UserMap {
     }
 }
 
+type UserRanges = (Arc<Users>, Vec<SequenceRange>);
+
 fn group_by_users(
     spans: impl Iterator<Item = (SequenceRange, Users)>,
-) -> impl Iterator<Item = Edit> {
+) -> impl Iterator<Item = UserRanges> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for (range, users) in spans {
         groups.entry(users).or_default().push(range);
@@ -122,6 +123,6 @@ fn group_by_users(
     groups.into_iter().map(|(users, mut ranges)| {
         ranges.sort_unstable();
         ranges.dedup_by(|next, range| range.try_extend(*next));
-        Edit::SetUsers(users.into(), ranges)
+        (users.into(), ranges)
     })
 }

@@ -13,7 +13,6 @@ use mio::{Interest, Registry, Token};
 
 use super::endpoint::{Endpoint, Route};
 use super::layers::{LayerStack, create_closed_error};
-use super::network::SocketEvent;
 use super::resolver::{CONNECTION_ATTEMPT_DELAY, Resolution, prefer_address};
 use super::{Cause, SyncError};
 
@@ -290,4 +289,11 @@ fn read_tcp_info(stream: &TcpStream) -> libc::tcp_info {
 #[cfg(not(target_os = "linux"))]
 fn read_round_trip_ms(_: &TcpStream) -> u64 {
     0
+}
+
+pub enum SocketEvent<'a> {
+    /// TCP has connected. The handshakes may still be running.
+    Connected,
+    Received(&'a [u8]),
+    Closed(SyncError),
 }

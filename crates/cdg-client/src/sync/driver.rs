@@ -12,7 +12,8 @@ use cdg_protocol::client::{ClientConfig, ClientOutput, ReplicaStore, SyncClient}
 use mio::Waker;
 use parking_lot::Mutex;
 
-use super::network::{Network, SocketEvent};
+use super::connection::SocketEvent;
+use super::network::Network;
 use super::{
     Cause, ServerConfig, StateHashReport, SyncError, SyncReport, SyncStatus, SyncTimeout, Until,
 };

@@ -14,6 +14,7 @@ mod tls;
 pub use cdg_protocol::client::{Cause, SyncError, SyncReport, SyncStatus, SyncTimeout, Until};
 pub use cdg_protocol::wire::StateHashReport;
 pub use config::ServerConfig;
+pub use connection::SocketEvent;
 pub use driver::SyncDriver;
-pub use network::{Network, SocketEvent};
+pub use network::Network;
 pub use requests::RequestClient;

@@ -10,7 +10,7 @@ use cdg_protocol::client::{LinkStatus, SocketId};
 use mio::{Events, Poll, Token, Waker};
 use rustc_hash::FxHashMap;
 
-use super::connection::Connection;
+use super::connection::{Connection, SocketEvent};
 use super::endpoint::{Endpoint, Route};
 use super::resolver::{Resolution, resolve_name};
 use super::tls::TlsConfigs;
@@ -18,13 +18,6 @@ use super::{Cause, ServerConfig, SyncError};
 
 const READ_BUFFER_BYTES: usize = 128 << 10;
 const WAKER_TOKEN: Token = Token(usize::MAX);
-
-pub enum SocketEvent<'a> {
-    /// TCP has connected. The handshakes may still be running.
-    Connected,
-    Received(&'a [u8]),
-    Closed(SyncError),
-}
 
 type ResolvedRoute = (SocketId, Route, Resolution);
 

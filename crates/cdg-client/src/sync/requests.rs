@@ -8,7 +8,8 @@ use cdg_protocol::ThreadName;
 use cdg_protocol::client::{ClientOutput, RequestChannel, download_blob};
 use cdg_protocol::wire::{Request, Response, ThreadSummary};
 
-use super::network::{Network, SocketEvent};
+use super::connection::SocketEvent;
+use super::network::Network;
 use super::{ServerConfig, SyncError};
 
 /// Each request waits when asked to and tries the other servers, until nothing has arrived for the

@@ -8,13 +8,7 @@ use cdg_delta::{BlobId, ConflictRecord, FileId, FileMode, Operation, RunHeader};
 use cdg_graph::{DeltaId, Graph, PagedList, PagedVec};
 use rustc_hash::FxHashMap;
 
-use super::{Register, RunNumber, RunRecord};
-
-/// The replica-local number of a file.
-#[derive(
-    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
-)]
-pub(crate) struct FileNumber(NonZeroU32);
+use super::{FileNumber, Register, RunNumber, RunRecord};
 
 #[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct FileRecord {

@@ -9,6 +9,7 @@ mod sequence_list;
 mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use cdg_delta::{Attribution, BlobId, BlobRange, Certainty, FileId, GitRecord, TextRange};
@@ -17,8 +18,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use self::branches::Branches;
+pub(crate) use self::files::FileRecord;
 use self::files::FileTable;
-pub(crate) use self::files::{FileNumber, FileRecord};
 pub(crate) use self::register::Register;
 use self::runs::RunTable;
 pub(crate) use self::runs::{RunEntry, RunKind, RunNumber, RunRecord};
@@ -210,3 +211,9 @@ impl Index {
         files
     }
 }
+
+/// The replica-local number of a file.
+#[derive(
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
+pub(crate) struct FileNumber(NonZeroU32);

@@ -3,7 +3,8 @@
 use cdg_graph::{Clock, Graph};
 use cdg_text::{DamagedSnapshot, Weave};
 
-use super::{OffsetMap, Unit};
+use super::Unit;
+use super::offset_map::OffsetMap;
 
 /// Scanning a shorter text costs about as much as a difference between two versions.
 const MIN_CACHED_SCALAR_COUNT: u64 = 4096;

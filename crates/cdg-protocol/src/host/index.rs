@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use super::entry::{Entry, StoredChunk};
 use super::keys::ThreadKey;
 use super::log_reader::LogReader;
-use crate::cursor::{read_actor, write_actor};
+use crate::range::{read_actor, write_actor};
 use crate::store::ReadError;
 use crate::wire::{Uploaders, write_list};
 use crate::{Cursor, DeltaRange, DeltaRanges};

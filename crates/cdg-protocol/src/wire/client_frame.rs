@@ -15,8 +15,7 @@ use super::{
     MAX_HELLO_BYTES, MAX_OFFER_COUNT, MAX_PIECE_BYTES, PREFACE, PROTOCOL_VERSION, Request,
     RunDigest, Upload, Uploaders, ValidUpload,
 };
-use crate::cursor::{read_actor, write_actor};
-use crate::range::{read_ranges, write_ranges};
+use crate::range::{read_actor, read_ranges, write_actor, write_ranges};
 use crate::{Cursor, DeltaRanges, ExpectedCluster, Refusal, ThreadName};
 
 /// The decoder reports [`ClientFrame::Progress`] after this many bytes of an incomplete frame.

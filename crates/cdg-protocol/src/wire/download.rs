@@ -16,8 +16,7 @@ use cdg_delta::binary::{Reader, write_varint};
 use cdg_graph::DeltaId;
 
 use super::{Uploaders, read_shared_bytes};
-use crate::cursor::{read_actor, write_actor};
-use crate::range::{read_ranges, write_ranges};
+use crate::range::{read_actor, read_ranges, write_actor, write_ranges};
 use crate::{Cursor, RunSummary};
 
 pub(crate) const STREAM_COUNT: usize = 4;

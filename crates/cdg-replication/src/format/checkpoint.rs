@@ -22,25 +22,15 @@ use super::fields::{
     read_key_range, read_option, read_position, write_identity, write_key_range, write_option,
     write_position, write_varints,
 };
+use super::group_base::GroupBase;
 use super::record::{Change, StoredNode, replay_record, write_change};
 use super::{VERSION, format1};
 use crate::group::{ConsistencyBound, JournalRange, ReplicaLog, TransferProgress, TransferTarget};
 use crate::history::History;
+use crate::incarnation::IncarnationTable;
 use crate::membership::Membership;
-use crate::peers::IncarnationTable;
 use crate::replica_set::{LogPosition, ReplicaSet};
 use crate::{Config, GroupId, OpenError, ShardId};
-
-/// Describes the applied state of one group.
-#[derive(Default)]
-pub(crate) struct GroupBase {
-    pub applied: LogPosition,
-    /// The history of the log at `applied`.
-    pub history: History,
-    pub consistency: ConsistencyBound,
-    pub journal: Option<JournalRange>,
-    pub transfer: Option<TransferProgress>,
-}
 
 pub(crate) struct CheckpointWriter {
     output: Vec<u8>,

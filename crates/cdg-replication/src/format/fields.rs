@@ -20,12 +20,11 @@ use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
 use raft::eraftpb::Entry;
 
-use crate::config::{
-    MAX_MEMBER_COUNT, MAX_SHARD_COUNT, MAX_VOTER_COUNT, is_valid_address, is_valid_zone,
-};
+use crate::config::{MAX_SHARD_COUNT, MAX_VOTER_COUNT, is_valid_address, is_valid_zone};
 use crate::history::History;
+use crate::incarnation::Incarnation;
+use crate::limits::MAX_MEMBER_COUNT;
 use crate::membership::{Member, MemberState, Membership};
-use crate::peers::Incarnation;
 use crate::replica_set::{LogPosition, ReplicaSet};
 use crate::{Config, JournalCursor, KeyRange, Mismatch, NodeId};
 

@@ -16,11 +16,11 @@ use bytes::Bytes;
 use cdg_delta::binary::Reader;
 use raft::eraftpb::Entry;
 
-use super::checkpoint::GroupBase;
 use super::fields::{
     ControlEntry, DecodeResult, find_mismatch, read_copy, read_counter, read_entry_with,
     read_members, read_nodes, read_option, read_position, validate_replica_set,
 };
+use super::group_base::GroupBase;
 use crate::group::{ConsistencyBound, TransferProgress};
 use crate::history::History;
 use crate::replica_set::{LogPosition, ReplicaSet};

@@ -6,6 +6,7 @@
 pub(crate) mod checkpoint;
 mod fields;
 mod format1;
+pub(crate) mod group_base;
 pub(crate) mod packet;
 mod raft_message;
 pub(crate) mod record;

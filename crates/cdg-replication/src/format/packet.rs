@@ -23,10 +23,11 @@ use super::fields::{
     write_key_range, write_nodes, write_option, write_position, write_replica_set, write_varints,
 };
 use super::raft_message::{read_raft_message, validate_entry_position, write_raft_message};
-use crate::config::{MAX_MEMBER_COUNT, MAX_PEER_COUNT};
+use crate::config::MAX_PEER_COUNT;
 use crate::history::History;
+use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::latency::NodeLatency;
-use crate::peers::{Incarnation, IncarnationTable};
+use crate::limits::MAX_MEMBER_COUNT;
 use crate::replica_set::{LogPosition, ReplicaSet};
 use crate::{Conditions, Config, GroupId, Lane, NodeId, PacketError, ShardLoad, TransferRange};
 

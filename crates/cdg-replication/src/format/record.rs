@@ -18,7 +18,7 @@ use super::fields::{
 };
 use super::{VERSION, format1};
 use crate::group::{ConsistencyBound, JournalRange, ReplicaLog, TransferProgress};
-use crate::peers::{Incarnation, IncarnationTable};
+use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::replica_set::ReplicaSet;
 use crate::{GroupId, NodeId};
 

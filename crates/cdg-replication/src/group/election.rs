@@ -9,8 +9,9 @@ use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{INVALID_ID, StateRole};
 
 use super::Group;
-use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, REPLICATION_FACTOR};
+use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::context::Context;
+use crate::limits::REPLICATION_FACTOR;
 use crate::replica_set::LogPosition;
 use crate::{Condition, NodeId};
 

@@ -7,6 +7,7 @@
 use super::Group;
 use crate::config::{ANNOUNCEMENT_TICKS, TICK_INTERVAL_MS};
 use crate::context::Context;
+use crate::format::group_base::JournalRange;
 use crate::replica_set::LogPosition;
 use crate::{JournalAppend, Output};
 
@@ -14,13 +15,6 @@ use crate::{JournalAppend, Output};
 const MAX_JOURNAL_TICKS: u64 = 24 * 60 * 60 * 1000 / TICK_INTERVAL_MS;
 /// A replica lags if the log was not truncated for this long.
 const LAG_TICKS: u64 = 3 * ANNOUNCEMENT_TICKS;
-
-/// The entries after `start`, through `last_index`, which is not before the base of the log.
-#[derive(Clone, Copy)]
-pub(crate) struct JournalRange {
-    pub start: LogPosition,
-    pub last_index: u64,
-}
 
 #[derive(Default)]
 pub(super) struct Journal {

@@ -28,15 +28,15 @@ use raft::{INVALID_ID, Raft, StateRole};
 
 use self::election::ElectionTimer;
 use self::journal::Journal;
-pub(crate) use self::journal::JournalRange;
 use self::leader::Leadership;
 pub(crate) use self::log::ReplicaLog;
 use self::persistence::Persistence;
 use self::recovery::Recovery;
 use self::route::Route;
 use self::transfer::Transfer;
-pub(crate) use self::transfer::{ConsistencyBound, TransferProgress, TransferTarget};
 use crate::context::Context;
+pub(crate) use crate::format::group_base::JournalRange;
+pub(crate) use crate::format::group_base::{ConsistencyBound, TransferProgress, TransferTarget};
 use crate::format::packet::{Envelope, Message};
 use crate::format::record::StoredGroup;
 use crate::replica_set::{LogPosition, ReplicaSet};

@@ -7,7 +7,8 @@ use raft::eraftpb::{HardState, MessageType};
 
 use super::{ConsistencyBound, Group, ReplicaLog};
 use crate::context::Context;
-use crate::format::checkpoint::{CheckpointWriter, GroupBase};
+use crate::format::checkpoint::CheckpointWriter;
+use crate::format::group_base::GroupBase;
 use crate::format::packet::{Message, TransferOffer};
 use crate::format::record::Change;
 use crate::history::History;

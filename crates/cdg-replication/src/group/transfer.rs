@@ -21,75 +21,16 @@ use rand::seq::IteratorRandom;
 
 use super::Group;
 use crate::context::Context;
+use crate::format::group_base::{TransferProgress, TransferTarget, create_cursor_after};
 use crate::format::packet::{Chunk, Message, TransferOffer};
-use crate::history::{History, get_epoch};
-use crate::replica_set::LogPosition;
-use crate::{JournalCursor, KeyRange, MemberState, NodeId, Output, TransferRange};
+use crate::history::get_epoch;
+use crate::{KeyRange, MemberState, NodeId, Output, TransferRange};
 
 /// The interval at which a receiver asks whether a requested chunk is still in transit.
 const CHUNK_POLL_TICKS: u64 = 20;
 
-/// Chunks can be ahead of the log. The applied state is exact once it has reached `position`.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct ConsistencyBound {
-    pub position: LogPosition,
-    /// The leader of this term has every entry that the chunks reflect.
-    pub source_term: u64,
-}
-
-/// The part of a transfer that a checkpoint stores.
-#[derive(Clone, Default)]
-pub(crate) struct TransferProgress {
-    /// The keys that remain to be copied. They come before the journal.
-    pub keys: Option<KeyRange>,
-    /// The replica may hold outdated values in `keys`.
-    pub is_repair: bool,
-    /// `None` if the replica continues with its own log.
-    pub target: Option<TransferTarget>,
-}
-
-#[derive(Clone)]
-pub(crate) struct TransferTarget {
-    /// Where the log resumes. The replica's log does not contain it.
-    pub position: LogPosition,
-    pub history: History,
-    /// The first write whose key has not been copied.
-    pub cursor: JournalCursor,
-}
-
-fn create_cursor_after(index: u64) -> JournalCursor {
-    JournalCursor {
-        index: index + 1,
-        operation: 0,
-    }
-}
-
-impl TransferProgress {
-    /// A copy of the keys from `start` on, into a replica that has none of them.
-    pub fn new_copy(position: LogPosition, history: History, start: Bytes) -> Self {
-        let cursor = create_cursor_after(position.index);
-        Self {
-            keys: Some(KeyRange { start, end: None }),
-            is_repair: false,
-            target: Some(TransferTarget {
-                position,
-                history,
-                cursor,
-            }),
-        }
-    }
-
-    fn get_next_range(&self) -> Option<TransferRange> {
-        self.keys.clone().map(TransferRange::Keys).or_else(|| {
-            let target = self.target.as_ref()?;
-            let (start, last_index) = (target.cursor, target.position.index);
-            (start.index <= last_index).then_some(TransferRange::Journal { start, last_index })
-        })
-    }
-}
-
 #[derive(Clone, Copy)]
-struct Source {
+struct TransferSource {
     node: NodeId,
     /// The term of its offer; 0 without one.
     term: u64,
@@ -99,9 +40,9 @@ struct Source {
 enum Stage {
     #[default]
     AwaitingSource,
-    Queued(Source),
+    Queued(TransferSource),
     Requested {
-        source: Source,
+        source: TransferSource,
         request_id: u64,
         range: TransferRange,
         poll_tick: u64,
@@ -266,7 +207,7 @@ impl Group {
             )));
         }
         if !self.has_chunk_request() {
-            self.continue_transfer(context, Source { node: leader, term });
+            self.continue_transfer(context, TransferSource { node: leader, term });
         }
     }
 
@@ -282,7 +223,7 @@ impl Group {
                     .list_nodes()
                     .filter(|&node| node != self.raft.id && context.peers.is_reachable(node));
                 if let Some(node) = peers.choose(&mut context.random) {
-                    transfer.stage = Stage::Queued(Source { node, term: 0 });
+                    transfer.stage = Stage::Queued(TransferSource { node, term: 0 });
                 }
             }
             Stage::Requested { source, .. } if !context.peers.is_reachable(source.node) => {
@@ -455,7 +396,7 @@ impl Group {
     }
 
     /// Queues the next request, or finishes the transfer.
-    fn continue_transfer(&mut self, context: &mut Context, source: Source) {
+    fn continue_transfer(&mut self, context: &mut Context, source: TransferSource) {
         let Some(transfer) = &mut self.transfer else {
             return;
         };

@@ -4,7 +4,8 @@ use bytes::Bytes;
 
 use super::Replication;
 use crate::format::packet::{Envelope, Header, Message, PacketReader};
-use crate::peers::{Admission, Incarnation};
+use crate::incarnation::Incarnation;
+use crate::peers::Admission;
 use crate::{NodeId, Output, PacketError};
 
 impl Replication {

@@ -5,7 +5,7 @@
 use std::slice;
 use std::sync::Arc;
 
-use super::layout::Layer;
+use super::Layer;
 use super::memtable::FrozenMemtable;
 use super::merge::Merger;
 use super::tombstone::RangeTombstone;

@@ -11,6 +11,7 @@ use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::Layer;
 use super::jobs::{CompactionJob, ErasureJob, SegmentOutput};
 use super::memtable::FrozenMemtable;
 use super::sealed::{SealedFile, SealedFiles};
@@ -34,9 +35,6 @@ const MAX_SEALED_RUN_COUNT: usize = 64;
 const ERASURE_DELAY_TICKS: u32 = 600;
 /// They also become due at this count, because every read visits all of them.
 const MAX_DELAYED_TOMBSTONE_COUNT: usize = 512;
-
-/// Segments with ascending, disjoint key ranges.
-pub(super) type Layer = Vec<Segment>;
 
 /// What the manifest records about the store.
 #[derive(Clone, Debug, Default)]

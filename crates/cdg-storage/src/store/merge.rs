@@ -9,7 +9,7 @@ use crate::key::{KeyRange, KeyRef};
 use crate::segment::{BlockCache, SealedReference, Segment, SegmentCursor, Value};
 
 /// A position in one sorted input.
-pub(super) enum Source<'a> {
+pub(super) enum MergeInput<'a> {
     Memtable {
         current: Option<MemtableEntry<'a>>,
         remaining: MemtableIterator<'a>,
@@ -23,10 +23,10 @@ pub(super) struct Merger<'a> {
     range: KeyRange<'a>,
     filter: TombstoneFilter<'a>,
     cache: &'a BlockCache,
-    sources: Vec<Source<'a>>,
+    sources: Vec<MergeInput<'a>>,
 }
 
-impl Source<'_> {
+impl MergeInput<'_> {
     fn get_key(&self) -> Option<KeyRef<'_>> {
         match self {
             Self::Memtable { current, .. } => current.map(|(key, _)| key),
@@ -88,7 +88,7 @@ impl<'a> Merger<'a> {
 
     /// `entries` must start at the start of the range.
     pub fn add_memtable(&mut self, generation: u64, mut entries: MemtableIterator<'a>) {
-        self.add_source(Source::Memtable {
+        self.add_source(MergeInput::Memtable {
             current: entries.next(),
             remaining: entries,
             generation,
@@ -97,7 +97,7 @@ impl<'a> Merger<'a> {
 
     pub fn add_layer(&mut self, segments: &'a [Segment]) -> Result<()> {
         let cursor = SegmentCursor::seek(segments, self.range, self.cache)?;
-        self.add_source(Source::Segments(cursor));
+        self.add_source(MergeInput::Segments(cursor));
         Ok(())
     }
 
@@ -109,7 +109,7 @@ impl<'a> Merger<'a> {
             .try_for_each(|layer| self.add_layer(layer))
     }
 
-    fn add_source(&mut self, source: Source<'a>) {
+    fn add_source(&mut self, source: MergeInput<'a>) {
         if source.get_key().is_some_and(|key| key < self.range.end) {
             self.sources.push(source);
         }
@@ -120,7 +120,7 @@ impl<'a> Merger<'a> {
     /// or overwritten.
     pub fn visit_entries(
         mut self,
-        mut visit: impl FnMut(KeyRef<'_>, &Source<'_>) -> Result<bool>,
+        mut visit: impl FnMut(KeyRef<'_>, &MergeInput<'_>) -> Result<bool>,
     ) -> Result<Vec<SealedReference>> {
         let mut dropped = Vec::new();
         // The indexes of the sources that are at the smallest key, newest first.

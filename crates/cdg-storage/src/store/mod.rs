@@ -28,7 +28,7 @@ pub(crate) use self::tombstone::RangeTombstone;
 use crate::config::StorageConfig;
 use crate::error::Result;
 use crate::key::{KeyRange, ShardId, get_successor};
-use crate::segment::BlockCache;
+use crate::segment::{BlockCache, Segment};
 
 /// Writes are visible at once, and become durable with the next checkpoint.
 pub struct SegmentStore {
@@ -150,3 +150,6 @@ impl SegmentStore {
         job.memtable
     }
 }
+
+/// Segments with ascending, disjoint key ranges.
+type Layer = Vec<Segment>;

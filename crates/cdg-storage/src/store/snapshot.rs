@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::layout::Layer;
+use super::Layer;
 use super::memtable::{FrozenMemtable, SortedEntries, iterate_shard};
-use super::merge::{Merger, Source};
+use super::merge::{MergeInput, Merger};
 use super::sealed::{SealedFiles, read_sealed_value};
 use super::tombstone::RangeTombstone;
 use crate::error::Result;
@@ -93,7 +93,7 @@ impl ShardSnapshot {
     }
 
     /// Returns `None` for a deletion.
-    fn read_value(&self, key: KeyRef<'_>, source: &Source<'_>) -> Result<Option<Bytes>> {
+    fn read_value(&self, key: KeyRef<'_>, source: &MergeInput<'_>) -> Result<Option<Bytes>> {
         match source.read_value()? {
             Value::Inline(bytes) => Ok(Some(bytes)),
             Value::Sealed(reference) => {

@@ -6,6 +6,9 @@
 
 use crate::error::{Error, Result};
 
+/// The key in the checksum of an entry's observation and text.
+pub(super) const ENTRY_KEY: &str = "spool";
+
 pub fn compute_checksum(key: &str, parts: &[&[u8]]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(key.as_bytes());

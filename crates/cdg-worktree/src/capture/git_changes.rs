@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use cdg_delta::GitRecord;
 use serde::{Deserialize, Serialize};
 
-use super::scanning::DiskState;
+use super::disk_state::DiskState;
 use crate::disk::content::FileChange;
 use crate::error::Result;
 use crate::git::{DETACHED_HEAD, GitState, Repository, TreeEntry, compute_object_id};

@@ -5,19 +5,12 @@ use std::path::Path;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::{Connection, OpenFlags, Transaction, TransactionBehavior};
 
-use super::Capture;
-use super::checksum::append_checksum;
-use super::index_editor::IndexEditor;
-use super::spool::ENTRY_KEY;
-use crate::disk::index::{DirectoryRecord, IndexEntry};
-use crate::disk::join_path;
-use crate::disk::scan::Scope;
+use super::checksum::{ENTRY_KEY, append_checksum};
 use crate::error::{Error, Result};
-use crate::git::Settings;
 
 const FORMAT_VERSION: u32 = 2;
 /// True from the migration until [`Capture::migrate_filtered_files`] has run.
-const UNFILTERED_KEY: &str = "has_unfiltered_files";
+pub(super) const UNFILTERED_KEY: &str = "has_unfiltered_files";
 
 const FORMAT_1_TABLES: &str = "
     CREATE TABLE directories (
@@ -90,47 +83,6 @@ fn replace_page_checksums(connection: &Connection, path: &Path) -> Result<()> {
          UPDATE spool SET text = append_checksum('{ENTRY_KEY}', text) WHERE typeof(text) = 'blob';
          UPDATE spooled_files SET bytes = append_checksum(path, bytes) WHERE typeof(bytes) = 'blob';"
     ))?)
-}
-
-impl Capture {
-    /// Format 1 recorded a file with a git filter in clear text, which an export would commit. This
-    /// makes the next scan record the filter's output instead. Call it inside a transaction.
-    pub(super) fn migrate_filtered_files(
-        &self,
-        index: &mut IndexEditor<'_>,
-        settings: &Settings,
-    ) -> Result<()> {
-        let (Some(repository), Some(true)) =
-            (&self.repository, self.database.get_value(UNFILTERED_KEY)?)
-        else {
-            return Ok(());
-        };
-        let mut paths = Vec::new();
-        for (directory, bytes) in self.database.read_directories(&Scope::All)? {
-            let names = DirectoryRecord::decode(&bytes)?.files.into_keys();
-            paths.extend(names.map(|name| join_path(&directory, &name)));
-        }
-        let paths = repository.select_filtered_paths(settings, paths)?;
-        let IndexEntry {
-            fingerprint,
-            disk_digest,
-            ..
-        } = IndexEntry::UNREAD;
-        for path in &paths {
-            if let Some(entry) = index.get_entry(path)? {
-                index.insert_entry(
-                    path,
-                    IndexEntry {
-                        fingerprint,
-                        disk_digest,
-                        ..entry
-                    },
-                )?;
-            }
-        }
-        self.request_scan(paths)?;
-        self.database.set_value(UNFILTERED_KEY, &false)
-    }
 }
 
 #[cfg(test)]

@@ -5,8 +5,10 @@
 
 pub mod checksum;
 pub mod database;
+pub(crate) mod disk_state;
 pub mod event_files;
 mod file_rules;
+mod filter_migration;
 pub mod git_changes;
 pub mod index_editor;
 mod large_values;
@@ -35,8 +37,8 @@ use crate::hooks::event::{EventKind, HookEvent, ToolEffect};
 use crate::hooks::failures::{clear_failures, list_failures};
 use crate::layout::{Layout, LockKind};
 use database::Database;
+use disk_state::DiskState;
 use event_files::EventId;
-use scanning::DiskState;
 use spool::Observation;
 use unrecorded_writes::IgnoredChanges;
 

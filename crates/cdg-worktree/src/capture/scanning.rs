@@ -1,12 +1,11 @@
 //! Turns a scan of the disk into the changes that may be spooled: complete files, in the form that
 //! git would commit, together with the state of the repository at the same moment.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cdg_delta::BlobId;
-
 use super::Capture;
+use super::disk_state::DiskState;
 use super::file_rules::FileRules;
 use super::git_changes::{GitChange, extract_git_change};
 use super::index_editor::IndexEditor;
@@ -15,11 +14,11 @@ use crate::clock::get_time_ms;
 use crate::diff::mentions_name;
 use crate::disk::content::FileChange;
 use crate::disk::handle::DirectoryHandle;
-use crate::disk::index::{DirectoryRecord, IndexEntry};
+use crate::disk::index::IndexEntry;
 use crate::disk::scan::{DiskChange, Exclusions, Scan, Scope, scan_tree};
 use crate::disk::split_path;
 use crate::error::Result;
-use crate::git::{AccessTimes, Conversion, GitState, RemovalTime, Repository};
+use crate::git::{Conversion, GitState, RemovalTime, Repository};
 use crate::watch::change_log::query_changed_paths;
 
 const GIT_STATE_KEY: &str = "git";
@@ -38,42 +37,6 @@ const MAX_CONVERSION_BATCH_BYTES: usize = 128 << 20;
 const MIN_TREE_CHANGE_AGE_MS: u64 = 30;
 /// A file that stays open for writing, such as a log, is recorded after this long without a write.
 const OPEN_FILE_IDLE_MS: u64 = 5_000;
-
-/// A scan, and the repository at the previous scan and at this one.
-#[derive(Default)]
-pub struct DiskState {
-    /// In stored form, sorted by path.
-    pub changes: Vec<FileChange>,
-    /// The files that are being written, and that a later scan must read again.
-    pub unsettled_paths: BTreeSet<String>,
-    /// Files and directories whose text stays out of the thread, and that may have changed.
-    pub ignored_paths: Vec<String>,
-    pub(super) created_paths: HashSet<String>,
-    /// The files that have their recorded bytes on disk, and only a new stored form.
-    pub(super) reconverted_paths: HashSet<String>,
-    /// The hash of each changed file's content at the previous scan.
-    pub(super) old_blobs: BTreeMap<String, BlobId>,
-    /// Set if git read its ignore rules before the last removal.
-    removal_times: Option<(AccessTimes, RemovalTime)>,
-    pub(super) records: HashMap<String, DirectoryRecord>,
-    skipped: Vec<(String, String)>,
-    /// Whether the scan covered every changed file.
-    is_complete: bool,
-    /// Whether it also covered the unchanged files.
-    is_exhaustive: bool,
-    /// `None` in a new database.
-    pub(super) old_git: Option<GitState>,
-    pub(super) new_git: GitState,
-    /// The files that have been unsettled since git ran, and the repository before that.
-    unsettled_git: (BTreeSet<String>, GitState),
-}
-
-impl DiskState {
-    /// Returns whether a file was created or removed.
-    pub fn has_tree_changes(&self) -> bool {
-        !self.created_paths.is_empty() || self.changes.iter().any(|change| change.content.is_none())
-    }
-}
 
 impl DiskChange {
     fn is_tree_change(&self) -> bool {

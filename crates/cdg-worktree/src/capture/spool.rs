@@ -6,6 +6,7 @@ use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
 
+use super::checksum::ENTRY_KEY;
 use super::database::Database;
 use super::event_files::EventId;
 use super::git_changes::GitChange;
@@ -14,9 +15,6 @@ use crate::disk::content::{FileChange, FileContent, decode_mode, encode_mode};
 use crate::error::{Error, Result};
 use crate::hooks::event::{EventKind, HookEvent, StatedEdit, ToolEffect};
 use crate::json::{decode_json, encode_json};
-
-/// The key in the checksum of an entry's observation and text.
-pub(super) const ENTRY_KEY: &str = "spool";
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

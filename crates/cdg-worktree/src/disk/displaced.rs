@@ -11,8 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::content::FileContent;
 use super::handle::DirectoryHandle;
 use super::index::IndexEntry;
-use super::write::remove_empty_ancestors;
-use super::{TEMPORARY_PREFIX, split_path};
+use super::{TEMPORARY_PREFIX, remove_empty_ancestors, split_path};
 
 /// One creation, replacement or removal, which swaps `path` with a temporary name beside it.
 #[derive(Clone, Serialize, Deserialize)]

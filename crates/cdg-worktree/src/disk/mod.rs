@@ -13,9 +13,12 @@ mod rename;
 pub mod scan;
 pub mod write;
 
+use rustix::fs::AtFlags;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::layout::STATE_DIRECTORY_NAME;
+use handle::DirectoryHandle;
+use write::WriteError;
 
 /// Starts the name of each temporary file that a checkout creates.
 const TEMPORARY_PREFIX: &str = ".cdg-tmp-";
@@ -68,4 +71,29 @@ pub fn is_reserved_name(name: &str) -> bool {
 /// Returns whether `path` is valid in a thread, and has no reserved component.
 pub fn is_recordable_path(path: &str) -> bool {
     cdg_delta::validate_path(path).is_ok() && !path.split('/').any(is_reserved_name)
+}
+
+/// Removes the empty directories that contain `path`.
+pub fn remove_empty_ancestors(root: &DirectoryHandle, path: &str) {
+    for ancestor in list_ancestors(path).rev() {
+        let Ok((parent, name)) = open_parent(root, ancestor, false) else {
+            break;
+        };
+        if rustix::fs::unlinkat(parent, name, AtFlags::REMOVEDIR).is_err() {
+            break;
+        }
+    }
+}
+
+fn open_parent<'a>(
+    root: &DirectoryHandle,
+    path: &'a str,
+    should_create: bool,
+) -> Result<(DirectoryHandle, &'a str), WriteError> {
+    if !is_recordable_path(path) {
+        return Err(WriteError::ReservedPath);
+    }
+    let (directory, name) = split_path(path);
+    let handle = root.open_descendant(directory, should_create)?;
+    Ok((handle.ok_or(WriteError::ParentNotDirectory)?, name))
 }

@@ -17,7 +17,7 @@ use super::content::FileContent;
 use super::displaced::{FileSwap, compute_content_digest};
 use super::handle::DirectoryHandle;
 use super::index::IndexEntry;
-use super::{TEMPORARY_PREFIX, is_recordable_path, list_ancestors, split_path};
+use super::{TEMPORARY_PREFIX, open_parent, split_path};
 
 #[derive(Debug, thiserror::Error)]
 pub enum WriteError {
@@ -256,18 +256,6 @@ fn write_new_file(
     Ok(())
 }
 
-/// Removes the empty directories that contain `path`.
-pub fn remove_empty_ancestors(root: &DirectoryHandle, path: &str) {
-    for ancestor in list_ancestors(path).rev() {
-        let Ok((parent, name)) = open_parent(root, ancestor, false) else {
-            break;
-        };
-        if rustix::fs::unlinkat(parent, name, AtFlags::REMOVEDIR).is_err() {
-            break;
-        }
-    }
-}
-
 /// Removes `name` if it is a directory that holds only empty directories. Returns whether it did.
 fn remove_empty_directory(parent: &DirectoryHandle, name: &str) -> io::Result<bool> {
     let Some(directory) = parent.open_child(name)? else {
@@ -306,19 +294,6 @@ pub fn sync_directory(root: &DirectoryHandle, directory: &str) -> io::Result<()>
         handle.sync_names()?;
     }
     Ok(())
-}
-
-fn open_parent<'a>(
-    root: &DirectoryHandle,
-    path: &'a str,
-    should_create: bool,
-) -> Result<(DirectoryHandle, &'a str), WriteError> {
-    if !is_recordable_path(path) {
-        return Err(WriteError::ReservedPath);
-    }
-    let (directory, name) = split_path(path);
-    let handle = root.open_descendant(directory, should_create)?;
-    Ok((handle.ok_or(WriteError::ParentNotDirectory)?, name))
 }
 
 /// Returns the content and permissions of `name`, or an error if it differs from `expected`.

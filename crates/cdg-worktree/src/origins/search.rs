@@ -52,7 +52,7 @@ pub struct Search<'a> {
     pub end: VersionId,
 }
 
-struct Source {
+struct OriginCandidate {
     version: FileVersion,
     /// The lines of the new text that equal one of its indexed lines.
     seeds: Vec<usize>,
@@ -76,7 +76,7 @@ impl OriginFinder<'_> {
         lines: &Lines<'_>,
         indexes: impl Iterator<Item = usize>,
         end: VersionId,
-    ) -> Result<BTreeMap<VersionId, Source>> {
+    ) -> Result<BTreeMap<VersionId, OriginCandidate>> {
         let mut sources = BTreeMap::new();
         for (hash, index) in lines.sample_hashes(indexes, MAX_QUERIED_LINE_COUNT) {
             let mut is_latest = true;
@@ -102,12 +102,12 @@ impl OriginFinder<'_> {
 
     fn add_source<'a>(
         &self,
-        sources: &'a mut BTreeMap<VersionId, Source>,
+        sources: &'a mut BTreeMap<VersionId, OriginCandidate>,
         id: VersionId,
-    ) -> Result<&'a mut Source> {
+    ) -> Result<&'a mut OriginCandidate> {
         Ok(match sources.entry(id) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(Source {
+            Entry::Vacant(entry) => entry.insert(OriginCandidate {
                 version: self.index.read_version(id)?,
                 seeds: Vec::new(),
                 latest_seeds: FxHashSet::default(),
@@ -128,7 +128,7 @@ impl OriginFinder<'_> {
             .list_sources("", lines, indexes, VersionId::MAX)?
             .into_values()
             .rev();
-        let pastes = sources.filter_map(|Source { version, seeds, .. }| {
+        let pastes = sources.filter_map(|OriginCandidate { version, seeds, .. }| {
             let lines = seeds.iter().map(|index| lines.lines[*index]);
             let is_paste = version.event == LineEvent::Inserted
                 && version.is_recent(&self.thread, time_ms)
@@ -247,7 +247,7 @@ impl Search<'_> {
     }
 
     /// Spares reading most sources that cannot match.
-    fn may_match(&self, source: &Source, thread: &str) -> bool {
+    fn may_match(&self, source: &OriginCandidate, thread: &str) -> bool {
         let mut seeds = source
             .seeds
             .iter()
@@ -263,7 +263,7 @@ impl Search<'_> {
     /// Settles and returns the lines that `source`, whose text is `lines`, explains.
     fn match_source(
         &mut self,
-        source: &Source,
+        source: &OriginCandidate,
         lines: &Lines<'_>,
         latest_text: &str,
         thread: &str,
@@ -310,7 +310,7 @@ impl Search<'_> {
     }
 
     /// Lists the lines of an earlier version of this file that are back between the same neighbors.
-    fn find_restored_lines(&self, source: &Source, lines: &Lines<'_>) -> Vec<LineRun> {
+    fn find_restored_lines(&self, source: &OriginCandidate, lines: &Lines<'_>) -> Vec<LineRun> {
         let is_equal = lines.text == self.new.text;
         if is_equal
             && self

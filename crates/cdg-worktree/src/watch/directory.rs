@@ -8,7 +8,7 @@ use cdg_client::sync::{ServerConfig, SyncDriver};
 use super::connection::sync_store;
 use super::notifier::Notifier;
 use super::{FailureFilter, RETRY_DELAY, Reporter, WatchEvent};
-use crate::capture::scanning::DiskState;
+use crate::capture::disk_state::DiskState;
 use crate::clock::get_time_ms;
 use crate::disk::scan::Scope;
 use crate::error::Result;

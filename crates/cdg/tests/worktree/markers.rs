@@ -48,14 +48,10 @@ fn edits_outside_markers_are_recorded_and_the_markers_are_not() {
 #[test]
 fn a_conflict_is_not_logged_as_a_change_by_the_last_message() {
     let checkout = Checkout::create_thread();
-    checkout
-        .create_fork("subagent")
-        .replace_text("tax.py", "7", "9");
+    let fork = checkout.create_fork("subagent");
+    fork.replace_text("tax.py", "7", "9");
+    fork.start_agent("claude").submit_prompt("Explain the rate");
     checkout.replace_text("tax.py", "7", "8");
-    let agent = checkout.start_agent("claude");
-    for _ in 0..5 {
-        agent.submit_prompt("Explain the rate");
-    }
     checkout.run_failing("merge subagent");
     let log = checkout.run_cdg("log --oneline -- tax.py");
     assert!(

@@ -6,12 +6,11 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use cdg_protocol::ThreadName;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
 use super::event_loop::EventLoop;
 use super::replica::FleetReplica;
 use super::repository::Repository;
-use super::samples::Samples;
+use super::samples::{Samples, SyncKind};
 use crate::workload::Generator;
 
 /// Of this many syncs one opens a cold thread, and one starts a thread.
@@ -20,17 +19,6 @@ const IMPORT_INTERVAL: usize = 100;
 const COLD_THREAD_UPLOAD_COUNT: usize = 40;
 /// Further syncs of an event loop wait, which bounds its descriptors during an outage.
 const MAX_RUNNING_SYNC_COUNT: usize = 400;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum SyncKind {
-    /// A returning replica of a live thread uploads a save and downloads what it has missed.
-    Warm,
-    /// An empty replica downloads a thread that has no session, with the blobs of its import.
-    Cold,
-    /// A new thread uploads the import of a new commit and its first work.
-    Import,
-}
 
 /// The one-shot syncs of one event loop.
 pub struct OneShotSyncs<'a> {

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::latency::{Counts, Latencies, Timeline};
-use super::one_shot::SyncKind;
 use crate::workload::Totals;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -44,4 +43,15 @@ impl Samples {
         }
         self.generator_lag.add_timeline(&other.generator_lag);
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SyncKind {
+    /// A returning replica of a live thread uploads a save and downloads what it has missed.
+    Warm,
+    /// An empty replica downloads a thread that has no session, with the blobs of its import.
+    Cold,
+    /// A new thread uploads the import of a new commit and its first work.
+    Import,
 }

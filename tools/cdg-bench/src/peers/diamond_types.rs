@@ -7,7 +7,7 @@ use cdg_delta::Operation;
 use diamond_types::list::OpLog;
 use diamond_types::list::encoding::ENCODE_FULL;
 
-use crate::merge::Edits;
+use crate::edits::Edits;
 
 pub fn encode_log(edits: &Edits) -> Result<Vec<Bytes>> {
     let is_sequential = edits

@@ -16,7 +16,7 @@ use cdg_graph::{ActorId, Clock, Graph};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use crate::merge::Edits;
+use crate::edits::Edits;
 
 /// The busiest file. A merge ends with an edit to it, to show that the state is editable.
 const FIRST_TEXT_NAME: &str = "0";

@@ -6,8 +6,7 @@ use cdg_core::MAIN_BRANCH;
 use cdg_delta::{FileId, FileMode, Operation, Role, Run, RunBody, RunHeader, SpliceWriter};
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rand::prelude::*;
-
-use super::conversation::draw_size;
+use rand_distr::{Distribution, LogNormal};
 
 const START_TIME_MS: u64 = 1_750_000_000_000;
 const DELTA_INTERVAL_MS: u64 = 137;
@@ -220,4 +219,14 @@ impl ActorLog {
         self.version = header.get_last_id().into();
         self.runs.push(Run { header, body });
     }
+}
+
+/// Draws a positive, log-normal integer.
+pub fn draw_size(median: f64, mean: f64, random: &mut SmallRng) -> u32 {
+    let distribution = LogNormal::new(median.ln(), (2.0 * (mean / median).ln()).sqrt());
+    (distribution
+        .expect("`mean` is at least `median`")
+        .sample(random)
+        .round() as u32)
+        .max(1)
 }

@@ -4,9 +4,9 @@ use cdg_delta::{FileId, Operation, Role, SpliceWriter};
 use cdg_graph::DeltaId;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::prelude::*;
-use rand_distr::LogNormal;
 
 use super::ActorLog;
+use super::actor_log::draw_size;
 use super::text::{CODE, PROSE, TOOL_INPUT, TextGenerator};
 
 /// How often each event occurs in 50,000 deltas.
@@ -28,16 +28,6 @@ enum Event {
     Edit,
     NewFile,
     Rewrite,
-}
-
-/// Draws a positive, log-normal integer.
-pub fn draw_size(median: f64, mean: f64, random: &mut SmallRng) -> u32 {
-    let distribution = LogNormal::new(median.ln(), (2.0 * (mean / median).ln()).sqrt());
-    (distribution
-        .expect("`mean` is at least `median`")
-        .sample(random)
-        .round() as u32)
-        .max(1)
 }
 
 pub struct Conversation {

@@ -30,10 +30,11 @@ use rustc_hash::FxHasher;
 
 pub use self::control::StopMode;
 use self::network::Network;
-pub use self::network::{LinkState, PacketFaults, SocketEvent};
+pub use self::network::{LinkState, PacketFaults};
 pub use self::process::Conditions;
 use self::process::Process;
 use self::replacement::DetachedMachine;
+pub use self::scheduler::SocketEvent;
 use self::scheduler::{Event, Input, Scheduler};
 
 #[derive(Clone, Debug)]

@@ -11,7 +11,7 @@ use cdg_node::NodeId;
 use cdg_protocol::host::ConnectionId;
 use rand::Rng;
 
-use super::scheduler::{Event, Input, Scheduler};
+use super::scheduler::{Event, Input, Scheduler, SocketEvent};
 
 /// Longer than an election and a restart.
 const MAX_LONG_DELAY: Duration = Duration::from_secs(8);
@@ -35,13 +35,6 @@ pub struct PacketFaults {
     pub loss: f64,
     pub duplication: f64,
     pub long_delay: f64,
-}
-
-#[derive(Debug, Hash)]
-pub enum SocketEvent {
-    Connected,
-    Data(Vec<u8>),
-    Closed,
 }
 
 struct Connection {

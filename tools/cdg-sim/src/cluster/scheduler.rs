@@ -11,8 +11,6 @@ use cdg_protocol::wire::{Request, Response};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::SocketEvent;
-
 pub(super) enum Event {
     /// Reaches whichever process runs on `receiver` when it arrives.
     Packet {
@@ -107,4 +105,11 @@ impl Scheduler {
             .map_or(deadline.max(self.now), |entry| entry.key().0);
         Some(*entry?.remove())
     }
+}
+
+#[derive(Debug, Hash)]
+pub enum SocketEvent {
+    Connected,
+    Data(Vec<u8>),
+    Closed,
 }

@@ -6,20 +6,11 @@ use std::time::{Duration, Instant};
 use cdg_client::Maintenance;
 use parking_lot::FairMutex;
 
+use super::event::{Event, FinishedSync};
 use super::session::Session;
-use super::syncing::FinishedSync;
 
 /// How often a subscriber's process looks for the commits of other processes.
 const SUBSCRIPTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
-
-pub enum Event {
-    SyncFinished(FinishedSync),
-    StoreChanged,
-    /// No further request follows. The loop ends when every `sync` is answered.
-    InputEnded,
-    /// The main thread has failed. The loop ends at once.
-    Aborted,
-}
 
 pub fn run_background_loop(
     session: &FairMutex<Session>,

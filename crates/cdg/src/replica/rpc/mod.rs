@@ -6,7 +6,9 @@
 //! share one fsync; nothing is printed before that fsync.
 
 mod background;
+mod dispatch;
 mod error;
+mod event;
 mod input;
 mod methods;
 mod output;
@@ -27,7 +29,8 @@ use cdg_client::{Maintenance, Replica, Store, get_default_author};
 use cdg_protocol::ThreadName;
 use parking_lot::FairMutex;
 
-use background::{Event, run_background_loop};
+use background::run_background_loop;
+use event::Event;
 use input::LineReader;
 use session::Session;
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::error::Result;
-use super::spool::{Member, Spool};
+use super::spool::{Member, Spool, write_json};
 
 /// Limits on how much output, and for how long, pipelined requests may hold back.
 const MAX_BUFFERED_BYTES: usize = 1024 * 1024;
@@ -132,8 +132,4 @@ impl Output {
             self.buffer.extend_from_slice(part);
         }
     }
-}
-
-pub fn write_json(buffer: &mut Vec<u8>, value: impl Serialize) {
-    serde_json::to_writer(buffer, &value).expect("results contain no map with non-string keys");
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::error::{INVALID_REQUEST, PARSE_ERROR, Result, RpcError};
-use super::output::write_json;
+use super::spool::write_json;
 
 #[derive(Deserialize)]
 pub struct Request<'a, P = Parameters<'a>> {

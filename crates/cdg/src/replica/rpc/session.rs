@@ -4,20 +4,17 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use cdg_client::Replica;
 use cdg_client::sync::SyncDriver;
-use cdg_client::{ErrorKind, Replica};
 use cdg_protocol::ThreadName;
-use serde_json::value::RawValue;
 
-use super::background::Event;
-use super::error::{Result, RpcError};
-use super::input::{Line, MAX_LINE_BYTES};
-use super::methods::{Handler, find_handler, get_branch_parameter};
+use super::error::Result;
+use super::event::Event;
 use super::output::{JsonObject, Output};
 use super::reads::open_version;
-use super::request::{Parameters, Request, find_request_id, parse_request};
+use super::request::Parameters;
 use super::subscription::Subscription;
-use super::writes::{self, WriteCall};
+use super::writes::{self};
 
 pub struct Session {
     pub replica: Replica,
@@ -57,27 +54,6 @@ impl Session {
         }
     }
 
-    /// Runs one request and buffers its response.
-    pub fn handle_line(&mut self, line: Line) {
-        match line {
-            Line::Complete(line) if line.trim_ascii().is_empty() => {}
-            Line::Complete(line) => match parse_request(line) {
-                Ok(request) => self.handle_request(request),
-                Err(error) if error.is_parse_error() => {
-                    self.output.push_response(RawValue::NULL, Err(error))
-                }
-                Err(error) => self.output.push_response(find_request_id(line), Err(error)),
-            },
-            Line::Oversized(prefix) => {
-                let message = format!("the request exceeds the limit of {MAX_LINE_BYTES} bytes");
-                let error = RpcError::new(ErrorKind::LimitExceeded, message);
-                self.output
-                    .push_response(find_request_id(prefix), Err(error));
-            }
-        }
-        self.last_activity_time = Instant::now();
-    }
-
     /// Makes the buffered responses true, by syncing the store, and then prints them. An error
     /// ends the process: after a failed fsync, no response about those writes would be true.
     pub fn flush(&mut self) -> anyhow::Result<()> {
@@ -114,62 +90,6 @@ impl Session {
             Ok(None) => {}
             Err(error) => tracing::error!(?error, "failed to compute a notification"),
         }
-    }
-
-    fn handle_request(&mut self, request: Request) {
-        let parameters = request.params.unwrap_or_default();
-        let result = match find_handler(&request.method, &parameters) {
-            Ok(Handler::Read(read)) => self.read_with_transcripts(&parameters, |session| {
-                session.use_branch(&parameters, "branch", |replica| read(replica, &parameters))
-            }),
-            Ok(Handler::Write(write)) => self.run_write(&request.method, &parameters, write),
-            Ok(Handler::Session(handle)) => {
-                self.read_with_transcripts(&parameters, |session| handle(session, &parameters))
-            }
-            Ok(Handler::Sync) => match self.start_sync(request.id, &parameters) {
-                Ok(()) => return,
-                Err(error) => Err(error),
-            },
-            Err(error) => Err(error),
-        };
-        match (request.id, result) {
-            (Some(id), result) => self.output.push_response(id, result),
-            (None, Err(error)) => tracing::warn!(?error, "refused a request that has no id"),
-            (None, Ok(_)) => {}
-        }
-        self.publish_change();
-    }
-
-    /// Runs `operation` on the branch that the parameter `name` selects, or else on the current one.
-    fn use_branch<T>(
-        &mut self,
-        parameters: &Parameters,
-        name: &str,
-        operation: impl FnOnce(&mut Replica) -> Result<T>,
-    ) -> Result<T> {
-        let Some(branch) = parameters.get_optional::<String>(name)? else {
-            return operation(&mut self.replica);
-        };
-        self.replica.read()?.get_head(&branch)?;
-        self.replica.use_branch(&branch, operation)
-    }
-
-    fn run_write(
-        &mut self,
-        method: &str,
-        parameters: &Parameters,
-        write: fn(&mut WriteCall) -> Result<JsonObject>,
-    ) -> Result<JsonObject> {
-        let branch_parameter = get_branch_parameter(method);
-        let request = parameters.get_write_request(method, branch_parameter)?;
-        self.has_unflushed_write = true;
-        self.use_branch(parameters, branch_parameter, |replica| {
-            write(&mut WriteCall {
-                replica,
-                parameters,
-                request,
-            })
-        })
     }
 
     pub fn create_branch(&mut self, parameters: &Parameters) -> Result<JsonObject> {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use super::output::write_json;
+use serde::Serialize;
 
 const MAX_MEMORY_BYTES: u64 = 4 << 20;
 /// The capacity of a pipe.
@@ -76,4 +76,8 @@ impl Spool {
         }
         output.write_all(b"}")
     }
+}
+
+pub fn write_json(buffer: &mut Vec<u8>, value: impl Serialize) {
+    serde_json::to_writer(buffer, &value).expect("results contain no map with non-string keys");
 }

@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until};
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncReport, SyncTimeout, Until};
 use cdg_client::{ErrorKind, TranscriptFetcher};
 use serde_json::value::RawValue;
 
-use super::background::Event;
 use super::error::{Result, RpcError};
+use super::event::{Event, FinishedSync};
 use super::output::JsonObject;
 use super::request::Parameters;
 use super::session::Session;
@@ -22,13 +22,6 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Less traffic than this may be only pings and handshakes.
 const MIN_PROGRESS_BYTES: u64 = 8 << 10;
-
-pub struct FinishedSync {
-    id: Option<Box<RawValue>>,
-    result: std::result::Result<SyncReport, SyncError>,
-    /// Until when the response waits for snapshots, if it does.
-    pub snapshot_deadline: Option<Instant>,
-}
 
 fn get_timeout(parameters: &Parameters) -> Result<Option<Duration>> {
     let timeout_ms = parameters.get_optional("timeout_ms")?;

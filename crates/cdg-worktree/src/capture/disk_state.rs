@@ -1,0 +1,45 @@
+//! The result of a scan.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use cdg_delta::BlobId;
+
+use crate::disk::content::FileChange;
+use crate::disk::index::DirectoryRecord;
+use crate::git::{AccessTimes, GitState, RemovalTime};
+
+/// A scan, and the repository at the previous scan and at this one.
+#[derive(Default)]
+pub struct DiskState {
+    /// In stored form, sorted by path.
+    pub changes: Vec<FileChange>,
+    /// The files that are being written, and that a later scan must read again.
+    pub unsettled_paths: BTreeSet<String>,
+    /// Files and directories whose text stays out of the thread, and that may have changed.
+    pub ignored_paths: Vec<String>,
+    pub(super) created_paths: HashSet<String>,
+    /// The files that have their recorded bytes on disk, and only a new stored form.
+    pub(super) reconverted_paths: HashSet<String>,
+    /// The hash of each changed file's content at the previous scan.
+    pub(super) old_blobs: BTreeMap<String, BlobId>,
+    /// Set if git read its ignore rules before the last removal.
+    pub(super) removal_times: Option<(AccessTimes, RemovalTime)>,
+    pub(super) records: HashMap<String, DirectoryRecord>,
+    pub(super) skipped: Vec<(String, String)>,
+    /// Whether the scan covered every changed file.
+    pub(super) is_complete: bool,
+    /// Whether it also covered the unchanged files.
+    pub(super) is_exhaustive: bool,
+    /// `None` in a new database.
+    pub(super) old_git: Option<GitState>,
+    pub(super) new_git: GitState,
+    /// The files that have been unsettled since git ran, and the repository before that.
+    pub(super) unsettled_git: (BTreeSet<String>, GitState),
+}
+
+impl DiskState {
+    /// Returns whether a file was created or removed.
+    pub fn has_tree_changes(&self) -> bool {
+        !self.created_paths.is_empty() || self.changes.iter().any(|change| change.content.is_none())
+    }
+}
