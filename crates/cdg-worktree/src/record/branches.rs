@@ -387,9 +387,11 @@ impl Recorder<'_> {
                         || measure_distance(Some(source), saved)
                             < measure_distance(recorded.as_ref(), saved)
                 }
-                false => {
-                    recorded.is_some_and(|recorded| is_intermediate([&recorded, source, saved]))
-                }
+                false => match recorded {
+                    Some(recorded) => is_intermediate([&recorded, source, saved]),
+                    // Git restores a file that a remote change has moved or removed.
+                    None => !self.load_older_bases(&path)?.is_empty(),
+                },
             };
             if !is_written && change.edited_paths.contains(&path) {
                 files.remove(&path);

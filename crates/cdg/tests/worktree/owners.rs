@@ -614,3 +614,15 @@ fn an_edit_that_git_saves_before_any_scan_keeps_its_cause() {
         }
     }
 }
+
+#[test]
+fn an_edit_does_not_hide_that_git_restored_a_file_after_a_remote_rename() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[0].rename_file("tax.py", "moved.py");
+    sync_all(&checkouts);
+    checkouts[1].run_shell("git restore tax.py; echo later >> tax.py");
+    let expected = checkouts.each_ref().map(read_files);
+    sync_all(&checkouts);
+    assert_eq!(checkouts.each_ref().map(read_files), expected);
+}
