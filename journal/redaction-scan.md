@@ -39,3 +39,10 @@ and the fleet's checks passed. Every zstd frame of the nodes, their indexes and 
 
 The first version set the fingerprint and then started the search. One of three runs listed 199 of 200 threads. The likely cause is that a
 background pass read the new fingerprint in between, and redacted a thread without reporting it. The search now starts first.
+
+## Reports that a failover loses
+
+One run listed 199 of 200 redacted threads. A report lived only in the memory of the node that made the redaction, and any later scan of
+that thread found nothing: after a retry, on a new leader, or after the background scan. Selecting past redactions by author and time
+would also list those of another text. So 24 bits of a redaction's actor are now a hash of its text under the cluster secret, and a search adds the
+redactions with its tag that are newer than its start. A checkpoint no longer lets a search skip a thread that has a redaction. The comparison uses two nodes' clocks.

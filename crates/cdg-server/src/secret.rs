@@ -65,7 +65,7 @@ impl MemberSecrets {
     }
 
     /// Both keys are equal outside a rotation.
-    fn derive_keys(&self, context: &str) -> [[u8; 32]; 2] {
+    pub(crate) fn derive_keys(&self, context: &str) -> [[u8; 32]; 2] {
         [
             &self.secret,
             self.previous_secret.as_ref().unwrap_or(&self.secret),

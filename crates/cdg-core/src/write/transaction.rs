@@ -11,7 +11,7 @@ use cdg_delta::{
     Attribution, BlobId, Certainty, FileId, GitRecord, Operation, Origin, Role, Run, RunBody,
     RunHeader,
 };
-use cdg_graph::{Clock, DeltaId, Frontier};
+use cdg_graph::{ActorId, Clock, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::files::{PendingText, TreeStatus};
@@ -286,6 +286,15 @@ impl<'a, S: Source> Transaction<'a, S> {
     /// Erases text and blobs from every version on every branch, and returns the redaction deltas.
     /// They have no parents, so they become further tips of `main`.
     pub fn redact(&mut self, redaction: Redaction) -> Result<Frontier> {
+        self.redact_with_actors(redaction, |actor| actor)
+    }
+
+    /// As [`Self::redact`], but `map_actor` changes the random actor of each delta. It must stay unique.
+    pub fn redact_with_actors(
+        &mut self,
+        redaction: Redaction,
+        map_actor: impl Fn(ActorId) -> ActorId,
+    ) -> Result<Frontier> {
         let index = &self.document.index;
         for range in &redaction.ranges {
             index.check_delta(range.delta)?;
@@ -311,7 +320,7 @@ impl<'a, S: Source> Transaction<'a, S> {
             .chain(blob_batches.map(|blobs| (&[][..], blobs, &[][..])))
             .chain(blob_range_batches.map(|ranges| (&[][..], &[][..], ranges)))
         {
-            let actor = self.writer.create_redaction_actor();
+            let actor = map_actor(self.writer.create_redaction_actor());
             let run = Run::new_redaction(
                 actor,
                 self.author.clone(),

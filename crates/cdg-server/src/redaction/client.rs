@@ -42,6 +42,7 @@ pub fn search_project(
                 search: search.clone(),
                 shard,
                 cursor,
+                elapsed_ms: start_time.elapsed().as_millis() as u64,
                 skipped_threads: skipped.map(ToString::to_string).collect(),
                 blob_ranges: (blob_ranges.iter().copied().take(MAX_SHARED_RANGE_COUNT)).collect(),
             });

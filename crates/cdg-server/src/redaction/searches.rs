@@ -2,7 +2,7 @@
 //!
 //! A search has one queue for all the shards of this node, newest thread first. It continues without
 //! its client, unless it is a dry run. After a failover, the client's next poll starts it on the new
-//! leader, which skips the threads that have a checkpoint.
+//! leader, which skips the threads whose checkpoints have nothing to report.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, BinaryHeap, HashMap};
@@ -16,7 +16,7 @@ use cdg_protocol::{AccessRole, Identity, Refusal, ShardId, ThreadName};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::scanner::{ScanContext, ScanError, Scanner};
+use super::scanner::{ScanContext, ScanError, Scanner, get_unix_ms};
 use super::wire::{
     MAX_SHARED_RANGE_COUNT, ReportCursor, Search, SearchPoll, SearchProgress, SearchTask,
     ThreadReport,
@@ -43,6 +43,7 @@ struct SearchState {
     queue: BinaryHeap<(u64, ThreadName, ShardId)>,
     shards: HashMap<ShardId, ShardReports>,
     blob_ranges: BTreeSet<BlobRange>,
+    start_time_ms: u64,
     poll_time: Instant,
 }
 
@@ -66,6 +67,8 @@ impl SearchState {
     /// Returns `None` if the search has not started in the shard.
     fn answer_poll(&mut self, poll: &SearchPoll) -> Option<SearchProgress> {
         self.poll_time = Instant::now();
+        self.start_time_ms =
+            (self.start_time_ms).min(get_unix_ms().saturating_sub(poll.elapsed_ms));
         self.add_blob_ranges(&poll.blob_ranges);
         let shard = self.shards.get(&poll.shard)?;
         let start_index = match poll.cursor.list_id == shard.list_id {
@@ -181,6 +184,7 @@ impl Searches {
             queue: BinaryHeap::new(),
             shards: HashMap::new(),
             blob_ranges: BTreeSet::new(),
+            start_time_ms: u64::MAX,
             poll_time: Instant::now(),
         }));
         states.insert(key.clone(), state.clone());
@@ -205,7 +209,9 @@ impl Searches {
             if permit.is_none() {
                 permit = self.worker_permits.acquire().await.ok();
             }
+            let start_time_ms = state.lock().start_time_ms;
             let task = SearchTask {
+                start_time_ms,
                 search: key.0.clone(),
                 user: key.1.clone(),
                 blob_ranges: state.lock().blob_ranges.clone(),

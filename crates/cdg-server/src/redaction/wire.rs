@@ -40,6 +40,8 @@ pub(crate) struct SearchPoll {
     pub search: Search,
     pub shard: ShardId,
     pub cursor: ReportCursor,
+    /// The time since the client started the search.
+    pub elapsed_ms: u64,
     /// The threads that need no search, because the client has done it.
     pub skipped_threads: BTreeSet<String>,
     /// The matches so far in blobs, which other threads may share.
@@ -106,6 +108,8 @@ pub(super) struct ScanTask {
 pub(super) struct SearchTask {
     pub search: Search,
     pub user: Arc<str>,
+    /// The Unix time at which the client started the search, by this node's clock.
+    pub start_time_ms: u64,
     pub blob_ranges: BTreeSet<BlobRange>,
 }
 
@@ -115,5 +119,6 @@ pub(super) struct ScanResult {
     pub report: ThreadReport,
     /// The deltas that are now free of all texts. It is `None` if the cluster lacks some content.
     pub scanned_delta_count: Option<u64>,
+    /// Whether a search may have something to report, even though no text is left.
     pub has_gaps: bool,
 }

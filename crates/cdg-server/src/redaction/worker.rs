@@ -1,4 +1,7 @@
 //! The worker process: downloads a thread, searches it, and uploads the redactions.
+//!
+//! A failover can lose the report of a redaction, and the background scan makes none. So the actor of
+//! each redaction has a tag of its text, by which a search recognizes those made since its start.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
@@ -8,6 +11,7 @@ use cdg_client::Document;
 use cdg_client::sync::{ServerConfig, SyncDriver};
 use cdg_core::{Occurrences, Redaction, SearchGap, SearchedBlobs, TextBounds};
 use cdg_delta::REDACTION_PLACEHOLDER;
+use cdg_graph::ActorId;
 use cdg_index::{Result, SYNC_TIMEOUT, download_thread};
 
 use super::wire::{ScanResult, ScanTask, ThreadReport};
@@ -15,6 +19,8 @@ use crate::worker::{WorkerSettings, connect_to_node, write_json_line};
 
 const NICENESS: i32 = 10;
 const MAX_CACHED_BLOB_COUNT: usize = 1 << 20;
+/// The bits of an actor that hold the tag. The other 40 stay random.
+const TAG_MASK: u64 = (1 << 24) - 1;
 
 struct Worker {
     settings: WorkerSettings<()>,
@@ -26,18 +32,18 @@ struct Worker {
 /// The combined results of the searches of one thread.
 #[derive(Default)]
 struct Matches {
-    /// Each with its author.
-    redactions: Vec<(Arc<str>, Redaction)>,
+    /// Each with its author and the tag of its text.
+    redactions: Vec<(Arc<str>, u64, Redaction)>,
     gaps: BTreeSet<SearchGap>,
     searched_blobs: SearchedBlobs,
 }
 
 impl Matches {
-    fn add_occurrences(&mut self, author: Arc<str>, mut found: Occurrences) {
+    fn add_occurrences(&mut self, author: Arc<str>, tag: u64, mut found: Occurrences) {
         self.gaps.append(&mut found.gaps);
         self.searched_blobs.append(&mut found.searched_blobs);
         if !found.redaction.is_empty() {
-            self.redactions.push((author, found.redaction));
+            self.redactions.push((author, tag, found.redaction));
         }
     }
 }
@@ -62,6 +68,17 @@ pub fn run_scan_worker() -> io::Result<()> {
 }
 
 impl Worker {
+    /// The key is secret, so that a reader of the thread cannot test guesses of `text`.
+    fn compute_tag(&self, thread: &str, text: &str) -> u64 {
+        let [key, _] = self
+            .settings
+            .config
+            .get_member_secrets()
+            .derive_keys("cdg redaction tag");
+        let hash = blake3::keyed_hash(&key, format!("{thread}\0{text}").as_bytes());
+        u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]) & TAG_MASK
+    }
+
     fn get_clean_blobs(&mut self, task: &ScanTask) -> &mut Arc<SearchedBlobs> {
         let counts = self.clean_blobs.values().map(|blobs| blobs.len() + 1);
         if counts.sum::<usize>() > MAX_CACHED_BLOB_COUNT {
@@ -87,7 +104,8 @@ impl Worker {
         let (report, mut matches) =
             self.search_document(replica.get_document(), task, &clean_blobs)?;
         drop(clean_blobs);
-        for range in (matches.redactions.iter()).flat_map(|(_, redaction)| &redaction.blob_ranges) {
+        for range in (matches.redactions.iter()).flat_map(|(.., redaction)| &redaction.blob_ranges)
+        {
             matches.searched_blobs.remove(&range.blob);
         }
         Arc::make_mut(self.get_clean_blobs(task)).extend(matches.searched_blobs);
@@ -98,9 +116,12 @@ impl Worker {
                 matches
                     .redactions
                     .iter()
-                    .try_for_each(|(author, redaction)| {
+                    .try_for_each(|(author, tag, redaction)| {
                         transaction.set_author(author);
-                        transaction.redact(redaction.clone()).map(drop)
+                        let add_tag = |actor: ActorId| ActorId(actor.0 & !TAG_MASK | tag);
+                        transaction
+                            .redact_with_actors(redaction.clone(), add_tag)
+                            .map(drop)
                     })
             })?;
             SyncDriver::start(config, task.thread.parse()?, replica.get_store().clone())?
@@ -117,7 +138,7 @@ impl Worker {
         Ok(ScanResult {
             report,
             scanned_delta_count: (!is_dry_run && !lacks_content).then_some(delta_count),
-            has_gaps: !matches.gaps.is_empty(),
+            has_gaps: !matches.gaps.is_empty() || replica.get_document().has_redactions(),
         })
     }
 
@@ -131,8 +152,14 @@ impl Worker {
         if let Some(requested) = &task.search {
             let mut found = document.search_text_except(&requested.search.text, clean_blobs)?;
             document.add_shared_ranges(&requested.blob_ranges, &mut found)?;
-            report = ThreadReport::new(&task.thread, &found);
-            matches.add_occurrences(requested.user.clone(), found);
+            let tag = self.compute_tag(&task.thread, &requested.search.text);
+            let mut reported = found.clone();
+            if !requested.search.is_dry_run {
+                let has_tag = |actor: ActorId| actor.0 & TAG_MASK == tag;
+                document.add_past_redactions(has_tag, requested.start_time_ms, &mut reported)?;
+            }
+            report = ThreadReport::new(&task.thread, &reported);
+            matches.add_occurrences(requested.user.clone(), tag, found);
         }
         let mut texts = BTreeMap::new();
         if let Some(max_scalar_count) = task.fingerprints.get_max_text_bytes() {
@@ -143,12 +170,13 @@ impl Worker {
             let cluster = self.settings.config.get_cluster_id().0;
             let mut matcher = task.fingerprints.create_matcher(&cluster, &mut texts);
             let found = document.visit_searchable_texts(bounds, clean_blobs, &mut matcher)?;
-            matches.add_occurrences(Arc::default(), found);
+            matches.add_occurrences(Arc::default(), 0, found);
         }
         // Placeholders would be found again by every scan.
         texts.retain(|text, _| !text.trim_matches(REDACTION_PLACEHOLDER).is_empty());
         for (text, user) in texts {
-            matches.add_occurrences(user, document.search_text_except(&text, clean_blobs)?);
+            let found = document.search_text_except(&text, clean_blobs)?;
+            matches.add_occurrences(user, self.compute_tag(&task.thread, &text), found);
         }
         Ok((report, matches))
     }

@@ -292,6 +292,50 @@ fn the_nodes_search_the_other_threads_of_the_project_within_the_role_of_the_toke
 }
 
 #[test]
+fn a_search_reports_the_threads_that_another_scan_redacts_while_it_runs() {
+    let cluster = Cluster::start_with_arguments(BINARY, &["--shards", "1"]).unwrap();
+    let endpoint = cluster.get_endpoint();
+    let expected = Vec::from_iter((0..8).map(|index| {
+        let thread = format!("project/{index}");
+        let mut holder = cluster.start_replica(&index.to_string(), &thread).unwrap();
+        let message = holder.append_prompt(SECRET);
+        holder.create_file(&format!("key={SECRET}"));
+        holder.sync();
+        json!([thread, 2 * SECRET.len(), [PATH], [message]])
+    }));
+    let run_search = |on_start: &dyn Fn()| {
+        let config = ServerConfig::new(&endpoint.addresses.join(","), &endpoint.token);
+        let mut client = RequestClient::new(config, DEFAULT_TIMEOUT).unwrap();
+        let (search, mut reports) = (Search::new("project", SECRET, false), Vec::new());
+        search_project(&mut client, &search, &[], [].into(), on_start, |report| {
+            reports.push(report)
+        })
+        .unwrap();
+        reports.retain(|report| report.character_count > 0);
+        reports.sort_by_key(|report| report.thread.clone());
+        Vec::from_iter(reports.iter().map(|report| {
+            json!([
+                report.thread,
+                report.character_count,
+                report.paths,
+                report.messages
+            ])
+        }))
+    };
+    // The second search starts with the oldest thread, which the first one reaches last.
+    let redact_oldest_thread = || {
+        let config = ServerConfig::new(&endpoint.addresses.join(","), &endpoint.token);
+        let mut client = RequestClient::new(config, DEFAULT_TIMEOUT).unwrap();
+        let skipped =
+            Vec::from_iter((1..8).map(|index| format!("project/{index}").parse().unwrap()));
+        let search = Search::new("project", SECRET, false);
+        search_project(&mut client, &search, &skipped, [].into(), || (), drop).unwrap();
+    };
+    assert_eq!(run_search(&redact_oldest_thread), expected);
+    assert!(run_search(&|| ()).is_empty());
+}
+
+#[test]
 fn later_copies_are_redacted_in_every_form_and_after_a_failover_until_they_are_allowed() {
     const TEXT: &str = "sécret-Zq83hTbW01";
     let cluster = Cluster::start_with_arguments(BINARY, &["--shards", "1"]).unwrap();

@@ -1,14 +1,15 @@
 //! Tells the placeholders of redactions from equal characters that somebody wrote.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
-use cdg_graph::DeltaId;
+use cdg_delta::{BlobId, Operation, REDACTION_PLACEHOLDER};
+use cdg_graph::{ActorId, DeltaId};
 
 use super::blob_search::convert_to_scalars;
-use super::clip_ranges;
 use super::selection::Selection;
+use super::{Occurrences, clip_ranges};
 use crate::cache::ChunkPart;
 use crate::query::characters::visit_indexed_fragments;
 use crate::query::join_ranges;
@@ -23,6 +24,56 @@ fn get_shown_blob(state: &FileState) -> Option<BlobId> {
 }
 
 impl<S: Source> Document<S> {
+    pub fn has_redactions(&self) -> bool {
+        !self.index.redactions.ids.is_empty()
+    }
+
+    /// Adds to `occurrences` what the actors that are `is_selected` have redacted since `start_time_ms`.
+    pub fn add_past_redactions(
+        &mut self,
+        is_selected: impl Fn(ActorId) -> bool,
+        start_time_ms: u64,
+        occurrences: &mut Occurrences,
+    ) -> Result<()> {
+        let (mut deltas, mut shared_ranges) = (BTreeSet::new(), BTreeSet::new());
+        let ids = self.index.redactions.ids.iter().copied();
+        for id in Vec::from_iter(ids.filter(|id| is_selected(id.actor))) {
+            let header = self.get_run_header(id)?;
+            if let Operation::Redact {
+                ranges,
+                blob_ranges,
+                ..
+            } = &header.operation
+                && header.time_ms >= start_time_ms
+            {
+                deltas.extend(ranges.iter().map(|range| range.delta));
+                occurrences.redaction.ranges.extend(ranges.iter());
+                shared_ranges.extend(blob_ranges.iter());
+            }
+        }
+        self.add_shared_ranges(&shared_ranges, occurrences)?;
+        if deltas.is_empty() {
+            return Ok(());
+        }
+        let is_redacted =
+            |&(id, count): &(DeltaId, u32)| deltas.range(id..id.advance_by(count)).next().is_some();
+        let streams = self.list_text_streams().into_iter();
+        let streams = streams.filter(|stream| stream.iter().any(is_redacted));
+        occurrences
+            .messages
+            .extend(streams.map(|stream| stream[0].0));
+        self.check_out(&self.index.graph.get_frontier())?;
+        let index = &self.index;
+        let files = deltas
+            .iter()
+            .filter_map(|&id| Some(index.files[index.runs.find_record(id)?.file?].id));
+        let states = files.filter_map(|file| self.tree.find_last_state(file, index));
+        occurrences
+            .paths
+            .extend(states.map(|state| state.entry.path));
+        Ok(())
+    }
+
     /// Lists the files at `version` that a redaction of this thread names.
     pub fn list_redacted_paths(&mut self, version: &[DeltaId]) -> Result<Vec<Arc<str>>> {
         self.check_out(version)?;

@@ -54,7 +54,7 @@ impl<S: Source> Document<S> {
     }
 
     /// Lists, for each message and comment, the ranges of deltas that hold its text.
-    fn list_text_streams(&self) -> Vec<Vec<(DeltaId, u32)>> {
+    pub(super) fn list_text_streams(&self) -> Vec<Vec<(DeltaId, u32)>> {
         let (index, mut streams) = (&self.index, Vec::new());
         for (actor, length) in index.graph.list_actors() {
             for &sequence in index.runs.list_messages(actor, 0..length) {
