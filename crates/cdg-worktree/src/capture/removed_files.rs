@@ -12,12 +12,17 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 
 use super::Capture;
-use crate::diff::mentions_name;
+use crate::diff::list_words;
 use crate::disk::{join_path, list_ancestors, split_path};
 use crate::error::Result;
 
 const DIRECTORY_CHANGES_KEY: &str = "directory_changes";
 const MAX_DIRECTORY_COUNT: usize = 256;
+/// The commands, and the functions of scripting languages, that write or remove a file.
+const WRITE_WORDS: &str =
+    "tee cp dd open write write_text write_bytes writeFile writeFileSync file_put_contents";
+const REMOVAL_WORDS: &str =
+    "rm rmSync rm_f rm_rf rmtree unlink unlinkSync shred delete remove clean";
 
 /// What scans have found in a directory. Each time is a modification time of the directory.
 #[derive(Default, Serialize, Deserialize)]
@@ -52,18 +57,48 @@ fn has_new_entry(directory: &Path, time_ms: u64) -> bool {
         })
 }
 
-/// Returns whether the shell command `input` computes a file name, writes, and removes something.
+/// Returns whether the shell command `input` writes a file, and removes one that it does not name.
 fn may_remove_computed_path(input: &str) -> bool {
-    let has_any_word = |words: &[&str]| words.iter().any(|word| mentions_name(input, word));
-    input.contains(['$', '`'])
-        && (input.contains('>') || has_any_word(&["tee"]))
-        && has_any_word(&["rm", "unlink", "shred"])
+    let has_any_word = |text: &str, words: &str| {
+        list_words(text).any(|word| words.split(' ').any(|other| other == word))
+    };
+    let is_unnamed_removal = |command: &str| match command.trim().strip_prefix("rm ") {
+        Some(arguments) => arguments.contains(['$', '`', '*', '?', '[', '{', '\\', '\'', '"']),
+        None => !command.contains("git commit") && has_any_word(command, REMOVAL_WORDS),
+    };
+    let has_redirection = input
+        .split('>')
+        .skip(1)
+        .any(|target| !target.starts_with('&') && !target.trim_start().starts_with("/dev/"));
+    // A here-document can also be a script, which the call runs and removes.
+    let has_computed_argument =
+        input.contains(['$', '`']) && has_any_word(input, "rm unlink shred");
+    (has_redirection || has_any_word(input, WRITE_WORDS))
+        && (has_computed_argument || list_commands(input).any(is_unnamed_removal))
+}
+
+/// Lists the commands of `input`, without its description and the here-documents of `cat` and `tee`.
+fn list_commands(input: &str) -> impl Iterator<Item = &str> {
+    let mut delimiter = None;
+    let lines = input.lines().filter(move |line| {
+        if delimiter.is_some() {
+            delimiter.take_if(|delimiter| *delimiter == line.trim());
+            return false;
+        }
+        if let Some((command, suffix)) = line.split_once("<<")
+            && !suffix.contains(['<', '|'])
+            && list_words(command).any(|word| ["cat", "tee"].contains(&word))
+        {
+            delimiter = list_words(suffix).next();
+        }
+        !line.starts_with("description:")
+    });
+    lines.flat_map(|line| line.trim_start_matches("command:").split([';', '&']))
 }
 
 /// Returns whether `input` passes `rm` a literal path that it also uses otherwise, as for a script.
 fn removes_named_path(input: &str) -> bool {
-    let commands = input.split(['\n', ';', '&']);
-    let arguments = commands.filter_map(|command| command.trim().strip_prefix("rm "));
+    let arguments = list_commands(input).filter_map(|command| command.trim().strip_prefix("rm "));
     let mut paths = (arguments.flat_map(str::split_whitespace))
         .filter(|argument| !argument.starts_with('-'))
         .peekable();

@@ -402,6 +402,10 @@ fn a_call_is_withheld_for_ignored_files_that_it_does_not_name() {
         "echo SECRET | tee -a ol?.k?y; find . -name 'ol?.k?y' -delete; touch first",
         "e=ke; echo SECRET > a.${e}y; find . -name 'a.k?y' -delete",
         "e=ke; echo SECRET > a.${e}y; rm a.${e}y; touch second",
+        "e=ke; echo SECRET > a.${e}y; find . -name 'a.k?y' -delete; touch fourth",
+        "echo SECRET > a.k''ey; rm a.k?y; touch fifth",
+        "echo SECRET > a.k''ey; ls a.k?y | xargs rm; mv fifth sixth",
+        "echo SECRET > a.k''ey; git clean -qfX -e '!/cache/' 'a.k?y'; touch seventh",
     ]
     .iter()
     .enumerate()
@@ -416,11 +420,19 @@ fn a_call_is_withheld_for_ignored_files_that_it_does_not_name() {
         "mv second third",
         "sed -i s/7/8/ tax.py",
         "mkdir empty",
+        "rm s?xth 2>/dev/null",
+        "echo text > notes.txt; rm seventh",
         "echo : > fix.sh; sh fix.sh; rm -f fix.sh",
     ] {
         agent.run_shell(command, command);
         assert!(checkout.run_cdg("log").contains(command), "{command}");
     }
+    agent.run_shell("heredoc", "cat > queue.py <<'END'\nitems.remove(item)\nEND");
+    assert!(
+        checkout
+            .run_cdg("blame queue.py:1")
+            .contains("cat > queue.py")
+    );
 }
 
 #[test]
