@@ -327,6 +327,7 @@ impl Worktree {
                     was_blob,
                     cause: None,
                     hunks: None,
+                    typed_changes: None,
                 });
             }
         }

@@ -14,6 +14,7 @@ use super::renames::match_renames;
 use crate::diff::{Replacement, convert_to_splices, diff_text};
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::is_within_path;
+use crate::editor::{Change, list_keystrokes};
 use crate::error::Result;
 use crate::lineage::is_unrelated;
 
@@ -53,6 +54,8 @@ pub struct FileUpdate {
     pub cause: Option<Cause>,
     /// `None` stands for a plain diff.
     pub hunks: Option<Vec<Hunk>>,
+    /// What an editor has reported. It replaces `hunks`, unless one of those has an origin.
+    pub typed_changes: Option<Vec<Change>>,
 }
 
 impl FileUpdate {
@@ -71,6 +74,7 @@ impl FileUpdate {
             was_blob: entry.is_some_and(|entry| entry.blob.is_some()),
             cause: None,
             hunks: None,
+            typed_changes: None,
         })
     }
 
@@ -160,6 +164,7 @@ pub fn plan_updates(
         was_blob: std::mem::take(&mut update.was_blob),
         cause: None,
         hunks: None,
+        typed_changes: None,
     };
     let moved_files = Vec::from_iter(
         pairs
@@ -296,6 +301,14 @@ fn write_hunks(
     update: &FileUpdate,
 ) -> cdg_core::Result<()> {
     let ((old, new), hunks) = (update.get_texts(), update.get_hunks());
+    if let Some(changes) = &update.typed_changes
+        && hunks.iter().all(|hunk| hunk.origin.is_none())
+    {
+        let splices = list_keystrokes(old, new, changes);
+        return transaction
+            .edit_file(path, &splices, Unit::Scalar)
+            .map(drop);
+    }
     let splices = convert_to_splices(old, new, hunks.iter().map(|hunk| hunk.change.clone()));
     let mut remaining_splices = &splices[..];
     let shares_run = |left: &Hunk, right: &Hunk| {

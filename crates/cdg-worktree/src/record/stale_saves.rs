@@ -8,9 +8,8 @@ use cdg_graph::Frontier;
 use super::attribution::Attribution;
 use super::renames::match_renames;
 use super::{Recorder, read_content};
-use crate::digest::compute_digest;
 use crate::disk::content::FileContent;
-use crate::editor::find_source_digest;
+use crate::editor::{compute_buffer_digest, find_source_digest};
 use crate::error::Result;
 use crate::lineage::{is_stale_save, measure_distance};
 
@@ -79,7 +78,7 @@ impl Recorder<'_> {
             .unwrap_or_default();
         let source_digest = find_source_digest(self.capture.get_layout(), path, saved_text);
         let is_source = |content: &FileContent| {
-            source_digest.is_some() && content.as_text().map(compute_digest) == source_digest
+            source_digest.is_some() && content.as_text().map(compute_buffer_digest) == source_digest
         };
         let closest = match &current {
             Some(current) if is_source(current) || current.as_text().is_none() => Vec::new(),

@@ -150,6 +150,8 @@ impl Server {
         let location = parse_document_path(&request.params).and_then(|path| {
             let buffer = self.buffers.get(&path)?;
             let prefix = buffer.get_saved_prefix(find_offset(buffer.get_text(), position))?;
+            // The columns of blame do not count a byte-order mark.
+            let prefix = prefix.strip_prefix('\u{feff}').unwrap_or(prefix);
             let (index, line) = prefix.split('\n').enumerate().last()?;
             Some((path, index + 1, line.chars().count() + 1))
         });

@@ -38,7 +38,7 @@ impl Editor {
         editor.send_notification("initialized", json!({}));
         editor.send_notification(
             "textDocument/didOpen",
-            json!({"textDocument": {"languageId": "", "text": checkout.read_file(path)}}),
+            json!({"textDocument": {"languageId": "", "text": checkout.read_file(path).trim_start_matches('\u{feff}')}}),
         );
         editor
     }
@@ -135,6 +135,67 @@ fn keystrokes_are_exact_during_a_shell_call_and_a_reload_is_not_typing() {
         assert!(editor.get_hover(0).contains("claude"));
     });
     assert_eq!(checkout.get_blame("notes.txt:1:1")["author"], "claude");
+}
+
+#[test]
+fn keystrokes_keep_their_order_and_corrections_in_every_file_format() {
+    for (mark, line_ending, autocrlf) in [
+        ("", "\n", false),
+        ("\u{feff}", "\r\n", false),
+        ("\u{feff}", "\r\n", true),
+    ] {
+        let checkout = Checkout::create_repository();
+        checkout.run_git(&format!("config core.autocrlf {autocrlf}"));
+        checkout.init_thread();
+        let save_text = |text: &str| {
+            checkout.write_file(
+                "a.txt",
+                format!("{mark}{}", text.replace('\n', line_ending)),
+            )
+        };
+        let agent = checkout.start_agent("claude");
+        agent
+            .with_shell("t1", "make")
+            .run_call(|| save_text("one two\nend\n"));
+        checkout.run_cdg("status");
+        let mut editor = Editor::open(&checkout, "a.txt");
+        for (start, end, text) in [
+            (7, 7, "é"),
+            (8, 8, "x"),
+            (8, 9, ""),
+            (0, 0, "hunter2!"),
+            (0, 8, ""),
+            (4, 4, line_ending),
+            (3, 4, ""),
+            (0, 0, "#"),
+        ] {
+            editor.replace_text(start, end, text);
+        }
+        assert_eq!(editor.get_hover(0), "");
+        save_text("#one\ntwoé\nend\n");
+        editor.send_notification("textDocument/didSave", json!({}));
+        assert!(editor.get_hover(0).contains("Typed in Test"));
+        assert!(editor.get_hover(1).contains("claude"));
+        let mut replica = checkout.open_replica();
+        let mut delta = replica.get_head().unwrap()[0];
+        for expected in [
+            "#one\ntwoé",
+            "one\ntwoé",
+            "one \ntwoé",
+            "one twoé",
+            "one twoéx",
+            "one twoé",
+            "one two",
+        ] {
+            let text = replica.get_document().read_file(&[delta], "a.txt").unwrap();
+            assert_eq!(text.replace('\r', ""), format!("{mark}{expected}\nend\n"));
+            let header = replica.get_document().get_run_header(delta).unwrap();
+            match header.id == delta {
+                true => delta = header.parents[0],
+                false => delta.sequence -= 1,
+            }
+        }
+    }
 }
 
 const NEOVIM_SCRIPT: &str = r#"

@@ -1,0 +1,290 @@
+//! Follows the changes of a file that is open in an editor.
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use super::evidence::write_evidence;
+use super::keystrokes::Change;
+use crate::diff::{Replacement, diff_text};
+use crate::error::{Error, Result};
+use crate::layout::Layout;
+use crate::worktree::Worktree;
+
+/// A change that makes a buffer equal to the disk is a reload, unless a save is reported this soon.
+const SAVE_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// More adjacent characters that were deleted before the save are not recorded: they may be a secret.
+const MAX_CORRECTION_LENGTH: usize = 5;
+
+/// A part of the saved text, or of one insertion.
+#[derive(Clone, Default)]
+struct Piece {
+    length: usize,
+    /// The offset in the saved text, or `None` for an insertion.
+    saved_offset: Option<usize>,
+    sequence: u64,
+    /// The sequence of the deletion, and the deleted text. `length` is then 0.
+    deletion: Option<(u64, String)>,
+}
+
+/// A file that is open in an editor. Offsets count bytes.
+pub struct EditorBuffer {
+    path: PathBuf,
+    editor: String,
+    saved_text: String,
+    text: String,
+    pieces: Vec<Piece>,
+    last_sequence: u64,
+    reload_time: Option<Instant>,
+    evidence_path: Option<PathBuf>,
+}
+
+impl EditorBuffer {
+    pub fn open(path: &Path, editor: &str, text: &str) -> Self {
+        let mut buffer = Self {
+            path: path.to_owned(),
+            editor: editor.to_owned(),
+            saved_text: String::new(),
+            text: if path.exists() { text } else { "" }.to_owned(),
+            pieces: Vec::new(),
+            last_sequence: 0,
+            reload_time: None,
+            evidence_path: None,
+        };
+        buffer.mark_saved();
+        buffer.replace_range(0..buffer.text.len(), text);
+        buffer
+    }
+
+    pub fn get_text(&self) -> &str {
+        &self.text
+    }
+
+    /// Returns the saved text before the character at `offset`, unless that character is unsaved.
+    pub fn get_saved_prefix(&self, mut offset: usize) -> Option<&str> {
+        if self.reload_time.is_some() {
+            return self.text.get(..offset);
+        }
+        for piece in &self.pieces {
+            if offset < piece.length {
+                return self.saved_text.get(..piece.saved_offset? + offset);
+            }
+            offset -= piece.length;
+        }
+        None
+    }
+
+    /// Text that the change repeats keeps its origin, since some editors send whole lines or files.
+    pub fn replace_range(&mut self, range: Range<usize>, text: &str) {
+        if self.reload_time.is_some() {
+            self.mark_saved();
+        }
+        for Replacement { old, new } in diff_text(&self.text[range.clone()], text).into_iter().rev()
+        {
+            let mut offset = range.start + old.start;
+            let indexes = self.split_piece(offset)..self.split_piece(range.start + old.end);
+            self.last_sequence += 1;
+            for piece in self.pieces[indexes.clone()]
+                .iter_mut()
+                .filter(|piece| piece.length > 0)
+            {
+                let deleted = self.text[offset..][..piece.length].to_owned();
+                piece.deletion = Some((self.last_sequence, deleted));
+                offset += std::mem::take(&mut piece.length);
+            }
+            if !new.is_empty() {
+                let piece = Piece {
+                    length: new.len(),
+                    sequence: self.last_sequence,
+                    ..Piece::default()
+                };
+                self.pieces.insert(indexes.end, piece);
+            }
+        }
+        self.text.replace_range(range, text);
+    }
+
+    /// Returns the index of the piece that then starts at `offset`.
+    fn split_piece(&mut self, mut offset: usize) -> usize {
+        let mut index = 0;
+        while let Some(piece) = self
+            .pieces
+            .get(index)
+            .filter(|piece| piece.length <= offset)
+        {
+            (offset, index) = (offset - piece.length, index + 1);
+        }
+        if offset == 0 {
+            return index;
+        }
+        let mut suffix = self.pieces[index].clone();
+        self.pieces[index].length = offset;
+        suffix.length -= offset;
+        suffix.saved_offset = suffix.saved_offset.map(|start| start + offset);
+        self.pieces.insert(index + 1, suffix);
+        index + 1
+    }
+
+    fn list_changes(&self) -> Vec<Change> {
+        let (mut changes, mut old_end, mut new_end) = (Vec::new(), 0, 0);
+        for piece in &self.pieces {
+            let new = new_end..new_end + piece.length;
+            new_end = new.end;
+            let (length, sequence, deletion) = match (piece.saved_offset, &piece.deletion) {
+                (Some(_), None) => {
+                    old_end += piece.length;
+                    continue;
+                }
+                (Some(_), Some((sequence, text))) => (text.len(), *sequence, None),
+                (None, deletion) => (0, piece.sequence, deletion.clone()),
+            };
+            let old = old_end..old_end + length;
+            old_end = old.end;
+            changes.push(Change {
+                old,
+                new,
+                sequence,
+                deletion,
+            });
+        }
+        // Adjacent changes that cancel out, such as a deletion and its undo, are not edits.
+        let is_edit = |group: &&[Change]| {
+            let (first, last) = (&group[0], &group[group.len() - 1]);
+            self.saved_text[first.old.start..last.old.end]
+                != self.text[first.new.start..last.new.end]
+        };
+        let is_recorded = |run: &&[Change]| {
+            let deletions = run.iter().flat_map(|change| &change.deletion);
+            (deletions.flat_map(|(_, text)| text.chars()))
+                .nth(MAX_CORRECTION_LENGTH)
+                .is_none()
+        };
+        let groups = changes.chunk_by(|left, right| left.new.end == right.new.start);
+        let runs = groups
+            .filter(is_edit)
+            .flat_map(|group| group.chunk_by(|left, right| left.new == right.new));
+        runs.flat_map(|run| {
+            let is_recorded = is_recorded(&run);
+            run.iter()
+                .filter(move |change| is_recorded || change.deletion.is_none())
+                .cloned()
+        })
+        .collect()
+    }
+
+    /// Call this after the changes of one notification.
+    pub fn finish_changes(&mut self) -> Result<()> {
+        if fs::read_to_string(&self.path).is_ok_and(|text| {
+            text.trim_start_matches('\u{feff}')
+                .lines()
+                .eq(self.text.lines())
+        }) {
+            self.reload_time = Some(Instant::now());
+            return Ok(());
+        }
+        self.write_evidence().map(drop)
+    }
+
+    pub fn record_save(&mut self) -> Result<()> {
+        if self
+            .reload_time
+            .is_some_and(|time| time.elapsed() > SAVE_REPORT_TIMEOUT)
+        {
+            self.mark_saved();
+        }
+        let result = self.write_evidence().and_then(|layout| match layout {
+            Some(layout) => Worktree::open(layout)?.record_changes().map(drop),
+            None => Ok(()),
+        });
+        self.mark_saved();
+        result
+    }
+
+    fn mark_saved(&mut self) {
+        self.saved_text.clone_from(&self.text);
+        self.pieces = vec![Piece {
+            length: self.text.len(),
+            saved_offset: Some(0),
+            ..Piece::default()
+        }];
+        self.reload_time = None;
+        self.remove_evidence();
+    }
+
+    /// Returns `None` if the file is not in a working directory.
+    fn write_evidence(&mut self) -> Result<Option<Layout>> {
+        let directory = self.path.ancestors().find(|path| path.is_dir());
+        let layout = match Layout::discover(directory.unwrap_or(&self.path)) {
+            Err(Error::NotInitialized(_)) => return Ok(None),
+            result => result?,
+        };
+        let (path, texts) = (
+            layout.get_thread_path(&self.path)?,
+            [&*self.saved_text, &self.text],
+        );
+        self.evidence_path = Some(write_evidence(
+            &layout,
+            &path,
+            &self.editor,
+            texts,
+            self.list_changes(),
+        )?);
+        Ok(Some(layout))
+    }
+
+    fn remove_evidence(&mut self) {
+        if let Some(path) = self.evidence_path.take() {
+            fs::remove_file(path).ok();
+        }
+    }
+}
+
+impl Drop for EditorBuffer {
+    fn drop(&mut self) {
+        self.remove_evidence();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::editor::list_keystrokes;
+
+    #[test]
+    fn the_changes_turn_the_saved_text_into_the_buffer() {
+        let (mut random, mut buffer) = (
+            StdRng::seed_from_u64(1),
+            EditorBuffer::open(Path::new("absent"), "test", "é a\n"),
+        );
+        for step in 0..2000 {
+            let boundaries = Vec::from_iter(
+                (0..=buffer.text.len()).filter(|&offset| buffer.text.is_char_boundary(offset)),
+            );
+            let start = random.random_range(0..boundaries.len());
+            let end = (start + random.random_range(0..4)).min(boundaries.len() - 1);
+            buffer.replace_range(
+                boundaries[start]..boundaries[end],
+                ["", "a", "🦀", "é a\n"].choose(&mut random).unwrap(),
+            );
+            let (mut text, changes) = (
+                Vec::from_iter(buffer.saved_text.chars()),
+                buffer.list_changes(),
+            );
+            for (offset, delete_count, inserted) in
+                list_keystrokes(&buffer.saved_text, &buffer.text, &changes)
+            {
+                text.splice(
+                    offset as usize..(offset + delete_count) as usize,
+                    inserted.chars(),
+                );
+            }
+            assert_eq!(String::from_iter(text), buffer.text, "step {step}");
+            if step % 50 == 0 {
+                buffer.mark_saved();
+            }
+        }
+    }
+}

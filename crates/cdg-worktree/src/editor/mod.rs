@@ -1,0 +1,13 @@
+//! Turns an editor's changes into evidence for the recorder.
+//!
+//! Edits still come from the disk. After each change, a buffer writes which changes separate the saved
+//! text from its own, with the hashes of both. If the recorder later finds exactly that change on
+//! disk, it uses these changes instead of a diff.
+
+mod buffer;
+mod evidence;
+mod keystrokes;
+
+pub use buffer::EditorBuffer;
+pub(crate) use evidence::{apply_evidence, compute_buffer_digest, find_source_digest};
+pub(crate) use keystrokes::{Change, list_keystrokes};
