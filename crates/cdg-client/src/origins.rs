@@ -67,6 +67,9 @@ pub struct TracedSpan {
     pub length: u64,
     /// Where the characters were first written. It always names its thread.
     pub origin: Origin,
+    /// For a known delta of another thread: its Unix time in seconds, and its causal depth there.
+    #[serde(skip)]
+    pub foreign_order: Option<(u64, u64)>,
 }
 
 impl TracedSpan {
@@ -125,6 +128,7 @@ pub fn trace_stored_origins(
             offset: span.offset,
             length: span.length,
             origin,
+            foreign_order: None,
         });
     }
     Ok(spans)
@@ -147,6 +151,6 @@ pub fn find_newest_span<'a>(
             let delta = span.origin.character.delta;
             let is_local = **span.get_thread() == *document.get_source().get_thread();
             let depth = is_local.then(|| document.get_graph().get_depth(delta));
-            (!imports.contains(&delta), depth, delta)
+            (!imports.contains(&delta), depth, span.foreign_order, delta)
         })
 }

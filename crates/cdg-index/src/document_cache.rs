@@ -11,6 +11,8 @@ use crate::extraction::{ThreadContent, extract_thread};
 use crate::source::{Document, NodeReader, create_document, extend_document};
 
 const MAX_MEMORY_BYTES: usize = 128 << 20;
+/// Bounds the fixed memory of small documents, and the time of each lookup.
+const MAX_DOCUMENT_COUNT: usize = 256;
 /// Bounds how long a document holds a blob that another thread has redacted.
 const MAX_AGE: Duration = Duration::from_secs(3600);
 
@@ -61,6 +63,7 @@ impl<'a> DocumentCache<'a> {
             revision,
             creation_time,
         });
+        self.documents.truncate(MAX_DOCUMENT_COUNT);
         let mut free_bytes = MAX_MEMORY_BYTES;
         self.documents.retain(|cached| {
             let remaining_bytes = free_bytes.checked_sub(cached.document.get_source().memory_bytes);

@@ -338,28 +338,36 @@ impl Extractor<'_, '_> {
         own_delta: DeltaId,
         cause_indexes: &mut FxHashMap<Cause, usize>,
     ) -> Result<Option<Insertion>> {
-        let (origin, delta) = (&span.origin, span.origin.character.delta);
-        // Imported text that the thread has moved is kept, so that no rival is credited with it.
-        if *origin.author == *IMPORT_AUTHOR
-            && *self.document.get_run_structure(own_delta)?.author == *IMPORT_AUTHOR
-        {
-            return Ok(None);
+        let (origin, mut delta) = (&span.origin, span.origin.character.delta);
+        let mut cause = Cause {
+            thread: span.get_thread().clone(),
+            message: origin.message,
+            author: origin.author.clone(),
+            relayed_by: None,
+            certainty: origin.certainty,
+        };
+        // Imported text that the thread has moved is kept, so that no other thread is credited with it.
+        if *origin.author == *IMPORT_AUTHOR {
+            let author = self.document.get_run_structure(own_delta)?.author;
+            if *author == *IMPORT_AUTHOR {
+                return Ok(None);
+            }
+            // An earlier thread has removed this text, and the edit that restores it is its only recorded cause.
+            if cause.thread != self.thread {
+                (cause.message, cause.certainty, _) = self.document.get_cause(own_delta)?;
+                (cause.thread, cause.author, delta) = (self.thread.clone(), author, own_delta);
+            }
         }
         // Only the delta that names an origin in another thread has a known time and uploader.
-        let known_delta = if *span.get_thread() == self.thread {
+        let known_delta = if cause.thread == self.thread {
             delta
         } else {
             own_delta
         };
-        let author = origin.author.clone();
-        let relayed_by = self.document.get_source().get_relayer(known_delta, &author);
-        let cause = Cause {
-            thread: span.get_thread().clone(),
-            message: origin.message,
-            author,
-            relayed_by,
-            certainty: origin.certainty,
-        };
+        cause.relayed_by = self
+            .document
+            .get_source()
+            .get_relayer(known_delta, &cause.author);
         let next_index = cause_indexes.len();
         Ok(Some(Insertion {
             cause_index: *cause_indexes.entry(cause).or_insert(next_index),

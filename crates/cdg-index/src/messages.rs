@@ -29,7 +29,21 @@ pub enum WorkerOutput {
     /// The response to [`WorkerInput::Query`].
     Answer(Box<Answer>),
     /// At most one is unanswered.
-    ReadLog { thread: String, offset: u64 },
+    ReadLog {
+        thread: String,
+        offset: u64,
+    },
+    /// Sent when it has changed.
+    Backlog(Backlog),
+    FailedThread(String),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// The threads whose latest changes are not indexed.
+    pub pending_thread_count: usize,
+    /// Those of them that the worker has repeatedly failed to index.
+    pub failed_thread_count: usize,
 }
 
 impl WorkerInput {

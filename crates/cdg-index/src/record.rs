@@ -121,7 +121,7 @@ impl LineRecord {
     }
 }
 
-pub(crate) fn hash_content(text: &str) -> u64 {
+pub fn hash_content(text: &str) -> u64 {
     xxh3_64(text.as_bytes())
 }
 

@@ -1,17 +1,20 @@
 //! Decides which thread to index next, and which to erase. It does no I/O.
 
+use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use cdg_protocol::host::ThreadRevision;
 use cdg_protocol::{AccessRole, ShardId, ThreadName, get_thread_shard};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Scope;
+use crate::{Backlog, Scope};
 
 /// A thread is indexed when it has not changed for this long, and longer if it is large.
 const MIN_QUIET_TIME: Duration = Duration::from_secs(2);
 const DELTAS_PER_QUIET_SECOND: u64 = 500;
 const MAX_DELAY: Duration = Duration::from_secs(600);
+/// A thread counts as failed after this many attempts in a row. Fewer can fail during a failover.
+const FAILED_ATTEMPT_COUNT: u32 = 3;
 
 #[derive(Clone, Copy)]
 struct PendingThread {
@@ -30,6 +33,8 @@ struct ThreadState {
 pub(crate) struct Schedule {
     shards: Vec<FxHashMap<ThreadName, ThreadState>>,
     pending: FxHashMap<ThreadName, PendingThread>,
+    /// A subset of `pending`.
+    failed: FxHashSet<ThreadName>,
     project_start_times_ms: FxHashMap<String, u64>,
 }
 
@@ -38,6 +43,7 @@ impl Schedule {
         Self {
             shards: (0..shard_count).map(|_| FxHashMap::default()).collect(),
             pending: FxHashMap::default(),
+            failed: FxHashSet::default(),
             project_start_times_ms: FxHashMap::default(),
         }
     }
@@ -88,6 +94,7 @@ impl Schedule {
     ) -> bool {
         let Some(revision) = revision.filter(|revision| !revision.is_deleted) else {
             self.pending.remove(thread);
+            self.failed.remove(thread);
             return self
                 .get_shard(thread)
                 .remove(thread)
@@ -118,11 +125,14 @@ impl Schedule {
                 .iter()
                 .filter(|(_, pending)| pending.due_time <= now),
         );
-        threads.sort_unstable_by_key(|(_, pending)| pending.due_time);
+        let get_age = |(_, pending): &(_, &PendingThread)| Reverse(pending.due_time);
+        if threads.len() > limit {
+            threads.select_nth_unstable_by_key(limit, get_age);
+            threads.truncate(limit);
+        }
+        threads.sort_unstable_by_key(get_age);
         threads
             .into_iter()
-            .rev()
-            .take(limit)
             .map(|(thread, _)| thread.clone())
             .collect()
     }
@@ -133,11 +143,20 @@ impl Schedule {
             .is_some_and(|pending| pending.due_time <= now)
     }
 
-    pub fn record_failure(&mut self, thread: &ThreadName, now: Instant) {
-        if let Some(pending) = self.pending.get_mut(thread) {
+    /// Returns whether `thread` starts to count as failed.
+    pub fn record_failure(&mut self, thread: &ThreadName, now: Instant) -> bool {
+        self.pending.get_mut(thread).is_some_and(|pending| {
             pending.due_time =
                 now + MAX_DELAY.min(MIN_QUIET_TIME * (1 << pending.failure_count.min(16)));
             pending.failure_count += 1;
+            pending.failure_count >= FAILED_ATTEMPT_COUNT && self.failed.insert(thread.clone())
+        })
+    }
+
+    pub fn get_backlog(&self) -> Backlog {
+        Backlog {
+            pending_thread_count: self.pending.len(),
+            failed_thread_count: self.failed.len(),
         }
     }
 
@@ -161,6 +180,7 @@ impl Schedule {
             .is_some_and(|state| state.stored == state.current)
         {
             self.pending.remove(thread);
+            self.failed.remove(thread);
         }
     }
 
@@ -204,6 +224,21 @@ mod tests {
         schedule.apply_change(&thread, create_revision(1 << 30, None), now);
         assert!(!schedule.is_due(&thread, now + MAX_DELAY / 2));
         assert_eq!(schedule.list_due_threads(now + MAX_DELAY, 9), [thread]);
+    }
+
+    #[test]
+    fn a_thread_counts_as_failed_until_it_is_indexed() {
+        let (mut schedule, now, thread) =
+            (Schedule::new(1), Instant::now(), "p/t".parse().unwrap());
+        schedule.apply_change(&thread, create_revision(1, None), now);
+        let reports = [(); 4].map(|()| schedule.record_failure(&thread, now));
+        assert_eq!(reports, [false, false, true, false]);
+        schedule.apply_change(&thread, create_revision(2, None), now);
+        schedule.record_commit(&thread);
+        assert_eq!(schedule.get_backlog().failed_thread_count, 1);
+        schedule.record_stored(&thread, create_revision(2, None), 0);
+        schedule.record_commit(&thread);
+        assert_eq!(schedule.get_backlog(), Backlog::default());
     }
 
     #[test]

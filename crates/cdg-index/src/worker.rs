@@ -32,10 +32,11 @@ const THREAD_TIMEOUT: Duration = Duration::from_secs(1800);
 const BLOB_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_BATCH_THREAD_COUNT: usize = 1024;
+const MAX_BATCH_THREAD_COUNT: usize = 16_384;
 /// While the node is busy, the worker pauses for this multiple of the time that it has worked.
 const BUSY_PAUSE_FACTOR: u32 = 50;
-const NICENESS: i32 = 10;
+const BUSY_COMMIT_INTERVAL: Duration = Duration::from_millis(20);
+const NICENESS: i32 = 19;
 
 /// The indexing thread's access to the node.
 struct NodeConnection {
@@ -81,6 +82,15 @@ pub fn run_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> R
     #[cfg(target_os = "linux")]
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))
         .map_err(io::Error::from)?;
+    // On Linux a priority belongs to a thread and to those that it starts, so queries keep theirs.
+    let worker = std::thread::scope(|scope| {
+        let startup = scope.spawn(|| start_worker(directory, config, shard_count));
+        startup.join().expect("the startup does not panic")
+    })?;
+    serve_node(&worker)
+}
+
+fn start_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> Result<Arc<Worker>> {
     rustix::process::nice(NICENESS).ok();
     fs::create_dir_all(directory.join(ATTEMPT_DIRECTORY))?;
     // The previous worker may still be exiting.
@@ -129,11 +139,19 @@ pub fn run_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> R
             worker.index_batch(&mut documents)?
         }
     });
-    let mut length = [0; 4];
+    Ok(worker)
+}
+
+fn serve_node(worker: &Worker) -> Result<()> {
+    let (mut length, mut reported_backlog) = ([0; 4], None);
     while io::stdin().read_exact(&mut length).is_ok() {
         let mut bytes = vec![0; u32::from_be_bytes(length) as usize];
         io::stdin().read_exact(&mut bytes)?;
         worker.handle_input(postcard::from_bytes(&bytes)?)?;
+        let backlog = worker.schedule.lock().get_backlog();
+        if reported_backlog.replace(backlog) != Some(backlog) {
+            WorkerOutput::Backlog(backlog).send_to_node()?;
+        }
         if worker
             .attempt
             .lock()
@@ -235,14 +253,20 @@ impl Worker {
             std::thread::sleep(POLL_INTERVAL);
             return Ok(());
         }
+        let mut thread_count = 0;
         for thread in &threads {
             self.index_thread(documents, thread)?;
-            if start_time.elapsed() > COMMIT_INTERVAL || *self.is_node_busy.lock() {
+            thread_count += 1;
+            let interval = match *self.is_node_busy.lock() {
+                true => BUSY_COMMIT_INTERVAL,
+                false => COMMIT_INTERVAL,
+            };
+            if start_time.elapsed() > interval {
                 break;
             }
         }
         self.storage.commit_changes()?;
-        threads
+        threads[..thread_count]
             .iter()
             .for_each(|thread| self.schedule.lock().record_commit(thread));
         self.compactions.try_send(()).ok();
@@ -265,7 +289,10 @@ impl Worker {
         }
         let extract = || documents.extract_thread(thread, revision);
         let Some(mut content) = self.run_attempt(thread, extract)? else {
-            self.schedule.lock().record_failure(thread, Instant::now());
+            let has_failed = self.schedule.lock().record_failure(thread, Instant::now());
+            if has_failed {
+                WorkerOutput::FailedThread(thread.to_string()).send_to_node()?;
+            }
             return Ok(());
         };
         content.thread.revision = revision;

@@ -276,6 +276,11 @@ impl Node {
         self.engine.store.changes.replace(ThreadChanges::default())
     }
 
+    /// Returns the bytes of deltas and blobs sent to clients, without the cost of [`Self::get_metrics`].
+    pub fn get_downloaded_bytes(&self) -> u64 {
+        self.engine.host.get_metrics().downloaded_bytes
+    }
+
     /// See [`cdg_protocol::host::Host::request_migration`].
     pub fn request_migration(&mut self, thread: &ThreadName) {
         if self.is_running() {

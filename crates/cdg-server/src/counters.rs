@@ -35,4 +35,6 @@ pub(crate) struct Counters {
     pub peer_handshake_failures: Counter,
     pub dropped_packets: Counter,
     pub peer_sent_bytes: Counter,
+    pub index_backlog: Mutex<cdg_index::Backlog>,
+    pub index_restarts: Counter,
 }

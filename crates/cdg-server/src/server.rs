@@ -128,6 +128,7 @@ pub fn run_server(
             index: IndexService::start(
                 config,
                 inbox.clone(),
+                counters.clone(),
                 redaction.clone(),
                 index_forwarder,
                 create_index_command,

@@ -26,7 +26,7 @@ testViewer("imported text leads to the threads of other clones", async (workspac
     "b.py": "LIMIT = 1\n",
     "c.py": "TIMEOUT = 2\n",
   });
-  await startInClone(workspace, "shop", "rival");
+  await startInClone(workspace, "shop", "decoy");
   await workspace.recordTurn("Try a timeout", "sed c.py", { "c.py": timeout });
   await workspace.runCdg("sync");
   await startInClone(workspace, "shop", "writer");

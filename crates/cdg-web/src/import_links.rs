@@ -1,7 +1,7 @@
-//! Continues imported text on a node, which has no git history.
+//! Continues text from git on a node, which has no git history.
 //!
-//! Only earlier threads of the same project that had exactly the imported file count. No commit
-//! confirms such a thread, so its cause is never exact.
+//! Only earlier threads of the same project that had exactly the file that git wrote count. No
+//! commit confirms such a thread, so its cause is never exact.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -10,12 +10,30 @@ use cdg_client::Document;
 use cdg_core::Unit;
 use cdg_delta::Certainty;
 use cdg_graph::DeltaId;
-use cdg_index::{CharacterLink, CommitFile, FileRecord};
+use cdg_index::{CharacterLink, CommitFile, FileRecord, IMPORT_AUTHOR};
 use cdg_protocol::ThreadName;
 
 use crate::{GitTextLinks, IndexResult, ProjectIndex};
 
-/// Of the imported text in `range`, it considers that from the first imported line.
+/// Returns the last delta of the import, pull or checkout that has `delta`.
+fn find_change_end(
+    document: &mut Document,
+    version: &[DeltaId],
+    delta: DeltaId,
+) -> IndexResult<DeltaId> {
+    let header = document.get_run_structure(delta)?;
+    let mut end = header.get_last_id();
+    // One actor writes a change, and its deltas share a cause.
+    while let Ok(next) = document.get_run_structure(end.advance_by(1))
+        && next.cause == header.cause
+        && document.contains_version(version, &[next.get_last_id()])?
+    {
+        end = next.get_last_id();
+    }
+    Ok(end)
+}
+
+/// Of the text in `range`, it considers the first line that git's latest change has written.
 pub(crate) fn link_imported_text(
     index: &(impl ProjectIndex + ?Sized),
     document: &mut Document,
@@ -23,23 +41,29 @@ pub(crate) fn link_imported_text(
     path: &str,
     range: Range<u64>,
 ) -> IndexResult<GitTextLinks> {
-    let imports = document.list_imports(version)?;
-    let length = Some(range.end - range.start);
-    let mut spans = document.list_characters(version, path, range.start, length)?;
-    spans.retain(|span| {
-        imports
-            .iter()
-            .any(|(delta, _)| *delta == span.character.delta)
-    });
-    let Some(first) = spans.first().map(|span| span.character) else {
+    let (length, mut spans) = (Some(range.end - range.start), Vec::new());
+    for span in document.list_characters(version, path, range.start, length)? {
+        let author = document.get_run_structure(span.character.delta)?.author;
+        spans.extend((*author == *IMPORT_AUTHOR).then_some(span));
+    }
+    let get_age = |index: &usize| {
+        Reverse(
+            document
+                .get_graph()
+                .get_depth(spans[*index].character.delta),
+        )
+    };
+    let Some(newest_index) = (0..spans.len()).min_by_key(get_age) else {
         return Ok(GitTextLinks::default());
     };
+    let change = find_change_end(document, version, spans[newest_index].character.delta)?;
     let file = document.map_file(version, path, |reader| Ok(reader.get_entry().file))?;
-    let mut positions = document.locate_characters(&[first.delta], file, &[first], Unit::Scalar)?;
-    let Some(position) = positions.pop().flatten() else {
+    let characters = Vec::from_iter(spans.iter().map(|span| span.character));
+    let positions = document.locate_characters(&[change], file, &characters, Unit::Scalar)?;
+    let Some(position) = &positions[newest_index] else {
         return Ok(GitTextLinks::default());
     };
-    let text = document.read_file(&[first.delta], &position.path)?;
+    let text = document.read_file(&[change], &position.path)?;
     let prefix = String::from_iter(text.chars().take(position.offset as usize));
     let line_index = prefix.matches('\n').count();
     let first_column = prefix
@@ -51,7 +75,7 @@ pub(crate) fn link_imported_text(
         path: &position.path,
         text: &text,
         added_lines: [line_index].into(),
-        time_s: document.get_run_header(first.delta)?.time_ms / 1000,
+        time_s: document.get_run_header(change)?.time_ms / 1000,
         later_text: &text,
     };
     let thread: ThreadName = document.get_source().get_thread().parse()?;
@@ -62,9 +86,12 @@ pub(crate) fn link_imported_text(
             && record.has_content(&text)
     });
     let columns = link_line(&commit_file, &answer.files, line_index);
-    let characters = spans.iter().flat_map(|span| {
-        let column = first_column + (span.character.offset - first.offset) as usize;
-        (span.offset..span.offset + span.length).zip(columns.iter().skip(column))
+    let characters = spans.iter().zip(&positions).flat_map(|(span, other)| {
+        let column = (other.as_ref()).and_then(|other| {
+            (first_column + other.offset as usize).checked_sub(position.offset as usize)
+        });
+        (span.offset..span.offset + span.length)
+            .zip(columns.iter().skip(column.unwrap_or(usize::MAX)))
     });
     let newest = characters
         .min_by_key(|(_, links)| Reverse(links.first().map(|link| (link.time_ms, link.depth))));

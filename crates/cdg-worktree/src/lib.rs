@@ -56,7 +56,7 @@ pub use layout::Layout;
 pub use origins::{TracedSpan, find_last_commit};
 pub use other_threads::OtherThreads;
 pub use record::{BlockedFile, BranchStatus, CheckoutReport, Departure, PendingInputs};
-pub use setup::{InitOutcome, clone_thread, fork_worktree, init_worktree};
+pub use setup::{InitOutcome, clone_thread, find_checkout, fork_worktree, init_worktree};
 pub use threads::LocalThread;
 pub use transcripts::read_with_transcripts;
 pub use watch::{WatchEvent, watch_repository};

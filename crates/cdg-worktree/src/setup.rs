@@ -41,7 +41,7 @@ pub struct InitOutcome {
 }
 
 /// Returns the root and the repository of the git checkout that contains `start`.
-pub(crate) fn find_checkout(start: &Path) -> Result<(PathBuf, Repository)> {
+pub fn find_checkout(start: &Path) -> Result<(PathBuf, Repository)> {
     let start = resolve_path(start)?;
     let found = start
         .ancestors()

@@ -43,6 +43,7 @@ pub(super) async fn export_metrics(
         format_node_states(&metrics, &status, &context.counters),
         format_top_uploaders(&metrics.top_uploaders),
         format_samples("gauge", list_gauges(&metrics, &status, queued_event_count)),
+        format_samples("gauge", list_index_gauges(&context.counters)),
         format_histogram(
             "acknowledgement_latency_seconds",
             "Time from accepting a write until its commit",
@@ -162,6 +163,11 @@ fn list_node_counters(metrics: &NodeMetrics, counters: &Counters) -> Vec<Sample>
             counters.peer_handshake_failures.get_value(),
         ),
         (
+            "index_restarts_total",
+            "Restarts of the index process",
+            counters.index_restarts.get_value(),
+        ),
+        (
             "log_syncs_total",
             "Syncs of the node log",
             storage.log_sync_count,
@@ -195,6 +201,22 @@ fn list_node_counters(metrics: &NodeMetrics, counters: &Counters) -> Vec<Sample>
             "disk_repairs_total",
             "Times that the whole data directory was quarantined",
             metrics.repair_count,
+        ),
+    ]
+}
+
+fn list_index_gauges(counters: &Counters) -> Vec<Sample> {
+    let backlog = *counters.index_backlog.lock();
+    vec![
+        (
+            "index_pending_threads",
+            "Threads whose latest changes are not indexed",
+            backlog.pending_thread_count as u64,
+        ),
+        (
+            "index_failed_threads",
+            "Pending threads that repeatedly failed to index",
+            backlog.failed_thread_count as u64,
         ),
     ]
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use cdg_index::{Answer, Query, Scope};
 use cdg_node::NodeId;
 use cdg_protocol::wire::{Request, Response};
-use cdg_protocol::{AccessRole, Identity, Refusal};
+use cdg_protocol::{AccessRole, Identity, Refusal, get_thread_shard};
 use futures_util::future::join_all;
 use tokio::sync::{mpsc, oneshot};
 
@@ -21,6 +21,7 @@ use self::process::{QueuedQuery, supervise_worker};
 use crate::WorkerCommandFactory;
 use crate::admin::AdminRequest;
 use crate::config::Config;
+use crate::counters::Counters;
 use crate::forwarding::RequestForwarder;
 use crate::inbox::Inbox;
 use crate::redaction::RedactionService;
@@ -42,6 +43,7 @@ impl IndexService {
     pub fn start(
         config: &Config,
         inbox: Arc<Inbox>,
+        counters: Arc<Counters>,
         redaction: Arc<RedactionService>,
         forwarder: RequestForwarder,
         create_command: WorkerCommandFactory,
@@ -50,6 +52,7 @@ impl IndexService {
         forwarder.runtime.spawn(supervise_worker(
             config.clone(),
             inbox.clone(),
+            counters,
             redaction,
             create_command,
             receiver,
@@ -71,10 +74,17 @@ impl IndexService {
         if let Query::FindFiles { project, .. } = &query {
             identity.check_role(project, AccessRole::Read)?;
         }
-        let shard_count = self.shard_count;
+        let shards: BTreeSet<_> = match &query {
+            Query::GetMessages(messages) => (messages.iter())
+                .filter_map(|(thread, _)| {
+                    Some(get_thread_shard(&thread.parse().ok()?, self.shard_count))
+                })
+                .collect(),
+            _ => (0..self.shard_count).collect(),
+        };
         let groups = self.inbox.call_node(move |node| {
             let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
-            for shard in 0..shard_count {
+            for shard in shards {
                 let leader = node
                     .get_leader(shard)
                     .filter(|&leader| !node.is_suspected(leader));

@@ -17,6 +17,7 @@ use tokio::time::{sleep_until, timeout};
 
 use crate::WorkerCommandFactory;
 use crate::config::{Config, MIB};
+use crate::counters::Counters;
 use crate::inbox::{Event, Inbox};
 use crate::redaction::RedactionService;
 use crate::worker::limit_resources;
@@ -25,7 +26,7 @@ const INDEX_DIRECTORY: &str = "index";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RESTART_DELAY: Duration = Duration::from_secs(5);
 const WORKER_TIMEOUT: Duration = Duration::from_secs(600);
-/// The node is busy for `BUSY_TIME` after a poll that finds this much change.
+/// The node is busy for `BUSY_TIME` after a poll that finds this much change or download.
 const BUSY_THREAD_COUNT: usize = 32;
 const BUSY_BYTES: usize = MIB;
 const BUSY_TIME: Duration = Duration::from_secs(3);
@@ -58,6 +59,7 @@ pub fn run_index_worker() -> io::Result<()> {
 pub(super) async fn supervise_worker(
     config: Config,
     inbox: Arc<Inbox>,
+    counters: Arc<Counters>,
     redaction: Arc<RedactionService>,
     create_command: WorkerCommandFactory,
     mut queries: mpsc::Receiver<QueuedQuery>,
@@ -68,6 +70,7 @@ pub(super) async fn supervise_worker(
             create_command().into(),
             &config,
             &inbox,
+            &counters,
             &redaction,
             &mut queries,
         )
@@ -76,6 +79,7 @@ pub(super) async fn supervise_worker(
         if timeout(RESTART_DELAY, drop_queries).await.is_ok() {
             return;
         }
+        counters.index_restarts.increment();
         tracing::warn!(%error, "restarting the index process");
     }
 }
@@ -84,6 +88,7 @@ async fn serve_worker(
     mut command: Command,
     config: &Config,
     inbox: &Inbox,
+    counters: &Counters,
     redaction: &RedactionService,
     queries: &mut mpsc::Receiver<QueuedQuery>,
 ) -> io::Result<Infallible> {
@@ -102,12 +107,13 @@ async fn serve_worker(
         shard_count: config.shard_count,
         listed_shards: BTreeSet::new(),
         absent_shards: BTreeSet::new(),
+        downloaded_bytes: 0,
         idle_time: Instant::now(),
         next_listing_time: Instant::now(),
     };
     let output = child.stdout.take().expect("stdout is piped");
     let result = tokio::select! {
-        result = dispatch_outputs(output, answer_sender, read_sender) => result,
+        result = dispatch_outputs(output, counters, answer_sender, read_sender) => result,
         result = worker.run_event_loop(config, inbox, redaction, queries) => result,
     };
     // The worker exits at the end of its input.
@@ -119,6 +125,7 @@ async fn serve_worker(
 /// Never waits for the event loop, which may be blocked on the worker's input.
 async fn dispatch_outputs(
     mut output: ChildStdout,
+    counters: &Counters,
     answers: mpsc::Sender<Box<Answer>>,
     log_reads: mpsc::Sender<(String, u64)>,
 ) -> io::Result<Infallible> {
@@ -127,6 +134,10 @@ async fn dispatch_outputs(
         output.read_exact(&mut bytes).await?;
         match WorkerOutput::decode(&bytes).map_err(io::Error::other)? {
             WorkerOutput::Answer(answer) => answers.try_send(answer).map_err(io::Error::other)?,
+            WorkerOutput::Backlog(backlog) => *counters.index_backlog.lock() = backlog,
+            WorkerOutput::FailedThread(thread) => {
+                tracing::warn!(%thread, "failed to index a thread")
+            }
             WorkerOutput::ReadLog { thread, offset } => log_reads
                 .try_send((thread, offset))
                 .map_err(io::Error::other)?,
@@ -144,6 +155,8 @@ struct WorkerProcess {
     listed_shards: BTreeSet<ShardId>,
     /// The shards without a local replica. Their redactions never arrive, so their records are erased.
     absent_shards: BTreeSet<ShardId>,
+    /// The node's total at the last poll.
+    downloaded_bytes: u64,
     idle_time: Instant,
     next_listing_time: Instant,
 }
@@ -227,11 +240,15 @@ impl WorkerProcess {
                 listed_shards,
                 BTreeSet::from_iter((0..shard_count).filter(|&shard| node.lacks_replica(shard))),
                 unlisted,
+                node.get_downloaded_bytes(),
             )
         });
-        let (changes, listed_shards, absent_shards, unlisted_shard) =
+        let (changes, listed_shards, absent_shards, unlisted_shard, downloaded_bytes) =
             poll.await.map_err(io::Error::other)?;
-        if changes.threads.len() >= BUSY_THREAD_COUNT || changes.written_bytes >= BUSY_BYTES {
+        let previous_bytes = std::mem::replace(&mut self.downloaded_bytes, downloaded_bytes);
+        let byte_count =
+            changes.written_bytes + downloaded_bytes.saturating_sub(previous_bytes) as usize;
+        if changes.threads.len() >= BUSY_THREAD_COUNT || byte_count >= BUSY_BYTES {
             self.idle_time = Instant::now() + BUSY_TIME;
         }
         redaction.handle_changes(&changes, self.idle_time);

@@ -75,6 +75,7 @@ pub(crate) fn slice_spans(
             offset: new_start + start - range.start,
             length: end - start,
             origin,
+            ..*span
         })
     })
 }
@@ -158,7 +159,7 @@ impl Worktree {
             &mut None,
             &self.capture,
             self.replica.get_document(),
-            |finder| finder.trace_text(&finder.thread.clone(), version, path, offset, length),
+            |finder| finder.trace_ordered_text(version, path, offset, length),
         )
     }
 }
@@ -177,7 +178,7 @@ impl Layout {
         let capture = Capture::open_empty(self.clone())?;
         OriginSources::use_finder(&mut None, &capture, document, |finder| {
             finder.thread.clone_from(&thread);
-            finder.trace_text(&thread, version, path, offset, length)
+            finder.trace_ordered_text(version, path, offset, length)
         })
     }
 }
@@ -248,6 +249,31 @@ impl OriginFinder<'_> {
             traced.extend(slice_spans(own, offset..span.offset + span.length, offset));
         }
         Ok(traced)
+    }
+
+    /// As [`Self::trace_text`] in the current thread, with [`TracedSpan::foreign_order`].
+    fn trace_ordered_text(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Vec<TracedSpan>> {
+        let thread = self.thread.clone();
+        let mut spans = self.trace_text(&thread, version, path, offset, length)?;
+        let mut foreign_spans =
+            Vec::from_iter(spans.iter_mut().filter(|span| *span.get_thread() != thread));
+        foreign_spans.sort_by_key(|span| (span.get_thread().clone(), span.origin.character.delta));
+        for span in foreign_spans {
+            let delta = span.origin.character.delta;
+            if let Some(document) = self.open_document(span.get_thread())?
+                && let Some(depth) = document.get_graph().get_depth(delta)
+            {
+                span.foreign_order =
+                    Some((document.get_run_structure(delta)?.time_ms / 1000, depth));
+            }
+        }
+        Ok(spans)
     }
 
     /// Lists the spans that earlier threads wrote in the imported text that has `character`.

@@ -485,6 +485,7 @@ fn describe_spans(
         offset,
         length,
         origin,
+        ..
     } in spans
     {
         descriptions.push(json!({

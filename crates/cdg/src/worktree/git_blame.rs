@@ -138,7 +138,9 @@ impl ProjectIndex for CheckoutIndex {
         range: Range<u64>,
     ) -> IndexResult<GitTextLinks> {
         let text = document.read_file(version, path)?;
-        let mut tracer = ImportTracer::open(self, None, document, version, path, &text)?;
+        let project = std::env::var("CDG_PROJECT").ok();
+        let mut tracer =
+            ImportTracer::open(self, project.as_deref(), document, version, path, &text)?;
         let range = range.start..range.end.min(text.chars().count() as u64);
         let findings = tracer.trace_offsets(range.clone())?;
         let (offset, finding) = find_newest_finding(range, &findings);
@@ -304,6 +306,9 @@ impl<'a> ImportTracer<'a> {
                     offset,
                     length,
                     origin,
+                    foreign_order: links[0]
+                        .as_ref()
+                        .map(|link| (link.time_ms / 1000, link.depth)),
                 });
                 offset += length;
             }

@@ -25,10 +25,8 @@ pub struct GitCheckout {
 
 impl GitCheckout {
     pub fn find_current() -> Result<Self> {
-        let root = Self { root: ".".into() }.run_git(&["rev-parse", "--show-toplevel"])?;
-        Ok(Self {
-            root: root.trim_end_matches('\n').into(),
-        })
+        let (root, _) = cdg_worktree::find_checkout(".".as_ref())?;
+        Ok(Self { root })
     }
 
     pub fn run_git(&self, arguments: &[&str]) -> Result<String> {
@@ -59,6 +57,18 @@ impl GitCheckout {
             None => std::fs::read_to_string(self.root.join(&file.path))
                 .with_context(|| format!("cannot read {:?} as text", file.path)),
         }
+    }
+
+    /// Reads `file` and its `parent` concurrently, because starting git takes most of the time.
+    fn read_versions(&self, file: &GitFile, parent: Option<&GitFile>) -> Result<[String; 2]> {
+        std::thread::scope(|scope| {
+            let old_text =
+                scope.spawn(|| parent.map_or(Ok(String::new()), |parent| self.read_file(parent)));
+            Ok([
+                self.read_file(file)?,
+                old_text.join().expect("the read does not panic")?,
+            ])
+        })
     }
 
     pub fn resolve_commit(&self, revision: &str) -> Result<String> {
@@ -220,7 +230,17 @@ impl HistoryTracer {
         .into_iter();
         let output = self.checkout.run_git(&Vec::from_iter(
             command.chain(options.iter().map(String::as_str)),
-        ))?;
+        ));
+        if output.is_err()
+            && file.commit.is_none()
+            && self
+                .checkout
+                .run_git(&["ls-files", "--", &file.path])?
+                .is_empty()
+        {
+            return Ok(());
+        }
+        let output = output?;
         for entry in Vec::from_iter(output.lines()).split_inclusive(|line| line.starts_with('\t')) {
             let (file, change, [old_number, number]) =
                 parse_blame_entry(entry).context("cannot parse the output of `git blame`")?;
@@ -249,13 +269,7 @@ impl HistoryTracer {
         if change.time_s < self.start_time_s {
             return Ok(Vec::new());
         }
-        let text = self.checkout.read_file(file)?;
-        let old_text = change
-            .parent
-            .as_ref()
-            .map(|parent| self.checkout.read_file(parent))
-            .transpose()?
-            .unwrap_or_default();
+        let [text, old_text] = self.checkout.read_versions(file, change.parent.as_ref())?;
         let [old_lines, lines] =
             [&old_text, &text].map(|text| Vec::from_iter(text.split_inclusive('\n')));
         let blamed_lines = BTreeSet::from_iter(change.positions.iter().map(|((line, _), _)| *line));
@@ -279,7 +293,8 @@ impl HistoryTracer {
                     .project_start_ms
                     .map_or(change.time_s, |time_ms| time_ms / 1000);
             }
-            self.is_project_empty = answer.project_start_ms.is_none();
+            self.is_project_empty =
+                answer.project_start_ms.is_none() && answer.coverage.format_warning().is_none();
             records = answer.files;
             // Another path counts only if the file may have been renamed from it.
             let paths = BTreeSet::from_iter(records.iter().map(|record| record.path.to_string()));

@@ -1,6 +1,6 @@
 //! Search, and blame in git clones, through the project index of a real cluster.
 
-use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, search_files, wait_until};
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, post_json, search_files, wait_until};
 use serde_json::{Value, json};
 
 use crate::fixture::{BINARY, Checkout, TAX_SOURCE};
@@ -102,6 +102,9 @@ fn a_plain_clone_finds_the_prompt_through_a_squash_later_edits_and_a_rename() {
         );
     }
     assert_not_recorded(&upstream, "tax.py:5:1");
+    upstream.write_file("untracked.py", RETRY_SOURCE);
+    assert_not_recorded(&upstream, "untracked.py:1");
+    upstream.run_shell("rm untracked.py");
 
     upstream.replace_text("tax.py", "= 3", "= 10");
     assert_not_recorded(&upstream, "tax.py:2:21");
@@ -208,6 +211,111 @@ fn a_similar_thread_that_pulls_the_commit_is_no_candidate() {
     decoy.run_cdg("sync");
     wait_until_indexed(&upstream);
     assert_prompt(&upstream, "tax.py:1:5", "add retry", "exact");
+}
+
+#[test]
+fn a_line_from_another_thread_has_the_cause_of_its_newest_character() {
+    let (_cluster, upstream) = start_project(1);
+    let task = run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    // Each command has another random actor.
+    for (old, new) in [
+        ("def retry", "def resend"),
+        ("= 3", "= limit"),
+        ("return send", "return post"),
+    ] {
+        task.replace_text("tax.py", old, new);
+        task.run_cdg("sync");
+    }
+    task.commit_all();
+    squash_task(&upstream, &task);
+    wait_until_indexed(&upstream);
+    let list_messages = |checkout: &Checkout| {
+        list_values(&checkout.get_blame("tax.py")["lines"], "message")[..4].to_vec()
+    };
+    let expected = list_messages(&task);
+    for (checkout, thread) in [(&task, "shop/local"), (&upstream, "shop/remote")] {
+        checkout.run_cdg(&format!("init --thread {thread}"));
+        assert_eq!(list_messages(checkout), expected, "{thread}");
+    }
+}
+
+#[test]
+fn unrecorded_text_that_a_later_thread_restores_has_the_cause_of_that_edit() {
+    let (_cluster, upstream) = start_project(1);
+    upstream.write_file("tax.py", format!("{RETRY_SOURCE}END = 1\n"));
+    upstream.commit_all();
+    let task = upstream.clone_repository("task", "--quiet");
+    let texts = [&format!("{RETRY_SOURCE}END"), "END"];
+    for (index, prompt) in ["remove", "restore"].into_iter().enumerate() {
+        task.run_cdg(&format!("init --thread shop/{prompt}"));
+        let agent = task.start_agent("claude");
+        agent.submit_prompt(prompt);
+        agent.run_edit(prompt, "tax.py", texts[index], texts[1 - index]);
+        task.run_cdg("sync");
+        task.commit_all();
+    }
+    wait_until_indexed(&upstream);
+    assert_prompt(
+        &task.clone_repository("reader", "--quiet"),
+        "tax.py:2:5",
+        "restore",
+        "exact",
+    );
+}
+
+#[test]
+fn the_viewer_of_a_node_traces_text_from_a_later_pull() {
+    let (cluster, upstream) = start_project(1);
+    let reader = upstream.clone_repository("reader", "--quiet");
+    reader.run_cdg("init --thread shop/reader");
+    let task = run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    let agent = task.start_agent("claude");
+    agent.submit_prompt("raise the rate");
+    agent.run_edit("t2", "tax.py", "7", "9");
+    task.run_cdg("sync");
+    task.commit_all();
+    squash_task(&upstream, &task);
+    reader.run_git("pull --quiet");
+    reader.run_cdg("sync");
+    wait_until_indexed(&upstream);
+    let (text, version) = (
+        reader.read_file("tax.py"),
+        reader.open_replica().get_head().unwrap(),
+    );
+    for (pattern, prompt) in [("attempt_count", "add retry"), ("9", "raise the rate")] {
+        let query = json!({
+            "thread": "shop/reader", "method": "trace_range", "version": version,
+            "path": "tax.py", "offset": text.find(pattern), "length": 1,
+        });
+        let address = cluster.get_node(0).http_address;
+        let response = post_json(
+            &address,
+            "/api/query",
+            &cluster.get_endpoint().token,
+            &query,
+        )
+        .unwrap();
+        assert!(response.body.contains(prompt), "{}", response.body);
+    }
+}
+
+#[test]
+fn a_thread_that_cannot_be_indexed_has_a_metric_until_it_is_deleted() {
+    let (cluster, upstream) = start_project(1);
+    wait_until_indexed(&upstream);
+    // The worker leaves this file after the thread has crashed it twice.
+    let attempt = format!("index/attempts/{}", cdg_index::hash_content("shop/retry"));
+    std::fs::write(cluster.get_node(0).data_dir.join(attempt), [0; 2]).unwrap();
+    run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    let wait_for_count = |count| {
+        let names = ["cdg_index_pending_threads", "cdg_index_failed_threads"];
+        let probe =
+            || (names.map(|name| cluster.get_metric(0, name)) == [Some(count); 2]).then_some(());
+        wait_until("the metrics have the count", DEFAULT_TIMEOUT, probe).unwrap();
+    };
+    wait_for_count(1);
+    upstream.run_cdg("threads delete shop/retry --yes");
+    wait_for_count(0);
 }
 
 #[test]

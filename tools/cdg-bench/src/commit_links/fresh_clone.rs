@@ -1,24 +1,29 @@
 //! `--fresh-clone`: each task has its own thread and an unmerged decoy, and is squashed in a clone
 //! without cdg. Blame then runs in that clone.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use cdg_client::sync::ServerConfig;
 use cdg_testkit::{Cluster, wait_until};
 use serde_json::{Value, json};
 
 use super::checkout::Checkout;
 use super::ledger::{FileDiff, Ledger, split_lines};
+use super::other_threads::OtherThreads;
 use super::{Score, UPSTREAM_LINE};
 use crate::report::{Distribution, measure_time};
 
 /// A decoy changes one in this many of the task's lines, and the first in each file.
 const DECOY_LINE_INTERVAL: usize = 10;
 const INDEX_TIMEOUT: Duration = Duration::from_secs(1800);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub fn replay_commits<'a>(
     upstream: &mut Checkout,
     commits: impl Iterator<Item = &'a str>,
+    other_thread_count: Option<NonZeroUsize>,
 ) -> Result<Value> {
     let cluster = Cluster::start(&upstream.program, 1)?;
     upstream.endpoint = Some(cluster.get_endpoint());
@@ -58,17 +63,53 @@ pub fn replay_commits<'a>(
         ))?;
         upstream.run_git(&format!("reset --hard {}", squashed.trim()))?;
     }
+    let others = other_thread_count.map(|count| {
+        let files = ledger.files.iter().filter(|(_, lines)| !lines.is_empty());
+        OtherThreads {
+            thread_count: count.get(),
+            files: Vec::from_iter(files.map(|(path, lines)| {
+                (
+                    path.as_str(),
+                    Vec::from_iter(lines.iter().map(|line| line.text.as_str())),
+                )
+            })),
+        }
+    });
+    if let Some(others) = &others {
+        let endpoint = cluster.get_endpoint();
+        others.upload_threads(&ServerConfig::new(
+            &endpoint.addresses.join(","),
+            &endpoint.token,
+        ))?;
+    }
     let complete = json!({"missing_shards": [], "pending_thread_count": 0});
-    let is_indexed = || (upstream.run_cdg(&["search"]).ok()?["coverage"] == complete).then_some(());
-    wait_until("all threads are indexed", INDEX_TIMEOUT, is_indexed)?;
+    let is_indexed = || {
+        std::thread::sleep(POLL_INTERVAL);
+        (upstream.run_cdg(&["search", "Task"]).ok()?["coverage"] == complete).then_some(())
+    };
+    let ((), indexing_ms) = measure_time(|| {
+        Ok(wait_until(
+            "all threads are indexed",
+            INDEX_TIMEOUT,
+            is_indexed,
+        )?)
+    })?;
+    let mut report = measure_blames(upstream, &ledger)?;
+    if let Some(others) = others {
+        report["indexing_ms"] = json!(indexing_ms);
+        report["search_ms"] = others.measure_searches(upstream)?;
+    }
+    Ok(report)
+}
 
+fn measure_blames(upstream: &Checkout, ledger: &Ledger) -> Result<Value> {
     let (mut score, mut blame_times_ms, mut git_times_ms) =
         (Score::default(), Vec::new(), Vec::new());
     let run_blame =
         |location: &str| upstream.run_cdg(&["blame", "--project=replay", &format!("./{location}")]);
     for (path, lines) in &ledger.files {
         score
-            .add_file(path, &ledger, &run_blame(path)?)
+            .add_file(path, ledger, &run_blame(path)?)
             .with_context(|| format!("the blame of {path} does not cover its text"))?;
         if let Some(index) = lines
             .iter()
@@ -80,8 +121,13 @@ pub fn replay_commits<'a>(
             blame_times_ms.push(measure_time(|| run_blame(&format!("{path}:{}:1", index + 1)))?.1);
         }
     }
+    let differences_ms = blame_times_ms
+        .iter()
+        .zip(&git_times_ms)
+        .map(|(own, git)| own - git);
     Ok(json!({
         "characters": score,
+        "blame_overhead_ms": Distribution::from_iter(differences_ms),
         "character_blame_ms": Distribution::from_iter(blame_times_ms),
         "git_line_blame_ms": Distribution::from_iter(git_times_ms),
     }))

@@ -4,6 +4,7 @@
 mod checkout;
 mod fresh_clone;
 mod ledger;
+mod other_threads;
 
 use std::collections::HashMap;
 use std::num::NonZeroUsize;
@@ -42,6 +43,9 @@ pub struct Arguments {
     /// How many of the last first-parent commits to replay
     #[arg(long, default_value = "100")]
     commits: NonZeroUsize,
+    /// The last commit to replay
+    #[arg(long, default_value = "HEAD")]
+    revision: String,
     /// How many consecutive tasks share a thread
     #[arg(long, default_value = "3")]
     tasks_per_thread: NonZeroUsize,
@@ -51,6 +55,9 @@ pub struct Arguments {
     /// Blame in a clone without cdg, which has squashed each task. Every task has a decoy thread
     #[arg(long, conflicts_with_all = ["watch", "tasks_per_thread"])]
     fresh_clone: bool,
+    /// Add this many small threads to the project before the blames, and also time `cdg search`
+    #[arg(long, requires = "fresh_clone")]
+    other_threads: Option<NonZeroUsize>,
     #[command(flatten)]
     program: ProgramArgument,
 }
@@ -83,8 +90,8 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         .arg(".");
     cdg_testkit::run_command(&mut clone)?;
     let commits = checkout.run_git(&format!(
-        "rev-list --first-parent --min-parents=1 --reverse -n{} HEAD",
-        arguments.commits
+        "rev-list --first-parent --min-parents=1 --reverse -n{} --end-of-options {}",
+        arguments.commits, arguments.revision
     ))?;
     let first = commits
         .lines()
@@ -92,7 +99,11 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         .context("the repository needs at least two commits")?;
     checkout.run_git(&format!("checkout -f -B main {first}^"))?;
     if arguments.fresh_clone {
-        return check_report(fresh_clone::replay_commits(&mut checkout, commits.lines())?);
+        return check_report(fresh_clone::replay_commits(
+            &mut checkout,
+            commits.lines(),
+            arguments.other_threads,
+        )?);
     }
     checkout.run_cdg(&["init", "--thread", "replay/0"])?;
     let mut command = checkout.create_command(&checkout.program);

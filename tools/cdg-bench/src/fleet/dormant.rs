@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use cdg_client::sync::ServerConfig;
+use cdg_delta::Run;
 use cdg_protocol::ThreadName;
 use serde_json::{Value, json};
 
@@ -110,4 +111,20 @@ impl<'a> DormantThreads<'a> {
             .map(reopen_thread)
             .collect()
     }
+}
+
+/// Creates each of `threads` with its runs, which have one actor and one time.
+pub fn upload_threads(
+    config: &ServerConfig,
+    generator: &Generator,
+    threads: impl Iterator<Item = Result<(ThreadName, Vec<Run>)>>,
+) -> Result<()> {
+    let replicas = threads.map(|thread| {
+        let (name, runs) = thread?;
+        let mut replica = FleetReplica::new(name, generator.create_editor("writer", 0), None);
+        let time_ms = runs[0].header.time_ms;
+        replica.store.save_upload(runs, time_ms)?;
+        Ok(replica)
+    });
+    EventLoop::new(config)?.sync_once(replicas, drop)
 }

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use self::dormant::DormantThreads;
+pub use self::dormant::upload_threads;
 use self::replica::UPLOAD_DELTA_COUNT;
 use self::repository::Repository;
 use self::samples::Samples;
