@@ -9,39 +9,12 @@ use rustc_hash::FxHashSet;
 
 use crate::cache::{ExternalIds, IndexPages, Loader, WeaveCache};
 use crate::index::{Index, RunNumber};
+use crate::options::Options;
 use crate::tree::{FileState, Tree};
 use crate::{Error, Result, Source};
 
 /// The index rarely grows by more than this for one series.
 const MAX_INDEX_BYTES_PER_SERIES: usize = 512;
-
-#[derive(Clone, Copy, Debug)]
-pub struct Options {
-    /// The memory budget of all caches and of the runs that wait for their merge. The most recently
-    /// used file and chunk stay even if they are larger.
-    pub memory_budget_bytes: usize,
-    /// Whether files are merged on the global `rayon` pool.
-    pub is_parallel: bool,
-    /// The number of replayed deltas at which a file's snapshot is worth rewriting. It is added
-    /// again for each MiB of the merged file.
-    pub snapshot_interval: u64,
-    /// Whether stored snapshots are used. Verification turns this off to replay every delta.
-    pub reads_snapshots: bool,
-    /// The most characters that the history of one file may insert. The default is the maximum.
-    pub max_history_length: u32,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            memory_budget_bytes: 320 << 20,
-            is_parallel: true,
-            snapshot_interval: 1024,
-            reads_snapshots: true,
-            max_history_length: cdg_text::MAX_CONTENT_LENGTH,
-        }
-    }
-}
 
 /// All known deltas of one thread, on all branches.
 ///

@@ -20,6 +20,7 @@ mod document;
 mod error;
 mod index;
 mod memory;
+mod options;
 mod query;
 mod source;
 mod tree;
@@ -28,10 +29,11 @@ mod write;
 
 pub use cdg_delta::MAIN_BRANCH;
 pub use cdg_text::{BlockSource, Snapshot};
-pub use document::{Document, Options};
+pub use document::Document;
 pub use error::SourceError;
 pub use error::{Error, ErrorKind, Result};
 pub use memory::MemorySource;
+pub use options::Options;
 pub use query::{
     BlameOrigin, BlameSpan, ChangeSpan, CharacterPosition, CharacterSpan, CharacterTrace, Comment,
     Conflict, ConflictDetail, ConflictKind, ConflictSide, FileDiff, FileReader, HistoryFilter,

@@ -1,4 +1,4 @@
-//! Finds messages by their external IDs.
+//! The persistent hash table from external IDs to messages.
 //!
 //! External IDs are in the transcript parts, so this index is built at its first use, from the
 //! transcripts that are stored. It maps a 32-bit hash to candidates, whose headers decide.
@@ -19,15 +19,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::loader::ActorRanges;
 use super::{ChunkPart, Loader};
-use crate::index::{Index, Scope};
-use crate::{Document, Result, Source};
+use crate::index::Index;
+use crate::{Result, Source};
 
-const SNAPSHOT_NAME: &str = "external-ids";
 const BUCKET_COUNT: usize = 64;
 /// A bucket is sorted when a lookup would scan more entries than this.
 const MAX_UNSORTED_ENTRY_COUNT: usize = 64;
-/// Scanning the transcripts of this many deltas takes about 2 ms.
-const MIN_UNSAVED_DELTA_COUNT: u64 = 8192;
 
 /// The hash, the sequence number and the actor.
 type Entry = (u32, u32, ActorId);
@@ -52,11 +49,11 @@ pub(crate) struct ExternalIds {
     buckets: Vec<Bucket>,
     stored: Option<Box<dyn BlockSource>>,
     /// The delta count of the graph at the last scan.
-    graph_delta_count: u64,
-    unsaved_delta_count: u64,
+    pub(super) graph_delta_count: u64,
+    pub(super) unsaved_delta_count: u64,
 }
 
-fn hash_external_id(external_id: &str) -> u32 {
+pub(super) fn hash_external_id(external_id: &str) -> u32 {
     xxh3_64(external_id.as_bytes()) as u32
 }
 
@@ -68,7 +65,7 @@ fn read_block(blocks: &dyn BlockSource, index: usize) -> Option<Vec<u8>> {
 }
 
 impl ExternalIds {
-    fn new(stored: Option<Box<dyn BlockSource>>) -> Self {
+    pub(super) fn new(stored: Option<Box<dyn BlockSource>>) -> Self {
         let root = stored.as_deref().and_then(|blocks| read_block(blocks, 0));
         let progress = root.and_then(|root| postcard::from_bytes::<Progress>(&root).ok());
         Self {
@@ -103,7 +100,7 @@ impl ExternalIds {
         Some(bucket)
     }
 
-    fn list_candidates(&mut self, hash: u32) -> Option<SmallVec<[DeltaId; 2]>> {
+    pub(super) fn list_candidates(&mut self, hash: u32) -> Option<SmallVec<[DeltaId; 2]>> {
         let bucket = self.load_bucket(hash as usize % BUCKET_COUNT)?;
         let (sorted, unsorted) = bucket.entries.split_at(bucket.sorted_count);
         let sorted = sorted[sorted.partition_point(|entry| entry.0 < hash)..].iter();
@@ -117,7 +114,7 @@ impl ExternalIds {
     }
 
     /// Scans the new deltas, and the transcripts that have arrived.
-    fn update(&mut self, index: &Index, loader: &mut Loader<impl Source>) -> Result<()> {
+    pub(super) fn update(&mut self, index: &Index, loader: &mut Loader<impl Source>) -> Result<()> {
         for ranges in std::mem::take(&mut self.progress.missing_chunks) {
             let mut last_ids = ranges
                 .iter()
@@ -167,7 +164,7 @@ impl ExternalIds {
     }
 
     /// Returns `None` if a stored bucket is damaged.
-    fn encode(&mut self) -> Option<Vec<Bytes>> {
+    pub(super) fn encode(&mut self) -> Option<Vec<Bytes>> {
         let mut blocks = vec![postcard::to_extend(&self.progress, Vec::new()).ok()?];
         for index in 0..BUCKET_COUNT {
             let entries = self.load_bucket(index)?.entries.iter();
@@ -180,65 +177,5 @@ impl ExternalIds {
             .iter_mut()
             .for_each(|block| append_checksum(block, 0));
         Some(blocks.into_iter().map(Bytes::from).collect())
-    }
-}
-
-impl<S: Source> Document<S> {
-    /// Brings the index of external IDs up to date, and saves it if that was much work.
-    pub(crate) fn update_external_ids(&mut self) -> Result<()> {
-        let mut ids = self.external_ids.take().unwrap_or_else(|| {
-            let is_used = self.options.reads_snapshots;
-            ExternalIds::new(
-                is_used
-                    .then(|| self.loader.source.open_snapshot(SNAPSHOT_NAME))
-                    .flatten(),
-            )
-        });
-        ids.update(&self.index, &mut self.loader)?;
-        // A larger index is rewritten less often, which keeps the total cost of rewriting linear.
-        let interval =
-            MIN_UNSAVED_DELTA_COUNT.min(self.options.snapshot_interval.saturating_mul(8));
-        if ids.unsaved_delta_count >= interval.max(ids.graph_delta_count / 512)
-            && let Some(blocks) = ids.encode()
-        {
-            ids.unsaved_delta_count = 0;
-            // A lost snapshot only costs another scan, so a full disk must not fail the read.
-            self.write_snapshots(vec![(SNAPSHOT_NAME.to_owned(), blocks.into())])
-                .ok();
-        }
-        self.external_ids = Some(ids);
-        Ok(())
-    }
-
-    /// Lists in ascending order the messages in `scope`, other than `excluded`, that had `external_id`
-    /// at the last [`Self::update_external_ids`].
-    pub(crate) fn list_external_messages(
-        &mut self,
-        external_id: &str,
-        scope: Scope,
-        excluded: Option<DeltaId>,
-    ) -> Result<SmallVec<[DeltaId; 2]>> {
-        let hash = hash_external_id(external_id);
-        let Some(candidates) = self
-            .external_ids
-            .as_mut()
-            .and_then(|ids| ids.list_candidates(hash))
-        else {
-            self.external_ids = Some(ExternalIds::new(None));
-            self.update_external_ids()?;
-            return self.list_external_messages(external_id, scope, excluded);
-        };
-        let mut messages = SmallVec::new();
-        for id in candidates {
-            if Some(id) == excluded || id.sequence >= self.index.get_scoped_count(id.actor, scope) {
-                continue;
-            }
-            let run = self.loader.load_run(&self.index, id, ChunkPart::Headers)?;
-            if run.header.get_external_id() == Some(external_id) {
-                messages.push(id);
-            }
-        }
-        messages.sort_unstable();
-        Ok(messages)
     }
 }

@@ -2,6 +2,7 @@
 
 mod causes;
 mod chunks;
+mod external_id_lookup;
 mod external_ids;
 mod history_limit;
 mod index_pages;
@@ -9,6 +10,7 @@ mod loader;
 mod lru;
 mod replay;
 mod snapshots;
+mod weave_cache;
 mod weaves;
 
 use rayon::prelude::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
@@ -19,8 +21,8 @@ pub(crate) use self::chunks::ChunkPart;
 pub(crate) use self::external_ids::ExternalIds;
 pub(crate) use self::index_pages::{IndexPages, PageBlocks};
 pub(crate) use self::loader::Loader;
-pub(crate) use self::weaves::WeaveCache;
 use crate::Options;
+pub(crate) use weave_cache::WeaveCache;
 
 /// The shares of [`Options::memory_budget_bytes`]. The rest is for the merge that is in progress.
 impl Options {

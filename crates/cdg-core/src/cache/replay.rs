@@ -8,7 +8,7 @@ use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId};
 use rustc_hash::FxHashMap;
 
-use super::weaves::CachedWeave;
+use super::weave_cache::CachedWeave;
 use crate::index::{Index, RunKind, RunNumber};
 use crate::{Document, MAIN_BRANCH, Result, Source};
 

@@ -11,7 +11,7 @@ use cdg_text::{DamagedSnapshot, Snapshot, Weave};
 
 use super::history_limit::skip_oversized_files;
 use super::map_items;
-use super::weaves::CachedWeave;
+use super::weave_cache::CachedWeave;
 use crate::index::{FileRecord, Index};
 use crate::tree::BaseText;
 use crate::{Document, Options, Result, Source};

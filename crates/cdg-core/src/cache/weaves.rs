@@ -9,8 +9,8 @@ use cdg_graph::{Clock, DeltaId};
 use cdg_text::Weave;
 
 use super::history_limit::skip_oversized_files;
-use super::lru::LruMap;
 use super::map_items;
+use super::weave_cache::{CachedWeave, WeaveCache};
 use crate::index::{FileRecord, Index};
 use crate::tree::{BaseText, FileState};
 use crate::unit::OffsetCache;
@@ -22,65 +22,6 @@ const MIN_PARALLEL_BYTES: usize = 256 << 10;
 /// About the size of a small file after its replay.
 const MIN_LOADED_BYTES: usize = 12 << 10;
 const MAX_UNMEASURED_PAGE_COUNT: usize = 512;
-/// A file that this many reads have extended is being edited, and gets the smaller budget.
-const MIN_LIVE_MERGE_COUNT: u64 = 4;
-
-#[derive(Default)]
-pub(crate) struct WeaveCache {
-    /// The weaves that wait for a large merge, or for their snapshot after it.
-    pending: LruMap<FileId, Box<CachedWeave>>,
-    others: LruMap<FileId, Box<CachedWeave>>,
-}
-
-impl WeaveCache {
-    pub fn get_byte_count(&self) -> usize {
-        self.others.get_byte_count() + self.pending.get_byte_count()
-    }
-
-    pub fn list_weaves(&self) -> impl Iterator<Item = &CachedWeave> {
-        self.pending
-            .values()
-            .chain(self.others.values())
-            .map(|cached| &**cached)
-    }
-
-    pub fn remove(&mut self, file: FileId) -> Option<Box<CachedWeave>> {
-        self.others
-            .remove(file)
-            .or_else(|| self.pending.remove(file))
-    }
-}
-
-pub(crate) struct CachedWeave {
-    pub file: FileId,
-    pub base: Option<BaseText>,
-    pub weave: Weave,
-    offsets: OffsetCache,
-    /// Whether the weave's snapshot had deltas that the graph lacked.
-    pub has_unknown_deltas: bool,
-    /// The number of reads since the weave last had all runs.
-    pub deferral_count: u32,
-    /// The number of reads that added runs since the weave was loaded or prepared.
-    pub merge_count: u64,
-    /// The last version read. The weave has all of its runs.
-    pub last_clock: Clock,
-    /// The work, in deltas, of rebuilding the weave from the stored snapshot.
-    pub replay_cost: u64,
-    /// The decoded size of the runs that were added since the weave was loaded or spilled.
-    pub unspilled_bytes: usize,
-    /// The weave's size at that time, which another spill would not free.
-    pub loaded_bytes: usize,
-}
-
-impl CachedWeave {
-    fn is_live(&self) -> bool {
-        self.merge_count >= MIN_LIVE_MERGE_COUNT
-    }
-
-    pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.weave.get_memory_bytes()
-    }
-}
 
 impl<S: Source> Document<S> {
     /// Calls `read` with the weave of one file, which is complete for the versions `clocks`. If

@@ -496,8 +496,12 @@ impl SyncClient {
             .filter(|session| session.is_open && !self.requests.is_empty())
         {
             let status = self.get_status();
-            self.requests
-                .finish_completed(&mut self.transport, store, session, &status)?;
+            self.requests.finish_completed(
+                &mut self.transport,
+                store,
+                session.get_progress(),
+                &status,
+            )?;
         }
         if let Some(session) = &mut self.session {
             self.requests.send_barrier(&mut session.socket);

@@ -4,8 +4,10 @@
 use cdg_graph::DeltaId;
 use rustc_hash::FxHashMap;
 
-use super::session::Session;
+use super::inbox::Inbox;
 use super::socket::{Socket, Transport};
+use super::transcripts::TranscriptFetcher;
+use super::uploader::Uploader;
 use super::{
     Cause, ClientOutput, ReplicaStore, StoreError, SyncError, SyncReport, SyncStatus, SyncTimeout,
     Until,
@@ -43,6 +45,14 @@ pub enum Goal {
     Sync(Until),
     /// The transcripts of these stored deltas.
     Transcripts(Vec<DeltaId>),
+}
+
+/// The parts of an open session that decide whether a request is complete.
+pub struct SessionProgress<'a> {
+    pub inbox: &'a Inbox,
+    pub uploader: &'a Uploader,
+    pub transcripts: &'a TranscriptFetcher,
+    pub is_reconciled: bool,
 }
 
 struct SyncRequest {
@@ -206,12 +216,12 @@ impl SyncRequests {
             .for_each(|request| request.negotiated_ms = Some(now_ms));
     }
 
-    /// Finishes the requests that are complete; others may need a new barrier. `session` must be open.
+    /// Finishes the requests that are complete; others may need a new barrier.
     pub fn finish_completed(
         &mut self,
         transport: &mut Transport,
         store: &mut dyn ReplicaStore,
-        session: &Session,
+        session: SessionProgress<'_>,
         status: &SyncStatus,
     ) -> Result<(), StoreError> {
         // The store is the authority, because another process may upload these deltas.
@@ -259,9 +269,8 @@ impl SyncRequests {
             let barrier_offset = request.barrier_offset.unwrap_or(u64::MAX);
             let is_uploaded =
                 unacknowledged.is_empty() || (uploader.is_read_only() && uploader.is_idle());
-            let is_ready = is_uploaded
-                && barrier_offset <= stored.downloaded.offset
-                && session.is_reconciled();
+            let is_ready =
+                is_uploaded && barrier_offset <= stored.downloaded.offset && session.is_reconciled;
             if is_ready {
                 request.ready_ms.get_or_insert(now_ms);
             }

@@ -6,7 +6,7 @@ use super::dialer::Failure;
 use super::follower::{FollowerConnection, select_entry_point};
 use super::inbox::Inbox;
 use super::lease::LeaseState;
-use super::requests::SyncRequests;
+use super::requests::{SessionProgress, SyncRequests};
 use super::socket::{Socket, Transport};
 use super::transcripts::TranscriptFetcher;
 use super::uploader::Uploader;
@@ -461,6 +461,15 @@ impl Session {
     pub fn close_follower(&mut self, transport: &mut Transport) {
         if let Some(follower) = self.follower.take() {
             follower.socket.close(transport);
+        }
+    }
+
+    pub fn get_progress(&self) -> SessionProgress<'_> {
+        SessionProgress {
+            inbox: &self.inbox,
+            uploader: &self.uploader,
+            transcripts: &self.transcripts,
+            is_reconciled: self.is_reconciled(),
         }
     }
 

@@ -9,12 +9,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::entry::{Content, ENTRY_OVERHEAD_BYTES, Entry, ItemNumber};
+use super::entry::{Content, ENTRY_OVERHEAD_BYTES, Entry, ItemNumber, is_joinable};
 use super::jobs::JobClass;
-use super::joining::is_joinable;
 use super::log_reader::LogReader;
-use super::thread_table::ThreadId;
-use super::{ConnectionId, Host};
+use super::{ConnectionId, Host, ThreadId};
 use crate::Refusal;
 use crate::store::ReadError;
 

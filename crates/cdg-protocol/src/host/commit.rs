@@ -1,37 +1,15 @@
 //! A thread's writes, from their proposal to their commit.
 
-use std::sync::Arc;
-
-use cdg_delta::{Run, TextRange};
-
+use super::completion::Completion;
 use super::entry::Entry;
-use super::jobs::Continuation;
 use super::keys::ThreadKey;
-use super::shards::Completion;
-use super::thread_table::ThreadId;
-use super::{ConnectionId, Host};
+use super::thread::{Append, PendingWrite};
+use super::{Host, ThreadId};
 use crate::Restoration;
 use crate::ThreadName;
 use crate::range::write_ranges;
 use crate::store::WriteBatch;
 use crate::wire::ServerFrame;
-
-/// A proposed change to a thread.
-pub(super) struct PendingWrite {
-    append: Option<Append>,
-    /// They run in order after the commit.
-    continuations: Vec<Continuation>,
-}
-
-/// A new entry at the end of the log.
-pub(super) struct Append {
-    pub entry: Entry,
-    pub live_runs: Option<Arc<Vec<Run>>>,
-    /// `Some` for an entry of redactions.
-    pub redacted_ranges: Option<Vec<TextRange>>,
-    /// The session whose upload has exactly the entry's deltas, if there is one.
-    pub connection: Option<ConnectionId>,
-}
 
 /// Adds to `batch` a new `entry` and its records.
 pub(super) fn write_new_entry(batch: &mut WriteBatch, thread: &ThreadName, entry: &Entry) {

@@ -9,8 +9,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::thread_table::ThreadId;
-use super::{ConnectionId, Host, ShardRoute};
+use super::{ConnectionId, Host, ShardRoute, ThreadId};
 use crate::wire::{Delegation, ServerFrame, Stream};
 
 /// The followers count from 1, and the other members follow them.

@@ -5,13 +5,11 @@ use std::sync::Arc;
 use cdg_delta::Run;
 
 use super::cache::CacheValue;
+use super::completion::ConfirmedRead;
 use super::entry::{Content, Entry};
 use super::jobs::JobClass;
 use super::log_reader::LogReader;
-use super::sessions::SessionKind;
-use super::shards::ConfirmedRead;
-use super::thread_table::ThreadId;
-use super::{ConnectionId, Host};
+use super::{ConnectionId, Host, SessionKind, ThreadId};
 use crate::wire::{Delivery, DownloadPosition, ItemContent, ServerFrame, Stream};
 use crate::{DeltaRanges, Refusal};
 

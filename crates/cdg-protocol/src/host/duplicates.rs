@@ -4,13 +4,11 @@ use cdg_delta::limits::MAX_CHUNK_BYTES;
 use cdg_delta::{Chunk, DecodeError, Operation, Run};
 use rustc_hash::FxHashMap;
 
-use super::index::Locator;
 use super::jobs::JobClass;
-use super::log_reader::LogReader;
+use super::log_reader::{Locator, LogReader};
 use super::pieces::ChunkSource;
-use super::sessions::SessionKind;
 use super::uploads::Candidate;
-use super::{ConnectionId, Host};
+use super::{ConnectionId, Host, SessionKind};
 use crate::range::count_deltas;
 use crate::slicing::{decode_available_runs, partition_runs};
 use crate::wire::{MAX_PIECE_BYTES, RunDigest, ServerFrame, ValidUpload};

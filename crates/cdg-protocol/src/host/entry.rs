@@ -223,3 +223,11 @@ impl Entry {
         })
     }
 }
+
+/// Larger chunks already compress well.
+const MAX_SMALL_CHUNK_BYTES: usize = 2048;
+
+pub(super) fn is_joinable(entry: &Entry) -> bool {
+    entry.chunk.has_transcript
+        && matches!(&entry.chunk.content, Content::Inline(bytes) if bytes.len() <= MAX_SMALL_CHUNK_BYTES)
+}

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::entry::{Entry, StoredChunk};
 use super::keys::ThreadKey;
-use super::log_reader::LogReader;
+use super::log_reader::{Locator, LogReader};
 use crate::range::{read_actor, write_actor};
 use crate::store::ReadError;
 use crate::wire::{Uploaders, write_list};
@@ -49,29 +49,6 @@ pub struct LogIndex {
     checkpoint_position: u64,
     sample_count: usize,
     actors: FxHashMap<ActorId, ActorRecord>,
-}
-
-/// What a job needs of the index to find the entries that hold some deltas.
-pub struct Locator {
-    /// In ascending order.
-    pub ranges: Vec<DeltaRange>,
-    /// In ascending order. Each of those entries ends at most [`Self::SAMPLE_INTERVAL_BYTES`] after
-    /// the entry at one of these offsets.
-    pub sample_offsets: Vec<u64>,
-}
-
-impl Locator {
-    pub const SAMPLE_INTERVAL_BYTES: u64 = 32 << 10;
-
-    pub fn overlaps(&self, ranges: &[DeltaRange]) -> bool {
-        ranges.iter().any(|range| {
-            let index = (self.ranges)
-                .partition_point(|own| (own.actor, own.end) <= (range.actor, range.start));
-            self.ranges
-                .get(index)
-                .is_some_and(|own| own.intersect(range).is_some())
-        })
-    }
 }
 
 impl LogIndex {

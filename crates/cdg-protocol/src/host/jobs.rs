@@ -7,8 +7,7 @@ use std::fmt;
 
 use super::fair_queue::FairQueue;
 use super::log_reader::LogReader;
-use super::thread_table::ThreadId;
-use super::{ConnectionId, Host};
+use super::{ConnectionId, Continuation, Host, ThreadId};
 use crate::store::ShardReader;
 use crate::{Refusal, ShardId};
 
@@ -19,7 +18,6 @@ const READ_WORKER_COUNT: u8 = 2;
 /// After a failover, thousands of threads load at once. A batch shares one trip to its worker.
 const MAX_BATCH_JOB_COUNT: usize = 64;
 
-pub(super) type Continuation = Box<dyn FnOnce(&mut Host) + Send>;
 type Task = Box<dyn FnOnce(&mut dyn ShardReader) -> Continuation + Send>;
 
 #[derive(Clone, Copy)]

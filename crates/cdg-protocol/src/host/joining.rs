@@ -7,20 +7,17 @@ use cdg_delta::limits::TARGET_CHUNK_BYTES;
 use cdg_delta::{Chunk, join_runs};
 use rustc_hash::FxHashSet;
 
-use super::Host;
-use super::entry::{Content, Entry, StoredChunk};
+use super::entry::{Entry, StoredChunk, is_joinable};
 use super::jobs::JobClass;
 use super::keys::ThreadKey;
 use super::log_reader::LogReader;
 use super::rewrite::LogWriter;
-use super::thread_table::ThreadId;
+use super::{Host, ThreadId};
 use crate::range::count_deltas;
 use crate::store::{ReadError, WriteBatch};
 use crate::wire::Uploaders;
 use crate::{RunSummary, UploaderRecord};
 
-/// Larger chunks already compress well.
-const MAX_SMALL_CHUNK_BYTES: usize = 2048;
 /// A thread without sessions is joined at this fraction of the usual entry count.
 const IDLE_COUNT_DIVISOR: usize = 8;
 /// Joining pauses while the uncommitted writes exceed this fraction of their limit.
@@ -30,11 +27,6 @@ const BUSY_PENDING_DIVISOR: usize = 64;
 pub(super) struct JoinQueue {
     order: VecDeque<ThreadId>,
     members: FxHashSet<ThreadId>,
-}
-
-pub(super) fn is_joinable(entry: &Entry) -> bool {
-    entry.chunk.has_transcript
-        && matches!(&entry.chunk.content, Content::Inline(bytes) if bytes.len() <= MAX_SMALL_CHUNK_BYTES)
 }
 
 impl Host {

@@ -5,12 +5,12 @@
 
 use super::commit::write_new_entry;
 use super::index::LogIndex;
+use super::items::{ItemState, write_item_erasure};
 use super::keys::{ThreadKey, parse_thread_name};
 use super::loading::read_records;
 use super::log_reader::LogReader;
 use super::migration::has_format_1_entries;
-use super::pieces::{ItemState, write_item_erasure};
-use super::redaction::{erases_blob, write_redaction_record};
+use super::redaction_records::{erases_blob, write_redaction_record};
 use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::{RunSummary, ShardId, ThreadName};
 

@@ -2,22 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use cdg_delta::DecodeError;
 use cdg_delta::binary::Reader;
+use cdg_delta::{Chunk, DecodeError};
 
-use super::Host;
 use super::catalog::{self, ThreadStatus};
 use super::entry::ItemNumber;
 use super::index::LogIndex;
+use super::items::ItemState;
 use super::jobs::JobClass;
 use super::keys::{ThreadKey, WORK_BOUNDS, parse_thread_name};
 use super::log_reader::LogReader;
 use super::migration::has_format_1_entries;
-use super::pieces::ItemState;
-use super::redaction::Redactions;
-use super::sessions::create_deletion_refusal;
+use super::redaction_records::Redactions;
 use super::thread::Thread;
-use super::thread_table::ThreadId;
+use super::{Host, ThreadId};
 use crate::range::read_ranges;
 use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::wire::{MAX_ITEM_COUNT, StateHashReport, ThreadSummary};
@@ -231,4 +229,19 @@ impl Host {
             }
         });
     }
+}
+
+pub(super) fn create_deletion_refusal(name: &ThreadName) -> Refusal {
+    Refusal::NotFound(format!("thread {name} was deleted"))
+}
+
+/// Reads the chunks of the committed log of `thread` in order, as a download would receive them.
+pub fn read_thread_chunks(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+    thread: &ThreadName,
+) -> Result<Vec<Chunk>, ReadError> {
+    let mut log = LogReader::new(reader, shard, thread);
+    log.redactions = read_records(&mut log)?.redactions;
+    log.read_all_chunks()
 }

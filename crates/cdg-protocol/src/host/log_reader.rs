@@ -10,10 +10,8 @@ use cdg_delta::limits::{MAX_CHUNK_BYTES, check_limit};
 use cdg_delta::{Chunk, DecodeError, Run, TextRange};
 
 use super::entry::{Content, Entry, ItemNumber};
-use super::index::Locator;
 use super::keys::{ThreadKey, build_piece_key};
-use super::loading::read_records;
-use super::redaction::Redactions;
+use super::redaction_records::Redactions;
 use crate::slicing::{RunCollector, decode_available_runs};
 use crate::store::{ReadError, ShardReader};
 use crate::{Cursor, DeltaRange, ShardId, ThreadName};
@@ -27,17 +25,6 @@ pub(super) struct LogReader<'a> {
     pub name: ThreadName,
     /// Those that were committed when the job was spawned.
     pub redactions: Redactions,
-}
-
-/// Reads the chunks of the committed log of `thread` in order, as a download would receive them.
-pub fn read_thread_chunks(
-    reader: &mut dyn ShardReader,
-    shard: ShardId,
-    thread: &ThreadName,
-) -> Result<Vec<Chunk>, ReadError> {
-    let mut log = LogReader::new(reader, shard, thread);
-    log.redactions = read_records(&mut log)?.redactions;
-    log.read_all_chunks()
 }
 
 /// As [`read_thread_chunks`], but with the text that the rewrite of a redaction has not reached.
@@ -59,7 +46,7 @@ impl<'a> LogReader<'a> {
         }
     }
 
-    fn read_all_chunks(&mut self) -> Result<Vec<Chunk>, ReadError> {
+    pub(super) fn read_all_chunks(&mut self) -> Result<Vec<Chunk>, ReadError> {
         let entries = self.read_entries(0, usize::MAX)?;
         entries.iter().map(|entry| self.read_chunk(entry)).collect()
     }
@@ -274,4 +261,27 @@ impl<'a> LogReader<'a> {
 pub(super) fn select_ranges<'a>(ranges: &'a [TextRange], run: &Run) -> &'a [TextRange] {
     let start = ranges.partition_point(|range| range.delta < run.header.id);
     &ranges[start..ranges.partition_point(|range| range.delta <= run.header.get_last_id())]
+}
+
+/// What a job needs of the index to find the entries that hold some deltas.
+pub struct Locator {
+    /// In ascending order.
+    pub ranges: Vec<DeltaRange>,
+    /// In ascending order. Each of those entries ends at most [`Self::SAMPLE_INTERVAL_BYTES`] after
+    /// the entry at one of these offsets.
+    pub sample_offsets: Vec<u64>,
+}
+
+impl Locator {
+    pub const SAMPLE_INTERVAL_BYTES: u64 = 32 << 10;
+
+    pub fn overlaps(&self, ranges: &[DeltaRange]) -> bool {
+        ranges.iter().any(|range| {
+            let index = (self.ranges)
+                .partition_point(|own| (own.actor, own.end) <= (range.actor, range.start));
+            self.ranges
+                .get(index)
+                .is_some_and(|own| own.intersect(range).is_some())
+        })
+    }
 }

@@ -20,15 +20,14 @@ use cdg_delta::limits::MAX_CHUNK_RUN_COUNT;
 use cdg_delta::{Chunk, DecodeError, Run, format1, join_runs};
 use rustc_hash::FxHashMap;
 
-use super::Host;
 use super::entry::StoredChunk;
 use super::index::LogIndex;
 use super::jobs::JobClass;
 use super::keys::{ThreadKey, build_thread_key};
 use super::log_reader::LogReader;
-use super::redaction::write_redaction_record;
+use super::redaction_records::write_redaction_record;
 use super::rewrite::LogWriter;
-use super::thread_table::ThreadId;
+use super::{Host, ThreadId};
 use crate::range::read_ranges;
 use crate::slicing::get_decoded_bytes;
 use crate::store::{ReadError, WriteBatch};

@@ -9,8 +9,10 @@ mod blobs;
 mod cache;
 mod catalog;
 mod commit;
+mod completion;
 mod config;
 mod delegation;
+mod download_state;
 mod downloads;
 mod duplicates;
 mod entry;
@@ -18,6 +20,7 @@ mod fair_queue;
 mod fills;
 mod fingerprints;
 mod index;
+mod items;
 mod jobs;
 mod joining;
 mod keys;
@@ -30,6 +33,7 @@ mod offers;
 mod outbox;
 mod pieces;
 mod redaction;
+mod redaction_records;
 mod requests;
 mod revision;
 mod rewrite;
@@ -41,6 +45,7 @@ mod streams;
 mod thread;
 mod thread_table;
 mod upload_slots;
+mod upload_state;
 mod uploads;
 
 use std::collections::BTreeSet;
@@ -59,22 +64,23 @@ use self::joining::JoinQueue;
 pub use self::keys::ERASURE_VERSION_KEY;
 pub use self::late_redactions::{append_late_redactions, find_redacted_thread};
 pub use self::local_log::{LogEntry, read_log_page};
-pub use self::log_reader::{read_stored_chunks, read_thread_chunks};
+pub use self::log_reader::read_stored_chunks;
 use self::outbox::{Credit, Outbox};
+pub use loading::read_thread_chunks;
 
 pub use self::fingerprints::FingerprintSet;
 pub use self::revision::ThreadRevision;
 pub use self::scan_state::ScanState;
 use self::scheduler::Scheduler;
-use self::sessions::{Session, SessionKind};
+use self::sessions::Session;
 use self::shards::Shard;
 pub use self::shards::ShardRoute;
-use self::thread_table::{ThreadId, ThreadTable};
+use self::thread_table::ThreadTable;
 use self::upload_slots::UploadSlots;
-use self::uploads::UploadStep;
 use crate::store::WriteBatch;
 use crate::wire::{ClientFrame, Request, ServerFrame};
 use crate::{ClusterIdentity, Identity, Refusal, ShardId};
+use upload_state::UploadStep;
 
 /// How long a client waits for a node that has just started to learn the cluster's timeline.
 const STARTUP_RETRY_DELAY_MS: u32 = 50;
@@ -409,4 +415,17 @@ impl Host {
             .push_back(HostOutput::Close { connection });
         self.handle_disconnect(connection);
     }
+}
+
+/// Identifies one load of a thread. It is never reused, so a stale ID finds nothing.
+pub type ThreadId = u64;
+
+type Continuation = Box<dyn FnOnce(&mut Host) + Send>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum SessionKind {
+    /// Started by an Open frame, on the leader.
+    Host,
+    /// Started by a Fetch frame, on any node. It only downloads.
+    Fetch,
 }

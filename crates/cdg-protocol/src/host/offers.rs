@@ -14,18 +14,16 @@ use cdg_graph::ActorId;
 use rustc_hash::FxHashMap;
 
 use super::index::LogIndex;
-use super::sessions::SessionKind;
-use super::thread_table::ThreadId;
-use super::{ConnectionId, Host};
+use super::{ConnectionId, Host, SessionKind, ThreadId};
 use crate::Refusal;
 use crate::wire::ServerFrame;
 
 /// A lease expires when its holder has uploaded nothing for this long.
 const LEASE_DURATION_MS: u64 = 2000;
-/// The rate at which one thread invites uploads. Typing has about one byte for each delta.
-const INVITED_DELTAS_PER_MS: u64 = 42_000;
+/// The rate at which one thread grants uploads. Typing has about one byte for each delta.
+const GRANTED_DELTAS_PER_MS: u64 = 42_000;
 /// Offers may exceed that rate by this much time, which covers the interval between two ticks.
-const MAX_INVITATION_LEAD_MS: u64 = 20;
+const MAX_BURST_MS: u64 = 20;
 /// A smaller offer never waits. A larger one counts as the maximum, which fills a client's window.
 const PACED_DELTA_COUNTS: RangeInclusive<u64> = 1000..=2_000_000;
 /// Large offers wait while a thread's uncommitted writes exceed this fraction of the node's limit.
@@ -90,7 +88,7 @@ impl Negotiation {
     }
 
     /// Returns whether the rate allows the upload of `offer` now, and if so counts its deltas.
-    fn try_invite_upload(
+    fn try_grant_upload(
         &mut self,
         offer: &Offer,
         index: &LogIndex,
@@ -101,13 +99,11 @@ impl Negotiation {
         if delta_count == 0 {
             return true;
         }
-        if is_busy
-            || self.virtual_time_deltas >= (now_ms + MAX_INVITATION_LEAD_MS) * INVITED_DELTAS_PER_MS
-        {
+        if is_busy || self.virtual_time_deltas >= (now_ms + MAX_BURST_MS) * GRANTED_DELTAS_PER_MS {
             return false;
         }
         self.virtual_time_deltas =
-            self.virtual_time_deltas.max(now_ms * INVITED_DELTAS_PER_MS) + delta_count;
+            self.virtual_time_deltas.max(now_ms * GRANTED_DELTAS_PER_MS) + delta_count;
         true
     }
 
@@ -172,7 +168,7 @@ impl Host {
         let (negotiation, index) = (&mut thread.negotiation, &thread.index);
         for (connection, offer) in std::mem::take(&mut negotiation.waiting_offers) {
             if negotiation.is_blocked(&offer, index, self.now_ms)
-                || !negotiation.try_invite_upload(&offer, index, self.now_ms, is_busy)
+                || !negotiation.try_grant_upload(&offer, index, self.now_ms, is_busy)
             {
                 negotiation.waiting_offers.push((connection, offer));
                 self.negotiating_threads.insert(id);
@@ -210,21 +206,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_large_offers_wait_for_the_invitation_rate() {
+    fn only_large_offers_wait_for_the_rate_limiter() {
         let (mut negotiation, index) = (Negotiation::default(), LogIndex::default());
-        let mut count_invitations = |delta_count: u64, now_ms| {
+        let mut count_grants = |delta_count: u64, now_ms| {
             let offer = vec![(ActorId(1), delta_count as u32)];
             (0..100)
-                .filter(|_| negotiation.try_invite_upload(&offer, &index, now_ms, false))
+                .filter(|_| negotiation.try_grant_upload(&offer, &index, now_ms, false))
                 .count() as u64
         };
-        assert_eq!(
-            count_invitations(INVITED_DELTAS_PER_MS, 1000),
-            MAX_INVITATION_LEAD_MS
-        );
-        assert_eq!(count_invitations(12, 1000), 100);
-        assert_eq!(count_invitations(INVITED_DELTAS_PER_MS, 1010), 10);
-        assert_eq!(count_invitations(u32::MAX.into(), 2000), 1);
-        assert_eq!(count_invitations(u32::MAX.into(), 2050), 1);
+        assert_eq!(count_grants(GRANTED_DELTAS_PER_MS, 1000), MAX_BURST_MS);
+        assert_eq!(count_grants(12, 1000), 100);
+        assert_eq!(count_grants(GRANTED_DELTAS_PER_MS, 1010), 10);
+        assert_eq!(count_grants(u32::MAX.into(), 2000), 1);
+        assert_eq!(count_grants(u32::MAX.into(), 2050), 1);
     }
 }

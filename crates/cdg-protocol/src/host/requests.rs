@@ -2,9 +2,9 @@
 
 use super::blobs::check_stored_erasures;
 use super::catalog::{self, ThreadStatus};
+use super::completion::{Completion, ConfirmedRead};
 use super::jobs::JobClass;
-use super::sessions::create_deletion_refusal;
-use super::shards::{Completion, ConfirmedRead};
+use super::loading::create_deletion_refusal;
 use super::uploads::OVERLOAD_RETRY_DELAY_MS;
 use super::{ConnectionId, Host};
 use crate::store::{ShardReader, WriteBatch};

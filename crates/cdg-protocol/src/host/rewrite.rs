@@ -5,13 +5,12 @@
 
 use std::collections::VecDeque;
 
-use super::Host;
 use super::entry::{Content, Entry, ItemNumber};
-use super::jobs::{Continuation, JobClass};
+use super::items::{ItemState, write_item_erasure};
+use super::jobs::JobClass;
 use super::keys::{ThreadKey, build_piece_key};
 use super::log_reader::LogReader;
-use super::pieces::{ItemState, write_item_erasure};
-use super::thread_table::ThreadId;
+use super::{Continuation, Host, ThreadId};
 use crate::store::{ReadError, WriteBatch};
 use crate::{Refusal, ThreadName};
 use cdg_delta::Chunk;

@@ -13,8 +13,8 @@ use rustc_hash::FxBuildHasher;
 use super::cache::{CacheKey, CacheValue};
 use super::entry::Entry;
 use super::fair_queue::FairQueue;
-use super::sessions::{SessionContext, SessionKind};
-use super::{ConnectionId, Host};
+use super::sessions::SessionContext;
+use super::{ConnectionId, Host, SessionKind};
 use crate::wire::{Delivery, Stream};
 
 /// The payload that a session receives in one round-robin turn.

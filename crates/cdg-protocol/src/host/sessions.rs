@@ -1,16 +1,15 @@
 //! Sessions: the attachment of a connection to one thread, on its host or on another node.
 
 use super::cache::Cache;
+use super::completion::ConfirmedRead;
+use super::download_state::DownloadState;
 use super::jobs::JobClass;
 use super::keys::ThreadKey;
 use super::log_reader::LogReader;
 use super::outbox::{Credit, Outbox};
-use super::shards::ConfirmedRead;
-use super::streams::DownloadState;
 use super::thread::Thread;
-use super::thread_table::ThreadId;
-use super::uploads::UploadState;
-use super::{ConnectionId, Host, HostConfig};
+use super::upload_state::UploadState;
+use super::{ConnectionId, Host, HostConfig, SessionKind, ThreadId};
 use crate::store::WriteBatch;
 use crate::wire::{
     ClientFrame, FailoverHint, FetchRequest, OpenRequest, ServerFrame, SessionInfo, StateHashReport,
@@ -22,14 +21,6 @@ const IDLE_RECONNECTIONS_PER_MS: usize = 6;
 /// The most frames that wait for a session to open, and the most before one that may be large.
 const MAX_DEFERRED_FRAME_COUNT: usize = 1024;
 const MAX_DEFERRED_LARGE_FRAME_COUNT: usize = 8;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum SessionKind {
-    /// Started by an Open frame, on the leader.
-    Host,
-    /// Started by a Fetch frame, on any node. It only downloads.
-    Fetch,
-}
 
 pub(super) struct Session {
     pub thread: ThreadId,
@@ -392,8 +383,4 @@ impl Host {
         }
         Ok(())
     }
-}
-
-pub(super) fn create_deletion_refusal(name: &ThreadName) -> Refusal {
-    Refusal::NotFound(format!("thread {name} was deleted"))
 }

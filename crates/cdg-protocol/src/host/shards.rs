@@ -5,12 +5,12 @@ use std::mem;
 
 use super::blobs::ShardBlobs;
 
+use super::completion::{Completion, ConfirmedRead};
 use super::entry::ENTRY_OVERHEAD_BYTES;
 use super::keys::{parse_thread_name, write_erasure_version};
-use super::thread_table::ThreadId;
 use super::{ConnectionId, Host, HostOutput};
 use crate::store::WriteBatch;
-use crate::wire::{OpenRequest, Request, Response};
+use crate::wire::Response;
 use crate::{Refusal, ShardId, ThreadName};
 
 const NO_LEADER_RETRY_DELAY_MS: u32 = 50;
@@ -32,16 +32,6 @@ pub struct ShardRoute {
     pub successor: Option<String>,
     /// Whether this node holds a recovered, complete replica.
     pub is_readable: bool,
-}
-
-/// What to do when a proposal is applied.
-pub(super) enum Completion {
-    /// Commit the thread's oldest pending write.
-    Thread(ThreadId),
-    /// Answer request `id`, which is counted in [`Shard::pending_erasure_count`].
-    Erasure { connection: ConnectionId, id: u64 },
-    /// End a task of a blob request.
-    Blobs(u64),
 }
 
 /// The proposal that a shard's small writes join until the driver polls for it.
@@ -66,15 +56,6 @@ struct ProposedWrite {
     id: u64,
     byte_count: usize,
     completion: Completion,
-}
-
-/// What to do when a quorum has confirmed that the applied state is current.
-pub(super) enum ConfirmedRead {
-    Barrier { id: u64 },
-    CursorCheck(Box<OpenRequest>),
-    Refusal(Refusal),
-    Request { id: u64, request: Request },
-    Blobs(u64),
 }
 
 struct ReadRequest {

@@ -1,19 +1,21 @@
 //! A thread in memory.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use super::ConnectionId;
+use cdg_delta::{Run, TextRange};
+
 use super::cache::CacheKey;
 use super::catalog::CatalogRecord;
-use super::commit::PendingWrite;
 use super::delegation::TranscriptHold;
+use super::entry::Entry;
 use super::fills::Restorations;
 use super::index::LogIndex;
-use super::jobs::Continuation;
+use super::items::ItemTable;
 use super::offers::Negotiation;
-use super::pieces::ItemTable;
-use super::redaction::Redactions;
+use super::redaction_records::Redactions;
 use super::rewrite::RewriteState;
+use super::{ConnectionId, Continuation};
 use crate::wire::StateHashReport;
 use crate::{DeltaRanges, ShardId, ThreadName};
 
@@ -94,4 +96,21 @@ impl Thread {
             + self.restorations.get_memory_bytes()
             + self.state_hashes.len() * size_of::<StateHashReport>()
     }
+}
+
+/// A proposed change to a thread.
+pub(super) struct PendingWrite {
+    pub(super) append: Option<Append>,
+    /// They run in order after the commit.
+    pub(super) continuations: Vec<Continuation>,
+}
+
+/// A new entry at the end of the log.
+pub(super) struct Append {
+    pub entry: Entry,
+    pub live_runs: Option<Arc<Vec<Run>>>,
+    /// `Some` for an entry of redactions.
+    pub redacted_ranges: Option<Vec<TextRange>>,
+    /// The session whose upload has exactly the entry's deltas, if there is one.
+    pub connection: Option<ConnectionId>,
 }

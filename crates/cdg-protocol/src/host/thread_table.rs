@@ -6,11 +6,9 @@ use std::ops::{Index, IndexMut};
 
 use rustc_hash::FxHashMap;
 
+use super::ThreadId;
 use super::thread::Thread;
 use crate::{ShardId, ThreadName};
-
-/// Identifies one load of a thread. It is never reused, so a stale ID finds nothing.
-pub type ThreadId = u64;
 
 struct Slot {
     thread: Thread,

@@ -4,95 +4,31 @@
 //! reply in that order, because later ones may depend on earlier ones. A step that needs a job blocks
 //! only its own session.
 
-use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use cdg_delta::Chunk;
 
 use super::catalog::CatalogRecord;
-use super::commit::{Append, write_new_entry};
+use super::commit::write_new_entry;
+use super::completion::ConfirmedRead;
 use super::entry::{Content, ENTRY_OVERHEAD_BYTES, StoredChunk};
+use super::items::StagedItem;
 use super::jobs::JobClass;
 use super::keys::ThreadKey;
 use super::log_reader::LogReader;
-use super::pieces::{ChunkSource, StagedItem};
-use super::redaction::write_redaction_record;
-use super::sessions::{SessionContext, SessionKind};
-use super::shards::ConfirmedRead;
-use super::thread_table::ThreadId;
-use super::{ConnectionId, Host};
+use super::pieces::ChunkSource;
+use super::redaction_records::write_redaction_record;
+use super::sessions::SessionContext;
+use super::thread::Append;
+use super::upload_state::{UploadProofs, UploadStep};
+use super::{ConnectionId, Host, SessionKind, ThreadId};
 use crate::range::count_deltas;
 use crate::store::WriteBatch;
-use crate::wire::{
-    BlobReceipt, ContentHash, RunDigest, ServerFrame, Upload, Uploaders, ValidUpload, list_blobs,
-};
+use crate::wire::{BlobReceipt, ServerFrame, Upload, Uploaders, ValidUpload, list_blobs};
 use crate::{AccessRole, DeltaRange, Refusal, UploaderRecord};
 
 pub(super) const OVERLOAD_RETRY_DELAY_MS: u32 = 100;
-
-/// What the frames before an upload say about it.
-#[derive(Default)]
-pub(super) struct UploadProofs {
-    pub blob_receipt: BlobReceipt,
-    pub former_uploaders: Uploaders,
-}
-
-pub(super) enum UploadStep {
-    Upload(Upload, UploadProofs),
-    Piece {
-        hash: ContentHash,
-        offset: u32,
-        bytes: Bytes,
-    },
-    Fill {
-        offset: u64,
-        upload: Upload,
-    },
-    Digest(RunDigest),
-}
-
-impl UploadStep {
-    fn get_memory_bytes(&self) -> usize {
-        let get_upload_bytes = |upload: &Upload| match upload {
-            Upload::Chunk(chunk) => chunk.as_bytes().len(),
-            Upload::Valid(upload) => upload.chunk.as_bytes().len(),
-            Upload::Runs(_) | Upload::Pieces(_) => 0,
-        };
-        ENTRY_OVERHEAD_BYTES
-            + match self {
-                Self::Upload(upload, proofs) => {
-                    get_upload_bytes(upload) + proofs.former_uploaders.get_memory_bytes()
-                }
-                Self::Fill { upload, .. } => get_upload_bytes(upload),
-                Self::Piece { bytes, .. } => bytes.len(),
-                Self::Digest(digest) => size_of_val(&digest.ranges[..]),
-            }
-    }
-}
-
-#[derive(Default)]
-pub(super) struct UploadState {
-    pub next_proofs: UploadProofs,
-    /// The number of admitted steps, including the running one and those in `queue`.
-    accepted_count: u64,
-    /// Later steps may depend on a refused one, so all are dropped until the next offer.
-    pub is_refused: bool,
-    /// Whether a step is waiting for a job or a commit.
-    is_blocked: bool,
-    queue: VecDeque<UploadStep>,
-    /// The memory of the steps in `queue`, and of the running one, which has `running_bytes`.
-    pub queued_bytes: usize,
-    running_bytes: usize,
-}
-
-impl UploadState {
-    /// Returns whether the running step is the session's first, so that no reply precedes its own.
-    pub fn is_first_step(&self) -> bool {
-        self.accepted_count == 1
-    }
-}
 
 /// A valid upload on its way into the log.
 pub(super) struct Candidate {

@@ -7,6 +7,7 @@ mod outbox;
 mod rate_limiter;
 mod reader;
 mod relay;
+mod request_window;
 mod requests;
 mod session;
 mod websocket;

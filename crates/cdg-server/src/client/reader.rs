@@ -17,7 +17,6 @@ use tokio::time::timeout;
 
 use super::Outbox;
 use super::admission::AdmissionWindow;
-use super::session::needs_routing;
 use crate::budget::ByteBudget;
 use crate::config::{Limits, MIB};
 use crate::inbox::create_retry_refusal;
@@ -352,4 +351,17 @@ async fn report_progress_during<T>(operation: impl Future<Output = T>, outbox: &
         outbox.push_frame(ServerFrame::Progress);
         outbox.wake_writer();
     }
+}
+
+/// Returns whether `frame` may have to go elsewhere than to the node thread, or changes where later
+/// frames go.
+pub(super) fn needs_routing(frame: &ClientFrame) -> bool {
+    matches!(
+        frame,
+        ClientFrame::Open { .. }
+            | ClientFrame::Route { .. }
+            | ClientFrame::Fetch { .. }
+            | ClientFrame::Relayed { .. }
+            | ClientFrame::Request { .. }
+    )
 }

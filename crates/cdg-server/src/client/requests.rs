@@ -10,46 +10,17 @@ use cdg_protocol::wire::{BlobOperation, ClientFrame, Request, Response};
 use futures_util::future::BoxFuture;
 
 use super::Backend;
+use super::request_window::{IncomingRequest, RequestWindow};
 use super::session::Client;
 use crate::admin::MAX_PAGE_BYTES;
-use crate::budget::ByteBudget;
-use crate::config::MIB;
 use crate::inbox::{Event, create_retry_refusal};
 
-const MAX_REQUEST_BYTES: usize = 8 * MIB;
-const MAX_RESPONSE_BYTES: usize = 4 * MIB;
 const TYPICAL_LIST_BYTES: usize = 64 << 10;
 /// Approximates the memory of a running request, apart from its payload.
 const REQUEST_OVERHEAD_BYTES: usize = 1024;
 /// The requests of a connection use the node's budget only beyond this, so that the bulk transfers
 /// of others do not delay a sync.
 const EXEMPT_REQUEST_BYTES: usize = 16 << 10;
-
-/// The memory limits of one connection.
-pub(super) struct RequestWindow {
-    requests: ByteBudget,
-    responses: ByteBudget,
-    /// One response needs none of the node's budget, so clients that do not read stop no others.
-    exempt_response: ByteBudget,
-}
-
-impl Default for RequestWindow {
-    fn default() -> Self {
-        Self {
-            requests: ByteBudget::new(MAX_REQUEST_BYTES),
-            responses: ByteBudget::new(MAX_RESPONSE_BYTES),
-            exempt_response: ByteBudget::new(1),
-        }
-    }
-}
-
-pub(super) struct IncomingRequest {
-    pub id: u64,
-    pub request: Request,
-    pub byte_count: usize,
-    /// Whether a member has forwarded it.
-    pub is_final: bool,
-}
 
 impl Client {
     /// Waits until there is memory for `incoming`, and returns the task that answers it.

@@ -14,9 +14,9 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use super::rate_limiter::RateLimiter;
-use super::reader::{FrameBatch, FrameReader, ReadError};
+use super::reader::{FrameBatch, FrameReader, ReadError, needs_routing};
 use super::relay::Relay;
-use super::requests::{IncomingRequest, RequestWindow};
+use super::request_window::{IncomingRequest, RequestWindow};
 use super::{Backend, ClientContext, Outbox};
 use crate::forwarding::{Lane, RequestForwarder, Route, encode_frame};
 use crate::inbox::{Event, create_retry_refusal};
@@ -293,17 +293,4 @@ impl Client {
             Relay::start(stream, self.outbox.clone(), host_change).into(),
         ))
     }
-}
-
-/// Returns whether `frame` may have to go elsewhere than to the node thread, or changes where later
-/// frames go.
-pub(super) fn needs_routing(frame: &ClientFrame) -> bool {
-    matches!(
-        frame,
-        ClientFrame::Open { .. }
-            | ClientFrame::Route { .. }
-            | ClientFrame::Fetch { .. }
-            | ClientFrame::Relayed { .. }
-            | ClientFrame::Request { .. }
-    )
 }

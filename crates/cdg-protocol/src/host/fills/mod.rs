@@ -12,9 +12,8 @@ pub(super) use self::restorers::Restorations;
 use super::entry::Entry;
 use super::log_reader::LogReader;
 use super::pieces::ChunkSource;
-use super::sessions::{SessionContext, SessionKind};
-use super::thread_table::ThreadId;
-use super::{ConnectionId, Host};
+use super::sessions::SessionContext;
+use super::{ConnectionId, Host, SessionKind, ThreadId};
 use crate::wire::{MAX_OFFER_COUNT, ServerFrame, Upload};
 use crate::{DeltaRange, Refusal, Restoration};
 

@@ -1,0 +1,74 @@
+//! Finds messages by their external IDs, after adding new messages to the table.
+
+use cdg_graph::DeltaId;
+use smallvec::SmallVec;
+
+use super::ChunkPart;
+use super::external_ids::{ExternalIds, hash_external_id};
+use crate::index::Scope;
+use crate::{Document, Result, Source};
+
+const SNAPSHOT_NAME: &str = "external-ids";
+
+/// Scanning the transcripts of this many deltas takes about 2 ms.
+const MIN_UNSAVED_DELTA_COUNT: u64 = 8192;
+
+impl<S: Source> Document<S> {
+    /// Brings the index of external IDs up to date, and saves it if that was much work.
+    pub(crate) fn update_external_ids(&mut self) -> Result<()> {
+        let mut ids = self.external_ids.take().unwrap_or_else(|| {
+            let is_used = self.options.reads_snapshots;
+            ExternalIds::new(
+                is_used
+                    .then(|| self.loader.source.open_snapshot(SNAPSHOT_NAME))
+                    .flatten(),
+            )
+        });
+        ids.update(&self.index, &mut self.loader)?;
+        // A larger index is rewritten less often, which keeps the total cost of rewriting linear.
+        let interval =
+            MIN_UNSAVED_DELTA_COUNT.min(self.options.snapshot_interval.saturating_mul(8));
+        if ids.unsaved_delta_count >= interval.max(ids.graph_delta_count / 512)
+            && let Some(blocks) = ids.encode()
+        {
+            ids.unsaved_delta_count = 0;
+            // A lost snapshot only costs another scan, so a full disk must not fail the read.
+            self.write_snapshots(vec![(SNAPSHOT_NAME.to_owned(), blocks.into())])
+                .ok();
+        }
+        self.external_ids = Some(ids);
+        Ok(())
+    }
+
+    /// Lists in ascending order the messages in `scope`, other than `excluded`, that had `external_id`
+    /// at the last [`Self::update_external_ids`].
+    pub(crate) fn list_external_messages(
+        &mut self,
+        external_id: &str,
+        scope: Scope,
+        excluded: Option<DeltaId>,
+    ) -> Result<SmallVec<[DeltaId; 2]>> {
+        let hash = hash_external_id(external_id);
+        let Some(candidates) = self
+            .external_ids
+            .as_mut()
+            .and_then(|ids| ids.list_candidates(hash))
+        else {
+            self.external_ids = Some(ExternalIds::new(None));
+            self.update_external_ids()?;
+            return self.list_external_messages(external_id, scope, excluded);
+        };
+        let mut messages = SmallVec::new();
+        for id in candidates {
+            if Some(id) == excluded || id.sequence >= self.index.get_scoped_count(id.actor, scope) {
+                continue;
+            }
+            let run = self.loader.load_run(&self.index, id, ChunkPart::Headers)?;
+            if run.header.get_external_id() == Some(external_id) {
+                messages.push(id);
+            }
+        }
+        messages.sort_unstable();
+        Ok(messages)
+    }
+}
