@@ -610,3 +610,22 @@ fn lost_blob_reaches_a_replica_that_synced_before_it_was_restored() {
         );
     }
 }
+
+#[test]
+fn blob_requests_of_many_connections_share_batches_of_jobs() {
+    let mut world = World::new();
+    let mut connections = Vec::from_iter((0..200).map(|_| world.connect_raw(WRITER_TOKEN)));
+    world.job_duration_ms = 100;
+    for connection in &mut connections {
+        let (id, kind) = (BlobId::compute(b"absent"), BlobKind::File);
+        let request = Request::Blobs {
+            project: crate::harness::parse_name(THREAD).get_project().into(),
+            operations: vec![BlobOperation::Check { id, kind }],
+        };
+        world.send_frame(connection, ClientFrame::Request { id: 1, request });
+    }
+    world.advance_time(5 * world.job_duration_ms);
+    for connection in &mut connections {
+        assert_eq!(world.receive_frames(connection).len(), 1);
+    }
+}

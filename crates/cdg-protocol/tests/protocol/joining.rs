@@ -100,3 +100,20 @@ fn large_stored_chunk_of_single_saves_is_joined_before_its_upload() {
     world.sync_replica(author).unwrap();
     assert!(count_host_runs(&mut world) <= 8);
 }
+
+#[test]
+fn small_entries_stay_cached_only_while_a_session_may_read_them() {
+    let (mut world, mut writer) = (World::new(), Writer::new(1));
+    let [author, listener, reader] = [(); 3].map(|()| world.add_replica());
+    for replica in [author, listener] {
+        world.set_live(replica, true);
+    }
+    world.advance_time(5000);
+    world.save_run(author, writer.write_random_message(1000));
+    world.wait_until(|world| world.replicas[listener].store.get_delta_count() == 1);
+    assert_eq!(world.get_metrics().cached_bytes, 0);
+    world.sync_replica(reader).unwrap();
+    assert!(world.get_metrics().cached_bytes > 0);
+    world.advance_time(10_000);
+    assert_eq!(world.get_metrics().cached_bytes, 0);
+}

@@ -1,10 +1,12 @@
 //! Acknowledged deltas survive the crash, pause, shutdown and disk loss of nodes.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, fetch_http, run_command, wait_until};
 use serde_json::json;
 
+use crate::raw_connection::RawConnection;
 use crate::support::{
     Client, THREAD, create_command, download_messages, expect_command_error, start_cluster,
     upload_message,
@@ -124,4 +126,24 @@ fn force_recover_resumes_after_a_restart_beside_a_dead_node() {
     run_command(command.arg("--accept-data-loss")).unwrap();
     upload_message(&endpoint, THREAD, "after");
     assert_eq!(download_messages(&endpoint, THREAD), ["before", "after"]);
+}
+
+#[test]
+fn node_that_pauses_repeatedly_closes_its_client_connections() {
+    let cluster = start_cluster();
+    upload_message(&cluster.get_endpoint(), THREAD, "before");
+    let mut connection = RawConnection::open(&cluster);
+    assert!(connection.is_served());
+    let reader = std::thread::spawn(move || connection.wait_until_closed());
+    while !reader.is_finished() {
+        cluster.pause_node(0);
+        std::thread::sleep(Duration::from_millis(800));
+        cluster.resume_node(0);
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    reader.join().unwrap();
+    assert_eq!(
+        download_messages(&cluster.get_endpoint(), THREAD),
+        ["before"]
+    );
 }

@@ -63,6 +63,10 @@ impl RawConnection {
         }
     }
 
+    pub fn wait_until_closed(&mut self) {
+        self.socket.read_to_end(&mut Vec::new()).unwrap();
+    }
+
     pub fn is_served(&mut self) -> bool {
         !matches!(
             self.send_bytes(&encode_frame(ClientFrame::Ping))
