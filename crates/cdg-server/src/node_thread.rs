@@ -26,6 +26,8 @@ use crate::turn_pacer::{ThreadGroup, TurnPacer};
 /// Waking a task from outside its runtime can cost a system call. Beyond this many in one turn,
 /// the node thread starts one task that wakes the others.
 const MAX_DIRECT_WAKE_COUNT: usize = 2;
+/// More would overflow a worker's queue, which then runs the first tasks last.
+const WAKE_BATCH_COUNT: usize = 128;
 
 struct NodeThread {
     node: Node,
@@ -34,7 +36,8 @@ struct NodeThread {
     peers: PeerLinks,
     client_runtime: Handle,
     job_queues: BTreeMap<JobKind, mpsc::Sender<Job>>,
-    outboxes: FxHashMap<ConnectionId, Arc<Outbox>>,
+    /// Each with the number of frames that it has been given.
+    outboxes: FxHashMap<ConnectionId, (Arc<Outbox>, u64)>,
     outboxes_to_wake: Vec<Arc<Outbox>>,
     replies: FxHashMap<u64, ShardReply>,
     request_count: u64,
@@ -188,7 +191,10 @@ impl NodeThread {
             .get_replication()
             .has_condition(Condition::SlowResponses);
         if !std::mem::replace(&mut self.is_slow, is_slow) && is_slow {
-            for (connection, outbox) in self.outboxes.drain() {
+            // A slow node may need seconds to close them all, so the busiest go first.
+            let mut outboxes = Vec::from_iter(self.outboxes.drain());
+            outboxes.sort_unstable_by_key(|(_, (_, frame_count))| std::cmp::Reverse(*frame_count));
+            for (connection, (outbox, _)) in outboxes {
                 self.node.handle_disconnect(connection);
                 outbox.close();
                 self.outboxes_to_wake.push(outbox);
@@ -208,7 +214,7 @@ impl NodeThread {
                 outbox,
                 forwarder,
             } => {
-                self.outboxes.insert(connection, outbox);
+                self.outboxes.insert(connection, (outbox, 0));
                 self.forwarders.insert(Some(connection), forwarder);
                 self.node.handle_connect(connection, identity);
             }
@@ -248,7 +254,7 @@ impl NodeThread {
         match output {
             NodeOutput::SendFrame { connection, frame } => self.send_frame(connection, frame),
             NodeOutput::Close { connection } => {
-                if let Some(outbox) = self.outboxes.remove(&connection) {
+                if let Some((outbox, _)) = self.outboxes.remove(&connection) {
                     outbox.close();
                     self.outboxes_to_wake.push(outbox);
                 }
@@ -296,9 +302,11 @@ impl NodeThread {
     }
 
     fn send_frame(&mut self, connection: ConnectionId, frame: ServerFrame) {
-        if let Some(outbox) = self.outboxes.get(&connection)
-            && outbox.push_frame(frame)
-        {
+        let Some((outbox, frame_count)) = self.outboxes.get_mut(&connection) else {
+            return;
+        };
+        *frame_count += 1;
+        if outbox.push_frame(frame) {
             self.outboxes_to_wake.push(outbox.clone());
         }
     }
@@ -310,8 +318,14 @@ impl NodeThread {
                 .for_each(|outbox| outbox.wake_writer());
         } else {
             let outboxes = std::mem::take(&mut self.outboxes_to_wake);
-            self.client_runtime
-                .spawn(async move { outboxes.iter().for_each(|outbox| outbox.wake_writer()) });
+            self.client_runtime.spawn(async move {
+                for batch in outboxes.chunks(WAKE_BATCH_COUNT) {
+                    batch.iter().for_each(|outbox| outbox.wake_writer());
+                    if batch.len() == WAKE_BATCH_COUNT {
+                        tokio::task::yield_now().await;
+                    }
+                }
+            });
         }
     }
 }
