@@ -434,6 +434,12 @@ impl Dialer {
                 {
                     Failure::Error(Refusal::Redirect { address }.into())
                 }
+                // The probed node has itself become the host, or has lost its link to the old one.
+                Ok(Some(ServerFrame::Refused(Refusal::Retry { delay_ms: 0, .. }))) => {
+                    Failure::Refused(Refusal::Redirect {
+                        address: probe.address.clone(),
+                    })
+                }
                 Ok(Some(ServerFrame::Refused(refusal))) => Failure::Refused(refusal),
                 Ok(Some(_)) => SyncError::from_protocol_violation("unexpected frame").into(),
                 Err(error) => error.into(),
@@ -694,6 +700,25 @@ mod tests {
         dialer.probes[1].handle_connected();
         dialer.advance_probes(&mut transport, &current, None, Relocation::Never);
         assert!(dialer.probes.iter().map(|probe| probe.id).eq([expected_id]));
+    }
+
+    #[test]
+    fn probed_node_that_becomes_the_host_is_probed_again_at_once() {
+        let (mut dialer, mut transport) = create_dialer();
+        dialer.start_probe(&mut transport, "other".into());
+        (dialer.first_failure_ms, dialer.probe_ms, transport.now_ms) = (Some(0), Some(9000), 3000);
+        let (mut bytes, reason) = (Vec::new(), "new host".into());
+        let frame = ServerFrame::Refused(Refusal::Retry {
+            delay_ms: 0,
+            reason,
+        });
+        crate::wire::ServerEncoder::default().encode_vectored(&frame, &mut bytes, &mut Vec::new());
+        dialer.probes[0].handle_bytes(&bytes);
+        dialer.check_probes(&mut transport);
+        assert_eq!(
+            (dialer.probe_ms, dialer.next_address.as_deref()),
+            (Some(3000), Some("other"))
+        );
     }
 
     #[test]
