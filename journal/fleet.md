@@ -146,3 +146,21 @@ time, and two of three 12-node runs at the full rate did not finish. The limit i
 but refusals were not counted. With half the connections, every run finished.
 
 These runs had random followers. [placement.md](placement.md) continues from here.
+
+## One project, with blobs and one-shot syncs
+
+The `mixed` fleet could not even connect in time at first: five nodes completed about 1,100 syncs a second, and fewer with longer turns. Every sync of a store with blobs
+asks for the project's redactions, and all blob jobs shared one slot in the fair queue, so a worker took one job for each turn of the node thread. With a slot for each
+connection, 50,000 replicas connect within the 24 s allowed.
+
+Scale-out, on 4-core VMs with 42,000 deltas/s and 1,700 connections for each node. One run each; the p99 is the median of 16 single seconds.
+
+| Nodes | Deltas/s | Acknowledgement p99, ms | Generator lag p99, ms | UDP echo beside the load, p50 / p99, ms | CPU for each upload, µs |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 125,000 | 27 | 6 | 2.7 / 16 | 348 |
+| 12 | 500,000 | 81; 99 in a later, shorter run | 21 | 4.5 / 26 | 362 |
+| 30 | 1,250,000 | 129 | 26 | 4.3 / 24 | 342 |
+
+Throughput and CPU scale linearly, but not at an equal p99. Under Zipf's law the busiest thread grows with the fleet, to three times a node's mean load on 30
+nodes, and one host must serve it. That is the likely cause, with the generator's lag on the same thread; it was not isolated. CPU for each upload is
+high because little is batched at this rate: five 8-core VMs took 170 µs at 250,000 deltas/s each.
