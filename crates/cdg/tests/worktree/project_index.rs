@@ -1,5 +1,8 @@
 //! Search, and blame in git clones, through the project index of a real cluster.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, post_json, search_files, wait_until};
 use serde_json::{Value, json};
 
@@ -297,6 +300,35 @@ fn the_viewer_of_a_node_traces_text_from_a_later_pull() {
         .unwrap();
         assert!(response.body.contains(prompt), "{}", response.body);
     }
+}
+
+#[test]
+fn the_local_viewer_searches_the_project_of_the_environment() {
+    let (_cluster, upstream) = start_project(1);
+    squash_task(
+        &upstream,
+        &run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE),
+    );
+    wait_until_indexed(&upstream);
+    upstream.run_cdg("init --thread review");
+    let query = json!({
+        "thread": "review", "method": "trace_range", "version": upstream.open_replica().get_head().unwrap(),
+        "path": "tax.py", "offset": 4, "length": 1,
+    });
+    let mut command = upstream.create_command(BINARY, "web --port=0");
+    let (mut viewer, mut url) = (
+        command.stdout(Stdio::piped()).spawn().unwrap(),
+        String::new(),
+    );
+    BufReader::new(viewer.stdout.as_mut().unwrap())
+        .read_line(&mut url)
+        .unwrap();
+    let parts = Vec::from_iter(url.split(['/', '#', '&', '\n']));
+    let token = parts.iter().find_map(|part| part.strip_prefix("token="));
+    let response = post_json(parts[2], "/api/query", token.unwrap_or_default(), &query);
+    viewer.kill().unwrap();
+    viewer.wait().unwrap();
+    assert!(response.unwrap().body.contains("add retry"));
 }
 
 #[test]
