@@ -28,9 +28,12 @@ use crate::scans::{Scan, ScanQueue};
 use crate::shard_store::ShardStore;
 use crate::transfer::Transfers;
 use crate::{
-    Job, JobResult, LatencyHistogram, MAX_ADVANCE_INTERVAL, NodeConfig, NodeError, NodeOutput,
-    ShardRequest, ShardResponse,
+    Job, JobResult, LatencyHistogram, NodeConfig, NodeError, NodeOutput, ShardRequest,
+    ShardResponse,
 };
+
+/// The longest time that a driver should wait for input between two calls of [`Node::advance`].
+pub const MAX_ADVANCE_INTERVAL: Duration = Duration::from_millis(10);
 
 const TICK_INTERVAL: Duration = Duration::from_millis(TICK_INTERVAL_MS);
 const RETRY_DELAY_MS: u32 = 100;

@@ -24,8 +24,6 @@ use crate::snapshot_reader::SnapshotReader;
 use crate::thread_changes::ThreadChanges;
 use crate::{JobResult, NodeConfig, NodeError, NodeMetrics, NodeOutput, ShardRequest};
 
-/// The longest time that a driver should wait for input between two calls of [`Node::advance`].
-pub const MAX_ADVANCE_INTERVAL: Duration = Duration::from_millis(10);
 /// The delay before a repair that failed on a full disk is repeated.
 const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Limits the rate at which two running processes with one node ID supersede each other.

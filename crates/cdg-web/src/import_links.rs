@@ -10,10 +10,8 @@ use cdg_client::Document;
 use cdg_core::Unit;
 use cdg_delta::Certainty;
 use cdg_graph::DeltaId;
-use cdg_index::{CharacterLink, CommitFile, FileRecord, IMPORT_AUTHOR};
+use cdg_index::{Answer, CharacterLink, CommitFile, Coverage, FileRecord, IMPORT_AUTHOR, Query};
 use cdg_protocol::ThreadName;
-
-use crate::{GitTextLinks, IndexResult, ProjectIndex};
 
 /// Returns the last delta of the import, pull or checkout that has `delta`.
 fn find_change_end(
@@ -126,4 +124,30 @@ fn link_line(
         link.cause.certainty = link.cause.certainty.max(Certainty::Inferred);
     }
     columns
+}
+
+/// An error becomes a warning beside the origin that the thread itself knows.
+pub type IndexResult<T> = Result<T, Box<dyn std::error::Error>>;
+
+/// The edits that may have written the character at `offset`. Several `links` fit equally well.
+#[derive(Default)]
+pub struct GitTextLinks {
+    pub offset: u64,
+    pub links: Vec<CharacterLink>,
+    pub coverage: Coverage,
+}
+
+pub trait ProjectIndex: Send {
+    fn run_query(&self, query: &Query) -> IndexResult<Answer>;
+
+    /// Links the newest character in `range`, which has text from git. The default needs no git history.
+    fn link_git_text(
+        &self,
+        document: &mut Document,
+        version: &[DeltaId],
+        path: &str,
+        range: Range<u64>,
+    ) -> IndexResult<GitTextLinks> {
+        link_imported_text(self, document, version, path, range)
+    }
 }

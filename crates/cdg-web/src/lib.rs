@@ -14,8 +14,9 @@ mod router;
 mod view;
 
 pub use error::WebError;
+pub use import_links::{GitTextLinks, IndexResult, ProjectIndex};
 pub use link::Link;
-pub use origin_sources::{GitTextLinks, ImportTracer, IndexResult, OriginSources, ProjectIndex};
+pub use origin_sources::{ImportTracer, OriginSources};
 pub use query::Query;
 pub use response::JsonResponse;
 pub use router::{IndexSearch, ThreadFilter, ThreadSource, create_router, get_bearer_token};

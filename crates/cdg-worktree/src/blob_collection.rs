@@ -13,8 +13,9 @@ use rustix::fs::RenameFlags;
 
 use crate::disk::handle::{Fingerprint, Metadata};
 use crate::error::{IoContext, Result};
-use crate::layout::{Layout, acquire_setup_lock, list_names};
+use crate::layout::{Layout, acquire_setup_lock};
 use crate::platform::rename_with_flags;
+use crate::state_files::list_names;
 use crate::threads::{BLOB_DIRECTORY_NAME, LocalThread};
 
 const STAGING_DIRECTORY_NAME: &str = "blobs.new";

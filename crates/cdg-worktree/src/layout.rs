@@ -21,19 +21,19 @@
 //! ```
 
 use std::fs::{self, File, TryLockError};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Component, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::digest::compute_digest;
+use crate::disk::STATE_DIRECTORY_NAME;
 use crate::error::{Error, IoContext, Result};
 use crate::git::Repository;
 use crate::json::{read_json_file, write_json_file};
-use crate::migration::migrate_directory;
+use crate::state_files::{
+    create_private_directory, generate_id, list_names, lock_file, open_lock_file,
+};
 use crate::threads::LocalThread;
 
-pub(crate) const STATE_DIRECTORY_NAME: &str = ".cdg";
 pub(crate) const GIT_STATE_DIRECTORY_NAME: &str = "cdg";
 pub(crate) const MEMBERSHIP_FILE_NAME: &str = "membership.json";
 const POINTER_FILE_NAME: &str = "directory.json";
@@ -95,10 +95,10 @@ pub(crate) struct Directory {
 
 #[derive(Clone, PartialEq)]
 pub struct Layout {
-    directory: Directory,
+    pub(crate) directory: Directory,
     state_directory: PathBuf,
-    membership: Membership,
-    thread: LocalThread,
+    pub(crate) membership: Membership,
+    pub(crate) thread: LocalThread,
 }
 
 /// Advisory file locks. A process that needs several takes them in this order.
@@ -161,7 +161,7 @@ impl Directory {
     }
 
     /// Returns the directory `id` where it was last seen, if it is still there.
-    fn locate(repository_directory: &Path, id: &str) -> Result<Option<Self>> {
+    pub(crate) fn locate(repository_directory: &Path, id: &str) -> Result<Option<Self>> {
         let path = repository_directory
             .join("directories")
             .join(id)
@@ -191,7 +191,7 @@ impl Directory {
     }
 
     /// Links the root and the state to each other. The pointer is in `pointer_directory`.
-    fn save_links(&self, pointer_directory: &Path) -> Result<()> {
+    pub(crate) fn save_links(&self, pointer_directory: &Path) -> Result<()> {
         create_private_directory(&self.get_state_directory())?;
         write_json_file(
             &self.get_state_directory().join(LOCATION_FILE_NAME),
@@ -221,7 +221,7 @@ impl Directory {
         )
     }
 
-    fn load_layout(&self, membership_directory: &Path) -> Result<Option<Layout>> {
+    pub(crate) fn load_layout(&self, membership_directory: &Path) -> Result<Option<Layout>> {
         let Some(membership) =
             read_json_file::<Membership>(&membership_directory.join(MEMBERSHIP_FILE_NAME))?
         else {
@@ -274,53 +274,6 @@ pub(crate) struct ListedLayout {
 }
 
 impl Layout {
-    /// Finds the working directory that contains `start`.
-    pub fn discover(start: &Path) -> Result<Self> {
-        let start = resolve_path(start)?;
-        for root in start.ancestors() {
-            // The end of an interrupted migration may register a nested worktree that has `start`.
-            if migrate_directory(root)? && root != start {
-                return Self::discover(&start);
-            }
-            if let Some(layout) = Self::load(root)? {
-                return Ok(layout);
-            }
-        }
-        Err(Error::NotInitialized(start))
-    }
-
-    /// Loads the working directory whose root is exactly `root`.
-    pub(crate) fn load(root: &Path) -> Result<Option<Self>> {
-        migrate_directory(root)?;
-        let Some(directory) = Directory::find(root)? else {
-            return Ok(None);
-        };
-        let Some(layout) = directory.load_layout(&directory.get_state_directory())? else {
-            return Ok(None);
-        };
-        match Directory::locate(&directory.repository_directory, &directory.id)? {
-            Some(known) if known == directory => {}
-            None => directory.register().and_then(|()| layout.activate())?,
-            // A copy: two directories with one state would record each other's edits as reverted.
-            Some(_) => {
-                let id = compute_digest(&format!("{} {}", directory.id, root.display()));
-                let copy = Directory { id, ..directory };
-                let _lock = acquire_setup_lock(&copy.repository_directory)?;
-                copy.save_links(&root.join(STATE_DIRECTORY_NAME))?;
-                let original = layout.membership;
-                let mut layout = copy.join_thread(layout.thread, &original.first_branch, None)?;
-                layout.membership.original_id = Some(original.id);
-                write_json_file(
-                    &layout.get_thread_directory().join(MEMBERSHIP_FILE_NAME),
-                    &layout.membership,
-                )?;
-                layout.activate()?;
-                return Ok(Some(layout));
-            }
-        }
-        Ok(Some(layout))
-    }
-
     /// Lists the state of every directory of the repository, for every thread that it has been on.
     pub(crate) fn list_all(repository_directory: &Path) -> Result<Vec<ListedLayout>> {
         let mut layouts = Vec::new();
@@ -544,47 +497,6 @@ impl Layout {
 pub(crate) fn acquire_setup_lock(repository_directory: &Path) -> Result<File> {
     create_private_directory(repository_directory)?;
     lock_file(&repository_directory.join("setup.lock"))
-}
-
-pub(crate) fn lock_file(path: &Path) -> Result<File> {
-    let file = open_lock_file(path)?;
-    crate::lock_timeout::lock_file(&file).add_context("lock", path)?;
-    Ok(file)
-}
-
-pub(crate) fn create_private_directory(path: &Path) -> Result<()> {
-    fs::DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(path)
-        .add_context("create", path)
-}
-
-/// Lists the names in `directory`, which need not exist, in order.
-pub(crate) fn list_names(directory: &Path) -> Result<Vec<String>> {
-    if !directory.is_dir() {
-        return Ok(Vec::new());
-    }
-    let entries = fs::read_dir(directory).add_context("list", directory)?;
-    let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-    let mut names: Vec<String> = names
-        .collect::<std::io::Result<_>>()
-        .add_context("list", directory)?;
-    names.sort_unstable();
-    Ok(names)
-}
-
-pub(crate) fn generate_id() -> String {
-    format!("{:016x}", rand::random::<u64>())
-}
-
-fn open_lock_file(path: &Path) -> Result<File> {
-    let mut options = File::options();
-    options
-        .create(true)
-        .append(true)
-        .open(path)
-        .add_context("open", path)
 }
 
 /// Lists where the pointer of `root` may be, in order of precedence.

@@ -19,14 +19,15 @@ use cdg_client::Store;
 use serde::Deserialize;
 
 use crate::digest::compute_digest;
+use crate::disk::STATE_DIRECTORY_NAME;
 use crate::error::{Error, IoContext, Result};
 use crate::git::get_common_directory;
 use crate::json::{decode_json, read_json_file, write_json_file};
 use crate::layout::{
-    Directory, GIT_STATE_DIRECTORY_NAME, MEMBERSHIP_FILE_NAME, Membership, STATE_DIRECTORY_NAME,
-    acquire_setup_lock, create_private_directory, list_names, list_pointer_directories, lock_file,
-    resolve_path,
+    Directory, GIT_STATE_DIRECTORY_NAME, MEMBERSHIP_FILE_NAME, Membership, acquire_setup_lock,
+    list_pointer_directories, resolve_path,
 };
+use crate::state_files::{create_private_directory, list_names, lock_file};
 use crate::threads::LocalThread;
 
 const CONFIG_FILE_NAME: &str = "config.json";

@@ -16,13 +16,12 @@ use rayon::prelude::*;
 use crate::capture::Capture;
 use crate::clock::get_time_ms;
 use crate::disk::index::IndexEntry;
-use crate::disk::is_recordable_path;
+use crate::disk::{STATE_DIRECTORY_NAME, is_recordable_path};
 use crate::error::{Error, IoContext, Result};
 use crate::git::{DETACHED_HEAD, Repository, TreeEntry};
-use crate::layout::{
-    Directory, Layout, STATE_DIRECTORY_NAME, acquire_setup_lock, generate_id, resolve_path,
-};
+use crate::layout::{Directory, Layout, acquire_setup_lock, resolve_path};
 use crate::record::{CheckoutReport, append_import_message};
+use crate::state_files::generate_id;
 use crate::threads::LocalThread;
 use crate::worktree::{Worktree, parse_thread_name};
 

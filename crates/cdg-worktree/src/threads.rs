@@ -9,7 +9,7 @@
 //!   store/
 //! ```
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use cdg_client::sync::{SyncError, SyncReport};
@@ -19,15 +19,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, IoContext, Result};
 use crate::json::{read_json_file, write_json_file};
-use crate::layout::{create_private_directory, generate_id, list_names, lock_file};
-use crate::origins::record_rename;
 use crate::record::{find_first_import, list_git_changes};
+use crate::state_files::{create_private_directory, generate_id, list_names};
 
 pub(crate) const BLOB_DIRECTORY_NAME: &str = "blobs";
 const DESCRIPTION_FILE_NAME: &str = "thread.json";
 const HOST_FILE_NAME: &str = "host.json";
 const TIMELINE_FILE_NAME: &str = "timeline.json";
-const UNCLAIMED_FILE_NAME: &str = "unclaimed";
+pub(crate) const UNCLAIMED_FILE_NAME: &str = "unclaimed";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -41,8 +40,8 @@ struct Description {
 
 #[derive(Clone, PartialEq)]
 pub struct LocalThread {
-    repository_directory: PathBuf,
-    key: String,
+    pub(crate) repository_directory: PathBuf,
+    pub(crate) key: String,
     description: Description,
 }
 
@@ -261,7 +260,7 @@ impl LocalThread {
         self.open_store_at(&directory)
     }
 
-    fn open_store_at(&self, directory: &Path) -> Result<Store> {
+    pub(crate) fn open_store_at(&self, directory: &Path) -> Result<Store> {
         Ok(Store::open_with_shared_blobs(
             directory,
             self.get_name(),
@@ -269,38 +268,7 @@ impl LocalThread {
         )?)
     }
 
-    /// Call this before uploading. The first time, it asks the host, through `download`, for a
-    /// thread of this name. If that one is unrelated, this one takes a free name.
-    pub fn claim_name(&self, download: impl FnOnce(&Store) -> Result<()>) -> Result<Self> {
-        let directory = self.get_directory();
-        let marker = directory.join(UNCLAIMED_FILE_NAME);
-        let reload = || {
-            Ok(Self::load(&self.repository_directory, &self.key)?.unwrap_or_else(|| self.clone()))
-        };
-        if !marker.exists() {
-            return reload();
-        }
-        let probe_directory =
-            tempfile::tempdir_in(&directory).add_context("create a directory in", &directory)?;
-        let remote_store = self.open_store_at(&probe_directory.path().join("store"))?;
-        download(&remote_store)?;
-        let _lock = lock_file(&directory.join("claim.lock"))?;
-        let mut thread = reload()?;
-        if !marker.exists() {
-            return Ok(thread);
-        }
-        if remote_store.get_counts()?.delta_count > 0 {
-            thread.resolve_collision(remote_store)?;
-            thread.open_store()?;
-        }
-        if let Some(old_name) = thread.get_requested_name() {
-            record_rename(&self.repository_directory, old_name, &thread)?;
-        }
-        fs::remove_file(&marker).add_context("remove", &marker)?;
-        Ok(thread)
-    }
-
-    fn resolve_collision(&mut self, remote_store: Store) -> Result<()> {
+    pub(crate) fn resolve_collision(&mut self, remote_store: Store) -> Result<()> {
         let (mut local, mut remote) = (
             Replica::from_store(self.open_store()?, "")?,
             Replica::from_store(remote_store, "")?,

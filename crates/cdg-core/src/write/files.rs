@@ -11,29 +11,13 @@ use cdg_delta::{
 };
 use cdg_graph::DeltaId;
 
+use super::transaction::{PendingText, TreeStatus};
 use crate::tree::{FileState, Tree};
 use crate::unit::OffsetMap;
 use crate::{Document, Error, FileEntry, Result, Source, Transaction, Unit};
 
 /// The greatest length, in Unicode scalar values, to which an edit may grow a text file.
 pub const MAX_FILE_LENGTH: usize = 1 << 28;
-
-pub(super) enum TreeStatus {
-    /// No write has needed the tree yet. Transactions with only messages never load it.
-    Unloaded,
-    Loaded,
-    /// The tree lacks the files of an import in this transaction.
-    Outdated,
-}
-
-/// The splices of this transaction on one file.
-#[derive(Default)]
-pub(super) struct PendingText {
-    bodies: Vec<RunBody>,
-    scalar_count: u32,
-    /// The characters in the merged history and in `bodies`, deleted ones included.
-    character_count: u32,
-}
 
 fn check_path(path: &str) -> Result<()> {
     validate_path(path).map_err(|error| Error::InvalidWrite(error.into()))

@@ -4,7 +4,7 @@ use cdg_delta::limits::{MAX_PARENT_COUNT, MAX_REFERENCE_COUNT};
 use cdg_delta::{ConflictRecord, Operation, RunBody};
 use cdg_graph::{DeltaId, Frontier};
 
-use super::files::TreeStatus;
+use super::transaction::TreeStatus;
 use crate::query::MergeCheck;
 use crate::{Conflict, Error, Result, Source, Transaction, Unit};
 

@@ -14,7 +14,6 @@ use cdg_delta::{
 use cdg_graph::{ActorId, Clock, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::files::{PendingText, TreeStatus};
 use crate::query::MergeCheck;
 use crate::{Document, Error, Redaction, Result, Source, Writer};
 
@@ -510,4 +509,21 @@ impl<'a, S: Source> Transaction<'a, S> {
             self.push_run(marker.into(), Some(self.get_stored_cause(stage[0])));
         }
     }
+}
+
+pub(super) enum TreeStatus {
+    /// No write has needed the tree yet. Transactions with only messages never load it.
+    Unloaded,
+    Loaded,
+    /// The tree lacks the files of an import in this transaction.
+    Outdated,
+}
+
+/// The splices of this transaction on one file.
+#[derive(Default)]
+pub(super) struct PendingText {
+    pub(super) bodies: Vec<RunBody>,
+    pub(super) scalar_count: u32,
+    /// The characters in the merged history and in `bodies`, deleted ones included.
+    pub(super) character_count: u32,
 }

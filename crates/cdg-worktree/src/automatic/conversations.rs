@@ -16,11 +16,10 @@ use crate::error::{IoContext, Result};
 use crate::git::Repository;
 use crate::hooks::Agent;
 use crate::json::{read_json_file, write_json_file};
-use crate::layout::{
-    Layout, LockKind, generate_id, get_repository_directory, list_names, lock_file,
-};
+use crate::layout::{Layout, LockKind, get_repository_directory};
 use crate::lock_timeout::run_with_timeout;
 use crate::setup::init_worktree;
+use crate::state_files::{generate_id, list_names, lock_file};
 
 /// A conversation in the middle of a turn has ended, without a hook, after this long.
 const MAX_TURN_SILENCE: Duration = Duration::from_secs(2 * 60 * 60);

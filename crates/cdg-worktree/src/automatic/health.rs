@@ -12,7 +12,8 @@ use super::{AGENTS, Recording, find_recording};
 
 use crate::error::Result;
 use crate::hooks::{Agent, get_user_directory, read_user_settings};
-use crate::layout::{Layout, list_names};
+use crate::layout::Layout;
+use crate::state_files::list_names;
 use crate::threads::HostStatus;
 
 const MAX_HEADER_BYTES: u64 = 1 << 20;

@@ -23,8 +23,9 @@ use crate::clock::get_time_ms;
 use crate::error::{Error, IoContext, Result};
 use crate::hooks::{Agent, install_user_hooks, uninstall_hooks};
 use crate::json::{read_json_file, write_json_file};
-use crate::layout::{Layout, create_private_directory, get_repository_directory, lock_file};
+use crate::layout::{Layout, get_repository_directory};
 use crate::setup::find_checkout;
+use crate::state_files::{create_private_directory, lock_file};
 use crate::worktree::parse_thread_name;
 
 const SETTINGS_FILE_NAME: &str = "automatic.json";

@@ -16,9 +16,10 @@ pub mod write;
 use rustix::fs::AtFlags;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::layout::STATE_DIRECTORY_NAME;
 use handle::DirectoryHandle;
 use write::WriteError;
+
+pub(crate) const STATE_DIRECTORY_NAME: &str = ".cdg";
 
 /// Starts the name of each temporary file that a checkout creates.
 const TEMPORARY_PREFIX: &str = ".cdg-tmp-";

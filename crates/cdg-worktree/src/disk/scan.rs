@@ -17,10 +17,9 @@ use super::content::FileContent;
 use super::handle::{DirectoryHandle, Fingerprint, Metadata};
 use super::ignore_rules::{IgnoreRules, update_ignore_texts};
 use super::index::{DirectoryRecord, IndexEntry};
-use super::{is_reserved_name, join_path, list_ancestors};
+use super::{STATE_DIRECTORY_NAME, is_reserved_name, join_path, list_ancestors};
 use crate::clock::get_time_ms;
 use crate::error::{IoContext, Result};
-use crate::layout::STATE_DIRECTORY_NAME;
 
 /// About 1,500 files. Starting a thread for fewer costs a hook more than it saves.
 const INDEX_BYTES_PER_THREAD: usize = 100_000;

@@ -12,8 +12,9 @@ use super::keystrokes::Change;
 use crate::diff::Replacement;
 use crate::digest::compute_digest;
 use crate::error::{IoContext, Result};
-use crate::layout::{Layout, create_private_directory};
+use crate::layout::Layout;
 use crate::record::{Cause, FileUpdate};
+use crate::state_files::create_private_directory;
 
 /// Saves share one `system` message for each interval of this length.
 const MESSAGE_INTERVAL_MS: u64 = 15 * 60 * 1000;

@@ -19,9 +19,8 @@ use super::{Recorder, Timeouts, find_first_import, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::index::IndexEntry;
-use crate::disk::{is_recordable_path, join_path};
+use crate::disk::{STATE_DIRECTORY_NAME, is_recordable_path, join_path};
 use crate::error::{Error, IoContext, Result};
-use crate::layout::STATE_DIRECTORY_NAME;
 use crate::lineage::{has_own_line_count, is_unrelated, measure_distance};
 
 const CHECKPOINT_KEY: &str = "checkpoint";

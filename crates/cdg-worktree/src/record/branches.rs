@@ -23,8 +23,8 @@ use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
-use crate::layout::generate_id;
 use crate::lineage::{is_intermediate, measure_distance};
+use crate::state_files::generate_id;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BranchState {

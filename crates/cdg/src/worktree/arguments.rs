@@ -7,6 +7,8 @@ use cdg_graph::{DeltaId, Frontier};
 use cdg_worktree::{Worktree, is_within_path};
 use serde::Serialize;
 
+use super::output::FormatArguments;
+
 #[derive(clap::Args)]
 pub struct LinkArguments {
     /// Base URL of the viewer in printed links
@@ -223,4 +225,21 @@ pub fn locate_offset<'a>(lines: &[Line<'a>], offset: u64) -> (Line<'a>, u64) {
         text: "",
     });
     (line, offset.saturating_sub(line.offset) + 1)
+}
+
+#[derive(clap::Args)]
+pub struct BlameArguments {
+    /// Lines and columns count from 1. A line without a column means its newest character
+    #[arg(value_name = "FILE[:LINE[:COLUMN]]")]
+    pub location: String,
+    /// Blame this version instead of the file on disk
+    #[arg(short, long)]
+    pub revision: Option<String>,
+    /// The project whose threads wrote the committed text [default: that of the thread, of `cdg enable`, or the name of the remote]
+    #[arg(long, env = "CDG_PROJECT")]
+    pub project: Option<String>,
+    #[command(flatten)]
+    pub links: LinkArguments,
+    #[command(flatten)]
+    pub format: FormatArguments,
 }

@@ -15,30 +15,13 @@ use cdg_worktree::{OtherThreads, PendingInputs, TracedSpan, Worktree, read_with_
 use serde::Serialize;
 use serde_json::json;
 
-use super::arguments::{Line, LinkArguments, Location, list_lines};
+use super::arguments::{BlameArguments, Line, Location, list_lines};
 use super::git_blame::{
     ImportTracer, IndexedMessages, is_from_git, list_message_chain, run_clone_blame,
 };
 use super::git_history::GitCheckout;
 use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
-use super::output::{FormatArguments, Printer, Style, escape_controls, format_time, truncate_text};
-
-#[derive(clap::Args)]
-pub struct BlameArguments {
-    /// Lines and columns count from 1. A line without a column means its newest character
-    #[arg(value_name = "FILE[:LINE[:COLUMN]]")]
-    pub location: String,
-    /// Blame this version instead of the file on disk
-    #[arg(short, long)]
-    pub revision: Option<String>,
-    /// The project whose threads wrote the committed text [default: that of the thread, of `cdg enable`, or the name of the remote]
-    #[arg(long, env = "CDG_PROJECT")]
-    pub project: Option<String>,
-    #[command(flatten)]
-    pub links: LinkArguments,
-    #[command(flatten)]
-    pub format: FormatArguments,
-}
+use super::output::{Printer, Style, escape_controls, format_time, truncate_text};
 
 /// Why a delta was written. Only the first three fields are known if its thread is not on this disk.
 #[derive(Serialize)]

@@ -18,8 +18,7 @@ use cdg_web::{GitTextLinks, IndexResult, Link, ProjectIndex};
 use cdg_worktree::{TracedSpan, Worktree, find_last_commit, find_project};
 use serde_json::{Value, json};
 
-use super::arguments::{Line, Location, list_lines};
-use super::blame::BlameArguments;
+use super::arguments::{BlameArguments, Line, Location, list_lines};
 use super::git_history::{
     Finding, GitCheckout, GitFile, HistoryTracer, list_positions, map_to_old_text,
 };

@@ -54,7 +54,7 @@ pub enum Command {
     /// Show the thread, unsynced deltas, conflicts and capture warnings
     Status(status::StatusArguments),
     /// Trace a character, or each line of a file, to the message that caused it
-    Blame(blame::BlameArguments),
+    Blame(arguments::BlameArguments),
     /// List messages, newest first, with the files that each changed
     Log(log::LogArguments),
     /// Show a message with its edits, or a file at a version

@@ -1,0 +1,59 @@
+//! Finds the working directory of a path, and migrates or registers it.
+
+use std::path::Path;
+
+use crate::digest::compute_digest;
+use crate::disk::STATE_DIRECTORY_NAME;
+use crate::error::{Error, Result};
+use crate::json::write_json_file;
+use crate::layout::{Directory, Layout, MEMBERSHIP_FILE_NAME, acquire_setup_lock, resolve_path};
+use crate::migration::migrate_directory;
+
+impl Layout {
+    /// Finds the working directory that contains `start`.
+    pub fn discover(start: &Path) -> Result<Self> {
+        let start = resolve_path(start)?;
+        for root in start.ancestors() {
+            // The end of an interrupted migration may register a nested worktree that has `start`.
+            if migrate_directory(root)? && root != start {
+                return Self::discover(&start);
+            }
+            if let Some(layout) = Self::load(root)? {
+                return Ok(layout);
+            }
+        }
+        Err(Error::NotInitialized(start))
+    }
+
+    /// Loads the working directory whose root is exactly `root`.
+    pub(crate) fn load(root: &Path) -> Result<Option<Self>> {
+        migrate_directory(root)?;
+        let Some(directory) = Directory::find(root)? else {
+            return Ok(None);
+        };
+        let Some(layout) = directory.load_layout(&directory.get_state_directory())? else {
+            return Ok(None);
+        };
+        match Directory::locate(&directory.repository_directory, &directory.id)? {
+            Some(known) if known == directory => {}
+            None => directory.register().and_then(|()| layout.activate())?,
+            // A copy: two directories with one state would record each other's edits as reverted.
+            Some(_) => {
+                let id = compute_digest(&format!("{} {}", directory.id, root.display()));
+                let copy = Directory { id, ..directory };
+                let _lock = acquire_setup_lock(&copy.repository_directory)?;
+                copy.save_links(&root.join(STATE_DIRECTORY_NAME))?;
+                let original = layout.membership;
+                let mut layout = copy.join_thread(layout.thread, &original.first_branch, None)?;
+                layout.membership.original_id = Some(original.id);
+                write_json_file(
+                    &layout.get_thread_directory().join(MEMBERSHIP_FILE_NAME),
+                    &layout.membership,
+                )?;
+                layout.activate()?;
+                return Ok(Some(layout));
+            }
+        }
+        Ok(Some(layout))
+    }
+}

@@ -1,0 +1,43 @@
+//! Claims a new thread's name on the cluster, or takes a free one after a collision.
+
+use std::fs;
+
+use cdg_client::Store;
+
+use crate::error::{IoContext, Result};
+use crate::origins::record_rename;
+use crate::state_files::lock_file;
+use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
+
+impl LocalThread {
+    /// Call this before uploading. The first time, it asks the host, through `download`, for a
+    /// thread of this name. If that one is unrelated, this one takes a free name.
+    pub fn claim_name(&self, download: impl FnOnce(&Store) -> Result<()>) -> Result<Self> {
+        let directory = self.get_directory();
+        let marker = directory.join(UNCLAIMED_FILE_NAME);
+        let reload = || {
+            Ok(Self::load(&self.repository_directory, &self.key)?.unwrap_or_else(|| self.clone()))
+        };
+        if !marker.exists() {
+            return reload();
+        }
+        let probe_directory =
+            tempfile::tempdir_in(&directory).add_context("create a directory in", &directory)?;
+        let remote_store = self.open_store_at(&probe_directory.path().join("store"))?;
+        download(&remote_store)?;
+        let _lock = lock_file(&directory.join("claim.lock"))?;
+        let mut thread = reload()?;
+        if !marker.exists() {
+            return Ok(thread);
+        }
+        if remote_store.get_counts()?.delta_count > 0 {
+            thread.resolve_collision(remote_store)?;
+            thread.open_store()?;
+        }
+        if let Some(old_name) = thread.get_requested_name() {
+            record_rename(&self.repository_directory, old_name, &thread)?;
+        }
+        fs::remove_file(&marker).add_context("remove", &marker)?;
+        Ok(thread)
+    }
+}
