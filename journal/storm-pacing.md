@@ -102,3 +102,10 @@ likely limit is the replication connection's congestion window, about 1 MB, over
 - Pacing the uploads would be enough. It moves the wait out of the replication connection only if that connection gets its
   bandwidth.
 - A node's link is one first-in, first-out queue, so any connection can measure it.
+
+## Long storms
+
+The window was tuned on storms of 2 s. In the 30 s of `mixed`, live p99 was 90 to 190 ms in each second after the uploads. A log of the
+probes showed why: sockets still held downloads when the window was drained, so "unloaded" probes took 5 to 10 ms more, that became the
+baseline, and the window grew to 15 to 40 MB. The baseline now rises during downloads only as fast as clocks diverge. In one run, live
+p99 was then 62 to 139 ms, and rejoin 33.4 s against 32.8 and 33.6.

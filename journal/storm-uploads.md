@@ -79,3 +79,18 @@ external IDs are each within about 1 MB of their entropy.
 Every relayed download had 256 KiB of credit, its share of the host's 48 MiB, although it leaves through another link. At a loaded round
 trip of 25 ms that is 10 MB/s. A relayed download now counts as a sixth. With that and the slots, one run rejoined in 13.3 s, against 14.7 and
 25.3 s on other machines before.
+
+On another set, the host of that run could send only 180 MB/s, and it supplied all eleven other nodes: rejoin took 20.8 s. Members now relay
+from a follower, so the host sends two copies.
+
+## Relayed uploads
+
+The clients of the tables above showed no cost of relaying. With 300 real replicas and one slow follower, the host had committed its
+direct uploads after 3 s, and the last acknowledgements came after 5.7, 7.2 and 8.2 s. A relay forwards all its uploads on one
+connection, which competes with a hundred of its own downloads; that cause was inferred, not observed on the socket. A nearby client with 10,000 or more
+unacknowledged deltas now waits up to 250 ms for a connection to the host.
+
+## Site nodes
+
+Three site nodes got about 150, 110 and 40 clients, because a new client keeps the connection that answers first. The first was idle
+after 20 s, and rejoin took 70 s. Clients now map the host's sources to their site nodes, so the host's balancing applies to those.
