@@ -34,7 +34,7 @@ small files, which have no snapshots.
 ## A live replica
 
 One writer's 5M saves in one file raised a document with an in-memory source from 39 to 56 MiB. Fifty writers that take turns after every
-save reached 422 MiB after 1M saves, because each save adds a segment, a label, a record and a stretch. That is not solved.
+save reached 422 MiB after 1M saves, because each save adds a segment, a label, a record and a stretch. [paged-index.md](paged-index.md) continues.
 
 The same test found a cliff. Stretches stay in memory after a spill, so once they alone exceeded the file's share, every read spilled
 again, and progress stopped at 2.25M saves. The share now counts only growth since the last spill, and 5M saves take 23 s

@@ -1,0 +1,44 @@
+# The index under the memory budget
+
+**Problem.** Fifty writers that take turns make every save a merge. Each one added a segment, two label nodes, a group, a record and often a
+stretch, and no budget covered them: 1.5 to 2.1 GiB after 5M saves.
+
+**Method.** `cdg-bench live-replica`, with a real store. Peak resident memory.
+
+## Options
+
+| Design | Outcome |
+| --- | --- |
+| Drop the structure before a critical version, as Eg-walker does | Not built. One unmerged fork means that there is none, and old versions must stay readable. |
+| Lists in a mapped temporary file | Not built. It writes the whole 1 GiB, and the checkpoint stays that large. |
+| Compressed pages in memory (24e7125) | 25 bytes a save, and each checkpoint copies them all: 379 MiB after 2M saves, and rising. |
+| **Compressed pages in the checkpoint's blocks** | Chosen. A new checkpoint shares the old blocks, and the heap levels at 120 MiB. |
+
+A list keeps its latest items in one buffer, so a thread that never exceeds the budget or saves a checkpoint pays one subtraction for an access.
+
+## Each further change
+
+| Change | Before | After |
+| --- | --- | --- |
+| A file that four reads have extended gets the budget of cached files, not that of a storm: one writer | 198 MiB | 171 MiB |
+| Evictions of a few small files are encoded on the calling thread: fifty writers, 2M saves | 235 MiB | 184 MiB |
+| A stretch may touch one more leaf for each 4,096 stretches of its file, so their number grows with a square root | not measured alone | |
+
+I first blamed the gap between heap and resident memory on huge pages and the purge delay. Neither setting mattered. It was the heaps of 32
+pool threads.
+
+## Result
+
+5M saves on an idle VM, one run each, at 2909940. MiB.
+
+| Writers, files | After 2.5M | After 5M | After reading every file | After a hash of all provenance |
+| --- | --- | --- | --- | --- |
+| 1, 200 | 141 | 162 | 162 | 230 |
+| 50, 1 | 147 | 152 | 152 | 355 |
+| 50, 200 | 209 | 213 | 360 | 504 |
+
+Memory is level, but above the 150 MiB target. **A read that needs records from the whole history still decodes all their pages**, because it
+holds references into them until it ends. Trimming after every file would make a thread of ten times the size decode its labels once for each file.
+
+The price is one new failure. Ancestry queries cannot return an error, so a page that the disk fails to return after the checkpoint was
+verified aborts the process, as a failed read from swap does.
