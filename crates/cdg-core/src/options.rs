@@ -2,8 +2,8 @@
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// The memory budget of all caches and of the runs that wait for their merge. The most recently
-    /// used file and chunk stay even if they are larger.
+    /// The memory budget of all caches, of the index's old pages and of the runs that wait for their merge.
+    /// The most recently used file and chunk stay even if they are larger.
     pub memory_budget_bytes: usize,
     /// Whether files are merged on the global `rayon` pool.
     pub is_parallel: bool,
