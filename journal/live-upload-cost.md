@@ -16,3 +16,45 @@ message has some.
 
 The node thread collects changed threads in a hash map in place of an ordered one, whose searches were about 4% of its
 samples. That change was not measured by itself.
+
+## Where the time goes
+
+Idle machine, TLS, `--mode zipf` at 1.25M deltas/s, 6 cores for each of three nodes. CPU is in µs for each upload, over all nodes. One run each.
+
+| Mean interval between turns, µs: client workers, node thread, peer workers | Client | Node | Peer | Log | Flush, compaction, joins | Total | p50 / p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| none, 200, none (before) | 58 | 23 | 9.2 | 3.7 | 25 | 119 | 9.6 / 33; generator lag 15 |
+| 250, 200, none | 55 | 22 | 9.7 | 3.6 | 22 | 112 | 8.4 / 27 |
+| 250, 400, none | 54 | 22 | 7.9 | 3.3 | 21 | 108 | 9.9 / 26 |
+| The same with huge pages; 40 MiB more | 51 | 19 | 9.4 | 3.5 | 21 | 105 | 7.0 / 20 |
+| **500, 500, 250 (chosen)** | 48 | 19 | 7.5 | 3.1 | 21 | 98 | 9.0 / 19 |
+| 250, 400, none, at 2.5M deltas/s | 37 | 12 | 2.5 | 1.2 | 16 | 69 | 47 / 1,147; generator lag 1,098 |
+
+The workers of a runtime share one rate, and sleep for their turn before they park. That is cheaper than being woken for each socket. Pacing applies only
+from 1,000 connections, so that storms and sequential syncs do not wait. On VMs, whose turns were already longer, it changed CPU by under 5%.
+Huge pages stay off because of their stalls in storms. At 2.5M deltas/s the nodes kept up while the generator's 14 cores did not, and clients merged
+a third of the saves into other uploads, so that row understates the cost.
+
+A node still peaked at about 650 MiB in these runs, against 500 in format 1, although uploads that every session has received no longer enter the entry cache.
+The connection attempts after the start were sessions moving from relays to their hosts; with more time to connect there are almost none.
+
+## The floor
+
+An upload that is not batched needs one read and two writes on client sockets, each with a TLS record, two appends and two responses in Raft, three copies in logs and
+three in segments. Peer packets and log syncs are shared by a turn. An estimate, from a profile of `mixed` on a loaded machine and from the table:
+
+| Work | µs |
+| --- | --- |
+| Three system calls; on loopback, a write also runs the receiver's TCP | 20 |
+| Three TLS records | 5 |
+| Peer links and log | 10 |
+| Flushing three copies | 8 |
+
+That is 43 µs before any validation, Raft, compaction or joining, so 60 would leave them 17; they take about 55 with the runtime's overhead. No function in the rest has more than
+a few percent. The largest on the node thread is the allocator's first access to a block, which points to cache misses.
+
+`mixed` took 170 µs on five 8-core VMs. Its uploads are larger, so it adds validation and compression (9% of a node's samples), joining (13%) and the
+handshakes and relays of one-shot syncs (8%).
+
+Several node threads were not built. The one thread was 64 to 85% busy in the last two rows, so it is the next limit. But on one machine the generator saturates first, and
+on VMs the network does, and splitting the thread would not lower the CPU for each upload.
