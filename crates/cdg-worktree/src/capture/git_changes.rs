@@ -276,7 +276,7 @@ impl<'a> Evidence<'a> {
                 .filter(|object| !is_edit(*object))
                 .find_map(|object| created_files.get(object))
         };
-        let mut edits = Vec::new();
+        let (mut edits, mut removed_entries) = (Vec::new(), Vec::new());
         for (change, object) in undecided {
             if object
                 .zip(known_objects.get(&change.path))
@@ -292,7 +292,14 @@ impl<'a> Evidence<'a> {
                 });
             } else if self.has_new_state && change.content.is_some() {
                 edits.push(change);
+            } else if change.content.is_none() {
+                removed_entries.extend(self.checked_out_entries.get(&change.path).cloned());
             }
+        }
+        // These files were removed, or edited and renamed, after a checkout wrote them.
+        let contents = self.repository.read_files(&removed_entries)?;
+        for (TreeEntry { path, .. }, content) in removed_entries.into_iter().zip(contents) {
+            files.extend(content.is_some().then_some(FileChange { path, content }));
         }
         files.append(&mut self.find_sources(&edits)?);
         let matches_head = files.iter().all(|file| {

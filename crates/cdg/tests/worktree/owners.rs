@@ -503,6 +503,7 @@ fn a_rename_does_not_hide_that_git_restored_the_file() {
     let (_cluster, origin) = create_origin();
     for (index, script) in [
         "git restore tax.py; mv tax.py old.py",
+        "git merge -q origin/topic; echo later >> notes.txt; mv notes.txt old.txt",
         "git restore tax.py; mv tax.py old.py; echo 'import old' > tax.py",
         "git checkout -q origin/topic -- notes.txt; mv notes.txt old.txt",
     ]
