@@ -481,6 +481,7 @@ impl SyncClient {
             self.transport.progress_ms = self.transport.now_ms;
         }
         session.set_subscribed(self.live_until.is_some());
+        self.requests.record_unacknowledged(store)?;
         self.requests.send_barrier(&mut session.socket);
         session.send_blob_requests(self.transport.now_ms, store)?;
         if let Some(refusal) = session.uploader.get_write_refusal() {

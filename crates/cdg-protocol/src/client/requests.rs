@@ -194,6 +194,22 @@ impl SyncRequests {
         }
     }
 
+    /// Lists the deltas that each new request waits for. This must precede its barrier, because their
+    /// acknowledgement can arrive in the turn that opens the session.
+    pub fn record_unacknowledged(
+        &mut self,
+        store: &mut dyn ReplicaStore,
+    ) -> Result<(), StoreError> {
+        for request in &mut self.pending {
+            if request.unacknowledged.is_none() {
+                let ranges = request.unacknowledged.insert(store.list_unacknowledged()?);
+                request.needs_later_barrier |=
+                    !ranges.is_empty() && !store.read_unacknowledged_redactions(&|_| 0)?.is_empty();
+            }
+        }
+        Ok(())
+    }
+
     /// Sends one barrier for all requests that lack one.
     pub fn send_barrier(&mut self, socket: &mut Socket) {
         if self.pending.iter().any(|request| !request.is_barrier_sent) {
@@ -237,10 +253,6 @@ impl SyncRequests {
             .collect();
         let now_ms = transport.now_ms;
         for request in &mut self.pending {
-            if request.unacknowledged.is_none() && !ranges.is_empty() {
-                request.needs_later_barrier |=
-                    !store.read_unacknowledged_redactions(&|_| 0)?.is_empty();
-            }
             let unacknowledged = request.unacknowledged.get_or_insert_with(|| ranges.clone());
             let is_acknowledged = |range: &mut DeltaRange| {
                 starts

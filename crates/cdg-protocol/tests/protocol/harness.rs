@@ -48,6 +48,8 @@ pub struct Node {
 pub struct Replica {
     pub client: SyncClient,
     pub store: MemoryStore,
+    /// While paused, it takes no turn, and its input accumulates.
+    pub is_paused: bool,
     results: BTreeMap<u64, Result<SyncReport, SyncError>>,
 }
 
@@ -201,6 +203,7 @@ impl World {
         self.replicas.push(Replica {
             client,
             store,
+            is_paused: false,
             results: BTreeMap::new(),
         });
         self.replicas.len() - 1
@@ -277,6 +280,9 @@ impl World {
     }
 
     pub fn advance_replica(&mut self, index: usize) {
+        if self.replicas[index].is_paused {
+            return;
+        }
         for _ in 0..1000 {
             let Replica { client, store, .. } = &mut self.replicas[index];
             client.advance(self.now_ms, store);

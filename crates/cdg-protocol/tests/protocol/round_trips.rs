@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use cdg_delta::{FileMode, Operation, RunBody};
 use cdg_protocol::UploaderRecord;
 use cdg_protocol::client::{Cause, MemoryStore, SyncError};
+use cdg_protocol::store::ShardReader;
 
-use crate::harness::{SYNC_TIMEOUT_MS, THREAD, World};
+use crate::harness::{SHARD_COUNT, SYNC_TIMEOUT_MS, THREAD, World};
 use crate::writer::Writer;
 
 /// Returns a new client on a store that has synced before, and the writer of that store.
@@ -128,4 +130,51 @@ fn fetch_from_an_unreachable_follower_takes_the_route_of_its_session() {
     }
     assert_eq!(world.get_metrics().delegation_count, 2);
     world.assert_convergence();
+}
+
+fn has_stored_bytes(world: &mut World, bytes: &[u8]) -> bool {
+    let (shards, mut is_found) = (&mut world.nodes[world.leader].shards, false);
+    for shard in 0..SHARD_COUNT {
+        let mut search_value = |_: &[u8], value: Bytes| {
+            is_found |= value.windows(bytes.len()).any(|window| window == bytes);
+            true
+        };
+        shards
+            .scan(shard, &[], &[u8::MAX], &mut search_value)
+            .unwrap();
+    }
+    is_found
+}
+
+#[test]
+fn sync_waits_for_its_blob_erasure_if_the_replies_to_its_first_flight_arrive_together() {
+    const SECRET: &[u8] = b"k3Zq8VwN5tXb1LrY";
+    for pause_ms in (0..60).step_by(4) {
+        let mut world = create_single_address_world();
+        let (author, mut writer) = restart_synced_replica(&mut world);
+        let blob = world.replicas[author].store.insert_blob(SECRET.into());
+        let operation = Operation::CreateFile {
+            path: "a".into(),
+            mode: FileMode::Regular,
+            blob: Some(blob),
+        };
+        world.save_run(author, writer.write_run(operation, RunBody::default()));
+        world.sync_replica(author).unwrap();
+        assert!(has_stored_bytes(&mut world, SECRET));
+
+        let replica = world.copy_replica(author);
+        world.save_run(replica, Writer::new(9).write_redaction(&[], &[blob]));
+        world.job_duration_ms = 10;
+        let request = world.start_sync(replica);
+        world.advance_time(1);
+        world.replicas[replica].is_paused = true;
+        world.advance_time(pause_ms);
+        world.replicas[replica].is_paused = false;
+        world.advance_replica(replica);
+        world.finish_sync(replica, request).unwrap();
+        assert!(
+            !has_stored_bytes(&mut world, SECRET),
+            "pause_ms is {pause_ms}"
+        );
+    }
 }
