@@ -23,6 +23,14 @@ fn start_cluster(directory: &Path) -> Cluster {
     Cluster::start_with(BINARY, options).unwrap()
 }
 
+/// Replaces the cluster in `directory` by its backup.
+fn restore_backup(directory: &Path) {
+    fs::rename(directory.join("cluster"), directory.join("previous")).unwrap();
+    let arguments = "cluster restore --backup backup --previous-dir previous --output-dir cluster --node 127.0.0.1:10";
+    let mut command = Command::new(BINARY);
+    run_command(command.args(arguments.split(' ')).current_dir(directory)).unwrap();
+}
+
 #[test]
 fn released_formats_open_and_sync() {
     for entry in fs::read_dir(FIXTURES).unwrap() {
@@ -43,6 +51,15 @@ fn released_formats_open_and_sync() {
         assert_eq!(new_replica.get_state_hash(), expected["saved"]);
         let report = run_json_command(create_command("verify", &store).arg("--json")).unwrap();
         assert_eq!(report["hash"], expected["saved"]["hash"]);
+
+        if fixture.path().join("backup").exists() {
+            drop(cluster);
+            restore_backup(fixture.path());
+            let cluster = start_cluster(fixture.path());
+            let mut restored = cluster.start_replica("restored", THREAD).unwrap();
+            restored.sync();
+            assert_eq!(restored.get_state_hash(), expected["acknowledged"]);
+        }
     }
 }
 
@@ -61,9 +78,7 @@ fn check_store_copies(archive: &Path, store_names: [&str; 4], should_restore: bo
             .arg(archive),
     );
     if should_restore {
-        run_in_fixture(Command::new("mv").args(["cluster", "previous"]));
-        let arguments = "cluster restore --backup backup --previous-dir previous --output-dir cluster --node 127.0.0.1:10";
-        run_in_fixture(Command::new(BINARY).args(arguments.split(' ')));
+        restore_backup(fixture.path());
     }
     let cluster = start_cluster(fixture.path());
     let endpoint = Endpoint {
@@ -141,7 +156,10 @@ fn write_fixture() {
     replica.create_file("\u{feff}n=1 😀\r\n");
     let keystrokes: Value = (0..2000).map(|offset| json!([offset, 0, "k"])).collect();
     for (method, parameters) in [
-        ("extend_message", json!({"message": prompt, "text": "."})),
+        (
+            "extend_message",
+            json!({"message": prompt, "text": ".".repeat(2000)}),
+        ),
         (
             "add_comment",
             json!({"path": PATH, "offset": 1, "length": 3, "text": "note"}),
@@ -164,17 +182,26 @@ fn write_fixture() {
         replica.request(method, parameters);
     }
     replica.sync();
+    let create_backup = || {
+        let mut command = Command::new(BINARY);
+        cluster.get_endpoint().apply_to(&mut command);
+        run_command(command.arg("backup").arg(directory.join("backup"))).unwrap();
+    };
+    create_backup();
     // A clean stop leaves the history in segments, and the kill leaves the last delta in the log.
     cluster.stop_node(0).unwrap();
     cluster.restart_node(0).unwrap();
     replica.splice_text(0, 1, "acknowledged");
     replica.sync();
     let acknowledged = replica.get_state_hash();
+    // The second generation stores only the changes of its pages.
+    create_backup();
     cluster.kill_node(0).unwrap();
     replica.splice_text(0, 0, "saved ");
     let expected = json!({"acknowledged": acknowledged, "saved": replica.get_state_hash()});
     replica.close().unwrap();
     fs::write(directory.join("expected.json"), format!("{expected:#}\n")).unwrap();
+    fs::write(directory.join(".gitattributes"), "* -text\n").unwrap();
     fs::remove_file(cluster.get_node(0).log_file).unwrap();
     fs::remove_file(directory.join("cluster/cluster.json")).unwrap();
 }
