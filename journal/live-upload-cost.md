@@ -58,3 +58,15 @@ handshakes and relays of one-shot syncs (8%).
 
 Several node threads were not built. The one thread was 64 to 85% busy in the last two rows, so it is the next limit. But on one machine the generator saturates first, and
 on VMs the network does, and splitting the thread would not lower the CPU for each upload.
+
+## Still behind format 1
+
+Three nodes and the generator on one 8-core VM, in plaintext, alternating with format 1. The new build had no link-time optimization, and its generator had extra logging,
+so these runs overstate the difference. They do not show that the regression is gone.
+
+| Measure | Now | Format 1 |
+| --- | --- | --- |
+| `zipf` at scale 0.25: p99, ms; nearly all of it generator lag | 3,178, 105, 2,720 | 85, 12, 24 |
+| Its CPU in the generator; in the nodes, s | 43 to 49; 109 to 130 | 33 to 41; 107 to 117 |
+| `one-thread` with 10 replicas: acknowledged of 50,000 uploads/s | 25,200, 26,900, 27,400 | 39,100, 41,400, 37,700 |
+| The same with 16 replicas | 31,600, 32,800, 24,900 | 38,500, 42,800, 38,200 |

@@ -62,7 +62,7 @@ struct Parameters {
     #[serde(flatten)]
     size: SizeArguments,
     /// The traffic at scale 1
-    #[arg(long, value_enum, default_value_t = Mode::Mixed)]
+    #[arg(long, value_enum, default_value_t = Mode::Zipf)]
     mode: Mode,
     /// Number of threads [default: by mode and scale]
     #[arg(long)]
