@@ -36,9 +36,9 @@ pub use memory::MemorySource;
 pub use options::Options;
 pub use query::{
     BlameOrigin, BlameSpan, ChangeSpan, CharacterPosition, CharacterSpan, CharacterTrace, Comment,
-    Conflict, ConflictDetail, ConflictKind, ConflictSide, FileDiff, FileReader, HistoryFilter,
-    MarkedText, Message, MessageEdit, Occurrences, OriginSpan, Redaction, SearchGap, SearchedBlobs,
-    StateHash, TextBounds, Timeline,
+    Conflict, ConflictDetail, ConflictKind, ConflictPaths, ConflictSide, FileDiff, FileReader,
+    HistoryFilter, MarkedText, Message, MessageEdit, Occurrences, OriginSpan, Redaction, SearchGap,
+    SearchedBlobs, StateHash, TextBounds, Timeline,
 };
 pub use source::Source;
 pub use tree::FileEntry;

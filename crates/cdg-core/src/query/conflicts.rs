@@ -50,6 +50,14 @@ pub struct Conflict {
     pub deltas: Frontier,
 }
 
+/// The result of [`Document::check_paths`]. All other paths have no conflict.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ConflictPaths {
+    pub conflicted: BTreeSet<Arc<str>>,
+    /// Their conflicts depend on keystroke times in the pending transcript of a chunk of version 2.
+    pub unchecked: BTreeSet<Arc<str>>,
+}
+
 /// The conflicts and the duplicate changes between the two versions of a merge.
 pub(crate) struct MergeCheck {
     /// The target and the source.
@@ -357,19 +365,26 @@ impl<S: Source> Document<S> {
         Ok(conflicts)
     }
 
-    /// Lists the paths that have a conflict and that `is_selected`.
-    ///
-    /// It needs no transcript. Keystrokes whose times are not stored, which takes a files part of chunk
-    /// version 2, count as conflicting.
+    /// Lists the paths that are known to have a conflict and that `is_selected`.
     pub fn list_conflicted_paths(
         &mut self,
         version: &[DeltaId],
         is_selected: impl Fn(&str) -> bool,
     ) -> Result<BTreeSet<Arc<str>>> {
+        Ok(self.check_paths(version, is_selected)?.conflicted)
+    }
+
+    /// Checks the paths that `is_selected` for conflicts. It needs no transcript.
+    pub fn check_paths(
+        &mut self,
+        version: &[DeltaId],
+        is_selected: impl Fn(&str) -> bool,
+    ) -> Result<ConflictPaths> {
         let clock = self.check_out(version)?;
         let (conflicts, mut states) = self.list_conflict_candidates(clock, None, is_selected);
-        let mut paths = BTreeSet::from_iter(conflicts.into_iter().map(|conflict| conflict.path));
-        states.retain(|state| !paths.contains(&state.entry.path));
+        let mut paths = ConflictPaths::default();
+        (paths.conflicted).extend(conflicts.into_iter().map(|conflict| conflict.path));
+        states.retain(|state| !paths.conflicted.contains(&state.entry.path));
         if states.is_empty() {
             return Ok(paths);
         }
@@ -391,8 +406,13 @@ impl<S: Source> Document<S> {
             }
         }
         self.save_file_index(&stored, version);
-        states.retain(|state| stored.get_entry(state.entry.file) != Some(false));
-        paths.extend(states.into_iter().map(|state| state.entry.path));
+        for FileState { entry, .. } in states {
+            match stored.get_entry(entry.file) {
+                Some(true) => paths.conflicted.insert(entry.path),
+                Some(false) => continue,
+                None => paths.unchecked.insert(entry.path),
+            };
+        }
         Ok(paths)
     }
 

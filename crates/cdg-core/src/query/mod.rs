@@ -22,7 +22,7 @@ pub use blame::{BlameOrigin, BlameSpan, ChangeSpan};
 pub use characters::{CharacterPosition, CharacterSpan, CharacterTrace};
 pub use comments::Comment;
 pub(crate) use conflicts::MergeCheck;
-pub use conflicts::{Conflict, ConflictKind};
+pub use conflicts::{Conflict, ConflictKind, ConflictPaths};
 pub use diff::FileDiff;
 pub use files::{FileReader, OriginSpan};
 pub use history::HistoryFilter;

@@ -149,15 +149,15 @@ pub fn run_resolve(arguments: ResolveArguments) -> Result<()> {
         })
 }
 
-/// Returns the head, and its conflicted paths within `paths`.
+/// Returns the head, and its paths within `paths` that have or may have a conflict.
 fn list_conflicted_paths(
     worktree: &mut Worktree,
     paths: &[PathBuf],
 ) -> Result<(Frontier, Vec<String>)> {
     let (filter, head) = (PathFilter::new(worktree, paths)?, worktree.get_head()?);
-    let paths =
-        (worktree.get_document()).list_conflicted_paths(&head, |path| filter.matches_path(path))?;
-    Ok((head, paths.iter().map(ToString::to_string).collect()))
+    let paths = (worktree.get_document()).check_paths(&head, |path| filter.matches_path(path))?;
+    let paths = paths.conflicted.union(&paths.unchecked);
+    Ok((head, paths.map(ToString::to_string).collect()))
 }
 
 pub fn describe_conflicts(

@@ -1,5 +1,6 @@
 //! `cdg status`.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -46,7 +47,9 @@ struct Status {
     unsynced_threads: Vec<String>,
     watching: bool,
     unmerged_branches: Vec<Arc<str>>,
-    conflicted_paths: Vec<String>,
+    conflicted_paths: BTreeSet<Arc<str>>,
+    /// Files whose conflicts depend on a pending transcript.
+    unchecked_paths: BTreeSet<Arc<str>>,
     pending_paths: Vec<String>,
     /// Untracked files that predate the thread.
     unrecorded_paths: Vec<String>,
@@ -78,7 +81,7 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
     };
     let layout = worktree.get_layout().clone();
     let version = worktree.get_recorded_head()?;
-    let conflicted_paths = worktree.list_conflicted_paths()?;
+    let paths = worktree.get_document().check_paths(&version, |_| true)?;
     let unmerged_branches = worktree.get_document().list_unmerged_branches(&version)?;
     let commit = worktree.find_last_commit(&version)?;
     let unsynced = LocalThread::list_unsynced(layout.get_repository_directory())?;
@@ -104,7 +107,8 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
             .collect(),
         watching: layout.is_watched()?,
         unmerged_branches,
-        conflicted_paths,
+        conflicted_paths: paths.conflicted,
+        unchecked_paths: paths.unchecked,
         pending_paths: worktree.list_spooled_paths()?,
         unrecorded_paths: worktree.list_preexisting_paths()?,
         outdated_paths: worktree.list_outdated_paths()?,
@@ -180,6 +184,11 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
         printer,
         "Conflicts (use `cdg conflicts`)",
         status.conflicted_paths.iter(),
+    )?;
+    print_section(
+        printer,
+        "Files whose conflicts are unknown until the messages arrive (use `cdg sync`)",
+        status.unchecked_paths.iter(),
     )?;
     print_section(
         printer,
