@@ -58,8 +58,20 @@ impl<S: Source> Document<S> {
         to: &[DeltaId],
         unit: Unit,
     ) -> Result<Vec<FileDiff>> {
+        self.select_diffs(from, to, |_| true, unit)
+    }
+
+    /// As [`Self::diff_versions`], for the files whose old or new entry `is_selected`.
+    pub fn select_diffs(
+        &mut self,
+        from: &[DeltaId],
+        to: &[DeltaId],
+        is_selected: impl Fn(&FileEntry) -> bool,
+        unit: Unit,
+    ) -> Result<Vec<FileDiff>> {
         let clocks = (self.get_clock(from)?, self.get_clock(to)?);
-        let pairs = self.compare_trees(from, to)?;
+        let mut pairs = self.compare_trees(from, to)?;
+        pairs.retain(|(old, new)| old.iter().chain(new).any(|state| is_selected(&state.entry)));
         let mut diffs = self.add_splices(pairs, clocks, unit)?;
         diffs.retain(|diff| diff.old != diff.new || !diff.splices.is_empty());
         Ok(diffs)

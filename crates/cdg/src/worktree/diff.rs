@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::arguments::{PathFilter, resolve_revision, split_revisions};
 use super::output::{FormatArguments, format_count};
-use super::patch::build_patches;
+use super::patch::PatchBuilder;
 use super::sync::print_checkout;
 
 #[derive(clap::Args)]
@@ -48,7 +48,8 @@ pub fn run_diff(arguments: DiffArguments) -> Result<()> {
         [from, to] => (from.clone(), to.clone()),
         _ => bail!("expected at most 2 revisions, but got {}", versions.len()),
     };
-    let patches = build_patches(worktree.get_document(), &from, &to, &filter)?;
+    let patches =
+        PatchBuilder::default().build_patches(worktree.get_document(), &from, &to, &filter)?;
     arguments.format.print_result(
         &json!({ "from": from, "to": to, "files": patches }),
         |printer| {

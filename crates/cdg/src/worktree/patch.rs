@@ -1,21 +1,26 @@
 //! Formats the difference between two versions as a unified diff that `git apply` accepts.
 
+use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
 use cdg_client::Document;
-use cdg_core::FileEntry;
+use cdg_core::{FileDiff, FileEntry, Unit};
+use cdg_delta::FileId;
 use cdg_graph::DeltaId;
-use cdg_worktree::diff::diff_lines;
+use cdg_worktree::diff::{Replacement, diff_lines};
 use cdg_worktree::encode_mode;
+use ropey::Rope;
 use serde::Serialize;
 
 use super::arguments::PathFilter;
 use super::output::{Printer, Style};
 
 const CONTEXT_LINE_COUNT: usize = 3;
+/// The unchanged lines on each side of the splices, within which the diff may move a hunk.
+const MARGIN_LINE_COUNT: usize = 100;
 
 #[derive(Serialize)]
 pub struct FilePatch {
@@ -28,72 +33,129 @@ pub struct FilePatch {
     patch: String,
 }
 
-pub fn build_patches(
-    document: &mut Document,
-    from: &[DeltaId],
-    to: &[DeltaId],
-    filter: &PathFilter,
-) -> Result<Vec<FilePatch>> {
-    let mut diffs = document.list_changed_files(from, to)?;
-    diffs.retain(|diff| {
-        diff.old
-            .iter()
-            .chain(&diff.new)
-            .any(|entry| filter.matches_path(&entry.path))
-    });
-    let new_texts = read_texts(document, to, diffs.iter().map(|diff| &diff.new))?;
-    let old_texts = read_texts(document, from, diffs.iter().map(|diff| &diff.old))?;
-    let mut patches = Vec::new();
-    for ((diff, old_text), new_text) in diffs.iter().zip(old_texts).zip(new_texts) {
-        let (old, new) = (diff.old.as_ref(), diff.new.as_ref());
-        let (Some(source), Some(target)) = (old.or(new), new.or(old)) else {
-            continue;
-        };
-        let (status, metadata) = describe_metadata(old, new);
-        let format_name = |prefix, entry: Option<&FileEntry>| {
-            entry.map_or("/dev/null".to_owned(), |entry| {
-                quote_path(prefix, &entry.path)
-            })
-        };
-        let (old_name, new_name) = (format_name("a/", old), format_name("b/", new));
-        let mut patch = FilePatch {
-            path: target.path.clone(),
-            old_path: (source.path != target.path).then(|| source.path.clone()),
-            status,
-            added_line_count: 0,
-            removed_line_count: 0,
-            patch: format!(
-                "diff --git {} {}\n{metadata}",
-                quote_path("a/", &source.path),
-                quote_path("b/", &target.path)
-            ),
-        };
-        if old.and_then(|entry| entry.blob) != new.and_then(|entry| entry.blob) {
-            patch.patch += &format!("Binary files {old_name} and {new_name} differ\n");
-        } else if old_text != new_text {
-            patch.patch += &format!("--- {old_name}\n+++ {new_name}\n");
-            patch.append_hunks(&old_text, &new_text);
-        } else if metadata.is_empty() {
-            continue;
-        }
-        patches.push(patch);
-    }
-    patches.sort_by(|left, right| left.path.cmp(&right.path));
-    Ok(patches)
+/// Keeps the texts of the files that it has read, so that a later patch costs only its changes.
+#[derive(Default)]
+pub struct PatchBuilder {
+    version: Vec<DeltaId>,
+    /// Text files at `version`.
+    texts: HashMap<FileId, Rope>,
 }
 
-/// Reads `entries` together, because files share chunks. An absent or binary file is empty.
-fn read_texts<'a>(
-    document: &mut Document,
-    version: &[DeltaId],
-    entries: impl Iterator<Item = &'a Option<FileEntry>> + Clone,
-) -> Result<Vec<String>> {
-    let entries = entries.map(|entry| entry.as_ref().filter(|entry| entry.blob.is_none()));
-    let paths = Vec::from_iter(entries.clone().flatten().map(|entry| &*entry.path));
-    let mut texts = document.read_files(version, &paths)?.into_iter();
-    Ok(entries
-        .map(|entry| entry.and_then(|_| texts.next()).unwrap_or_default())
-        .collect())
+fn select_text_entry(entry: &Option<FileEntry>) -> Option<&FileEntry> {
+    entry.as_ref().filter(|entry| entry.blob.is_none())
+}
+
+impl PatchBuilder {
+    pub fn build_patches(
+        &mut self,
+        document: &mut Document,
+        from: &[DeltaId],
+        to: &[DeltaId],
+        filter: &PathFilter,
+    ) -> Result<Vec<FilePatch>> {
+        if !self.texts.is_empty() {
+            let is_cached = |entry: &FileEntry| self.texts.contains_key(&entry.file);
+            for diff in document.select_diffs(&self.version, from, is_cached, Unit::Scalar)? {
+                self.apply_diff(&diff);
+            }
+        }
+        self.version = from.to_vec();
+        let is_selected = |entry: &FileEntry| filter.matches_path(&entry.path);
+        let diffs = document.select_diffs(from, to, is_selected, Unit::Scalar)?;
+        // Files share chunks, so they are read together.
+        let (files, paths): (Vec<_>, Vec<_>) = (diffs.iter())
+            .filter_map(|diff| select_text_entry(&diff.old))
+            .filter(|entry| !self.texts.contains_key(&entry.file))
+            .map(|entry| (entry.file, &*entry.path))
+            .unzip();
+        let texts =
+            document.map_paths(from, &paths, |reader| reader.read_text().map(Rope::from))?;
+        self.texts.extend(files.into_iter().zip(texts));
+        self.version = to.to_vec();
+        let mut patches = Vec::from_iter(diffs.iter().filter_map(|diff| {
+            let [old_text, new_text] = self.apply_diff(diff);
+            build_patch(diff, &old_text, &new_text)
+        }));
+        patches.sort_by(|left, right| left.path.cmp(&right.path));
+        Ok(patches)
+    }
+
+    /// Returns the texts before and after `diff`. An absent or binary file is empty.
+    fn apply_diff(&mut self, diff: &FileDiff) -> [Rope; 2] {
+        let old_text = select_text_entry(&diff.old)
+            .and_then(|entry| self.texts.remove(&entry.file))
+            .unwrap_or_default();
+        let Some(entry) = select_text_entry(&diff.new) else {
+            return [old_text, Rope::new()];
+        };
+        let mut new_text = old_text.clone();
+        for (offset, delete_count, text) in &diff.splices {
+            new_text.remove(*offset as usize..(offset + delete_count) as usize);
+            new_text.insert(*offset as usize, text);
+        }
+        self.texts.insert(entry.file, new_text.clone());
+        [old_text, new_text]
+    }
+}
+
+/// Returns `None` if neither the content nor the metadata differs.
+fn build_patch(diff: &FileDiff, old_text: &Rope, new_text: &Rope) -> Option<FilePatch> {
+    let (old, new) = (diff.old.as_ref(), diff.new.as_ref());
+    let (source, target) = (old.or(new)?, new.or(old)?);
+    let (status, metadata) = describe_metadata(old, new);
+    let format_name = |prefix, entry: Option<&FileEntry>| {
+        entry.map_or("/dev/null".to_owned(), |entry| {
+            quote_path(prefix, &entry.path)
+        })
+    };
+    let (old_name, new_name) = (format_name("a/", old), format_name("b/", new));
+    let mut patch = FilePatch {
+        path: target.path.clone(),
+        old_path: (source.path != target.path).then(|| source.path.clone()),
+        status,
+        added_line_count: 0,
+        removed_line_count: 0,
+        patch: format!(
+            "diff --git {} {}\n{metadata}",
+            quote_path("a/", &source.path),
+            quote_path("b/", &target.path)
+        ),
+    };
+    let changes = list_line_changes(diff, old_text, new_text);
+    if old.and_then(|entry| entry.blob) != new.and_then(|entry| entry.blob) {
+        patch.patch += &format!("Binary files {old_name} and {new_name} differ\n");
+    } else if !changes.is_empty() {
+        patch.patch += &format!("--- {old_name}\n+++ {new_name}\n");
+        patch.append_hunks(old_text, new_text, &changes);
+    } else if metadata.is_empty() {
+        return None;
+    }
+    Some(patch)
+}
+
+/// Compares the lines from the first splice of `diff` to the last, or all lines if it has none.
+fn list_line_changes(diff: &FileDiff, old_text: &Rope, new_text: &Rope) -> Vec<Replacement> {
+    let start = diff.splices.first().map_or(0, |splice| splice.0 as usize);
+    let end = (diff.splices.last()).map_or(new_text.len_chars(), |(offset, _, text)| {
+        *offset as usize + text.chars().count()
+    });
+    let [prefix_count, suffix_count] = [
+        new_text.char_to_line(start),
+        new_text.len_lines() - 1 - new_text.char_to_line(end),
+    ]
+    .map(|line_count| line_count.saturating_sub(MARGIN_LINE_COUNT));
+    let excerpts = [old_text, new_text].map(|text| {
+        let end = text.line_to_char(text.len_lines() - suffix_count);
+        String::from(text.slice(text.line_to_char(prefix_count)..end))
+    });
+    let [old_lines, new_lines] =
+        (excerpts.each_ref()).map(|text| Vec::from_iter(text.split_inclusive('\n')));
+    let shift_range = |range: Range<usize>| range.start + prefix_count..range.end + prefix_count;
+    let changes = diff_lines(&old_lines, &new_lines).into_iter();
+    Vec::from_iter(changes.map(|change| Replacement {
+        old: shift_range(change.old),
+        new: shift_range(change.new),
+    }))
 }
 
 /// Returns the file's status and git's extended header lines.
@@ -141,16 +203,16 @@ fn quote_path(prefix: &str, path: &str) -> String {
 }
 
 impl FilePatch {
-    fn append_hunks(&mut self, old_text: &str, new_text: &str) {
-        let old: Vec<&str> = old_text.split_inclusive('\n').collect();
-        let new: Vec<&str> = new_text.split_inclusive('\n').collect();
-        let changes = diff_lines(&old, &new);
+    fn append_hunks(&mut self, old: &Rope, new: &Rope, changes: &[Replacement]) {
+        // A rope counts an empty line after the last line break.
+        let last_index = old.len_lines() - 1;
+        let line_count = last_index + usize::from(old.line(last_index).len_bytes() > 0);
         for hunk in
             changes.chunk_by(|left, right| right.old.start - left.old.end <= 2 * CONTEXT_LINE_COUNT)
         {
             let (first, last) = (&hunk[0], &hunk[hunk.len() - 1]);
             let leading_count = first.old.start.min(CONTEXT_LINE_COUNT);
-            let trailing_count = (old.len() - last.old.end).min(CONTEXT_LINE_COUNT);
+            let trailing_count = (line_count - last.old.end).min(CONTEXT_LINE_COUNT);
             let old_range = first.old.start - leading_count..last.old.end + trailing_count;
             let new_range = first.new.start - leading_count..last.new.end + trailing_count;
             self.patch += &format!(
@@ -160,25 +222,24 @@ impl FilePatch {
             );
             let mut index = old_range.start;
             for change in hunk {
-                self.append_lines(" ", &old[index..change.old.start]);
-                self.append_lines("-", &old[change.old.clone()]);
-                self.append_lines("+", &new[change.new.clone()]);
+                self.append_lines(" ", old, index..change.old.start);
+                self.append_lines("-", old, change.old.clone());
+                self.append_lines("+", new, change.new.clone());
                 self.removed_line_count += change.old.len();
                 self.added_line_count += change.new.len();
                 index = change.old.end;
             }
-            self.append_lines(" ", &old[index..old_range.end]);
+            self.append_lines(" ", old, index..old_range.end);
         }
     }
 
-    fn append_lines(&mut self, prefix: &str, lines: &[&str]) {
-        for line in lines {
-            let suffix = if line.ends_with('\n') {
-                ""
-            } else {
-                "\n\\ No newline at end of file\n"
-            };
-            self.patch.extend([prefix, line, suffix]);
+    fn append_lines(&mut self, prefix: &str, text: &Rope, range: Range<usize>) {
+        for line in text.lines_at(range.start).take(range.len()) {
+            self.patch += prefix;
+            self.patch.extend(line.chunks());
+            if !self.patch.ends_with('\n') {
+                self.patch += "\n\\ No newline at end of file\n";
+            }
         }
     }
 

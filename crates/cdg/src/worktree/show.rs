@@ -14,7 +14,7 @@ use serde_json::json;
 use super::arguments::{LinkArguments, PathFilter, resolve_revision};
 use super::messages::MessageView;
 use super::output::{FormatArguments, Style};
-use super::patch::{FilePatch, build_patches};
+use super::patch::{FilePatch, PatchBuilder};
 
 #[derive(clap::Args)]
 pub struct ShowArguments {
@@ -105,9 +105,9 @@ fn list_edits(document: &mut Document, message: DeltaId) -> Result<Vec<Edit>> {
             prefixes: Vec::new(),
         },
     );
-    let mut edits = Vec::new();
+    let (mut edits, mut builder) = (Vec::new(), PatchBuilder::default());
     for edit in document.list_message_edit_versions(&all_deltas, message)? {
-        let files = build_patches(document, &edit.from, &edit.to, &filter)?;
+        let files = builder.build_patches(document, &edit.from, &edit.to, &filter)?;
         edits.push(Edit {
             message: edit.message,
             certainty: edit.certainty,

@@ -52,6 +52,56 @@ fn git_applies_the_diff() {
 }
 
 #[test]
+fn git_applies_each_patch_of_a_prompt_between_other_edits() {
+    let checkout = Checkout::create_thread();
+    let (copy, agent) = (
+        checkout.clone_repository("copy", ""),
+        checkout.start_agent("claude"),
+    );
+    let text = String::from_iter((0..600).map(|index| format!("é\r\u{2028}<{index}>\n"))) + "<end>";
+    checkout.write_file("long", text);
+    agent.submit_prompt("Edit the long file");
+    let mut versions = Vec::new();
+    for (index, word) in ["<300>", "<0>", "<end>", "<599>", "<301>"]
+        .into_iter()
+        .enumerate()
+    {
+        checkout.replace_text("long", "<150>", "<150>\nanother cause");
+        checkout.run_cdg("status");
+        let old_text = checkout.read_file("long");
+        agent.run_edit(&format!("t{index}"), "long", word, "two\nlines");
+        versions.push((old_text, checkout.read_file("long")));
+    }
+    let prompt = checkout.run_json("log --grep the")["messages"].take();
+    let prompt = prompt
+        .as_array()
+        .unwrap()
+        .iter()
+        .find(|message| message["role"] == "user");
+    let prompt = prompt.unwrap()["message"].as_str().unwrap();
+    let edits = checkout.run_json(&format!("show {prompt}"))["edits"].take();
+    assert_eq!(edits.as_array().unwrap().len(), versions.len());
+    let headers = [
+        "-299,7 +299,8",
+        "-1,4 +1,5",
+        "-603,4 +603,5",
+        "-603,6 +603,7",
+        "-306,7 +306,8",
+    ];
+    for (index, (old_text, new_text)) in versions.into_iter().enumerate() {
+        let patch = edits[index]["files"][0]["patch"].as_str().unwrap();
+        assert!(
+            patch.contains(&format!("@@ {} @@", headers[index])),
+            "{patch}"
+        );
+        copy.write_file("long", old_text);
+        copy.write_file("../change.patch", patch);
+        copy.run_git("apply ../change.patch");
+        assert_eq!(copy.read_file("long"), new_text);
+    }
+}
+
+#[test]
 fn restore_undoes_a_prompt_and_keeps_unrecorded_work_in_history() {
     let (checkout, prompt) = create_history();
     checkout.replace_text("src/tax.py", "add_tax", "unrecorded");
