@@ -5,9 +5,8 @@ use std::sync::Arc;
 use cdg_graph::DeltaId;
 use serde::Serialize;
 
-use super::excerpts::{apply_replacements, read_excerpts};
 use super::line_breaks::LineBreaks;
-use crate::query::lines::Lines;
+use super::side_texts::read_ancestor_texts;
 use crate::query::merge_sides::intersect_clocks;
 use crate::{Conflict, Document, Result, Source, Unit};
 
@@ -117,18 +116,15 @@ impl<S: Source> Document<S> {
             let line_breaks = LineBreaks::read(weave, graph, clock, end)?;
             for ((detail, range), ancestors) in details.iter_mut().zip(ranges).zip(&ancestor_lists)
             {
-                let excerpt =
-                    read_excerpts(weave, graph, clock, std::slice::from_ref(&range), ancestors)?
-                        .remove(0);
-                let lines = Lines::with_start(&excerpt.text, excerpt.range.start);
-                let sides = ancestors.iter().zip(&excerpt.replacements).skip(1);
-                for (side, (&side_clock, replacements)) in detail.sides.iter_mut().zip(sides) {
+                let mut texts =
+                    read_ancestor_texts(weave, graph, clock, range.clone(), ancestors)?.into_iter();
+                detail.base = texts.next();
+                for (side, &side_clock) in detail.sides.iter_mut().zip(&ancestors[1..]) {
                     side.line = Some(line_breaks.count_before(graph, side_clock, range.start) + 1);
-                    side.text = Some(apply_replacements(&lines, &range, replacements));
+                    side.text = texts.next();
                 }
                 detail.line = Some(line_breaks.count_before(graph, clock, range.start) + 1);
-                detail.base = Some(apply_replacements(&lines, &range, &excerpt.replacements[0]));
-                detail.merged = Some(lines.get_text(range).to_owned());
+                detail.merged = Some(weave.read_range(graph, clock, range)?);
             }
             Ok(details)
         })

@@ -4,8 +4,8 @@
 use std::ops::Range;
 
 use cdg_delta::split_at_scalar;
-use cdg_graph::{ActorId, Clock, Graph};
-use cdg_text::{Fragment, Weave};
+use cdg_graph::{ActorId, Clock, DeltaId, Graph};
+use cdg_text::{Deleter, Fragment, Span, Weave};
 
 use crate::Result;
 use crate::query::lines::Lines;
@@ -30,27 +30,44 @@ pub(super) fn compute_visible_range(
     fragment: &Fragment<'_>,
     mut get_included_count: impl FnMut(ActorId) -> u32,
 ) -> Range<u32> {
-    let (mut start, mut end) = (0, fragment.span.length);
+    let mut range = 0..fragment.span.length;
     for deleter in fragment.deleters {
-        let (count, sequence) = (get_included_count(deleter.id.actor), deleter.id.sequence);
-        match deleter.step {
-            1 => start = start.max(count.saturating_sub(sequence)),
-            -1 => end = end.min((sequence + 1).saturating_sub(count)),
-            _ if sequence < count => end = 0,
-            _ => {}
-        }
-        if start >= end {
+        remove_deleted_indexes(&mut range, deleter, get_included_count(deleter.id.actor));
+        if range.is_empty() {
             return 0..0;
         }
     }
-    if let Some(origin) = fragment.span.origin {
-        match get_included_count(origin.actor).saturating_sub(origin.sequence) {
-            0 => end = 0,
-            count if fragment.span.is_typed => end = end.min(count),
-            _ => {}
-        }
+    range.end = range
+        .end
+        .min(count_inserted_characters(fragment.span, get_included_count));
+    if range.is_empty() { 0..0 } else { range }
+}
+
+/// Removes from `range` the indexes that `deleter` deletes within the first `count` deltas of its actor.
+#[inline]
+pub(super) fn remove_deleted_indexes(range: &mut Range<u32>, deleter: &Deleter, count: u32) {
+    let sequence = deleter.id.sequence;
+    match deleter.step {
+        1 => range.start = range.start.max(count.saturating_sub(sequence)),
+        -1 => range.end = range.end.min((sequence + 1).saturating_sub(count)),
+        _ if sequence < count => range.end = 0,
+        _ => {}
     }
-    if start < end { start..end } else { 0..0 }
+}
+
+/// Returns the length of the prefix of `span` that an ancestor has inserted.
+#[inline]
+pub(super) fn count_inserted_characters(
+    span: Span,
+    get_included_count: impl FnOnce(ActorId) -> u32,
+) -> u32 {
+    let count_deltas =
+        |origin: DeltaId| get_included_count(origin.actor).saturating_sub(origin.sequence);
+    match span.origin.map(count_deltas) {
+        Some(0) => 0,
+        Some(count) if span.is_typed => span.length.min(count),
+        _ => span.length,
+    }
 }
 
 /// Reads `ranges` of the version `clock`. The first of `ancestors` must precede all others.

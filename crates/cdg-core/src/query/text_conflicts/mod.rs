@@ -9,6 +9,7 @@ mod markers;
 mod merge_check;
 mod overlap_finder;
 mod overlaps;
+mod side_texts;
 mod three_way;
 
 pub use details::{ConflictDetail, ConflictSide};
