@@ -92,14 +92,16 @@ impl ThreadSource for Store {
     }
 }
 
-/// Gives each of the `characters` of `file` the origin that its delta stores, or else that delta.
+/// Gives each span of `files` the origin that its delta stores, or else that delta.
 pub fn trace_stored_origins(
     document: &mut cdg_core::Document<impl ThreadSource>,
-    file: FileId,
-    characters: &[CharacterSpan],
+    files: &[(FileId, &[CharacterSpan])],
 ) -> cdg_core::Result<Vec<TracedSpan>> {
     let thread = Arc::<str>::from(document.get_source().get_thread());
-    let mut deltas = Vec::from_iter(characters.iter().map(|span| span.character.delta));
+    let characters =
+        (files.iter()).flat_map(|&(file, spans)| spans.iter().map(move |span| (file, span)));
+    // Files share chunks, so the authors of all files are loaded in one pass.
+    let mut deltas = Vec::from_iter(characters.clone().map(|(_, span)| span.character.delta));
     document.sort_for_reading(&mut deltas);
     // By the last delta of each run.
     let (mut authors, mut deltas) = (BTreeMap::new(), deltas.into_iter().peekable());
@@ -109,7 +111,7 @@ pub fn trace_stored_origins(
         authors.insert(header.get_last_id(), header.author);
     }
     let mut spans = Vec::new();
-    for span in characters {
+    for (file, span) in characters {
         let delta = span.character.delta;
         let (_, author) = authors.range(delta..).next().expect("the run was loaded");
         let (message, certainty, attribution) = document.get_cause(delta)?;

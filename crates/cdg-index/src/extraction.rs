@@ -311,7 +311,7 @@ impl Extractor<'_, '_> {
         let text = self.document.read_file(&version, &path)?;
         let characters = self.document.list_characters(&version, &path, 0, None)?;
         let (mut cause_indexes, mut spans) = (FxHashMap::default(), Vec::new());
-        for (span, own) in trace_stored_origins(self.document, file, &characters)?
+        for (span, own) in trace_stored_origins(self.document, &[(file, &characters)])?
             .iter()
             .zip(&characters)
         {

@@ -38,16 +38,14 @@ pub fn build_agent_trace(
     let paths = Vec::from_iter(entries.iter().map(|entry| &*entry.path));
     let mut sources = None;
     for paths in paths.chunks(MERGED_FILE_COUNT) {
-        for (path, text) in paths
-            .iter()
-            .zip(worktree.get_document().read_files(version, paths)?)
-        {
-            let spans = OriginSources::use_finder(
-                &mut sources,
-                &worktree.capture,
-                worktree.replica.get_document(),
-                |finder| finder.trace_text(&finder.thread.clone(), version, path, 0, None),
-            )?;
+        let texts = worktree.get_document().read_files(version, paths)?;
+        let span_lists = OriginSources::use_finder(
+            &mut sources,
+            &worktree.capture,
+            worktree.replica.get_document(),
+            |finder| finder.trace_files(&finder.thread.clone(), version, paths, 0, None),
+        )?;
+        for ((path, text), spans) in paths.iter().zip(texts).zip(span_lists) {
             let ranges = list_line_ranges(&text, &spans);
             for link in ranges.keys() {
                 links.entry(link.0).or_default().insert(link.clone());

@@ -107,12 +107,8 @@ fn merge_changes(
 
     let (mut files, mut conflicted_paths) = (Files::new(), Vec::new());
     // Alternating between the two versions would move the file tree for each path.
-    let [own_files, start_files] = [version, start].map(|version| {
-        let contents = paths
-            .iter()
-            .map(|path| read_content(document, version, path));
-        contents.collect::<Result<Vec<_>>>()
-    });
+    let [own_files, start_files] =
+        [version, start].map(|version| read_contents(document, version, &paths));
     for ((path, own), start_file) in paths.iter().zip(own_files?).zip(start_files?) {
         let (target, mut bases) = (target_files.remove(path).flatten(), vec![start_file]);
         if let Some(committed) = committed_files.remove(path) {
@@ -137,6 +133,35 @@ fn merge_changes(
     }
     normalize_files(repository, &mut files)?;
     Ok(files)
+}
+
+/// As [`read_content`] for each of `paths`. Edited files share chunks, so they are read together.
+fn read_contents(
+    document: &mut Document,
+    version: &[DeltaId],
+    paths: &BTreeSet<String>,
+) -> Result<Vec<Option<FileContent>>> {
+    let mut edited_paths = Vec::new();
+    for path in paths {
+        let entry = document.find_file(version, path)?;
+        if entry.is_some_and(|entry| entry.blob.or(entry.imported_blob).is_none()) {
+            edited_paths.push(path.as_str());
+        }
+    }
+    let contents = document.map_paths(version, &edited_paths, |reader| {
+        Ok(FileContent {
+            mode: reader.get_entry().mode,
+            bytes: reader.read_text()?.into(),
+        })
+    })?;
+    let mut edited_files = BTreeMap::from_iter(edited_paths.into_iter().zip(contents));
+    let contents = paths
+        .iter()
+        .map(|path| match edited_files.remove(path.as_str()) {
+            None => read_content(document, version, path),
+            content => Ok(content),
+        });
+    contents.collect()
 }
 
 /// Returns each file's latest content in the commits of `range` that it also had in the thread,

@@ -195,3 +195,34 @@ fn redaction_has_any_number_of_ranges() {
     fixture.write(|writes| writes.redact(redaction)).unwrap();
     assert!(fixture.read_text("a") == "** ".repeat(300_000));
 }
+
+#[test]
+fn search_covers_every_file_at_any_memory_budget() {
+    let (mut fixture, paths) = (Fixture::new(), (0..40).map(|index| index.to_string()));
+    for path in paths.clone() {
+        fixture
+            .write(|writes| writes.create_file(&path, "(sec)", FileMode::Regular))
+            .unwrap();
+    }
+    for path in paths.clone().rev() {
+        fixture
+            .write(|writes| writes.edit_file(&path, &[(4, 0, "ret")], Unit::Scalar))
+            .unwrap();
+    }
+    let redaction = fixture.document.locate_text("secret").unwrap();
+    for memory_budget_bytes in [0, 1 << 12, 1 << 15] {
+        let options = Options {
+            memory_budget_bytes,
+            ..Options::default()
+        };
+        let mut document = Document::open(fixture.document.get_source().clone(), options).unwrap();
+        assert_eq!(
+            document.locate_text("secret").unwrap().ranges,
+            redaction.ranges
+        );
+    }
+    fixture.write(|writes| writes.redact(redaction)).unwrap();
+    for path in paths {
+        assert_eq!(fixture.read_text(&path), "(******)");
+    }
+}

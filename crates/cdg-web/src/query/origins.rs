@@ -93,7 +93,7 @@ impl QueryReader<'_> {
             .filter(|_| has_imported_text)
         {
             Some(trace_text) => trace_text(document, version, path, offset, length)?,
-            None => trace_stored_origins(document, file, &characters)?,
+            None => trace_stored_origins(document, &[(file, &characters)])?,
         };
         let span =
             find_newest_span(document, &imports, &spans, range.clone()).ok_or_else(|| {

@@ -218,19 +218,53 @@ impl OriginFinder<'_> {
         offset: u64,
         length: Option<u64>,
     ) -> Result<Vec<TracedSpan>> {
+        Ok(self
+            .trace_files(thread, version, &[path], offset, length)?
+            .remove(0))
+    }
+
+    /// As [`Self::trace_text`] for each of `paths`. It decodes each chunk once.
+    pub fn trace_files(
+        &mut self,
+        thread: &Arc<str>,
+        version: &[DeltaId],
+        paths: &[&str],
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Vec<Vec<TracedSpan>>> {
         let Some(document) = self.open_document(thread)? else {
-            return Ok(Vec::new());
+            return Ok(vec![Vec::new(); paths.len()]);
         };
-        let characters = document.list_characters(version, path, offset, length)?;
-        let file = document.map_file(version, path, |reader| Ok(reader.get_entry().file))?;
-        let mut spans = trace_stored_origins(document, file, &characters)?;
+        let mut files = Vec::new();
+        for path in paths {
+            let characters = document.list_characters(version, path, offset, length)?;
+            let file = document.map_file(version, path, |reader| Ok(reader.get_entry().file))?;
+            files.push((file, characters));
+        }
+        let files = Vec::from_iter(files.iter().map(|(file, spans)| (*file, &spans[..])));
+        let mut spans = trace_stored_origins(document, &files)?;
         thread_names::update_thread_names(document, &mut spans);
-        let imports = document.list_imports(version)?;
-        let import = (characters.iter().map(|span| span.character))
-            .rfind(|character| imports.iter().any(|(delta, _)| *delta == character.delta));
-        let Some(import) = import else {
-            return Ok(spans);
-        };
+        let (mut spans, imports) = (spans.into_iter(), document.list_imports(version)?);
+        let traced_files = files.into_iter().map(|(file, characters)| {
+            let spans = Vec::from_iter(spans.by_ref().take(characters.len()));
+            let import = (characters.iter().map(|span| span.character))
+                .rfind(|character| imports.iter().any(|(delta, _)| *delta == character.delta));
+            match import {
+                Some(import) => self.replace_imported_spans(thread, file, import, spans),
+                None => Ok(spans),
+            }
+        });
+        traced_files.collect()
+    }
+
+    /// Gives the imported text in `spans` the origins that it has in earlier threads.
+    fn replace_imported_spans(
+        &mut self,
+        thread: &str,
+        file: FileId,
+        import: CharacterId,
+        spans: Vec<TracedSpan>,
+    ) -> Result<Vec<TracedSpan>> {
         let earlier = self.trace_import(thread, file, import)?;
         let mut traced = Vec::new();
         for span in spans {

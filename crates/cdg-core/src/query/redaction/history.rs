@@ -8,11 +8,36 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use cdg_graph::{Clock, DeltaId};
-use rustc_hash::FxHashSet;
+use cdg_text::SpliceRun;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::SearchGap;
 use crate::tree::FileState;
 use crate::{Document, Error, Result, Source};
+
+/// Files share chunks, so up to this many are loaded together.
+const MAX_GROUP_FILE_COUNT: usize = 1024;
+/// The splices of a group may use this fraction of the memory budget.
+const GROUP_BUDGET_DIVISOR: usize = 4;
+/// The size of a loaded run without its edits and its text.
+const RUN_OVERHEAD_BYTES: usize = 256;
+
+pub(super) struct EditedFile<'a> {
+    pub state: &'a FileState,
+    /// Its runs by their first IDs, or none if they exceed the budget.
+    runs: FxHashMap<DeltaId, SpliceRun>,
+    byte_count: usize,
+}
+
+impl<'a> From<&'a FileState> for EditedFile<'a> {
+    fn from(state: &'a FileState) -> Self {
+        Self {
+            state,
+            runs: FxHashMap::default(),
+            byte_count: 0,
+        }
+    }
+}
 
 pub(super) trait ChangeObserver {
     /// Called when `inserted` has replaced `deleted`.
@@ -80,7 +105,7 @@ impl<S: Source> Document<S> {
     pub(super) fn visit_edited_files(
         &mut self,
         gaps: &mut BTreeSet<SearchGap>,
-        mut visit: impl FnMut(&mut Self, &FileState, &[Clock]) -> Result<()>,
+        mut visit: impl FnMut(&mut Self, &EditedFile<'_>, &[Clock]) -> Result<()>,
     ) -> Result<()> {
         let mut versions = Vec::new();
         for branch in self.list_branches() {
@@ -96,24 +121,69 @@ impl<S: Source> Document<S> {
             .iter()
             .map(|version| self.get_clock(version))
             .collect::<Result<Vec<_>>>()?;
-        for state in self.list_edited_files(|_, _| true)?.1 {
-            gaps.extend(match visit(self, &state, &clocks) {
-                Ok(()) => None,
-                Err(Error::MissingBlob(_)) => Some(SearchGap::MissingContent(state.entry.path)),
-                Err(Error::HistoryTooLong { .. }) => {
-                    Some(SearchGap::OversizedFile(state.entry.path))
-                }
-                Err(error) => return Err(error),
-            });
+        let (all_deltas, states) = self.list_edited_files(|_, _| true)?;
+        let (mut remaining, mut file_count) = (&states[..], MAX_GROUP_FILE_COUNT);
+        while !remaining.is_empty() {
+            let files = self.load_edited_files(&remaining[..remaining.len().min(file_count)])?;
+            file_count = MAX_GROUP_FILE_COUNT.min(2 * files.len());
+            let group;
+            (group, remaining) = remaining.split_at(files.len());
+            // This only fills the cache. An error recurs in the visit of its file.
+            self.map_weaves(group, &[all_deltas], |_, _, _, _| Ok(()))
+                .ok();
+            for file in files {
+                let path = file.state.entry.path.clone();
+                gaps.extend(match visit(self, &file, &clocks) {
+                    Ok(()) => None,
+                    Err(Error::MissingBlob(_)) => Some(SearchGap::MissingContent(path)),
+                    Err(Error::HistoryTooLong { .. }) => Some(SearchGap::OversizedFile(path)),
+                    Err(error) => return Err(error),
+                });
+            }
         }
         Ok(())
+    }
+
+    /// Loads the longest prefix of `states` that fits in the budget, and at least one file. It decodes
+    /// each chunk once.
+    fn load_edited_files<'a>(&mut self, states: &'a [FileState]) -> Result<Vec<EditedFile<'a>>> {
+        let (index, mut records) = (&self.index, Vec::new());
+        for (file_index, state) in states.iter().enumerate() {
+            let record = index.files.find_record(state.entry.file);
+            let runs = record.expect("the file has splices").splice_runs.iter();
+            records.extend(runs.map(|&run| (run, file_index)));
+        }
+        records.sort_unstable();
+        let (mut files, mut total_bytes) = (Vec::from_iter(states.iter().map(EditedFile::from)), 0);
+        for (run, file_index) in records {
+            let (mut id, end_sequence) =
+                (index.runs[run].get_id(), index.runs[run].get_end_sequence());
+            while id.sequence < end_sequence
+                && let Some(file) = files.get_mut(file_index)
+            {
+                let mut run = self.loader.load_splices(index, id, end_sequence)?;
+                run.body.detach();
+                let byte_count = RUN_OVERHEAD_BYTES + run.body.get_byte_count();
+                id = id.advance_by(run.count);
+                file.runs.insert(run.id, run);
+                file.byte_count += byte_count;
+                total_bytes += byte_count;
+                while total_bytes > self.options.memory_budget_bytes / GROUP_BUDGET_DIVISOR {
+                    total_bytes -= files.pop().expect("a file has those bytes").byte_count;
+                }
+            }
+        }
+        if files.is_empty() {
+            files.push(EditedFile::from(&states[0]));
+        }
+        Ok(files)
     }
 
     /// Shows `observer` the versions around each splice, and `clocks`. Returns whether a splice
     /// inserts NUL.
     pub(super) fn replay_history(
         &mut self,
-        state: &FileState,
+        EditedFile { state, runs, .. }: &EditedFile<'_>,
         clocks: &[Clock],
         observer: &mut impl ChangeObserver,
     ) -> Result<bool> {
@@ -138,7 +208,10 @@ impl<S: Source> Document<S> {
             let get_clock = |id| graph.get_delta_clock(id).expect("the run was ingested");
             clock = get_clock(DeltaId::new(id.actor, end_sequence - 1));
             while id.sequence < end_sequence {
-                let splices = self.loader.load_splices(&self.index, id, end_sequence)?;
+                let splices = match runs.get(&id) {
+                    Some(run) => run,
+                    None => &self.loader.load_splices(&self.index, id, end_sequence)?,
+                };
                 has_nul |= splices.body.get_text().contains('\0');
                 let deltas = (0..).map(|index| id.advance_by(index));
                 for (splice, delta) in splices.body.list_splices().zip(deltas) {

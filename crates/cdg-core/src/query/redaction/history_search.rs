@@ -4,11 +4,10 @@ use std::ops::Range;
 
 use cdg_graph::{Clock, DeltaId};
 
-use super::history::{ChangeObserver, TextBuffer};
+use super::history::{ChangeObserver, EditedFile, TextBuffer};
 use super::selection::Selection;
 use super::{Occurrences, find_occurrences};
 use crate::query::join_ranges;
-use crate::tree::FileState;
 use crate::{Document, Result, Source};
 
 const MIN_PREFIX_LENGTH: usize = 8;
@@ -114,13 +113,12 @@ impl<S: Source> Document<S> {
         occurrences: &mut Occurrences,
     ) -> Result<Selection> {
         let mut selection = Selection::default();
-        self.visit_edited_files(&mut occurrences.gaps, |document, state, clocks| {
-            if document.search_history(state, pattern, clocks, &mut selection)?
-                && pattern.is_ascii()
+        self.visit_edited_files(&mut occurrences.gaps, |document, file, clocks| {
+            if document.search_history(file, pattern, clocks, &mut selection)? && pattern.is_ascii()
             {
                 // ASCII in UTF-16 without a byte-order mark is also valid UTF-8.
                 let wide_pattern = Vec::from_iter(pattern.chars().map(String::from)).join("\0");
-                document.search_history(state, &wide_pattern, clocks, &mut selection)?;
+                document.search_history(file, &wide_pattern, clocks, &mut selection)?;
             }
             Ok(())
         })?;
@@ -130,7 +128,7 @@ impl<S: Source> Document<S> {
     /// Searches the versions around each splice, and `clocks`. Returns whether a splice inserts NUL.
     fn search_history(
         &mut self,
-        state: &FileState,
+        file: &EditedFile<'_>,
         pattern: &str,
         clocks: &[Clock],
         selection: &mut Selection,
@@ -141,8 +139,8 @@ impl<S: Source> Document<S> {
             matches: Vec::new(),
             unapplied_matches: Vec::new(),
         };
-        let has_nul = self.replay_history(state, clocks, &mut scanner)?;
-        let file = state.entry.file;
+        let has_nul = self.replay_history(file, clocks, &mut scanner)?;
+        let (state, file) = (file.state, file.state.entry.file);
         for (delta, range) in scanner.unapplied_matches {
             selection.add_range((file, Some(delta)), range);
         }

@@ -60,9 +60,9 @@ impl<S: Source> Document<S> {
             window: String::new(),
             visit,
         };
-        self.visit_edited_files(&mut occurrences.gaps, |document, state, clocks| {
+        self.visit_edited_files(&mut occurrences.gaps, |document, file, clocks| {
             document
-                .replay_history(state, clocks, &mut observer)
+                .replay_history(file, clocks, &mut observer)
                 .map(drop)
         })?;
         self.visit_blobs(skipped_blobs, &mut occurrences, |_, content, _, _| {
