@@ -1,6 +1,6 @@
 //! Checks a store's history, and checks its caches against a replay of that history.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_core::{Options, StateHash};
 use cdg_graph::{DeltaId, Frontier};
@@ -67,13 +67,11 @@ fn verify_caches(store: &Store) -> Result<VerifyReport, Error> {
         has_transcripts,
     )?;
     store.remove_snapshots()?;
+    let hashes = compute_hashes(&mut replay, &versions, has_transcripts)?;
     let report = VerifyReport {
         delta_count,
-        has_state_mismatch: compute_hashes(&mut replay, &versions, has_transcripts)?
-            != cached_hashes,
-        hash: has_transcripts
-            .then(|| replay.get_document().compute_state_hash(&version))
-            .transpose()?,
+        has_state_mismatch: hashes != cached_hashes,
+        hash: has_transcripts.then(|| hashes[&version]),
         invalid_deltas: replay.get_document().list_invalid_deltas()?,
         version,
         snapshot_count: snapshots.len(),
@@ -87,13 +85,16 @@ fn compute_hashes(
     replica: &mut Replica,
     versions: &BTreeSet<Frontier>,
     has_transcripts: bool,
-) -> cdg_core::Result<Vec<StateHash>> {
+) -> cdg_core::Result<BTreeMap<Frontier, StateHash>> {
     let document = replica.get_document();
     versions
         .iter()
-        .map(|version| match has_transcripts {
-            true => document.compute_state_hash(version),
-            false => document.compute_file_hash(version),
+        .map(|version| {
+            let hash = match has_transcripts {
+                true => document.compute_state_hash(version)?,
+                false => document.compute_file_hash(version)?,
+            };
+            Ok((version.clone(), hash))
         })
         .collect()
 }

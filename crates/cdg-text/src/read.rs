@@ -240,22 +240,15 @@ impl Weave {
 
     /// Follows characters, each given as a version and an offset, to the version `to`. Returns for
     /// each the number of visible characters before it and whether it is visible, or `None` if the
-    /// offset is out of range.
+    /// offset is out of range. The versions are selected in the order of `anchors`.
     pub fn map_anchors(
         &mut self,
         graph: &Graph,
         anchors: &[(Clock, u32)],
         to: Clock,
     ) -> Result<Vec<Option<(u32, bool)>>> {
-        self.merge_queue(graph)?;
-        let mut order = Vec::from_iter(anchors.iter().enumerate());
-        order.sort_by_cached_key(|(_, (clock, _))| {
-            self.tree
-                .stretches
-                .estimate_included_count(graph, *clock, u32::MAX)
-        });
         let mut characters = vec![None; anchors.len()];
-        for (index, &(clock, offset)) in order {
+        for (index, &(clock, offset)) in anchors.iter().enumerate() {
             if offset < self.get_length(graph, clock)? {
                 characters[index] = Some(self.tree.seek_character(offset + 1)?);
             }

@@ -30,17 +30,25 @@ impl AnchoredRange {
         graph: &Graph,
         clock: Clock,
     ) -> Result<Vec<Range<u32>>> {
-        let list_anchors = |range: &Self| {
-            let parents = range.get_parent_clock(graph);
+        // Each range selects its version, so alternating between forks would redo their edits.
+        let mut order = Vec::from_iter(
+            ranges
+                .iter()
+                .map(|range| range.get_parent_clock(graph))
+                .enumerate(),
+        );
+        graph.sort_for_replay(&mut order, |&(_, parents)| parents);
+        let list_anchors = |&(index, parents): &(usize, Clock)| {
+            let range = ranges[index];
             let last = range.offset.saturating_add(range.length).saturating_sub(1);
             [(parents, range.offset.min(last)), (parents, last)]
         };
         let anchors = weave.map_anchors(
             graph,
-            &Vec::from_iter(ranges.iter().flat_map(list_anchors)),
+            &Vec::from_iter(order.iter().flat_map(list_anchors)),
             clock,
         )?;
-        let map_range = |(range, anchors): (&Self, &[Option<(u32, bool)>])| {
+        let map_range = |range: Self, anchors: &[Option<(u32, bool)>]| {
             let &[Some((start, _)), Some((last, is_last_visible))] = anchors else {
                 return 0..0;
             };
@@ -51,10 +59,10 @@ impl AnchoredRange {
                 _ => start..end,
             }
         };
-        Ok(ranges
-            .iter()
-            .zip(anchors.chunks(2))
-            .map(map_range)
-            .collect())
+        let mut mapped_ranges = vec![0..0; ranges.len()];
+        for (&(index, _), anchors) in order.iter().zip(anchors.chunks(2)) {
+            mapped_ranges[index] = map_range(ranges[index], anchors);
+        }
+        Ok(mapped_ranges)
     }
 }
