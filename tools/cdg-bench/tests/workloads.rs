@@ -210,10 +210,14 @@ fn every_method_and_command_has_a_verified_cell() {
 
 #[test]
 fn every_difficult_history_matches_the_model() {
-    let report = run_benchmark("commands --scale 0.001 --factors 10 --cells library");
-    for (name, history) in report["histories"].as_object().unwrap() {
-        let file_count = history["at_10x"]["model_checked_file_count"].as_u64();
-        assert!(file_count > Some(0), "{name}");
+    let report = run_benchmark("commands --scale 0.001 --cells library");
+    let histories = report["histories"].as_object().unwrap();
+    assert_eq!(histories.len(), 20);
+    for (name, history) in histories {
+        for size in ["at_1x", "at_10x"] {
+            let file_count = history[size]["model_checked_file_count"].as_u64();
+            assert!(file_count > Some(0), "{name} {size}");
+        }
     }
 }
 

@@ -124,6 +124,7 @@ impl History {
         size: SizeArguments,
         cache_directory: Option<&Path>,
     ) -> Result<Self> {
+        cache_directory.map_or(Ok(()), std::fs::create_dir_all)?;
         let path = cache_directory
             .map(|directory| directory.join(format!("{name}-{}-{}", size.scale, size.seed)));
         if let Some(path) = path.as_ref().filter(|path| path.exists()) {

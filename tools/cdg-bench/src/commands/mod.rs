@@ -204,6 +204,12 @@ impl Measurements<'_> {
                 measure_live_delivery(&mut history)
             });
         }
+        if !["rpc", "viewer", "cdg"]
+            .iter()
+            .any(|name| self.is_selected(name))
+        {
+            return Ok(());
+        }
         let runner = &Runner {
             target: self.arguments.target.start_target()?,
             program: std::path::absolute(self.arguments.target.program.find_cdg_program()?)?,
