@@ -1,6 +1,5 @@
 //! Who wrote a delta, and which edit first wrote a range of text. `cdg blame` and the viewer share this.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -101,15 +100,8 @@ pub fn trace_stored_origins(
     let characters =
         (files.iter()).flat_map(|&(file, spans)| spans.iter().map(move |span| (file, span)));
     // Files share chunks, so the authors of all files are loaded in one pass.
-    let mut deltas = Vec::from_iter(characters.clone().map(|(_, span)| span.character.delta));
-    document.sort_for_reading(&mut deltas);
-    // By the last delta of each run.
-    let (mut authors, mut deltas) = (BTreeMap::new(), deltas.into_iter().peekable());
-    while let Some(delta) = deltas.next() {
-        let header = document.get_run_structure(delta)?;
-        while deltas.next_if(|&next| header.contains(next)).is_some() {}
-        authors.insert(header.get_last_id(), header.author);
-    }
+    let authors =
+        document.load_run_authors(characters.clone().map(|(_, span)| span.character.delta))?;
     let mut spans = Vec::new();
     for (file, span) in characters {
         let delta = span.character.delta;

@@ -5,7 +5,7 @@
 //! stored run, before any slicing.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -78,6 +78,32 @@ impl<S: Source> Loader<S> {
         index.check_delta(delta)?;
         let known_sequences = 0..index.graph.get_actor_length(delta.actor);
         self.load_slice(index, delta, known_sequences, part)
+    }
+
+    /// Calls `visit` with the files part of each stored run that holds one of `deltas`. Each chunk is
+    /// decoded once, even if it interleaves many actors.
+    pub fn visit_runs(
+        &mut self,
+        index: &Index,
+        mut deltas: BTreeSet<DeltaId>,
+        mut visit: impl FnMut(Run),
+    ) -> Result<()> {
+        while let Some(&first) = deltas.first() {
+            index.check_delta(first)?;
+            let (chunk, _) = self
+                .chunks
+                .find_run(&mut self.source, first, ChunkPart::Files)?;
+            for range in &chunk.clone().ranges {
+                let end = DeltaId::new(range.start.actor, range.end_sequence);
+                let mut ids = deltas.extract_if(range.start..end, |_| true).peekable();
+                while let Some(id) = ids.next() {
+                    let run = self.load_run(index, id, ChunkPart::Files)?;
+                    while ids.next_if(|&next| run.header.contains(next)).is_some() {}
+                    visit(run);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns runs that consist of the `count` deltas from `id`, in order.

@@ -3,7 +3,7 @@
 //! An entry of the log is a message, the chunks that directly follow it, or a record of the index.
 //! Which adjacent saves share an entry may differ between replicas.
 
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -99,6 +99,19 @@ impl<S: Source> Document<S> {
     pub fn sort_for_reading(&self, ids: &mut Vec<DeltaId>) {
         self.index.sort_by_chunk(ids, |&id| id);
         ids.dedup();
+    }
+
+    /// Returns the author of each run that holds one of `deltas`, by the last ID of that run.
+    pub fn load_run_authors(
+        &mut self,
+        deltas: impl Iterator<Item = DeltaId>,
+    ) -> Result<BTreeMap<DeltaId, Arc<str>>> {
+        let mut authors = Vec::new();
+        self.loader
+            .visit_runs(&self.index, deltas.collect(), |run| {
+                authors.push((run.header.get_last_id(), run.header.author))
+            })?;
+        Ok(BTreeMap::from_iter(authors))
     }
 
     /// Returns the stored run that holds `delta`.
