@@ -202,8 +202,9 @@ impl Weave {
             offset: 0,
         };
         for (first_leaf, indexes) in leaves {
+            tree.record_decode(first_leaf)?;
             collector.offset = tree.compute_leaf_offset(tree.get_leaf(first_leaf));
-            // The selection may have expanded the leaf into several.
+            // The leaf may have been expanded into several.
             let (mut leaves, mut old_ranges) =
                 (tree.list_leaves(first_leaf), old_ranges[indexes].iter());
             while old_ranges.len() > 0

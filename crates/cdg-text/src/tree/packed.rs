@@ -10,7 +10,7 @@ use crate::storage::Storage;
 use crate::stretches::Stretches;
 use crate::{DamagedSnapshot, Result};
 
-/// A leaf is expanded when its summary has failed to answer this many versions.
+/// A leaf is expanded after this many diffs, or versions that its summary has failed to answer.
 const MAX_DECODE_COUNT: u8 = if cfg!(test) { 3 } else { 8 };
 
 impl PieceTree {
@@ -161,10 +161,18 @@ impl PieceTree {
             .checked_add(length)
             .ok_or(DamagedSnapshot)?;
         self.update_ancestors(number, length);
-        let decode_count = &mut self.leaves[number as usize].decode_count;
-        *decode_count += u8::from(summary_length.is_none());
-        if *decode_count == MAX_DECODE_COUNT {
-            self.expand_leaf(number)?;
+        summary_length.map_or_else(|| self.record_decode(number), |_| Ok(()))
+    }
+
+    /// Counts one decoding of the leaf `number` if it is packed, which may expand it.
+    pub fn record_decode(&mut self, number: u32) -> Result<()> {
+        let leaf = &mut self.leaves[number as usize];
+        if leaf.block.is_some() {
+            leaf.decode_count += 1;
+            if leaf.decode_count == MAX_DECODE_COUNT {
+                self.release_cursor();
+                self.expand_leaf(number)?;
+            }
         }
         Ok(())
     }

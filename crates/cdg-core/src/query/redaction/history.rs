@@ -252,7 +252,11 @@ impl<S: Source> Document<S> {
             runs.map(|&run| (index.runs[run].get_id(), index.runs[run].get_end_sequence())),
         );
         runs.sort_by_cached_key(|(id, _)| (index.graph.get_actor_number(id.actor), id.sequence));
-        runs
+        let mut actors = Vec::from_iter(runs.chunk_by(|left, right| left.0.actor == right.0.actor));
+        index.graph.sort_for_replay(&mut actors, |runs| {
+            (index.graph.get_parent_clock(runs[0].0)).expect("the run was ingested")
+        });
+        actors.concat()
     }
 
     /// Changes `text` from the first of `clocks` to the second, and shows `observer` the changes.

@@ -1,5 +1,6 @@
 //! Finds a text, and the prefixes from which it was typed, in every version of a file.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cdg_graph::{Clock, DeltaId};
@@ -69,7 +70,14 @@ impl ChangeObserver for Scanner<'_> {
                 .filter(|candidate| candidate.offset == changed.start);
             displaced.for_each(|candidate| candidate.offset = changed.end);
         }
-        for offset in changed.start.saturating_sub(self.pattern.len() - 1)..changed.end {
+        let offsets = changed.start.saturating_sub(self.pattern.len() - 1)..changed.end;
+        let mut earlier = BTreeMap::<_, Vec<_>>::new();
+        for candidate in
+            (self.candidates).extract_if(.., |candidate| offsets.contains(&candidate.offset))
+        {
+            earlier.entry(candidate.offset).or_default().push(candidate);
+        }
+        for offset in offsets {
             let length = count_matching(offset);
             let is_complete = length == self.pattern.len();
             let is_in_word = |offset| {
@@ -83,10 +91,7 @@ impl ChangeObserver for Scanner<'_> {
                 continue;
             }
             let (mut prefixes, mut is_match) = (Vec::new(), is_complete);
-            for mut candidate in self
-                .candidates
-                .extract_if(.., |candidate| candidate.offset == offset)
-            {
+            for mut candidate in earlier.remove(&offset).unwrap_or_default() {
                 prefixes.append(&mut candidate.prefixes);
                 is_match |= length < candidate.matched_length
                     && !is_in_word(offset + length)
@@ -102,6 +107,7 @@ impl ChangeObserver for Scanner<'_> {
                 matched_length: if is_match { length } else { 0 },
             });
         }
+        self.candidates.extend(earlier.into_values().flatten());
     }
 }
 
