@@ -62,7 +62,7 @@ on VMs the network does, and splitting the thread would not lower the CPU for ea
 ## Still behind format 1
 
 Three nodes and the generator on one 8-core VM, in plaintext, alternating with format 1. The new build had no link-time optimization, and its generator had extra logging,
-so these runs overstate the difference. They do not show that the regression is gone.
+so these runs probably overstate the difference. They do not show that the regression is gone.
 
 | Measure | Now | Format 1 |
 | --- | --- | --- |

@@ -63,6 +63,7 @@ struct Parameters {
     size: SizeArguments,
     /// The traffic at scale 1
     #[arg(long, value_enum, default_value_t = Mode::Zipf)]
+    #[arg(default_value_if("syncs_per_second", clap::builder::ArgPredicate::IsPresent, "mixed"))]
     mode: Mode,
     /// Number of threads [default: by mode and scale]
     #[arg(long)]
@@ -73,7 +74,7 @@ struct Parameters {
     /// Offered uploads of 12 deltas, over all parts [default: by mode and scale]
     #[arg(long, value_parser = parse_positive_number)]
     uploads_per_second: Option<f64>,
-    /// One-shot syncs of mixed, over all parts [default: one for 100 uploads]
+    /// One-shot syncs over all parts. It selects mixed [default: one for 100 uploads]
     #[arg(long, value_parser = parse_positive_number)]
     syncs_per_second: Option<f64>,
     /// Duration of the schedule, in seconds
