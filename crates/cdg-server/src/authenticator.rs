@@ -20,7 +20,7 @@ use crate::TokenHash;
 use crate::admin::AdminClient;
 use crate::config::Config;
 use crate::counters::Counters;
-use crate::inbox::create_retry_refusal;
+use crate::refusal::create_retry_refusal;
 use crate::tokens::{CACHE_LIFETIME, TokenRecord};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);

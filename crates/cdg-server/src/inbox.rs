@@ -19,11 +19,11 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use crate::bulk_pacer::Echo;
 use crate::client::Outbox;
 use crate::forwarding::RequestForwarder;
+use crate::refusal::create_retry_refusal;
 
 /// Bounds the client work of one turn of the node thread to a few milliseconds.
 const MAX_CLIENT_BYTES_PER_TURN: usize = 512 * 1024;
 const MAX_TURN_INTERVAL: Duration = Duration::from_millis(500);
-const RETRY_DELAY_MS: u32 = 200;
 
 pub(crate) type ShardReply = oneshot::Sender<Result<ShardResponse, Refusal>>;
 
@@ -167,11 +167,4 @@ async fn wait_for_reply<T>(result: oneshot::Receiver<T>) -> Result<T, Refusal> {
     result
         .await
         .map_err(|_| create_retry_refusal("the node is stopping"))
-}
-
-pub(crate) fn create_retry_refusal(reason: impl Into<String>) -> Refusal {
-    Refusal::Retry {
-        delay_ms: RETRY_DELAY_MS,
-        reason: reason.into(),
-    }
 }

@@ -31,6 +31,7 @@ mod node_thread;
 mod peer;
 pub mod provision;
 pub mod redaction;
+mod refusal;
 mod secret;
 mod server;
 pub mod site;

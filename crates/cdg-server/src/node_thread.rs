@@ -19,8 +19,9 @@ use crate::bulk_pacer::BulkPacer;
 use crate::client::Outbox;
 use crate::counters::Counters;
 use crate::forwarding::{RequestForwarder, RoutePublisher};
-use crate::inbox::{Event, Inbox, ShardReply, create_retry_refusal};
+use crate::inbox::{Event, Inbox, ShardReply};
 use crate::peer::PeerLinks;
+use crate::refusal::create_retry_refusal;
 use crate::turn_pacer::{ThreadGroup, TurnPacer};
 
 /// Waking a task from outside its runtime can cost a system call. Beyond this many in one turn,

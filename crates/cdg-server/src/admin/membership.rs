@@ -7,7 +7,8 @@ use cdg_node::{ClusterStatus, MembershipChange, Node};
 use cdg_protocol::Refusal;
 use cdg_replication::MembershipError;
 
-use crate::inbox::{Inbox, create_retry_refusal};
+use crate::inbox::Inbox;
+use crate::refusal::create_retry_refusal;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The client repeats the request afterwards.

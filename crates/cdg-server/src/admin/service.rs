@@ -11,9 +11,10 @@ use serde::Serialize;
 
 use super::membership::execute_membership_request;
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
-use crate::inbox::{Inbox, create_retry_refusal};
+use crate::inbox::Inbox;
 use crate::index::IndexService;
 use crate::redaction::RedactionService;
+use crate::refusal::create_retry_refusal;
 use crate::tokens::{self, TOKEN_SHARD};
 
 const MAX_REQUEST_BYTES: usize = 256 * 1024;

@@ -27,7 +27,7 @@ use super::session::Client;
 use super::{Backend, ClientContext, Outbox};
 use crate::authenticator::Grant;
 use crate::forwarding::{PayloadSender, RequestForwarder, accept_streams};
-use crate::inbox::create_retry_refusal;
+use crate::refusal::create_retry_refusal;
 use crate::tls::Tls;
 use crate::transport::{
     HANDSHAKE_TIMEOUT, Stream, Transport, limit_unsent_bytes, run_with_timeout,

@@ -31,7 +31,8 @@ use crate::authenticator::Authenticator;
 use crate::config::Limits;
 use crate::counters::Counters;
 use crate::forwarding::{Links, Routes, Upstream};
-use crate::inbox::{Inbox, create_retry_refusal};
+use crate::inbox::Inbox;
+use crate::refusal::create_retry_refusal;
 use crate::tls::Tls;
 use crate::transport::accept_socket;
 

@@ -19,7 +19,7 @@ use super::Outbox;
 use super::admission::AdmissionWindow;
 use crate::budget::ByteBudget;
 use crate::config::{Limits, MIB};
-use crate::inbox::create_retry_refusal;
+use crate::refusal::create_retry_refusal;
 use crate::transport::Stream;
 
 const MAX_LENGTH_PREFIX_BYTES: usize = 5;

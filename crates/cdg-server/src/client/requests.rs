@@ -13,7 +13,8 @@ use super::Backend;
 use super::request_window::{IncomingRequest, RequestWindow};
 use super::session::Client;
 use crate::admin::MAX_PAGE_BYTES;
-use crate::inbox::{Event, create_retry_refusal};
+use crate::inbox::Event;
+use crate::refusal::create_retry_refusal;
 
 const TYPICAL_LIST_BYTES: usize = 64 << 10;
 /// Approximates the memory of a running request, apart from its payload.

@@ -19,7 +19,8 @@ use super::relay::Relay;
 use super::request_window::{IncomingRequest, RequestWindow};
 use super::{Backend, ClientContext, Outbox};
 use crate::forwarding::{Lane, RequestForwarder, Route, encode_frame};
-use crate::inbox::{Event, create_retry_refusal};
+use crate::inbox::Event;
+use crate::refusal::create_retry_refusal;
 
 /// A session beyond `max_connections` ends after this long, so that live clients cannot keep its
 /// slot. A longer sync reconnects and resumes.

@@ -20,7 +20,7 @@ use super::encode_frame;
 use super::payloads::{LinkConnection, PayloadCache, PayloadReceiver, PayloadSender};
 use super::stream::create_stream;
 use crate::NodeAddress;
-use crate::inbox::create_retry_refusal;
+use crate::refusal::create_retry_refusal;
 use crate::tls::Tls;
 use crate::transport::{Stream, connect_socket, limit_unsent_bytes, run_with_timeout};
 

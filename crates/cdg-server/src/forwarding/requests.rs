@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::payloads::PayloadReceiver;
 use super::{BlockReader, Lane, Links, Routes, encode_frame};
-use crate::inbox::create_retry_refusal;
+use crate::refusal::create_retry_refusal;
 use crate::transport::Stream;
 
 /// After this long without a new request, a connection is closed if it is idle, and pinged if not.

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::{Lane, LinkConnection, Links, RequestForwarder, encode_frame};
 use crate::TokenHash;
-use crate::inbox::create_retry_refusal;
+use crate::refusal::create_retry_refusal;
 use crate::tokens::CACHE_LIFETIME;
 
 /// The next member is asked if none has answered after this long.

@@ -21,7 +21,7 @@ use super::wire::{
     MAX_SHARED_RANGE_COUNT, ReportCursor, Search, SearchPoll, SearchProgress, SearchTask,
     ThreadReport,
 };
-use crate::inbox::create_retry_refusal;
+use crate::refusal::create_retry_refusal;
 
 const MAX_SEARCH_COUNT: usize = 1024;
 /// The most searches of one user that have threads left.
