@@ -5,7 +5,7 @@ Several changes were measured only together.
 
 ## Reboot and rebuild
 
-The load is `cdg-bench fleet --scale 0.1`. A reboot lasts 180 s, in which about 900 MiB are uploaded: 7 s of the disk.
+The load is `cdg-bench fleet --mode mixed --scale 0.1`. A reboot lasts 180 s, in which about 900 MiB are uploaded: 7 s of the disk.
 
 | Version | Stored | Healthy after the reboot | Rebuild |
 | --- | --- | --- | --- |
