@@ -123,12 +123,12 @@ fn a_missing_or_truncated_file_is_corruption() {
 #[test]
 fn a_newer_format_is_not_corruption() {
     let disk = create_populated_disk();
-    let mut content = b"cdg-node\x03".to_vec();
+    let mut content = b"cdg-node\x04".to_vec();
     append_checksum(&mut content, 0);
     let result = open_and_scrub(&copy_with_file(&disk, "manifest", &content));
     assert!(matches!(
         result,
-        Err(StorageError::UnsupportedVersion { version: 3, .. })
+        Err(StorageError::UnsupportedVersion { version: 4, .. })
     ));
 }
 
