@@ -46,3 +46,26 @@ text keeps its origin, and so it holds exactly the commit's file with characters
 
 The rule that a commit must have two thirds of a thread's lines was not tuned. It trades links after a reviewer's edits against links from
 hand-written text to an abandoned thread.
+
+## Commits outside the development set
+
+First results, as right / unlinked / wrong characters: cargo 89,380 / 0 / 0, git 1,583,969 / 0 / 0, and requests at `HEAD~400` 14,253 / 2,348 / 0,
+which is 85.9%. There, one task restored lines of a lock file that another had removed 61 commits earlier. Their origin was the earlier
+thread's import, so the index gave no cause. Naming the restoring edit gave 16,876 / 208 / 0, or 98.8%.
+
+A further range, requests at `HEAD~700`, then gave 39,123 / 33 / 31. The wrong characters are in three lines of a changelog, and go to the
+task's decoy. The cause is not diagnosed. A guess: the task's thread has those lines as kept or moved text, so only the decoy claims them.
+
+## Through the command line
+
+Blame ran git four times in a row. It now finds the root itself, reads both versions of the file concurrently, asks only the shards of
+the messages, and is answered by a thread of normal priority. The load was too uneven to measure any of these: the overhead over `git blame` was 25 ms at p50 at a load
+of 86 before, and 29 ms at 147 after. The target of 25 ms at p99 is missed. Not tried: connecting during `git blame`, and one `git cat-file --batch`.
+
+`--other-threads 1000000` did not finish within its timeout of 530 s on 32 cores, so that size is still measured only in process. The worker takes about 0.4 ms
+of CPU time for each small thread.
+
+## Keystrokes
+
+Recording everything that a person types and deletes before a save would upload a password that went into the wrong window. So only
+corrections of up to 5 characters are kept.
