@@ -186,14 +186,9 @@ impl Weave {
         let tree = &mut self.tree;
         let (mut leaves, mut old_ranges) = (Vec::new(), Vec::new());
         for leaf in tree.list_changed_leaves(graph, to)? {
-            tree.map_pieces(tree.get_leaf(leaf), |pieces, deletions| {
-                leaves.push((leaf, old_ranges.len()..old_ranges.len() + pieces.len()));
-                old_ranges.extend(
-                    pieces
-                        .iter()
-                        .map(|piece| deletions.get_visible_range(piece, &tree.stretches.counts)),
-                )
-            })?;
+            let start = old_ranges.len();
+            tree.visit_visible_ranges(leaf, |_, range| old_ranges.push(range))?;
+            leaves.push((leaf, start..old_ranges.len()));
         }
         tree.select_version_with(graph, to, |_| {})?;
         let mut collector = ChangeCollector {
@@ -201,22 +196,14 @@ impl Weave {
             inserted: self.content.create_reader(0),
             offset: 0,
         };
-        for (first_leaf, indexes) in leaves {
-            tree.record_decode(first_leaf)?;
-            collector.offset = tree.compute_leaf_offset(tree.get_leaf(first_leaf));
+        for (mut leaf, mut indexes) in leaves {
+            tree.record_decode(leaf)?;
+            collector.offset = tree.compute_leaf_offset(tree.get_leaf(leaf));
             // The leaf may have been expanded into several.
-            let (mut leaves, mut old_ranges) =
-                (tree.list_leaves(first_leaf), old_ranges[indexes].iter());
-            while old_ranges.len() > 0
-                && let Some(leaf) = leaves.next()
-            {
-                tree.map_pieces(leaf, |pieces, deletions| {
-                    for (piece, old) in pieces.iter().zip(&mut old_ranges) {
-                        collector.add_piece(
-                            piece,
-                            old.clone(),
-                            deletions.get_visible_range(piece, &tree.stretches.counts),
-                        );
+            while !indexes.is_empty() {
+                leaf = tree.visit_visible_ranges(leaf, |piece, range| {
+                    if let Some(index) = indexes.next() {
+                        collector.add_piece(piece, old_ranges[index].clone(), range);
                     }
                 })?;
             }

@@ -1,10 +1,13 @@
 //! Changes of the selected version. Their cost follows the difference between the two versions.
 
+use std::ops::Range;
+
 use cdg_graph::{Clock, Graph};
 
 use super::{LEAF_CAPACITY, PieceTree, list_set_bits};
 use crate::block::summary::Summary;
 use crate::memory::{PREFETCH_DISTANCE, prefetch_value};
+use crate::piece::Piece;
 use crate::{DamagedSnapshot, Result};
 
 impl PieceTree {
@@ -87,6 +90,36 @@ impl PieceTree {
         leaves.dedup();
         leaves.sort_by_cached_key(|&leaf| self.get_path_key(leaf));
         Ok(leaves)
+    }
+
+    /// Visits the pieces of the leaf `number` with their visible ranges. Returns the next leaf's number.
+    #[inline]
+    pub fn visit_visible_ranges(
+        &self,
+        number: u32,
+        mut visit: impl FnMut(&Piece, Range<u16>),
+    ) -> Result<u32> {
+        let (leaf, counts) = (&self.leaves[number as usize], &self.stretches.counts[..]);
+        if leaf.block.is_some() {
+            self.map_pieces(leaf, |pieces, deletions| {
+                for piece in pieces {
+                    visit(piece, deletions.get_visible_range(piece, counts));
+                }
+            })?;
+            return Ok(leaf.next);
+        }
+        for (piece, &length) in leaf
+            .get_pieces()
+            .iter()
+            .zip(leaf.get_lengths(self.selection))
+        {
+            // Only a partly visible piece needs its deletions, of which it may have thousands.
+            match length == 0 || length == piece.length {
+                true => visit(piece, 0..length),
+                false => visit(piece, self.deletions.get_visible_range(piece, counts)),
+            }
+        }
+        Ok(leaf.next)
     }
 
     /// Returns a key that sorts leaves in document order: their slots from the root down.
