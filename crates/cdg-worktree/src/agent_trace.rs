@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use cdg_delta::{Certainty, Operation, Role};
 use cdg_graph::DeltaId;
+use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::error::Result;
@@ -24,6 +25,54 @@ type LineRanges = Vec<(u64, u64)>;
 /// A message, its thread, and how text was linked to it.
 type Link = (DeltaId, Arc<str>, Certainty);
 
+/// A record can have millions of ranges, so its repeated parts are not [`Value`] trees.
+#[derive(Serialize)]
+struct Record {
+    #[serde(flatten)]
+    header: Value,
+    files: Vec<TracedFile>,
+}
+
+#[derive(Serialize)]
+struct TracedFile {
+    path: String,
+    conversations: Vec<ConversationRanges>,
+}
+
+#[derive(Serialize)]
+struct ConversationRanges {
+    #[serde(flatten)]
+    conversation: Arc<Conversation>,
+    ranges: Vec<LineRange>,
+}
+
+#[derive(Serialize)]
+struct LineRange {
+    start_line: u64,
+    end_line: u64,
+}
+
+#[derive(Serialize)]
+struct Conversation {
+    url: String,
+    contributor: Contributor,
+    related: Vec<RelatedResource>,
+    certainty: Certainty,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Contributor {
+    Ai,
+    Unknown,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum RelatedResource {
+    Prompt { url: String },
+}
+
 /// `commit` is the git commit that has the files of `version`, if there is one. `format_url`
 /// returns the link to a message of a thread.
 pub fn build_agent_trace(
@@ -31,7 +80,7 @@ pub fn build_agent_trace(
     version: &[DeltaId],
     commit: Option<&str>,
     format_url: &dyn Fn(&str, DeltaId) -> String,
-) -> Result<Value> {
+) -> Result<impl Serialize + use<>> {
     let (mut traced_files, mut links) = (Vec::new(), HashMap::<DeltaId, BTreeSet<Link>>::new());
     let mut entries = worktree.get_document().list_files(version)?;
     entries.retain(|entry| entry.blob.is_none() && entry.imported_blob.is_none());
@@ -59,29 +108,30 @@ pub fn build_agent_trace(
     for link in messages.iter().flat_map(|message| &links[message]) {
         templates.insert(link, describe_conversation(&mut threads, link, format_url)?);
     }
-    let files = Value::from_iter(traced_files.into_iter().map(|(path, ranges)| {
-        let conversations = ranges.into_iter().map(|(link, ranges)| {
-            let mut conversation = templates[&link].clone();
-            let describe = |(start, end)| json!({ "start_line": start, "end_line": end });
-            conversation["ranges"] = ranges.into_iter().map(describe).collect();
-            conversation
+    let files = Vec::from_iter(traced_files.into_iter().map(|(path, ranges)| {
+        let convert_range = |(start_line, end_line)| LineRange {
+            start_line,
+            end_line,
+        };
+        let conversations = ranges.into_iter().map(|(link, ranges)| ConversationRanges {
+            conversation: Arc::clone(&templates[&link]),
+            ranges: ranges.into_iter().map(convert_range).collect(),
         });
-        Value::from_iter([
-            ("path", json!(path)),
-            ("conversations", conversations.collect()),
-        ])
+        TracedFile {
+            path: path.to_string(),
+            conversations: conversations.collect(),
+        }
     }));
-    let mut record = json!({
+    let mut header = json!({
         "version": "0.1.0",
         "id": uuid::Builder::from_random_bytes(rand::random()).into_uuid().to_string(),
         "timestamp": format!("{:.0}", jiff::Timestamp::now()),
         "tool": { "name": "cdg", "version": env!("CARGO_PKG_VERSION") },
     });
-    record["files"] = files;
     if let Some(commit) = commit {
-        record["vcs"] = json!({ "type": "git", "revision": commit });
+        header["vcs"] = json!({ "type": "git", "revision": commit });
     }
-    Ok(record)
+    Ok(Record { header, files })
 }
 
 fn list_line_ranges(text: &str, spans: &[TracedSpan]) -> BTreeMap<Link, LineRanges> {
@@ -112,7 +162,7 @@ fn describe_conversation(
     threads: &mut OtherThreads,
     (message, thread, certainty): &Link,
     format_url: &dyn Fn(&str, DeltaId) -> String,
-) -> Result<Value> {
+) -> Result<Arc<Conversation>> {
     let mut chain = Vec::new();
     if let Some(replica) = threads.open_replica(thread)? {
         let (document, mut next) = (replica.get_document(), Some(*message));
@@ -125,18 +175,18 @@ fn describe_conversation(
         }
     }
     let contributor = match chain.first().map(|(_, role)| role) {
-        Some(Role::Tool | Role::Assistant) => "ai",
+        Some(Role::Tool | Role::Assistant) => Contributor::Ai,
         // An editor, a formatter and an agent without hooks all look the same on disk.
-        _ => "unknown",
+        _ => Contributor::Unknown,
     };
     let prompts = chain.iter().filter(|(_, role)| *role == Role::User);
-    let related: Value = prompts
-        .map(|(prompt, _)| json!({ "type": "prompt", "url": format_url(thread, *prompt) }))
-        .collect();
-    Ok(json!({
-        "url": format_url(thread, *message),
-        "contributor": { "type": contributor },
-        "related": related,
-        "certainty": certainty,
+    let related = prompts.map(|(prompt, _)| RelatedResource::Prompt {
+        url: format_url(thread, *prompt),
+    });
+    Ok(Arc::new(Conversation {
+        url: format_url(thread, *message),
+        contributor,
+        related: related.collect(),
+        certainty: *certainty,
     }))
 }
