@@ -164,3 +164,6 @@ Scale-out, on 4-core VMs with 42,000 deltas/s and 1,700 connections for each nod
 Throughput and CPU scale linearly, but not at an equal p99. Under Zipf's law the busiest thread grows with the fleet, to three times a node's mean load on 30
 nodes, and one host must serve it. That is the likely cause, with the generator's lag on the same thread; it was not isolated. CPU for each upload is
 high because little is batched at this rate: five 8-core VMs took 170 µs at 250,000 deltas/s each.
+
+With 4.4M dormant threads on one 8-core VM, a killed node was healthy again after 0.61 to 0.74 s, and a first sync took 3.9 ms at p50 and 8.0 at p99.
+While the threads were created, a node peaked at 384 MiB, and its index worker reached 1.3 GB.

@@ -165,7 +165,7 @@ fn fleet_parts_combine() {
 fn fleet_times_every_upload_at_its_writer_and_at_each_peer() {
     for (options, peer_count) in [
         ("--beside-thread bench/other", 1),
-        ("--mode zipf", 1),
+        ("--mode mixed --verify-downloads", 1),
         ("--mode one-thread", 15),
     ] {
         let report = run_benchmark(&format!(
