@@ -145,8 +145,10 @@ impl SlownessDetector {
                     .clamp(MIN_HOLD_DOWN_TICKS, MAX_HOLD_DOWN_TICKS);
             }
             (self.conditions, self.fast_ticks) = (self.conditions | causes, 0);
-        } else if self.fast_ticks >= self.hold_down_ticks {
+        } else if self.fast_ticks >= self.hold_down_ticks && !self.conditions.is_empty() {
             self.conditions.clear();
+            // An idle log has no newer samples, so its next sync would make the node slow again.
+            (self.sync_window, self.excess_ms) = Default::default();
         }
         self.conditions
     }
@@ -199,6 +201,27 @@ mod tests {
             list_detection_ticks(Conditions::empty()),
             [12, 324, 936, 2148, 4560]
         );
+    }
+
+    #[test]
+    fn samples_from_before_a_hold_down_do_not_count_after_it() {
+        let create_latency = |sync_ms| NodeLatency {
+            sync_ms,
+            round_trip_ms: Some(1),
+        };
+        let peers = [(create_latency(Some(1)), Conditions::empty()); 2];
+        let mut detector = SlownessDetector::default();
+        let slow_ticks = Vec::from_iter((0..500).filter(|&tick| {
+            let sync_ms = match tick {
+                0..30 => Some(500),
+                30..400 => None,
+                _ => Some(1),
+            };
+            !detector
+                .handle_tick(100 * tick, create_latency(sync_ms), &peers)
+                .is_empty()
+        }));
+        assert_eq!(slow_ticks, Vec::from_iter(15..29 + MIN_HOLD_DOWN_TICKS));
     }
 
     #[test]
