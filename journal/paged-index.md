@@ -12,7 +12,8 @@ stretch, and no budget covered them: 1.5 to 2.1 GiB after 5M saves.
 | Drop the structure before a critical version, as Eg-walker does | Not built. One unmerged fork means that there is none, and old versions must stay readable. |
 | Lists in a mapped temporary file | Not built. It writes the whole 1 GiB, and the checkpoint stays that large. |
 | Compressed pages in memory (24e7125) | 25 bytes a save, and each checkpoint copies them all: 379 MiB after 2M saves, and rising. |
-| **Compressed pages in the checkpoint's blocks** | Chosen. A new checkpoint shares the old blocks, and the heap levels at 120 MiB. |
+| Compressed pages read from the checkpoint's blocks on demand (406ee9c) | A new checkpoint shares the old blocks, and the heap levels at 120 MiB. Removed: damage to the file aborted the process. |
+| **The same blocks, verified once and kept in memory** | Chosen. A checkpoint shares them without a copy, and no lookup reads a file. |
 
 A list keeps its latest items in one buffer, so a thread that never exceeds the budget or saves a checkpoint pays one subtraction for an access.
 
@@ -27,7 +28,7 @@ A list keeps its latest items in one buffer, so a thread that never exceeds the 
 I first blamed the gap between heap and resident memory on huge pages and the purge delay. Neither setting mattered. It was the heaps of 32
 pool threads.
 
-## Result
+## Result with pages read on demand
 
 5M saves on an idle VM, one run each, at 2909940. MiB.
 
@@ -40,5 +41,16 @@ pool threads.
 Memory is level, but above the 150 MiB target. **A read that needs records from the whole history still decodes all their pages**, because it
 holds references into them until it ends. Trimming after every file would make a thread of ten times the size decode its labels once for each file.
 
-The price is one new failure. Ancestry queries cannot return an error, so a page that the disk fails to return after the checkpoint was
-verified aborts the process, as a failed read from swap does.
+## Why the blocks stay in memory
+
+Ancestry queries cannot return an error. So when another program overwrote or truncated the open checkpoint, or the disk failed a read, the
+process aborted. Removal and replacement by a rename were harmless, because the descriptor kept the old file.
+
+| Repair | Outcome |
+| --- | --- |
+| Return an error from every lookup | Not built. It would keep memory level, but changes every query of the graph and the inner loops of the merge. |
+| Unwind to the request, and rebuild the document | Not built. Release builds abort on a panic, and a library cannot choose that for its users. |
+| Return a placeholder page, and discard the result | Not built. A placeholder breaks invariants, so a query could panic or loop. |
+| Rebuild one page from the log | Not built. Labels depend on the reads between arrivals, so a page is not reproducible. |
+| Copy the blocks to an unlinked file of the process | Not built. No other program could alter it, but a disk error would still abort. |
+| **Keep the blocks in memory** | Chosen. It removes the failure, and memory grows with the merges again. |

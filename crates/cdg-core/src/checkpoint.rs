@@ -9,14 +9,14 @@
 //! with a digest of their source code, and a build from other source code ignores it. The structures'
 //! invariants are not checked on decoding, so `digest` must be keyed.
 //!
-//! A large index keeps its old pages only in the page blocks, and reads them on demand.
+//! The old pages of a large index are in the page blocks, which a later checkpoint need not write again.
+//! Loading reads and verifies every block, so the document does not depend on the snapshot afterwards.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_graph::PageStore;
-use cdg_text::{BlockSource, Snapshot};
-use xxhash_rust::xxh3::xxh3_64;
+use cdg_text::BlockSource;
 
 use crate::cache::PageBlocks;
 use crate::index::Index;
@@ -44,31 +44,16 @@ impl<S: Source> Document<S> {
         if self.index.limit_memory(0) > self.options.get_index_budget() / 4 {
             self.move_index_pages();
         }
-        let pages = self.index_pages.clone();
-        let mut blocks = pages.lock_blocks();
-        let mut checksums = blocks.checksums.clone();
-        let mut snapshot = Snapshot::from_stored(blocks.source.clone(), checksums.len());
-        for block in &blocks.unwritten {
-            checksums.push(xxh3_64(block));
-            snapshot.push_block(Bytes::copy_from_slice(block));
-        }
+        let (mut blocks, checksums) = {
+            let mut pages = self.index_pages.lock_blocks();
+            pages.seal_open_block();
+            (pages.sealed.clone(), pages.checksums.clone())
+        };
         let index = postcard::to_extend(&(&checksums, &self.index), SOURCE_DIGEST.to_vec());
         let index = index.expect("the index is serializable");
         let (digest, byte_count) = (compute_digest(&index), index.len());
-        snapshot.push_block(index.into());
-        snapshot.push_block(Bytes::copy_from_slice(&digest));
-        self.write_snapshots(vec![(SNAPSHOT_NAME.to_owned(), snapshot)])?;
-        // Another process may replace the snapshot at any time.
-        if !checksums.is_empty()
-            && let Some(source) = self.loader.source.open_snapshot(SNAPSHOT_NAME)
-            && read_from_end(&*source, 0).is_some_and(|stored| stored == digest)
-        {
-            *blocks = PageBlocks {
-                source: Some(source.into()),
-                checksums,
-                ..PageBlocks::default()
-            };
-        }
+        blocks.extend([index.into(), Bytes::copy_from_slice(&digest)]);
+        self.write_snapshots(vec![(SNAPSHOT_NAME.to_owned(), blocks.into())])?;
         Ok(byte_count)
     }
 
@@ -91,15 +76,7 @@ impl<S: Source> Document<S> {
             ..Self::new(source, options)
         };
         if !checksums.is_empty() {
-            let blocks = PageBlocks {
-                source: Some(snapshot.into()),
-                checksums,
-                ..PageBlocks::default()
-            };
-            let mut buffer = Vec::new();
-            (0..blocks.checksums.len())
-                .try_for_each(|index| blocks.read_stored_block(index, &mut buffer))?;
-            *document.index_pages.lock_blocks() = blocks;
+            *document.index_pages.lock_blocks() = PageBlocks::from_source(&*snapshot, checksums)?;
             document.move_index_pages();
         }
         Some(document)

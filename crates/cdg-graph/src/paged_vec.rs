@@ -20,7 +20,7 @@ pub struct PageAddress {
     pub length: u32,
 }
 
-/// Holds encoded pages outside of memory.
+/// Holds encoded pages outside of the serialized form of their lists.
 pub trait PageStore: Send + Sync {
     fn append_page(&self, page: &[u8]) -> PageAddress;
     fn read_page(&self, address: PageAddress) -> Vec<u8>;
@@ -278,6 +278,10 @@ mod tests {
             }
             assert!(actual.iter().eq(&expected));
             assert_eq!(actual.last(), expected.last());
+            if round % 4 != 0 {
+                // The next round changes a page that is not decoded.
+                actual = postcard::from_bytes(&postcard::to_allocvec(&actual).unwrap()).unwrap();
+            }
         }
     }
 

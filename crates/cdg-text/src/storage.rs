@@ -122,15 +122,6 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// Starts with the first `block_count` blocks of `source`, which the caller verifies.
-    pub fn from_stored(source: Option<Arc<dyn BlockSource>>, block_count: usize) -> Self {
-        let blocks = (0..block_count as u32).map(|index| BlockData::Stored { index, checksum: 0 });
-        Self {
-            storage: Storage(source),
-            blocks: blocks.collect(),
-        }
-    }
-
     pub fn push_block(&mut self, block: Bytes) {
         self.blocks.push(BlockData::Memory(block));
     }

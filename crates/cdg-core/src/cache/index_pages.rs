@@ -1,7 +1,10 @@
-//! The old pages of a large index, which stay in the blocks of its checkpoint.
+//! The compressed pages of a large index, in blocks that successive checkpoints share.
+//!
+//! The blocks stay in memory: a lookup in the index cannot fail, and any process may alter the file.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use bytes::Bytes;
 use cdg_graph::{PageAddress, PageStore};
 use cdg_text::BlockSource;
 use xxhash_rust::xxh3::xxh3_64;
@@ -10,19 +13,37 @@ const PAGE_BLOCK_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(crate) struct PageBlocks {
-    /// Has one block for each of `checksums`.
-    pub source: Option<Arc<dyn BlockSource>>,
+    pub sealed: Vec<Bytes>,
+    /// One for each block of `sealed`.
     pub checksums: Vec<u64>,
-    /// The blocks after those.
-    pub unwritten: Vec<Vec<u8>>,
+    /// The block after `sealed`.
+    open_block: Vec<u8>,
     /// The pages that were read since the index was last measured.
     pub read_count: usize,
 }
 
 impl PageBlocks {
-    pub fn read_stored_block(&self, index: usize, buffer: &mut Vec<u8>) -> Option<()> {
-        self.source.as_ref()?.read_block(index, buffer)?;
-        (xxh3_64(buffer) == self.checksums[index]).then_some(())
+    /// Reads the first blocks of `source`. Returns `None` unless they match `checksums`.
+    pub fn from_source(source: &dyn BlockSource, checksums: Vec<u64>) -> Option<Self> {
+        let read_block = |(index, &checksum)| {
+            let mut block = Vec::new();
+            source.read_block(index, &mut block)?;
+            (xxh3_64(&block) == checksum).then(|| Bytes::from(block))
+        };
+        let blocks = checksums.iter().enumerate().map(read_block);
+        Some(Self {
+            sealed: blocks.collect::<Option<_>>()?,
+            checksums,
+            ..Self::default()
+        })
+    }
+
+    pub fn seal_open_block(&mut self) {
+        if !self.open_block.is_empty() {
+            self.checksums.push(xxh3_64(&self.open_block));
+            self.sealed.push(Bytes::copy_from_slice(&self.open_block));
+            self.open_block.clear();
+        }
     }
 }
 
@@ -37,35 +58,24 @@ impl IndexPages {
 
 impl PageStore for IndexPages {
     fn append_page(&self, page: &[u8]) -> PageAddress {
-        let PageBlocks {
-            checksums,
-            unwritten,
-            ..
-        } = &mut *self.lock_blocks();
-        let block = unwritten.pop_if(|block| block.len() + page.len() <= PAGE_BLOCK_BYTES);
-        let mut block = block.unwrap_or_else(|| Vec::with_capacity(PAGE_BLOCK_BYTES));
+        let mut blocks = self.lock_blocks();
+        if blocks.open_block.len() + page.len() > PAGE_BLOCK_BYTES {
+            blocks.seal_open_block();
+        }
         let address = PageAddress {
-            block: (checksums.len() + unwritten.len()) as u32,
-            offset: block.len() as u32,
+            block: blocks.sealed.len() as u32,
+            offset: blocks.open_block.len() as u32,
             length: page.len() as u32,
         };
-        block.extend_from_slice(page);
-        unwritten.push(block);
+        blocks.open_block.extend_from_slice(page);
         address
     }
 
     fn read_page(&self, address: PageAddress) -> Vec<u8> {
-        let (mut blocks, index, mut buffer) =
-            (self.lock_blocks(), address.block as usize, Vec::new());
+        let mut blocks = self.lock_blocks();
         blocks.read_count += 1;
-        let block = match index.checked_sub(blocks.checksums.len()) {
-            Some(index) => &blocks.unwritten[index],
-            None => {
-                let result = blocks.read_stored_block(index, &mut buffer);
-                result.expect("the snapshot `index` became unreadable while it was open; the next process rebuilds it");
-                &buffer
-            }
-        };
+        let block = blocks.sealed.get(address.block as usize);
+        let block = block.map_or(&blocks.open_block[..], |block| block);
         block[address.offset as usize..][..address.length as usize].to_vec()
     }
 }

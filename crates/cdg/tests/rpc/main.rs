@@ -1,6 +1,7 @@
 //! Process tests of `cdg rpc`, `cdg verify` and `cdg redact`.
 
 mod bad_input;
+mod checkpoints;
 mod concurrency;
 mod durability;
 mod files_first;
