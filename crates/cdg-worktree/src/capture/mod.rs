@@ -142,7 +142,7 @@ impl Capture {
                 let start_time_ms = database.find_start_time(&call_key)?;
                 let start_time_ms = start_time_ms
                     .unwrap_or(id.get_time_ms().saturating_sub(ASSUMED_CALL_DURATION_MS));
-                self.inspect_call(call, start_time_ms, text)?;
+                self.inspect_call(event.conversation.agent, call, start_time_ms, text)?;
             }
             database.append_event(id, event, text)
         };

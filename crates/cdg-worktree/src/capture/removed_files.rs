@@ -15,6 +15,7 @@ use super::Capture;
 use crate::diff::list_words;
 use crate::disk::{join_path, list_ancestors, split_path};
 use crate::error::Result;
+use crate::hooks::event::Agent;
 
 const DIRECTORY_CHANGES_KEY: &str = "directory_changes";
 const MAX_DIRECTORY_COUNT: usize = 256;
@@ -108,6 +109,12 @@ fn removes_named_path(input: &str) -> bool {
         })
 }
 
+/// Returns whether the sandbox of `agent` changes `directory` for every command. That of Codex creates
+/// and removes mount points, such as `.agents`, in its workspace.
+fn is_sandbox_root(agent: Agent, call_directory: &str, directory: &str) -> bool {
+    agent == Agent::Codex && ["", call_directory].contains(&directory)
+}
+
 impl Capture {
     fn load_directory_changes(&self) -> Result<BTreeMap<String, DirectoryChange>> {
         Ok((self.database.get_value(DIRECTORY_CHANGES_KEY)?).unwrap_or_default())
@@ -158,6 +165,8 @@ impl Capture {
     /// Returns an ignored path that was removed since `start_time_ms`, or a description of an unknown one.
     pub(super) fn find_unnamed_removal(
         &self,
+        agent: Agent,
+        call_directory: &str,
         start_time_ms: u64,
         input: &str,
     ) -> Result<Option<String>> {
@@ -170,7 +179,8 @@ impl Capture {
             }
             // Another change of the directory hides the removal, so then only the input can tell.
             let is_explained = || {
-                change.recorded_removal_time_ms >= start_time_ms
+                is_sandbox_root(agent, call_directory, &directory)
+                    || change.recorded_removal_time_ms >= start_time_ms
                     || removes_named_path(input)
                     || has_new_entry(&self.layout.get_root().join(&directory), start_time_ms)
             };

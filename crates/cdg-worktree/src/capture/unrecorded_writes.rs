@@ -17,7 +17,7 @@ use crate::diff::{is_word_character, list_words};
 use crate::disk::handle::Metadata;
 use crate::disk::{join_path, split_path};
 use crate::error::Result;
-use crate::hooks::event::ToolCall;
+use crate::hooks::event::{Agent, ToolCall};
 use crate::platform::is_open_for_writing;
 
 /// How many entries a hook inspects in the ignored directories that the input does not name.
@@ -45,7 +45,13 @@ fn list_arguments<'a>(input: &'a str, punctuation: &str) -> HashSet<&'a str> {
 
 impl Capture {
     /// Sets `unrecorded_path`, or else possibly `has_unsearched_files`, of a call that has just ended.
-    pub fn inspect_call(&self, call: &mut ToolCall, start_time_ms: u64, input: &str) -> Result<()> {
+    pub fn inspect_call(
+        &self,
+        agent: Agent,
+        call: &mut ToolCall,
+        start_time_ms: u64,
+        input: &str,
+    ) -> Result<()> {
         let (root, names) = (self.layout.get_root(), list_arguments(input, ".-"));
         call.has_unsearched_files = !self.visit_ignored_changes(
             start_time_ms,
@@ -62,7 +68,8 @@ impl Capture {
             call.unrecorded_path = self.find_removed_file(&call.directory, start_time_ms, input)?;
         }
         if call.unrecorded_path.is_none() {
-            call.unrecorded_path = self.find_unnamed_removal(start_time_ms, input)?;
+            call.unrecorded_path =
+                self.find_unnamed_removal(agent, &call.directory, start_time_ms, input)?;
         }
         Ok(())
     }

@@ -436,6 +436,21 @@ fn a_call_is_withheld_for_ignored_files_that_it_does_not_name() {
 }
 
 #[test]
+fn the_mount_points_of_the_codex_sandbox_withhold_no_call() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("codex");
+    let command = "mkdir .agents; echo LIMIT >> tax.py; rmdir .agents";
+    agent.run_shell("t1", command);
+    assert!(checkout.run_cdg("log").contains(command));
+    agent.run_shell(
+        "t2",
+        &format!("e=en; echo {SECRET} > .${{e}}v; rm .${{e}}v"),
+    );
+    assert!(checkout.run_cdg("log").contains("Input omitted"));
+    assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
 fn large_and_abandoned_temporary_copies_of_an_ignored_file_are_not_recorded() {
     let checkout = Checkout::create_thread();
     let lines = (0..100_000).map(|index| format!("VALUE_{index}=1\n"));

@@ -23,7 +23,12 @@ impl OpenCall {
     fn inspect_files(&self, capture: &Capture) -> Result<ToolCall> {
         let mut call = self.call.clone();
         if call.unrecorded_path.is_none() {
-            capture.inspect_call(&mut call, self.start_time_ms, &self.read_input(capture)?)?;
+            capture.inspect_call(
+                self.conversation.agent,
+                &mut call,
+                self.start_time_ms,
+                &self.read_input(capture)?,
+            )?;
         }
         Ok(call)
     }
