@@ -185,9 +185,18 @@ impl Connection {
             let reason = cause.to_string();
             return SyncError::Unauthorized(Cause::UntrustedCertificate { address, reason });
         }
-        let mut reasons = Vec::from_iter(self.errors.iter().map(io::Error::to_string));
+        let mut reasons = Vec::from_iter(self.errors.iter().map(describe_error));
         reasons.dedup();
         SyncError::Unavailable(Cause::Connection { address, reasons })
+    }
+}
+
+fn describe_error(error: &io::Error) -> String {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidMessage(rustls::InvalidMessage::InvalidContentType)) => {
+            "the server does not use TLS; check CDG_SERVER, CDG_TOKEN and CDG_CA_FILE".to_owned()
+        }
+        _ => error.to_string(),
     }
 }
 

@@ -67,6 +67,18 @@ fn clients_trust_the_cluster_by_token_pin_or_by_ca_file() {
 }
 
 #[test]
+fn a_pinned_token_reports_a_server_without_tls() {
+    let cluster = start_cluster();
+    let endpoint = cluster.get_endpoint();
+    let token = format!("{}.{}", endpoint.token, "0".repeat(32));
+    let error = Client::start(&endpoint.with_token(&token), THREAD)
+        .process
+        .call("sync", json!({"timeout_ms": 3000}))
+        .unwrap_err();
+    assert!(error.to_string().contains("does not use TLS"), "{error}");
+}
+
+#[test]
 fn http_listener_of_a_tls_cluster_serves_only_https() {
     let cluster = start_tls_cluster();
     let address = cluster.get_node(0).http_address;
