@@ -37,7 +37,9 @@ pub use cdg_core::ErrorKind;
 pub use error::Error;
 pub use login::{Login, get_config_directory};
 pub use maintenance::Maintenance;
-pub use origins::{Authorship, ThreadSource, TracedSpan, find_newest_span, trace_stored_origins};
+pub use origins::{
+    Authorship, ThreadSource, TracedSpan, find_newest_span, format_rename_id, trace_stored_origins,
+};
 pub use replica::{Replica, TranscriptFetcher, WriteRequest, get_default_author};
 pub use store::{
     ActorState, Batch, Commit, Counts, Lease, LeaseKind, Listener, NewChunks, RequestKey, Store,

@@ -1,5 +1,6 @@
 //! Who wrote a delta, and which edit first wrote a range of text. `cdg blame` and the viewer share this.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -125,7 +126,36 @@ pub fn trace_stored_origins(
             foreign_order: None,
         });
     }
+    update_thread_names(document, &mut spans);
     Ok(spans)
+}
+
+/// Returns the external ID of the message whose text is the new name of the thread `old_name`.
+pub fn format_rename_id(old_name: &str) -> String {
+    format!("renamed-thread:{old_name}")
+}
+
+/// Replaces the old names of renamed threads in `spans`, which were traced in `document`.
+fn update_thread_names(
+    document: &mut cdg_core::Document<impl ThreadSource>,
+    spans: &mut [TracedSpan],
+) {
+    let own_name = Arc::<str>::from(document.get_source().get_thread());
+    let mut names = BTreeMap::from_iter([(own_name.clone(), own_name)]);
+    for span in spans {
+        let name = names
+            .entry(span.get_thread().clone())
+            .or_insert_with_key(|old_name| {
+                // Without the transcripts, the origin keeps its stored name.
+                let message = document
+                    .find_message_by_external_id(&format_rename_id(old_name), None)
+                    .ok()
+                    .flatten();
+                let message = message.and_then(|message| document.get_message(message).ok());
+                message.map_or(old_name.clone(), |message| message.text.into())
+            });
+        span.origin.thread = Some(name.clone());
+    }
 }
 
 /// Returns the span that was written last, of the ascending `spans` that overlap `range`. `imports`

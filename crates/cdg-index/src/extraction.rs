@@ -13,7 +13,7 @@ use crate::record::{
     Insertion, LineRecord, Segment, compute_fingerprint, compute_weight, hash_content,
 };
 use crate::source::Document;
-use crate::storage::list_words;
+use crate::words::list_words;
 use crate::{Cause, FileRecord, MessageRecord, Result, ThreadRecord};
 
 /// The author of text that came from git.

@@ -15,6 +15,7 @@ mod record;
 mod schedule;
 mod source;
 mod storage;
+mod words;
 mod worker;
 
 pub use alignment::{Alignment, CharacterLink, CommitFile};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cdg_client::sync::{ServerConfig, SyncDriver, SyncReport};
-use cdg_client::{Document, Replica, Store, Transaction};
+use cdg_client::{Document, Replica, Store, TracedSpan, Transaction};
 
 use cdg_graph::{DeltaId, Frontier};
 
@@ -16,6 +16,7 @@ use crate::disk::scan::Scope;
 use crate::error::{Error, Result};
 use crate::layout::Layout;
 use crate::migration::finish_migration;
+use crate::origins::OriginSources;
 use crate::record::state::RecorderState;
 use crate::record::{
     BatchFilter, BlockedFile, BranchStatus, Cause, CheckoutReport, FileUpdate, Recorder, Timeouts,
@@ -421,4 +422,22 @@ pub(crate) fn parse_thread_name(name: &str) -> Result<cdg_protocol::ThreadName> 
 pub fn start_sync_driver(store: &Store, server: &ServerConfig) -> Result<SyncDriver> {
     let thread = parse_thread_name(store.get_thread())?;
     Ok(SyncDriver::start(server.clone(), thread, store.clone())?)
+}
+
+impl Worktree {
+    /// Traces a range of a file, in Unicode scalar values. Without `length`, it runs to the end.
+    pub fn trace_text(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Vec<TracedSpan>> {
+        OriginSources::use_finder(
+            &mut None,
+            &self.capture,
+            self.replica.get_document(),
+            |finder| finder.trace_ordered_text(version, path, offset, length),
+        )
+    }
 }

@@ -28,7 +28,6 @@ const START_TIME: Field = Field::from_field_id(3);
 const END_TIME: Field = Field::from_field_id(4);
 
 const WRITER_MEMORY_BYTES: usize = 32 << 20;
-const MAX_WORD_LENGTH: usize = 64;
 
 #[derive(Clone, Copy)]
 #[repr(u8)]
@@ -54,20 +53,6 @@ impl Key {
     fn create_term(self, value: impl Display) -> Term {
         Term::from_field_text(KEYS, &self.format_value(value))
     }
-}
-
-/// Lists the words of `text` in lower case. In scripts without spaces, each character is a word.
-pub(crate) fn list_words(text: &str) -> BTreeSet<String> {
-    let is_unspaced =
-        |character| matches!(character, '\u{e00}'..='\u{eff}' | '\u{3040}'..='\u{9fff}');
-    let words =
-        text.split(|character: char| !character.is_alphanumeric() || is_unspaced(character));
-    let words = words
-        .chain(text.matches(is_unspaced))
-        .filter(|word| !word.is_empty());
-    words
-        .map(|word| word.to_lowercase().chars().take(MAX_WORD_LENGTH).collect())
-        .collect()
 }
 
 pub(crate) struct Storage {

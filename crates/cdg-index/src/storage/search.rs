@@ -13,7 +13,8 @@ use tantivy::query::{BooleanQuery, ConstScoreQuery, Occur, RangeQuery, TermQuery
 use tantivy::schema::{Field, IndexRecordOption, Value};
 use tantivy::{DocAddress, Order, Searcher, TantivyDocument, Term};
 
-use super::{END_TIME, Key, RECORD, START_TIME, Storage, list_words};
+use super::{END_TIME, Key, RECORD, START_TIME, Storage};
+use crate::words::list_words;
 use crate::{
     Answer, FileRecord, Filter, MAX_RESULT_COUNT, MessageRecord, Query, Result, Scope, ThreadRecord,
 };

@@ -26,10 +26,9 @@ pub(crate) use thread_names::record_rename;
 
 use crate::capture::Capture;
 use crate::error::{Error, IoContext, Result};
+use crate::git_records::IMPORT_AUTHOR;
 use crate::layout::Layout;
 use crate::other_threads::OtherThreads;
-use crate::record::{IMPORT_AUTHOR, list_git_changes};
-use crate::worktree::Worktree;
 
 const INDEX_FILE_NAME: &str = "origins.sqlite";
 /// Bounds the recursion through imports that have not been traced before.
@@ -37,14 +36,6 @@ const MAX_IMPORT_DEPTH: usize = 128;
 
 pub(crate) fn is_from_git(origin: &Origin) -> bool {
     *origin.author == *IMPORT_AUTHOR
-}
-
-/// Returns the commit of the last import or git change in `version`.
-pub fn find_last_commit(document: &mut Document, version: &[DeltaId]) -> Result<Option<Arc<str>>> {
-    let last_change = list_git_changes(document, version)?.pop();
-    Ok(last_change
-        .map(|(_, commit)| commit)
-        .or(document.get_import_commit(version)?))
 }
 
 fn try_extend_span(span: &mut TracedSpan, next: &TracedSpan) -> bool {
@@ -146,24 +137,6 @@ fn is_index_damage(error: &Error) -> bool {
     }
 }
 
-impl Worktree {
-    /// Traces a range of a file, in Unicode scalar values. Without `length`, it runs to the end.
-    pub fn trace_text(
-        &mut self,
-        version: &[DeltaId],
-        path: &str,
-        offset: u64,
-        length: Option<u64>,
-    ) -> Result<Vec<TracedSpan>> {
-        OriginSources::use_finder(
-            &mut None,
-            &self.capture,
-            self.replica.get_document(),
-            |finder| finder.trace_ordered_text(version, path, offset, length),
-        )
-    }
-}
-
 impl Layout {
     /// As [`Worktree::trace_text`], in the `document` of any of the repository's threads.
     pub fn trace_text(
@@ -242,8 +215,7 @@ impl OriginFinder<'_> {
             files.push((file, characters));
         }
         let files = Vec::from_iter(files.iter().map(|(file, spans)| (*file, &spans[..])));
-        let mut spans = trace_stored_origins(document, &files)?;
-        thread_names::update_thread_names(document, &mut spans);
+        let spans = trace_stored_origins(document, &files)?;
         let (mut spans, imports) = (spans.into_iter(), document.list_imports(version)?);
         let traced_files = files.into_iter().map(|(file, characters)| {
             let spans = Vec::from_iter(spans.by_ref().take(characters.len()));
@@ -286,7 +258,7 @@ impl OriginFinder<'_> {
     }
 
     /// As [`Self::trace_text`] in the current thread, with [`TracedSpan::foreign_order`].
-    fn trace_ordered_text(
+    pub(crate) fn trace_ordered_text(
         &mut self,
         version: &[DeltaId],
         path: &str,

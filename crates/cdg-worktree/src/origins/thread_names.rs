@@ -4,21 +4,15 @@
 //! external ID holds the old name, and its text the new one.
 
 use std::path::Path;
-use std::sync::Arc;
 
-use cdg_client::{Document, Replica, TracedSpan, get_default_author};
+use cdg_client::{Document, Replica, format_rename_id, get_default_author};
 use cdg_core::HistoryFilter;
 use cdg_delta::Role;
 use cdg_graph::Graph;
-use rustc_hash::FxHashMap;
 
 use super::{INDEX_FILE_NAME, OriginIndex};
 use crate::error::Result;
 use crate::threads::LocalThread;
-
-fn format_external_id(old_name: &str) -> String {
-    format!("renamed-thread:{old_name}")
-}
 
 /// Call this after `thread` has lost `old_name`. Repeating it changes nothing.
 pub fn record_rename(
@@ -44,7 +38,7 @@ pub fn record_rename(
                     Role::System,
                     thread.get_name(),
                     None,
-                    Some(&format_external_id(old_name)),
+                    Some(&format_rename_id(old_name)),
                 )
             })?;
         }
@@ -64,24 +58,4 @@ fn has_origin_in(document: &mut Document, thread: &str, graph: &Graph) -> Result
         }
     }
     Ok(false)
-}
-
-/// Replaces the old names of renamed threads in `spans`, which were traced in `document`.
-pub fn update_thread_names(document: &mut Document, spans: &mut [TracedSpan]) {
-    let own_name = Arc::<str>::from(document.get_source().get_thread());
-    let mut names = FxHashMap::from_iter([(own_name.clone(), own_name)]);
-    for span in spans {
-        let name = names
-            .entry(span.get_thread().clone())
-            .or_insert_with_key(|old_name| {
-                // Without the transcripts, the origin keeps its stored name.
-                let message = document
-                    .find_message_by_external_id(&format_external_id(old_name), None)
-                    .ok()
-                    .flatten();
-                let message = message.and_then(|message| document.get_message(message).ok());
-                message.map_or(old_name.clone(), |message| message.text.into())
-            });
-        span.origin.thread = Some(name.clone());
-    }
 }

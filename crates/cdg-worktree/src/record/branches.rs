@@ -7,9 +7,8 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::sync::Arc;
 
-use cdg_client::{Document, Transaction};
+use cdg_client::Transaction;
 use cdg_core::{HistoryFilter, MAIN_BRANCH};
 use cdg_delta::{Certainty, GitRecord, Operation};
 use cdg_graph::{DeltaId, Frontier};
@@ -17,12 +16,13 @@ use serde::{Deserialize, Serialize};
 
 use super::duplicates::reconcile_changes;
 use super::renames::match_renames;
-use super::{Cause, IMPORT_AUTHOR, Origin, Recorder, read_content};
+use super::{Cause, Origin, Recorder, read_content};
 use crate::capture::git_changes::GitChange;
 use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
+use crate::git_records::{IMPORT_AUTHOR, find_first_import, list_git_changes};
 use crate::lineage::{is_intermediate, measure_distance};
 use crate::state_files::generate_id;
 
@@ -138,33 +138,6 @@ pub(super) fn begin_git_change(
     let message = append_import_message(transaction, &record.commit)?;
     transaction.add_git_record(record.clone(), Some(message))?;
     Ok(Cause::new(message, Certainty::Exact, IMPORT_AUTHOR))
-}
-
-/// Returns the import that starts the thread with all files of a commit, and that commit.
-pub fn find_first_import(
-    document: &mut Document,
-    version: &[DeltaId],
-) -> Result<Option<(DeltaId, String)>> {
-    let first = document.list_imports(version)?.into_iter().next();
-    Ok(first.map(|(delta, commit)| (delta, commit.to_string())))
-}
-
-/// Lists the changes that git made in `version`, each with its commit, ancestors first. In format 1
-/// they are imports without files.
-pub fn list_git_changes(
-    document: &mut Document,
-    version: &[DeltaId],
-) -> Result<Vec<(DeltaId, Arc<str>)>> {
-    let mut changes = document.list_imports(version)?;
-    let first_commit = changes.first().map(|(_, commit)| commit.clone());
-    changes.retain(|(_, commit)| Some(commit) != first_commit.as_ref());
-    for (delta, record) in document.list_git_records(version)? {
-        // A record that is its own cause only names the git branch.
-        if document.get_run_structure(delta)?.cause != delta {
-            changes.push((delta, record.commit.clone()));
-        }
-    }
-    Ok(changes)
 }
 
 impl Recorder<'_> {

@@ -29,10 +29,9 @@ use cdg_client::{Replica, Transaction};
 use cdg_delta::{BlobId, GitRecord};
 use cdg_graph::Frontier;
 
+pub use crate::git_records::{find_first_import, list_git_changes};
 pub use bases::find_start_version;
-pub use branches::{
-    BranchStatus, Departure, append_import_message, find_first_import, list_git_changes,
-};
+pub use branches::{BranchStatus, Departure, append_import_message};
 pub use cause::Cause;
 pub use checkout::{BlockedFile, CheckoutReport};
 pub use files::{FileUpdate, list_suffixed_paths, read_content, write_updates};
@@ -51,8 +50,6 @@ use crate::origins::OriginSources;
 use attribution::Attribution;
 use origins::ChangeGroup;
 use state::RecorderState;
-
-pub const IMPORT_AUTHOR: &str = "git";
 
 /// How long a spool entry may wait for information that would improve its link.
 #[derive(Clone, Copy)]

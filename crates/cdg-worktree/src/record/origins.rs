@@ -334,8 +334,9 @@ impl ChangeGroup<'_> {
             should_replace,
         );
         for hunk in &mut hunks {
-            hunk.origin
-                .take_if(|origin| self.is_checkout && *origin.author == *super::IMPORT_AUTHOR);
+            hunk.origin.take_if(|origin| {
+                self.is_checkout && *origin.author == *crate::git_records::IMPORT_AUTHOR
+            });
             hunk.origin
                 .iter_mut()
                 .for_each(|origin| drop(origin.thread.take_if(|name| *name == thread)));

@@ -303,6 +303,32 @@ fn the_viewer_of_a_node_traces_text_from_a_later_pull() {
 }
 
 #[test]
+fn the_index_follows_origins_into_a_thread_that_took_a_free_name() {
+    let (_cluster, upstream) = start_project(1);
+    run_task(&upstream, "shop/retry", "unrelated", "# unrelated\n");
+    let task = upstream.clone_repository("task", "--quiet");
+    task.run_git("commit -q --allow-empty -m unrelated");
+    task.run_cdg("init --thread shop/retry");
+    let agent = task.start_agent("claude");
+    agent.submit_prompt("add retry");
+    agent.run_edit(
+        "t1",
+        "tax.py",
+        "RATE = 7",
+        &format!("{RETRY_SOURCE}RATE = 7"),
+    );
+    task.run_cdg("init --thread shop/next");
+    task.replace_text("tax.py", "7", "9");
+    let name = task.run_json("sync")["previous_threads"][0]["thread"].take();
+    assert_ne!(name, "shop/retry");
+    task.commit_all();
+    squash_task(&upstream, &task);
+    wait_until_indexed(&upstream);
+    assert_prompt(&upstream, "tax.py:2:5", "add retry", "exact");
+    assert_eq!(upstream.get_blame("tax.py:2:5")["thread"], name);
+}
+
+#[test]
 fn the_local_viewer_searches_the_project_of_the_environment() {
     let (_cluster, upstream) = start_project(1);
     squash_task(

@@ -15,12 +15,12 @@ use cdg_graph::DeltaId;
 use self::file::{RedactedFile, Secrets, decode_content, edit_content, mask_occurrences};
 use self::secrets::Evidence;
 use super::Recorder;
-use super::branches::find_first_import;
 use super::files::read_content;
 use super::renames::match_renames;
 use super::state::RecorderState;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
+use crate::git_records::find_first_import;
 use crate::layout::Layout;
 
 /// A shorter text may be ordinary anywhere but at its redacted position.

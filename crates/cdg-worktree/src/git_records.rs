@@ -1,0 +1,45 @@
+//! Reads which git commits a thread has recorded.
+
+use std::sync::Arc;
+
+use cdg_client::Document;
+use cdg_graph::DeltaId;
+
+use crate::error::Result;
+
+pub const IMPORT_AUTHOR: &str = "git";
+
+/// Returns the import that starts the thread with all files of a commit, and that commit.
+pub fn find_first_import(
+    document: &mut Document,
+    version: &[DeltaId],
+) -> Result<Option<(DeltaId, String)>> {
+    let first = document.list_imports(version)?.into_iter().next();
+    Ok(first.map(|(delta, commit)| (delta, commit.to_string())))
+}
+
+/// Lists the changes that git made in `version`, each with its commit, ancestors first. In format 1
+/// they are imports without files.
+pub fn list_git_changes(
+    document: &mut Document,
+    version: &[DeltaId],
+) -> Result<Vec<(DeltaId, Arc<str>)>> {
+    let mut changes = document.list_imports(version)?;
+    let first_commit = changes.first().map(|(_, commit)| commit.clone());
+    changes.retain(|(_, commit)| Some(commit) != first_commit.as_ref());
+    for (delta, record) in document.list_git_records(version)? {
+        // A record that is its own cause only names the git branch.
+        if document.get_run_structure(delta)?.cause != delta {
+            changes.push((delta, record.commit.clone()));
+        }
+    }
+    Ok(changes)
+}
+
+/// Returns the commit of the last import or git change in `version`.
+pub fn find_last_commit(document: &mut Document, version: &[DeltaId]) -> Result<Option<Arc<str>>> {
+    let last_change = list_git_changes(document, version)?.pop();
+    Ok(last_change
+        .map(|(_, commit)| commit)
+        .or(document.get_import_commit(version)?))
+}
