@@ -18,7 +18,7 @@ pub(crate) use words::{
 };
 
 /// `(offset, delete_count, text)` in Unicode scalar values. Splices apply in order.
-pub type Splice<'a> = (u64, u64, &'a str);
+pub type TextEdit<'a> = (u64, u64, &'a str);
 
 /// Corresponding ranges of the old and the new sequence.
 #[derive(Clone, Debug, PartialEq)]
@@ -27,7 +27,7 @@ pub struct Replacement {
     pub new: Range<usize>,
 }
 
-pub fn compute_splices<'a>(old: &str, new: &'a str) -> Vec<Splice<'a>> {
+pub fn compute_splices<'a>(old: &str, new: &'a str) -> Vec<TextEdit<'a>> {
     convert_to_splices(old, new, diff_text(old, new))
 }
 
@@ -36,7 +36,7 @@ pub(crate) fn convert_to_splices<'a>(
     old: &str,
     new: &'a str,
     replacements: impl IntoIterator<Item = Replacement>,
-) -> Vec<Splice<'a>> {
+) -> Vec<TextEdit<'a>> {
     let (mut byte_offset, mut scalar_offset) = (0, 0);
     let convert = |replacement: Replacement| {
         scalar_offset += new[byte_offset..replacement.new.start].chars().count() as u64;
@@ -274,7 +274,7 @@ mod tests {
 
     #[test]
     fn changes_only_the_tokens_that_differ() {
-        let cases: &[(&str, &str, &[Splice])] = &[
+        let cases: &[(&str, &str, &[TextEdit])] = &[
             ("f(a,b)\n", "f(a, b)\n", &[(4, 0, " ")]),
             (
                 "user_count = 1\n",

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::diff::Splice;
+use crate::diff::TextEdit;
 
 /// One insertion or deletion. Its ranges count bytes of the old and the new text.
 #[derive(Clone, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub struct Change {
 }
 
 /// Returns the splices that turn `old` into `new`. `changes` are in the order of the file.
-pub fn list_keystrokes<'a>(old: &str, new: &'a str, changes: &'a [Change]) -> Vec<Splice<'a>> {
+pub fn list_keystrokes<'a>(old: &str, new: &'a str, changes: &'a [Change]) -> Vec<TextEdit<'a>> {
     let (mut events, mut byte_offset, mut offset) = (Vec::new(), 0, 0);
     for (index, change) in changes.iter().enumerate() {
         offset += old[byte_offset..change.old.start].chars().count() as i64;

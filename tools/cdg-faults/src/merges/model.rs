@@ -101,7 +101,7 @@ impl Node {
 }
 
 /// Offsets count Unicode scalar values.
-pub struct Splice {
+pub struct ModelSplice {
     pub offset: usize,
     pub delete_count: usize,
     pub text: String,
@@ -145,7 +145,7 @@ impl File {
     pub fn apply_splices(
         &mut self,
         parents: &Clock,
-        splices: &[Splice],
+        splices: &[ModelSplice],
         last_id: DeltaId,
         message: DeltaId,
     ) {

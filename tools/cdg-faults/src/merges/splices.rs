@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::model::Splice;
+use super::model::ModelSplice;
 
 /// The first four are ASCII.
 const ALPHABET: [char; 7] = ['a', 'b', 'c', '\n', 'é', '語', '😀'];
@@ -44,7 +44,7 @@ pub fn choose_range(random: &mut StdRng, length: usize, max_count: usize) -> Ran
 
 /// Returns `count` successive splices of a text of `length` characters, in one random pattern:
 /// typing, backward typing, scattered keystrokes or block edits.
-pub fn generate_splices(random: &mut StdRng, mut length: usize, count: usize) -> Vec<Splice> {
+pub fn generate_splices(random: &mut StdRng, mut length: usize, count: usize) -> Vec<ModelSplice> {
     let alphabet = &ALPHABET[..choose_item(random, &[4, ALPHABET.len()])];
     let jump_probability = choose_item(random, &[0.0, 0.01, 0.1, 1.0]);
     let delete_probability = choose_item(random, &[0.0, 0.1, 0.3, 0.6]);
@@ -70,7 +70,7 @@ pub fn generate_splices(random: &mut StdRng, mut length: usize, count: usize) ->
             cursor += insert_count;
         }
         let characters = (0..insert_count).map(|_| choose_item(random, alphabet));
-        Splice {
+        ModelSplice {
             offset,
             delete_count,
             text: characters.collect(),
@@ -80,8 +80,8 @@ pub fn generate_splices(random: &mut StdRng, mut length: usize, count: usize) ->
 }
 
 /// Returns the `splices` parameter that applies `splices` to `text`.
-pub fn encode_splices(mut text: Vec<char>, splices: &[Splice], unit: Unit) -> Value {
-    let encode_splice = |splice: &Splice| {
+pub fn encode_splices(mut text: Vec<char>, splices: &[ModelSplice], unit: Unit) -> Value {
+    let encode_splice = |splice: &ModelSplice| {
         let deleted = splice.offset..splice.offset + splice.delete_count;
         let offset = unit.measure_text(&text[..splice.offset]);
         let deleted = Vec::from_iter(text.splice(deleted, splice.text.chars()));
