@@ -54,3 +54,14 @@ process aborted. Removal and replacement by a rename were harmless, because the 
 | Rebuild one page from the log | Not built. Labels depend on the reads between arrivals, so a page is not reproducible. |
 | Copy the blocks to an unlinked file of the process | Not built. No other program could alter it, but a disk error would still abort. |
 | **Keep the blocks in memory** | Chosen. It removes the failure, and memory grows with the merges again. |
+
+The cost, at cfa2ad6, with fifty writers. Peak MiB, one run each on a loaded machine. The earlier 2M figures are from that machine, and the
+earlier 5M figures from the table above.
+
+| Files, saves | After the saves | After reading every file | After a hash of all provenance |
+| --- | --- | --- | --- |
+| 1, 2M | 176, from 129 | 176, from 129 | 246, from 185 |
+| 1, 5M | 276, from 152 | 288, from 152 | 504, from 355 |
+| 200, 5M | 390, from 213 | 524, from 360 | 715, from 504 |
+
+Each checkpoint now also compares the blocks with those in the file, and so replaces a damaged one. Its time was not measured.
