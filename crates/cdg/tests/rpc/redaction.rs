@@ -3,8 +3,12 @@
 use cdg_client::Replica;
 use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_delta::{BlobId, FileMode, ManifestEntry};
+use cdg_protocol::wire::MAX_PIECE_BYTES;
 use cdg_server::redaction::{Search, search_project};
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_json_command, wait_until};
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::StdRng;
 
 use super::*;
 
@@ -387,6 +391,34 @@ fn later_copies_are_redacted_in_every_form_and_after_a_failover_until_they_are_a
     let contents = ["imported", "wide"]
         .map(|path| library.get_document().read_file_bytes(&head, path).unwrap());
     assert_eq!(contents, [expected.as_bytes(), &encode_utf16(&expected)]);
+
+    // Random text still exceeds MAX_PIECE_BYTES after compression.
+    let padding = Alphanumeric.sample_string(&mut StdRng::seed_from_u64(1), 2 * MAX_PIECE_BYTES);
+    let large_message = laptop.append_prompt(&format!("{TEXT}{padding}{TEXT}"));
+    let stale_directory = copy_store(directory.path());
+    sync_until_erased(&mut laptop, directory.path(), TEXT);
+    let assert_large_message_erased = |replica: &mut RpcProcess| {
+        let message = replica.request("get_message", json!({"message": large_message}));
+        assert!(message["text"] == format!("{placeholder}{padding}{placeholder}"));
+    };
+    assert_large_message_erased(&mut laptop);
+
+    // The stale store has an unacknowledged, unredacted duplicate of the large message. Only its
+    // new copy, whose erasure shows that a scan has run, may get a redaction.
+    let count_redactions = || {
+        let mut library = Replica::open(directory.path(), THREAD, "joelle").unwrap();
+        library.get_document().get_redaction_count()
+    };
+    let redaction_count = count_redactions();
+    let mut stale = start_replica(stale_directory.path(), endpoint);
+    sync_until_erased(&mut stale, stale_directory.path(), TEXT);
+    assert_large_message_erased(&mut stale);
+    laptop.sync();
+    assert_eq!(count_redactions(), redaction_count);
+    stale.append_prompt(TEXT);
+    sync_until_erased(&mut stale, stale_directory.path(), TEXT);
+    laptop.sync();
+    assert_eq!(count_redactions(), redaction_count + 1);
 
     // The scan that erases the second secret would also erase the allowed text.
     let mut allow = create_command("redact", store.path());
