@@ -54,7 +54,22 @@ which is 85.9%. There, one task restored lines of a lock file that another had r
 thread's import, so the index gave no cause. Naming the restoring edit gave 16,876 / 208 / 0, or 98.8%.
 
 A further range, requests at `HEAD~700`, then gave 39,123 / 33 / 31. The wrong characters are in three lines of a changelog, and go to the
-task's decoy. The cause is not diagnosed. A guess: the task's thread has those lines as kept or moved text, so only the decoy claims them.
+task's decoy. The first guess, that the task's thread had those lines as kept or moved text, was wrong.
+
+## Uncommitted lines in the merged thread
+
+The replay writes a teammate's line of 26 characters before it starts the next thread, so that line is recorded in the previous one. If this happens
+in the second of the commit, the thread has 34 committed characters and 26 uncommitted ones. The rule of two thirds then removed it from the
+candidates, and the decoy, with 31 and 8, had no competitor. The replay depends on timing, but any partial commit has the same effect, and a test reproduces it.
+
+| Change | Wrong link that it removes |
+| --- | --- |
+| The rule of two thirds applies after the comparison | The merged thread was dropped, and a similar one won. |
+| A thread cannot lose to an inexact one that wrote less of the commit | The merged thread passed the rule, but lost by its uncommitted lines. |
+| No link if a tied attempt at the same change has the character from git | Old text that only the unmerged thread rewrote. |
+
+The first two turn the link into `unknown` with both candidates. Not built: indexing the version before each edit without a known cause, which
+would make the replayed case exact. A formatter's edit that is recorded after the commit would then make the formatted version too new for that commit.
 
 ## Through the command line
 

@@ -1,8 +1,9 @@
 //! Decides which thread wrote each character that a commit adds to a file.
 //!
 //! The *weight* of a line is the number of its characters other than whitespace. A thread's version
-//! of the file is a candidate if the commit has most of the weight that the thread wrote. A candidate
-//! loses to one that clearly fits better. If those that remain disagree, all are reported.
+//! of the file is a candidate if the commit adds a line that the thread wrote. A candidate loses to one
+//! that clearly fits better. If those that remain disagree, all are reported. None is reported unless
+//! the commit has most of the weight that one of them wrote.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,6 +50,8 @@ struct Candidate {
     is_exact: bool,
     /// Maps the index of an added line to the index of its record in `file`.
     matches: BTreeMap<usize, usize>,
+    /// The weight of the lines that the thread wrote before the commit, and that the commit adds.
+    committed_weight: usize,
     /// The weight of the lines that the thread wrote before the commit, and that git never got.
     missing_weight: usize,
 }
@@ -59,6 +62,8 @@ pub struct Alignment<'a> {
     candidates: Vec<Candidate>,
     /// For each candidate, the indexes of those that clearly fit better.
     better_candidates: Vec<Vec<usize>>,
+    /// For each candidate, the indexes of other threads' attempts at the same change that fit as well.
+    tied_candidates: Vec<Vec<usize>>,
 }
 
 impl<'a> CommitFile<'a> {
@@ -111,10 +116,16 @@ impl<'a> CommitFile<'a> {
                 .filter(|&index| candidates[index].fits_better(candidate))
                 .collect()
         };
+        let list_tied = |candidate| {
+            (0..candidates.len())
+                .filter(|&index| candidates[index].is_tied_with(candidate, self.time_s))
+                .collect()
+        };
         Alignment {
             lines,
             time_s: self.time_s,
             better_candidates: candidates.iter().map(list_better).collect(),
+            tied_candidates: candidates.iter().map(list_tied).collect(),
             candidates,
         }
     }
@@ -136,14 +147,19 @@ impl<'a> CommitFile<'a> {
             .iter()
             .filter(|line| is_written(line, self.time_s) && !committed.contains(&line.fingerprint));
         let missing_weight = missing.map(LineRecord::get_weight).sum();
-        let candidate = Candidate {
+        let committed_weight = matches
+            .values()
+            .map(|&position| &file.lines[position])
+            .filter(|line| is_written(line, self.time_s))
+            .map(LineRecord::get_weight)
+            .sum();
+        (is_exact || committed_weight > 0).then(|| Candidate {
             file: file.into(),
             is_exact,
             matches,
+            committed_weight,
             missing_weight,
-        };
-        let weight = candidate.sum_weights(|_, line| is_written(line, self.time_s));
-        (is_exact || weight > 0 && weight >= 2 * missing_weight).then_some(candidate)
+        })
     }
 
     fn match_lines(&self, records: &[LineRecord], fingerprints: &[u64]) -> BTreeMap<usize, usize> {
@@ -215,17 +231,36 @@ impl Candidate {
             .sum()
     }
 
+    /// A candidate for which this is false still competes, because its commit may be partial.
+    fn is_mostly_committed(&self) -> bool {
+        self.is_exact || self.committed_weight >= 2 * self.missing_weight
+    }
+
     /// Lines that neither candidate has do not count, because a third thread may have written them.
+    /// If `other` wrote more of the commit, its uncommitted lines cannot make it lose.
     fn fits_better(&self, other: &Self) -> bool {
         let compute_error = |own: &Self, other: &Self| {
             own.missing_weight + other.sum_weights(|index, _| own.get_line(index).is_none())
         };
         !other.is_exact
-            && (self.is_exact || 2 * compute_error(self, other) < compute_error(other, self))
+            && (self.is_exact
+                || self.committed_weight >= other.committed_weight
+                    && 2 * compute_error(self, other) < compute_error(other, self))
     }
 
     /// Returns whether `other` is a worse attempt at the same change, which explains none of it.
     fn supersedes(&self, other: &Self, time_s: u64) -> bool {
+        self.fits_better(other) && self.repeats_change(other, time_s)
+    }
+
+    fn is_tied_with(&self, other: &Self, time_s: u64) -> bool {
+        self.file.thread != other.file.thread
+            && self.repeats_change(other, time_s)
+            && !other.fits_better(self)
+    }
+
+    /// Returns whether this candidate also wrote most of the committed weight of `other`.
+    fn repeats_change(&self, other: &Self, time_s: u64) -> bool {
         let is_shared = |index, line: &LineRecord| {
             is_written(line, time_s)
                 && self.get_line(index).is_some_and(|own| {
@@ -240,9 +275,7 @@ impl Candidate {
                     2 * get_written_weight(own) > get_written_weight(line)
                 })
         };
-        self.fits_better(other)
-            && 2 * other.sum_weights(is_shared)
-                > other.sum_weights(|_, line| is_written(line, time_s))
+        2 * other.sum_weights(is_shared) > other.sum_weights(|_, line| is_written(line, time_s))
     }
 }
 
@@ -298,22 +331,34 @@ impl Alignment<'_> {
         }
         claims
             .iter()
-            .map(|claims| self.select_links(claims))
+            .map(|claims| self.select_links(line_index, claims))
             .collect()
     }
 
-    fn select_links(&self, claims: &BTreeMap<usize, CharacterLink>) -> Vec<CharacterLink> {
+    fn select_links(
+        &self,
+        line_index: usize,
+        claims: &BTreeMap<usize, CharacterLink>,
+    ) -> Vec<CharacterLink> {
         let is_best = |index: usize| {
             !self.better_candidates[index]
                 .iter()
                 .any(|better| claims.contains_key(better))
         };
-        let mut links = Vec::from_iter(
-            claims
-                .iter()
-                .filter(|(index, _)| is_best(**index))
-                .map(|(_, link)| link.clone()),
-        );
+        // If a tied candidate has the character from git, it may be older than the commit.
+        let is_disputed = |index: usize| {
+            self.tied_candidates[index].iter().any(|tied| {
+                !claims.contains_key(tied) && self.candidates[*tied].get_line(line_index).is_some()
+            })
+        };
+        let best_claims = claims.iter().filter(|(index, _)| is_best(**index));
+        if !best_claims
+            .clone()
+            .any(|(&index, _)| self.candidates[index].is_mostly_committed() && !is_disputed(index))
+        {
+            return Vec::new();
+        }
+        let mut links = Vec::from_iter(best_claims.map(|(_, link)| link.clone()));
         links.sort_by_key(|link| {
             (
                 link.cause.thread.clone(),

@@ -183,6 +183,66 @@ fn a_merge_that_changes_the_file_is_inferred_and_equal_threads_are_candidates() 
 }
 
 #[test]
+fn uncommitted_lines_of_the_merged_thread_do_not_link_its_commit_to_a_similar_thread() {
+    let (_cluster, upstream) = start_project(1);
+    let committed = format!("{RETRY_SOURCE}n = 1\n");
+    run_task(
+        &upstream,
+        "shop/decoy",
+        "decoy",
+        &committed.replace('1', "2"),
+    );
+    // The commit has more than two thirds of what `short` wrote, and less of what `long` wrote.
+    for (thread, line_count) in [("shop/short", 2), ("shop/long", 20)] {
+        let text = committed.clone() + &"print(request)\n".repeat(line_count);
+        run_task(&upstream, thread, "add retry", &text);
+    }
+    upstream.write_file("tax.py", format!("{committed}{TAX_SOURCE}"));
+    upstream.commit_all();
+    wait_until_indexed(&upstream);
+    let assert_candidates = |expected: [&str; 2]| {
+        let blame = upstream.get_blame("tax.py:1:5");
+        assert_eq!(blame["messages"], json!([]), "{blame}");
+        assert_eq!(list_values(&blame["candidates"], "thread"), expected);
+    };
+    assert_candidates(["shop/decoy", "shop/short"]);
+    assert_prompt(&upstream, "tax.py:5:5", "add retry", "inferred");
+
+    upstream.run_cdg("threads delete shop/short --yes");
+    assert_candidates(["shop/decoy", "shop/long"]);
+    assert_not_recorded(&upstream, "tax.py:5:5");
+}
+
+#[test]
+fn old_text_that_only_one_of_two_equal_threads_rewrote_is_not_linked() {
+    let (_cluster, upstream) = start_project(1);
+    let first_line = TAX_SOURCE.lines().next().unwrap();
+    let text = format!("{RETRY_SOURCE}async ");
+    let task = run_task(&upstream, "shop/retry", "add retry", &text);
+    let decoy = upstream.clone_repository("decoy", "--quiet");
+    decoy.replace_text("tax.py", first_line, "PLACEHOLDER");
+    decoy.commit_all();
+    decoy.run_cdg("init --thread shop/decoy");
+    let agent = decoy.start_agent("claude");
+    agent.submit_prompt("decoy");
+    agent.run_edit(
+        "t1",
+        "tax.py",
+        "PLACEHOLDER",
+        &format!("{text}{first_line}"),
+    );
+    decoy.run_cdg("sync");
+    squash_task(&upstream, &task);
+    wait_until_indexed(&upstream);
+    let blame = upstream.get_blame("tax.py:5:1");
+    assert_eq!(
+        list_values(&blame["candidates"], "thread"),
+        ["shop/decoy", "shop/retry"]
+    );
+    assert_not_recorded(&upstream, "tax.py:5:7");
+}
+
+#[test]
 fn unrecorded_text_is_not_linked_to_a_similar_or_a_later_thread() {
     let (_cluster, upstream) = start_project(1);
     run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
