@@ -40,9 +40,47 @@ The narrower check gives the same results on `cdg-bench git-merges`: 0 wrong of 
 | `conflicts -n 10` on `mixed` | 1.1 s | The messages of 300 sides, each in a transcript block of up to 3 MB |
 | First state hash on `mixed` | 5.3–5.7 s | zstd, and one BLAKE3 for each message |
 | All comments of a much edited file | 0.7 s; at a tenth of the size, `agent`'s state hash 2.6 s, loaded | Each comment selects its version |
-| `show` of a message behind thousands of live keystrokes | Over 8 s for 3,600, loaded | Each keystroke is a patch, which reads the file twice. This is quadratic |
-| Details of a conflict with 3,000 sides | 3 s, loaded | Each side tests each deletion. This is quadratic |
-| `export agent-trace` on `agent`; `redact --text` | Over 8 s at a tenth of the size, loaded | Not profiled |
+
+## Commands that visit many versions or files
+
+These are CPU times at 1x, two samples each, at a load average of 110 to 250. The builds were not alternated.
+
+| Cell | Profile | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| `show` behind 3,600 live keystrokes | Each patch read the file twice | Keep each file in a rope, apply the splices, and compare only the lines around them | Over 8 s | Still over 8 s |
+| | Each diff decoded its packed blocks twice | A block is expanded after eight diffs | Over 8 s | 3.1–4.2 s |
+| | Each diff computed every piece's visible range | It uses the stored lengths | 3.1–4.2 s | 2.6–3.5 s |
+| A conflict with 3,000 sides | Each side tested each edit | Index the edits by actor, and visit only the actors that a side has beyond the base | 3.0–3.3 s | 0.13–0.43 s |
+| `export git` on `agent` | 84% decoding chunks, again for each file | Read the files together | Over 8 s | 1.8–2.8 s |
+| `export agent-trace` on `agent` | 66% decoding chunks, for authors | Load the authors of 1,024 files together | Over 8 s | 6.4–6.5 s, 842–991 MiB |
+| | Copying JSON values | Typed records that share each conversation | 6.4–6.5 s | 3.6–4.0 s, 343–413 MiB |
+| `export agent-trace`; `restore` on `live-writers` | Each chunk was decoded once for each of 50 writers | Load authors chunk by chunk, not actor by actor | 6.1–6.4 s; over 8 s | 0.7 s; 1.7 s |
+| `redact --text` with 300,000 matches in one splice | Each match scanned all earlier ones | Take the earlier candidates out once for each change | Over 40 s | Under 3 s |
+| `redact --text` on `agent` | 69% in diffs between forks | Load files together, visit forks in replay order, expand blocks | 155–172 s | 147–165 s |
+| | Lists of deletions | Diffs use the stored lengths | 147–165 s | 102–114 s |
+| `verify` on `agent`; first annotations on `mixed` | `verify`: 44% selecting the versions of comments | Select them in replay order, and hash the head twice, not three times | 15–18 s; 151 ms | 16–17 s; 134 ms |
+
+Two guesses were wrong. The text search looked like the exports, with chunks decoded again for each file, but its time is in switching a file between the
+versions of concurrent forks. And the order of comments made no difference above the noise. A search that reads each splice's surroundings without selecting
+its version would avoid the switches; it was not built.
+
+## The whole matrix
+
+One run of `cdg-bench commands --nodes 1` without LTO, with all histories at once on separate cores of an idle 32-core machine. It was stopped after 300 s, and each
+process had 10 to 40 s of CPU time. It measured 3,310 cells, and none gave a wrong answer. All 20 histories ran to their end at 1x, and 14 at 10x.
+At 10x, `agent` was not started, `mixed` and `live-writers` reached no cell, `actor-churn` and `nested-forks` ran out of time, and `renames` ended when `clone` exceeded its limit.
+
+| Over the CPU limit | Histories, at 10x unless stated |
+| --- | --- |
+| `redact --text` | `agent` and `live-writers` at 1x; `typing`, `keystroke`, `plain`, `pulling`, `nested`, `abandoned-forks`, `concurrent-deletions` |
+| RPC `list_conflicts` | `nested-forks`, `wide-frontier` |
+| The viewer's conflicts: no response, probably for that reason | `nested-forks`, `concurrent-deletions` |
+| `export agent-trace` | `concurrent-deletions`, `wide-frontier` |
+| `blame` of a file | `stale-keystroke` |
+
+Four completed cells grew more than 25 times: `export agent-trace` on `append-at-one-position` (32 times, to 8.7 s), `resolve` on `nested` (31, 2.7 s), `clone` on
+`wide-frontier` (30, 9.0 s) and `redact --text` on `criss-cross` (29, 12 s). The slowest completed cells at 1x were `verify` on `agent` (10.2 s), live delivery of
+`live-writers` (9.9 s) and `redact --text` on `mixed` (9.2 s).
 
 ## The storm through `cdg rpc`
 
