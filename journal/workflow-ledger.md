@@ -92,3 +92,10 @@ any `grep` makes a file read, and a save by rename discards the time.
 For `git clean`, the recorder now pairs removals with creations, since it has the content, so a new file no longer rules it out.
 `git status; git clean -f a` and `git status; rm a` differ only in the time of the last git command. Under `relatime` a file records
 every access only while its modification time is later, so that of `.git/config` is kept in the future.
+
+A future time on a user's file has a cost: `tar` warns when it extracts it. Two alternatives were tried with git 2.47, and neither avoids that.
+
+| Alternative | Result |
+| --- | --- |
+| A past access time on `.git/config` | It records `git status`, and keeps that value after the following `git clean`. Every file of the git directory that `git clean` opens is also opened by `git status`. |
+| A file of cdg's own, named by `include.path` | It records each command, but needs the same future time, so `tar` still warns. It also changes the content of the user's configuration. |

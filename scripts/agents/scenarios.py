@@ -83,11 +83,13 @@ def check_codex_scripts(workspace: Workspace) -> None:
 def check_codex_commands(workspace: Workspace) -> None:
     commands = {
         "A patch in a command.": f"apply_patch <<'END'\n{RATE_PATCH}END",
+        "A failing command.": "echo LIMIT >> tax.py; exit 1",
         "An ignored file.": "name=keys; echo swordfish | dd of=$name.loc''al",
     }
     replies = [Reply(key, (ToolCall("exec_command", {"cmd": commands[key]}),)) for key in commands]
     prompt = workspace.run_codex(*replies, model="gpt-5.5")
     workspace.assert_link("tax.py:1:8", "exact", "apply_patch", "A patch in a command.", prompt)
+    workspace.assert_link("tax.py:2:1", "inferred", "echo LIMIT", "A failing command.", prompt)
     assert (workspace.root / "keys.local").read_text() == "swordfish\n"
     assert workspace.list_roles("swordfish") == []
 
