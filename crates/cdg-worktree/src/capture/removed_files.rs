@@ -24,6 +24,7 @@ const WRITE_WORDS: &str =
     "tee cp dd open write write_text write_bytes writeFile writeFileSync file_put_contents";
 const REMOVAL_WORDS: &str =
     "rm rmSync rm_f rm_rf rmtree unlink unlinkSync shred delete remove clean";
+const SHELL_METACHARACTERS: [char; 9] = ['$', '`', '*', '?', '[', '{', '\\', '\'', '"'];
 
 /// What scans have found in a directory. Each time is a modification time of the directory.
 #[derive(Default, Serialize, Deserialize)]
@@ -64,18 +65,38 @@ fn may_remove_computed_path(input: &str) -> bool {
         list_words(text).any(|word| words.split(' ').any(|other| other == word))
     };
     let is_unnamed_removal = |command: &str| match command.trim().strip_prefix("rm ") {
-        Some(arguments) => arguments.contains(['$', '`', '*', '?', '[', '{', '\\', '\'', '"']),
+        Some(arguments) => arguments.contains(SHELL_METACHARACTERS),
         None => !command.contains("git commit") && has_any_word(command, REMOVAL_WORDS),
     };
-    let has_redirection = input
-        .split('>')
-        .skip(1)
-        .any(|target| !target.starts_with('&') && !target.trim_start().starts_with("/dev/"));
+    let has_redirection = list_redirection_targets(input).next().is_some();
     // A here-document can also be a script, which the call runs and removes.
     let has_computed_argument =
         input.contains(['$', '`']) && has_any_word(input, "rm unlink shred");
     (has_redirection || has_any_word(input, WRITE_WORDS))
         && (has_computed_argument || list_commands(input).any(is_unnamed_removal))
+}
+
+/// Returns whether the shell command `input` redirects to, or removes, a path that it computes.
+fn changes_computed_path(input: &str) -> bool {
+    let is_computed = |path: &str| (path.trim_matches(['\'', '"'])).contains(SHELL_METACHARACTERS);
+    list_commands(input).any(|command| {
+        let mut words = command.split_whitespace();
+        list_redirection_targets(command).any(is_computed)
+            || match words.find(|word| ["rm", "unlink", "shred", "-delete"].contains(word)) {
+                Some(program) if command.trim_start().starts_with(program) => {
+                    words.any(is_computed)
+                }
+                // Another program, such as `xargs`, supplies the paths.
+                program => program.is_some(),
+            }
+    })
+}
+
+/// Lists the first word after each `>` in `input`, except descriptors and devices.
+fn list_redirection_targets(input: &str) -> impl Iterator<Item = &str> {
+    (input.split('>').skip(1))
+        .filter_map(|suffix| suffix.split_whitespace().next())
+        .filter(|target| !target.starts_with('&') && !target.starts_with("/dev/"))
 }
 
 /// Lists the commands of `input`, without its description and the here-documents of `cat` and `tee`.
@@ -179,7 +200,8 @@ impl Capture {
             }
             // Another change of the directory hides the removal, so then only the input can tell.
             let is_explained = || {
-                is_sandbox_root(agent, call_directory, &directory)
+                (is_sandbox_root(agent, call_directory, &directory)
+                    && !changes_computed_path(input))
                     || change.recorded_removal_time_ms >= start_time_ms
                     || removes_named_path(input)
                     || has_new_entry(&self.layout.get_root().join(&directory), start_time_ms)

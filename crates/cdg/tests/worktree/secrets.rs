@@ -451,6 +451,45 @@ fn the_mount_points_of_the_codex_sandbox_withhold_no_call() {
 }
 
 #[test]
+fn the_mount_points_of_a_sandbox_withhold_no_input_and_hide_no_removal() {
+    let checkout = Checkout::create_repository();
+    checkout.write_file(".gitignore", "*.key\n");
+    checkout.write_file("consume.sh", "rm *.key\n");
+    checkout.write_file("tools/produce.sh", "echo $1 > a.key\n");
+    checkout.commit_all();
+    checkout.init_thread();
+    let agent = checkout.start_agent("codex");
+    let run_in_sandbox = |id: &str, command: &str| {
+        agent.with_shell(id, command).run_call(|| {
+            checkout.run_shell(&format!("mkdir .agents; ({command}); rmdir .agents"));
+        });
+    };
+    for command in [
+        "echo text >> tax.py",
+        "grep -vc remove tax.py 2>&1",
+        "sh -n consume.sh",
+    ] {
+        run_in_sandbox(command, command);
+        assert!(checkout.run_cdg("log").contains(command), "{command}");
+    }
+    for (index, command) in [
+        "echo SECRET > a.key; sh consume.sh",
+        "e=ke; echo SECRET > a.${e}y; sh consume.sh",
+        "sh tools/produce.sh SECRET; rm a.k?y",
+        "sh tools/produce.sh SECRET; ls a.k?y | xargs rm",
+        "cd tools; sh produce.sh SECRET; sh ../consume.sh",
+    ]
+    .iter()
+    .enumerate()
+    {
+        run_in_sandbox(&format!("t{index}"), &command.replace("SECRET", SECRET));
+        let log = checkout.run_cdg("log");
+        assert_eq!(log.matches("Input omitted").count(), index + 1, "{command}");
+        assert_not_stored(&checkout, SECRET);
+    }
+}
+
+#[test]
 fn large_and_abandoned_temporary_copies_of_an_ignored_file_are_not_recorded() {
     let checkout = Checkout::create_thread();
     let lines = (0..100_000).map(|index| format!("VALUE_{index}=1\n"));
