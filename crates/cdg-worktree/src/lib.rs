@@ -38,6 +38,7 @@ mod other_directories;
 mod other_threads;
 mod platform;
 mod record;
+mod renames;
 mod setup;
 mod state_files;
 mod thread_claims;

@@ -115,11 +115,15 @@ impl Worktree {
     }
 
     fn record_deferred_files(&mut self, is_needed: impl Fn(&String) -> bool) -> Result<()> {
+        let state = self.load_state()?;
+        // The directory's base may lack the edits of a file that has a base of its own.
+        let unmerged_paths =
+            (state.path_bases.keys()).filter(|_| state.branches.is_checkout_suspended());
         if !self.get_store().is_read_only()
-            && self
-                .load_state()?
+            && state
                 .branches
                 .list_deferred_paths()
+                .chain(unmerged_paths)
                 .any(is_needed)
         {
             self.open_recorder()?.create_deferred_branch()?;
@@ -392,6 +396,9 @@ impl Worktree {
 
     /// Lists the files that have changes in the store that are not on disk.
     pub fn list_outdated_paths(&mut self) -> Result<Vec<String>> {
+        if self.load_state()?.branches.is_checkout_suspended() {
+            return Ok(Vec::new());
+        }
         let head = self.get_recorded_head()?;
         Ok(Vec::from_iter(
             self.open_recorder()?.list_outdated_paths(&head)?,
@@ -405,6 +412,9 @@ impl Worktree {
     }
 
     pub fn list_blocked_files(&mut self) -> Result<Vec<BlockedFile>> {
+        if self.load_state()?.branches.is_checkout_suspended() {
+            return Ok(Vec::new());
+        }
         self.open_recorder()?.list_blocked_files()
     }
 

@@ -10,14 +10,17 @@ use cdg_delta::GitRecord;
 use serde::{Deserialize, Serialize};
 
 use super::disk_state::DiskState;
-use crate::disk::content::FileChange;
+use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::git::{DETACHED_HEAD, GitState, Repository, TreeEntry, compute_object_id};
 use crate::lineage::{is_unrelated, measure_distance};
+use crate::renames::match_renames;
 
 /// How many of git's contents for a path are compared with an edited file.
 const MAX_SOURCE_COUNT: usize = 12;
 const SOURCE_BATCH_FILE_COUNT: usize = 64;
+/// How many checked-out files that are not on disk are compared with new files. A sparse checkout has many.
+const MAX_ABSENT_FILE_COUNT: usize = 256;
 
 /// What git did between two scans. Its files are in the same spool entry.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -35,6 +38,8 @@ pub struct GitChange {
     /// Git has written one only if that edit starts from its content here, not from the recorded one.
     /// It has removed one only if that entry does not move it.
     pub edited_paths: BTreeSet<String>,
+    /// The files that git may have written before the next spool entry moved them, with their new paths.
+    pub moved_paths: BTreeMap<String, String>,
     /// Whether a command that discards or replaces changes is known to have run.
     pub has_reset: bool,
     /// By path, the lines of edits that git stashed, or committed and replaced, before a scan saw them.
@@ -87,7 +92,7 @@ pub fn extract_git_change(
     else {
         return Ok(None);
     };
-    let change = GitChange::new(old, new);
+    let mut change = GitChange::new(old, new);
     let is_candidate = |change: &&FileChange| match change.content {
         Some(_) if reconverted_paths.contains(&change.path) => false,
         Some(_) => {
@@ -103,7 +108,17 @@ pub fn extract_git_change(
         Some(head) => {
             let mut evidence = Evidence::collect(repository, [old, new], head, &candidates)?;
             evidence.has_reset |= was_cleaned;
-            let selection = evidence.select_files(&candidates, created_paths)?;
+            let created = Vec::from_iter(
+                changes
+                    .iter()
+                    .filter(|change| created_paths.contains(&change.path)),
+            );
+            let selection = evidence.select_files(
+                &candidates,
+                created_paths,
+                &created,
+                &mut change.moved_paths,
+            )?;
             (has_reset, checked_out_entries) = (evidence.has_reset, evidence.checked_out_entries);
             selection
         }
@@ -217,11 +232,14 @@ impl<'a> Evidence<'a> {
         Ok(evidence)
     }
 
-    /// Returns git's files, and whether all of them match `head`.
+    /// Returns git's files, and whether all of them match `head`. It fills `moved_paths`.
+    /// `new_files` also has the files that were moved to their paths, which are no `candidates`.
     fn select_files(
         &self,
         candidates: &[&FileChange],
         created_paths: &HashSet<String>,
+        new_files: &[&FileChange],
+        moved_paths: &mut BTreeMap<String, String>,
     ) -> Result<(Vec<FileChange>, bool)> {
         let (mut files, mut undecided) = (Vec::new(), Vec::new());
         for &change in candidates {
@@ -276,7 +294,8 @@ impl<'a> Evidence<'a> {
                 .filter(|object| !is_edit(*object))
                 .find_map(|object| created_files.get(object))
         };
-        let (mut edits, mut removed_entries) = (Vec::new(), Vec::new());
+        let (mut edits, mut removed_entries, mut removed_paths) =
+            (Vec::new(), Vec::new(), Vec::new());
         for (change, object) in undecided {
             if object
                 .zip(known_objects.get(&change.path))
@@ -293,7 +312,10 @@ impl<'a> Evidence<'a> {
             } else if self.has_new_state && change.content.is_some() {
                 edits.push(change);
             } else if change.content.is_none() {
-                removed_entries.extend(self.checked_out_entries.get(&change.path).cloned());
+                match self.checked_out_entries.get(&change.path) {
+                    Some(entry) => removed_entries.push(entry.clone()),
+                    None => removed_paths.push(change.path.as_str()),
+                }
             }
         }
         // These files were removed, or edited and renamed, after a checkout wrote them.
@@ -301,13 +323,88 @@ impl<'a> Evidence<'a> {
         for (TreeEntry { path, .. }, content) in removed_entries.into_iter().zip(contents) {
             files.extend(content.is_some().then_some(FileChange { path, content }));
         }
-        files.append(&mut self.find_sources(&edits)?);
+        files.append(&mut self.find_sources(&edits, created_paths)?);
+        if self.has_new_state {
+            let written_paths = HashSet::<_>::from_iter(files.iter().map(|file| &file.path));
+            let targets = new_files
+                .iter()
+                .filter(|file| !written_paths.contains(&file.path));
+            let targets = Vec::from_iter(
+                targets.filter_map(|file| Some((file.path.clone(), file.content.clone()?))),
+            );
+            let unseen = self
+                .checked_out_entries
+                .values()
+                .chain(self.merged_entries.values())
+                .filter(|entry| !written_paths.contains(&entry.path));
+            let mut sources =
+                self.find_move_sources(&removed_paths, unseen, &targets, moved_paths)?;
+            files.append(&mut sources);
+        }
         let matches_head = files.iter().all(|file| {
             let entry = self.head_entries.get(&file.path);
             entry.and_then(|entry| entry.mode) == file.content.as_ref().map(|content| content.mode)
                 && entry.and_then(get_object) == self.compute_object(file).as_ref()
         });
         Ok((files, matches_head))
+    }
+
+    /// Returns what git wrote into the files that were then moved to `targets`. The old path of each is
+    /// in `removed_paths`, or in `unseen_entries` if git added it after the last scan.
+    fn find_move_sources<'e>(
+        &self,
+        removed_paths: &[&str],
+        unseen_entries: impl Iterator<Item = &'e TreeEntry>,
+        targets: &[(String, FileContent)],
+        moved_paths: &mut BTreeMap<String, String>,
+    ) -> Result<Vec<FileChange>> {
+        if targets.is_empty() {
+            return Ok(Vec::new());
+        }
+        let old_entries = self.list_old_entries(removed_paths);
+        let scanned_paths = HashSet::<_>::from_iter(removed_paths.iter().copied());
+        let absent_entries = unseen_entries.filter(|entry| {
+            entry.mode.is_some()
+                && !scanned_paths.contains(entry.path.as_str())
+                && !self.repository.has_file(&entry.path)
+        });
+        let entries = Vec::from_iter(
+            old_entries
+                .values()
+                .cloned()
+                .chain(absent_entries.take(MAX_ABSENT_FILE_COUNT).cloned()),
+        );
+        let contents = entries.iter().zip(self.repository.read_files(&entries)?);
+        let removed = Vec::from_iter(
+            contents.filter_map(|(entry, content)| Some((entry.path.clone(), content?))),
+        );
+        let (mut sources, mut edits) = (Vec::new(), Vec::new());
+        for (from, to) in match_renames(&Vec::from_iter(&removed), &Vec::from_iter(targets)) {
+            let ((old_path, source), (new_path, saved)) =
+                (removed[from].clone(), targets[to].clone());
+            if old_entries.contains_key(&old_path) {
+                moved_paths.insert(old_path.clone(), new_path);
+                edits.push(FileChange {
+                    path: old_path,
+                    content: Some(saved),
+                });
+            } else {
+                sources.push(FileChange {
+                    path: new_path,
+                    content: Some(source),
+                });
+            }
+        }
+        sources.append(&mut self.find_sources(&Vec::from_iter(&edits), &HashSet::new())?);
+        Ok(sources)
+    }
+
+    /// Lists `paths` in the commit that `HEAD` had at the last scan.
+    fn list_old_entries(&self, paths: &[&str]) -> Entries {
+        let old_head = self.old.head.as_ref().filter(|_| !paths.is_empty());
+        // The commit may have been garbage collected.
+        let entries = old_head.and_then(|head| self.repository.list_tree(head, paths).ok());
+        index_entries(entries.unwrap_or_default())
     }
 
     /// A rebase leaves no tree of the conflict that applying its stash causes.
@@ -323,16 +420,19 @@ impl<'a> Evidence<'a> {
     }
 
     /// Returns, for each of `edits`, the closest content that git had for its path before the edit.
-    fn find_sources(&self, edits: &[&FileChange]) -> Result<Vec<FileChange>> {
+    fn find_sources(
+        &self,
+        edits: &[&FileChange],
+        created_paths: &HashSet<String>,
+    ) -> Result<Vec<FileChange>> {
         let paths = Vec::from_iter(edits.iter().map(|edit| edit.path.as_str()));
-        let old_head = self.old.head.as_ref().filter(|_| !paths.is_empty());
-        // The commit may have been garbage collected.
-        let old_entries = index_entries(
-            old_head
-                .and_then(|head| self.repository.list_tree(head, &paths).ok())
-                .unwrap_or_default(),
-        );
-
+        let old_entries = self.list_old_entries(&paths);
+        // An editor that saves a file after its remote move also recreates it from the commit's content.
+        let may_be_stale_save = |entry: &TreeEntry| {
+            !self.has_reset
+                && created_paths.contains(&entry.path)
+                && old_entries.get(&entry.path).and_then(get_object) == Some(&entry.object)
+        };
         let mut recent_objects = self.list_recent_objects(&paths, &self.new_commits)?;
         let mut sources = Vec::new();
         for batch in edits.chunks(SOURCE_BATCH_FILE_COUNT) {
@@ -391,7 +491,7 @@ impl<'a> Evidence<'a> {
                     .into_iter()
                     // The file may have been touched, or edited and reverted, after git wrote it.
                     .filter(|((entry, saved), content)| {
-                        content.as_ref() != Some(saved)
+                        (content.as_ref() != Some(saved) && !may_be_stale_save(entry))
                             || self.repository.is_indexed_since(&entry.path, self.old)
                     })
                     .map(|((entry, _), content)| FileChange {

@@ -487,6 +487,7 @@ impl Capture {
                 earlier.matches_commit &= later.matches_commit;
                 earlier.has_reset |= later.has_reset;
                 earlier.edited_paths.append(&mut later.edited_paths);
+                earlier.moved_paths.append(&mut later.moved_paths);
                 files.append(&mut later_files);
             }
             extracted = Some((earlier, files));

@@ -62,6 +62,10 @@ impl Repository {
         })
     }
 
+    pub(crate) fn has_file(&self, path: &str) -> bool {
+        self.root.join(path).symlink_metadata().is_ok()
+    }
+
     /// Applies the repository in `git_directory` to the files in `root`.
     pub(crate) fn borrow(git_directory: &Path, root: &Path) -> Self {
         Self {

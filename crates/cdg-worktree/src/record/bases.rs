@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use super::attribution::Attribution;
 use super::duplicates::SourceKeys;
-use super::renames::match_renames;
 use super::{Recorder, Timeouts, find_first_import, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::disk::content::{FileChange, FileContent};
@@ -22,6 +21,7 @@ use crate::disk::index::IndexEntry;
 use crate::disk::{STATE_DIRECTORY_NAME, is_recordable_path, join_path};
 use crate::error::{Error, IoContext, Result};
 use crate::lineage::{has_own_line_count, is_unrelated, measure_distance};
+use crate::renames::match_renames;
 
 const CHECKPOINT_KEY: &str = "checkpoint";
 /// How many of a file's latest versions are compared with the disk of a copy.

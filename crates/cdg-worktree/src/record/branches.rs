@@ -15,7 +15,6 @@ use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
 use super::duplicates::reconcile_changes;
-use super::renames::match_renames;
 use super::{Cause, Origin, Recorder, read_content};
 use crate::capture::git_changes::GitChange;
 use crate::capture::spool::SpoolEntry;
@@ -24,6 +23,7 @@ use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::git_records::{IMPORT_AUTHOR, find_first_import, list_git_changes};
 use crate::lineage::{is_intermediate, measure_distance};
+use crate::renames::match_renames;
 use crate::state_files::generate_id;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -99,6 +99,11 @@ impl BranchState {
     /// Returns whether the directory is on a branch that does not exist yet.
     pub fn is_deferred(&self) -> bool {
         self.deferred.is_some() || self.pinned_version.is_some()
+    }
+
+    /// Returns whether checkouts write nothing, because the git branch has no branch in the thread yet.
+    pub fn is_checkout_suspended(&self) -> bool {
+        self.deferred.is_some()
     }
 
     /// Lists the files that git has changed, and whose change no branch has yet.
@@ -331,22 +336,22 @@ impl Recorder<'_> {
         change: &GitChange,
         files: &mut Files,
     ) -> Result<()> {
-        if change.edited_paths.is_empty() {
+        if change.edited_paths.is_empty() && change.moved_paths.is_empty() {
             return Ok(());
         }
         let deferred_paths = BTreeSet::from_iter(self.state.branches.list_deferred_paths());
         let (mut removed, mut created) = (Vec::new(), Vec::new());
-        for FileChange { path, content } in self
-            .capture
-            .get_database()
-            .read_changes(entry.sequence + 1)?
-        {
+        let changes = (self.capture.get_database()).read_changes(entry.sequence + 1)?;
+        let contents = Files::from_iter(changes.into_iter().map(|file| (file.path, file.content)));
+        for (path, content) in contents.clone() {
+            let new_path = change.moved_paths.get(&path);
+            let saved = contents.get(new_path.unwrap_or(&path));
             let recorded = read_content(
                 self.replica.get_document(),
                 self.state.get_base(&path),
                 &path,
             )?;
-            let (Some(Some(source)), Some(saved)) = (files.get(&path), &content) else {
+            let (Some(Some(source)), Some(Some(saved))) = (files.get(&path), saved) else {
                 match (recorded, content) {
                     (Some(old), None) => removed.push((path, old)),
                     (None, Some(new)) => created.push((path, new)),
@@ -366,7 +371,7 @@ impl Recorder<'_> {
                     None => !self.load_older_bases(&path)?.is_empty(),
                 },
             };
-            if !is_written && change.edited_paths.contains(&path) {
+            if !is_written && (new_path.is_some() || change.edited_paths.contains(&path)) {
                 files.remove(&path);
             }
         }

@@ -10,13 +10,13 @@ use cdg_delta::Origin;
 use cdg_graph::DeltaId;
 
 use super::Cause;
-use super::renames::match_renames;
 use crate::diff::{Replacement, convert_to_splices, diff_text};
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::is_within_path;
 use crate::editor::{Change, list_keystrokes};
 use crate::error::Result;
 use crate::lineage::is_unrelated;
+use crate::renames::match_renames;
 
 /// Shorter content, such as a version number, equals that of another file by coincidence.
 const MIN_REPLACED_FILE_BYTES: usize = 20;

@@ -16,7 +16,6 @@ mod files;
 mod journal;
 mod origins;
 mod redactions;
-mod renames;
 mod sessions;
 mod stale_saves;
 pub mod state;

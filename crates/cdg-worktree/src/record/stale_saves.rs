@@ -6,12 +6,12 @@
 use cdg_graph::Frontier;
 
 use super::attribution::Attribution;
-use super::renames::match_renames;
 use super::{Recorder, read_content};
 use crate::disk::content::FileContent;
 use crate::editor::{compute_buffer_digest, find_source_digest};
 use crate::error::Result;
 use crate::lineage::{is_stale_save, measure_distance};
+use crate::renames::match_renames;
 
 /// Bounds the tips of all older bases of one path.
 const MAX_TIP_COUNT: usize = 512;

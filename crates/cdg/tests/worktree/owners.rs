@@ -501,8 +501,13 @@ fn a_change_that_two_departed_guests_made_reaches_the_owner_once() {
 #[test]
 fn a_rename_does_not_hide_that_git_restored_the_file() {
     let (_cluster, origin) = create_origin();
+    origin.run_shell("git switch -qc adding; seq 9 > added.txt; git add .; git commit -qm add; git switch -q main");
     for (index, script) in [
         "git restore tax.py; mv tax.py old.py",
+        "git restore tax.py; mv tax.py old.py; echo later >> old.py",
+        "git stash -q; git mv tax.py old.py; echo later >> old.py",
+        "git merge -q origin/adding; mv added.txt old.txt",
+        "git merge -q origin/adding; git mv added.txt old.txt; echo later >> old.txt; git commit -qam move",
         "git merge -q origin/topic; echo later >> notes.txt; mv notes.txt old.txt",
         "git restore tax.py; mv tax.py old.py; echo 'import old' > tax.py",
         "git checkout -q origin/topic -- notes.txt; mv notes.txt old.txt",
@@ -514,8 +519,31 @@ fn a_rename_does_not_hide_that_git_restored_the_file() {
         checkouts[1].run_shell(script);
         let expected = checkouts.each_ref().map(read_files);
         sync_all(&checkouts);
-        assert_eq!(checkouts.each_ref().map(read_files), expected);
+        assert_eq!(checkouts.each_ref().map(read_files), expected, "{script}");
     }
+}
+
+#[test]
+fn a_move_with_an_edit_is_shared_although_git_has_run() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[1].run_shell("git mv tax.py old.py; echo later >> old.py; git commit -qam move");
+    let expected = read_files(&checkouts[1]);
+    sync_all(&checkouts);
+    assert_eq!(read_files(&checkouts[0]), expected);
+}
+
+#[test]
+fn a_stale_save_follows_a_remote_rename_although_git_has_run() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[0].rename_file("tax.py", "moved.py");
+    sync_all(&checkouts);
+    let expected = checkouts[0].read_file("moved.py") + "later\n";
+    checkouts[1].write_file("tax.py", format!("{TAX_SOURCE}later\n"));
+    checkouts[1].run_git("add new.py");
+    sync_all(&checkouts);
+    assert_eq!(checkouts[0].read_file("moved.py"), expected);
 }
 
 #[test]
@@ -626,4 +654,25 @@ fn an_edit_does_not_hide_that_git_restored_a_file_after_a_remote_rename() {
     let expected = checkouts.each_ref().map(read_files);
     sync_all(&checkouts);
     assert_eq!(checkouts.each_ref().map(read_files), expected);
+}
+
+#[test]
+fn a_git_switch_after_a_stale_save_leaves_no_file_outdated() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[0].append_text("notes.txt", "remote\n");
+    sync_all(&checkouts);
+    checkouts[1].write_file("notes.txt", "local\nfirst\n");
+    assert_eq!(
+        checkouts[1].run_json("status")["outdated_paths"],
+        json!(["notes.txt"])
+    );
+    checkouts[1].run_git("switch -q --detach");
+    sync_all(&checkouts);
+    assert_eq!(checkouts[1].run_json("status")["outdated_paths"], json!([]));
+    assert!(
+        checkouts[1]
+            .run_cdg("show HEAD:notes.txt")
+            .starts_with("local\n")
+    );
 }

@@ -16,12 +16,12 @@ use self::file::{RedactedFile, Secrets, decode_content, edit_content, mask_occur
 use self::secrets::Evidence;
 use super::Recorder;
 use super::files::read_content;
-use super::renames::match_renames;
 use super::state::RecorderState;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::git_records::find_first_import;
 use crate::layout::Layout;
+use crate::renames::match_renames;
 
 /// A shorter text may be ordinary anywhere but at its redacted position.
 const MIN_DISTINCTIVE_LENGTH: usize = 8;
