@@ -99,3 +99,7 @@ A future time on a user's file has a cost: `tar` warns when it extracts it. Two 
 | --- | --- |
 | A past access time on `.git/config` | It records `git status`, and keeps that value after the following `git clean`. Every file of the git directory that `git clean` opens is also opened by `git status`. |
 | A file of cdg's own, named by `include.path` | It records each command, but needs the same future time, so `tar` still warns. It also changes the content of the user's configuration. |
+
+A second reading tried each git command with a move and an edit before one scan. Six of ten such scripts changed the other checkout,
+because only equal content, or a path that `HEAD` changed, connected the two paths. A scan now pairs them with the recorder's rename matcher,
+and the recorder judges the pair like an edit in place.

@@ -474,6 +474,7 @@ impl Recorder<'_> {
                 changes.push(FileChange { path, content });
             }
         }
+        self.index_older_bases(&changes)?;
         self.remove_older_bases(changes.iter().map(|change| &change.path))?;
         if !changes.is_empty() && !self.is_owner() {
             self.leave_branch(&Frontier::default(), true)?;

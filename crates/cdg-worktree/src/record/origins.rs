@@ -7,15 +7,19 @@ use cdg_delta::split_at_scalar;
 use cdg_graph::Frontier;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Recorder;
 use super::files::{FileUpdate, Hunk};
+use super::{Recorder, read_content};
 use crate::clock::get_time_ms;
 use crate::diff::{Replacement, hash_line};
+use crate::disk::content::FileChange;
 use crate::error::Result;
 use crate::origins::{
     FileVersion, LineEvent, LineStatus, Lines, OriginFinder, OriginSources, Search, TracedSpan,
     VersionId, is_from_git, slice_spans,
 };
+
+/// How many earlier versions of a file on disk are compared with what git wrote.
+const MAX_OLDER_BASE_COUNT: usize = 8;
 
 /// Changes to files that are recorded together.
 pub(super) struct ChangeGroup<'a> {
@@ -148,6 +152,41 @@ impl Recorder<'_> {
             }
             add_versions(finder, version, group.time_ms, LineEvent::Inserted, &files)
         })
+    }
+
+    /// Indexes the versions that git's `changes` restore after a remote change replaced them on disk.
+    /// Only local changes are indexed otherwise.
+    pub(super) fn index_older_bases(&mut self, changes: &[FileChange]) -> Result<()> {
+        for FileChange { path, content } in changes.iter().filter(|change| change.content.is_some())
+        {
+            let (bases, mut source) = (self.load_older_bases(path)?, None);
+            let document = self.replica.get_document();
+            for base in bases.iter().rev().take(MAX_OLDER_BASE_COUNT) {
+                let older = read_content(document, base, path)?;
+                let is_equal = older == *content;
+                // Without an equal version, the last one stands for a file that no longer exists.
+                if is_equal
+                    || (source.is_none()
+                        && document
+                            .find_file(self.state.get_base(path), path)?
+                            .is_none())
+                {
+                    source = older.map(|older| (base, older));
+                }
+                if is_equal {
+                    break;
+                }
+            }
+            if let Some((base, older)) = source
+                && let Some(text) = older.as_text()
+            {
+                let files = [(path.as_str(), Vec::new(), Lines::new(text))];
+                self.use_origin_finder(|finder| {
+                    add_versions(finder, base, get_time_ms(), LineEvent::Shelved, &files)
+                })?;
+            }
+        }
+        Ok(())
     }
 
     /// Indexes the edited files as the disk shows them, with the edits of other replicas.

@@ -676,3 +676,27 @@ fn a_git_switch_after_a_stale_save_leaves_no_file_outdated() {
             .starts_with("local\n")
     );
 }
+
+#[test]
+fn a_remote_edit_that_git_restores_after_a_remote_change_keeps_its_cause() {
+    let (_cluster, origin) = create_origin();
+    for (index, script) in ["mv tax.py moved.py", "rm tax.py", "sed -i /LIMIT/d tax.py"]
+        .iter()
+        .enumerate()
+    {
+        let checkouts = create_pair(&origin, &index.to_string());
+        checkouts[1]
+            .start_agent("claude")
+            .run_edit("t1", "tax.py", "RATE", "LIMIT = 1\nRATE");
+        sync_all(&checkouts);
+        checkouts[0].commit_all();
+        checkouts[1].run_shell(script);
+        sync_all(&checkouts);
+        checkouts[0].run_git("restore tax.py");
+        assert_eq!(
+            checkouts[0].list_causes("tax.py:1:1"),
+            ["tool: Edit"],
+            "{script}"
+        );
+    }
+}
