@@ -98,13 +98,13 @@ impl FollowerConnection {
         let Some(fetch) = &mut self.fetch else {
             return Ok(());
         };
-        if progress != fetch.progress || inbox.is_full() {
+        let stall_ms = now_ms + STALL_TIMEOUT_FACTOR * self.socket.get_timeout_ms();
+        if inbox.is_full() && !inbox.blobs.is_finished() {
+            // No commit follows this turn, so the next one need not start at once.
+            fetch.deadline_ms = Some(stall_ms);
+        } else if progress != fetch.progress || inbox.is_full() {
             (fetch.progress, fetch.deadline_ms) = (progress, None);
-        } else if now_ms
-            >= *fetch
-                .deadline_ms
-                .get_or_insert(now_ms + STALL_TIMEOUT_FACTOR * self.socket.get_timeout_ms())
-        {
+        } else if now_ms >= *fetch.deadline_ms.get_or_insert(stall_ms) {
             let address = self.socket.address.clone();
             return Err(SyncError::Unavailable(Cause::LaggingFollower { address }));
         }

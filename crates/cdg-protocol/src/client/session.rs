@@ -219,9 +219,7 @@ impl Session {
             .extension
             .record_round_trip(transport, &self.socket);
         self.receive_from_follower(transport);
-        while !self.inbox.is_full()
-            && let Some(frame) = self.socket.receive_frame()?
-        {
+        while let Some(frame) = self.receive_frame()? {
             match frame {
                 ServerFrame::Refused(refusal) => return Err(Failure::Refused(refusal)),
                 ServerFrame::CursorMismatch {
@@ -315,6 +313,15 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// A full inbox takes no further entries, but its commit may still need the content of blobs.
+    fn receive_frame(&mut self) -> Result<Option<ServerFrame>, SyncError> {
+        match self.inbox.is_full() {
+            false => self.socket.receive_frame(),
+            true if self.inbox.blobs.is_finished() => Ok(None),
+            true => self.socket.receive_response(),
+        }
     }
 
     fn handle_opened(

@@ -274,6 +274,20 @@ impl Socket {
         }
     }
 
+    /// As [`Self::receive_frame`], but leaves all frames queued except responses and the final refusal.
+    pub fn receive_response(&mut self) -> Result<Option<ServerFrame>, SyncError> {
+        let is_selected = |frame: &_| {
+            matches!(
+                frame,
+                ServerFrame::Response { .. } | ServerFrame::Refused(_)
+            )
+        };
+        match self.frames.iter().position(is_selected) {
+            Some(index) => Ok(self.frames.remove(index)),
+            None => self.error.clone().map_or(Ok(None), Err),
+        }
+    }
+
     /// Pings a silent node, and suspects it if it stays silent. Call it once in each turn, before
     /// any other use of the socket.
     pub fn check_keepalive(&mut self, transport: &mut Transport) {

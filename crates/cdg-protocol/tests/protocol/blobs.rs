@@ -274,6 +274,42 @@ fn download_blob(world: &mut World, id: BlobId) -> Option<Bytes> {
 }
 
 #[test]
+fn blob_arrives_after_the_later_entries_have_filled_the_inbox() {
+    for should_fail_over in [false, true] {
+        let (mut world, content) = (World::new(), generate_bytes(100));
+        let author = add_file(&mut world, THREAD, &content);
+        world.sync_replica(author).unwrap();
+        let mut writer = Writer::new(9);
+        for _ in 0..8 {
+            world.save_run(author, writer.write_random_message(1 << 20));
+            world.sync_replica(author).unwrap();
+        }
+        let reader = world.add_replica();
+        let request = world.start_sync(reader);
+        let count_served_bytes = |world: &World| -> u64 {
+            (world.nodes.iter())
+                .map(|node| node.host.get_metrics().downloaded_bytes)
+                .sum()
+        };
+        world.wait_until(|world| count_served_bytes(world) > 0);
+        // The read of a blob needs a quorum, and the running download does not.
+        world.has_quorum = false;
+        world.advance_time(300);
+        assert!(count_served_bytes(&world) > 4 << 20);
+        assert_eq!(world.replicas[reader].store.get_delta_count(), 0);
+        world.has_quorum = true;
+        if should_fail_over {
+            world.elect_leader(1);
+        }
+        world.finish_sync(reader, request).unwrap();
+        let stored = world.replicas[reader]
+            .store
+            .read_blob(&BlobId::compute(&content));
+        assert_eq!(stored, Ok(Some(content)));
+    }
+}
+
+#[test]
 fn blob_is_erased_exactly_if_its_redaction_commits_wherever_the_client_and_the_host_fail() {
     let mut outcomes = Vec::new();
     for delay_ms in 0..12 {
