@@ -147,10 +147,19 @@ pub fn extract_git_change(
         contents.get(&change.path) != Some(&&change.content)
             || (has_creation && may_be_moved(change))
     });
+    // The index proves that git created a file, if it has that write with the content before the edit.
+    let is_created_by_git = |path: &String, source: &FileContent| {
+        created_paths.contains(path)
+            && (repository.find_indexed_object(path))
+                .is_some_and(|object| object == compute_object_id(&source.bytes, object.len()))
+            && repository.is_indexed_since(path, old)
+    };
     let edits = changes.iter().filter(|change| {
         !checked_out_entries.contains_key(&change.path)
             && match (contents.get(&change.path), &change.content) {
-                (Some(Some(source)), Some(saved)) => !is_unrelated(source, saved),
+                (Some(Some(source)), Some(saved)) => {
+                    !is_unrelated(source, saved) && !is_created_by_git(&change.path, source)
+                }
                 (source, _) => source == Some(&&change.content),
             }
     });

@@ -126,6 +126,14 @@ impl Repository {
                 return Ok(is_last_removal_cleaned);
             }
         }
+        // A later command has locked the index, but the removal directly followed the first listing.
+        if removal.is_exact
+            && times.listing_time_ms <= removal.latest_ms
+            && is_immediate(times.listing_time_ms)
+            && times.command_time_ms >= Some(removal.latest_ms)
+        {
+            return Ok(true);
+        }
         // Without `-d`, it leaves untracked directories.
         let output = self.run(
             &[

@@ -187,6 +187,12 @@ impl Repository {
         state.time_ms > 0 && read_time_ms() >= Some(state.time_ms)
     }
 
+    /// Returns the object that git's index has for `path`.
+    pub(crate) fn find_indexed_object(&self, path: &str) -> Option<String> {
+        self.query(&["rev-parse", "--quiet", "--verify", &format!(":0:{path}")])
+            .ok()?
+    }
+
     /// Returns whether `object` was a loose object, as staged content is, before `path` was written.
     pub(crate) fn had_loose_object(&self, object: &str, path: &str) -> bool {
         let (prefix, rest) = object.split_at(2);

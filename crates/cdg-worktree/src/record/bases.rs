@@ -248,6 +248,25 @@ impl Recorder<'_> {
         })
     }
 
+    /// Returns a version of the branch that has no file at `path`. It prefers one before another
+    /// directory's git change, since a base that contains that change brings it to this disk.
+    fn find_version_without(&mut self, path: &str) -> Result<Option<Frontier>> {
+        let (head, base) = (self.replica.get_head()?, self.state.base.clone());
+        let earlier = (self.find_foreign_git_change(&head)?)
+            .map(|version| self.join_versions([&base, &version]));
+        for version in earlier.into_iter().chain([head]) {
+            if self
+                .replica
+                .get_document()
+                .find_file(&version, path)?
+                .is_none()
+            {
+                return Ok(Some(version));
+            }
+        }
+        Ok(None)
+    }
+
     /// Prepares to record the edits in `changes`: gives a file its own base, if it shows another
     /// version than the one on record. Returns the paths of those files.
     pub(super) fn select_bases<'c>(
@@ -271,12 +290,7 @@ impl Recorder<'_> {
                 }
                 // The thread may already have this removal or move.
                 None if self.state.unverified_paths.contains(path) => {
-                    let head = self.replica.get_head()?;
-                    self.replica
-                        .get_document()
-                        .find_file(&head, path)?
-                        .is_none()
-                        .then_some(head)
+                    self.find_version_without(path)?
                 }
                 Some(content) => self.find_stale_base(path, content, attribution)?,
                 None => None,

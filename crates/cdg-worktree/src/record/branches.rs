@@ -534,7 +534,7 @@ impl Recorder<'_> {
     }
 
     /// If another directory's git has changed this branch, returns the version before that.
-    fn find_foreign_git_change(&mut self, head: &Frontier) -> Result<Option<Frontier>> {
+    pub(super) fn find_foreign_git_change(&mut self, head: &Frontier) -> Result<Option<Frontier>> {
         let known = self.join_versions([
             &self.state.base.clone(),
             &self.state.branches.accepted.clone(),

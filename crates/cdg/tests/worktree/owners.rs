@@ -579,6 +579,7 @@ fn git_clean_is_told_from_a_removal_whatever_follows_it() {
             "git status; sleep 0.02; git clean -qf new.py",
             "new.py tax.py",
         ),
+        ("git clean -qf new.py; git status", "new.py tax.py"),
         ("git status; sleep 0.02; rm new.py", "tax.py"),
         (
             "git clean -n; mv new.py moved.py; echo 1 >> moved.py",
@@ -699,4 +700,29 @@ fn a_remote_edit_that_git_restores_after_a_remote_change_keeps_its_cause() {
             "{script}"
         );
     }
+}
+
+#[test]
+fn an_edit_does_not_hide_that_git_restored_a_file_after_a_local_rename() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[0].rename_file("tax.py", "moved.py");
+    sync_all(&checkouts);
+    checkouts[0].run_shell("git checkout origin/main -- tax.py; echo later >> tax.py");
+    let expected = checkouts.each_ref().map(read_files);
+    sync_all(&checkouts);
+    assert_eq!(checkouts.each_ref().map(read_files), expected);
+}
+
+#[test]
+fn a_copy_with_an_unrecorded_rename_does_not_receive_the_owners_git_change() {
+    let (_cluster, origin) = create_origin();
+    let [owner, _] = create_pair(&origin, "tax");
+    owner.run_shell("mv notes.txt moved.txt; cp -a . ../copy");
+    owner.run_cdg("sync");
+    owner.run_git("restore tax.py");
+    let checkouts = [owner.clone(), owner.get_sibling("copy")];
+    let expected = checkouts.each_ref().map(read_files);
+    sync_all(&checkouts);
+    assert_eq!(checkouts.each_ref().map(read_files), expected);
 }
