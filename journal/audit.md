@@ -280,3 +280,26 @@ fork in another thread whose child then held the descriptor. The sync silently s
 
 On bb62db2, 6,000 new simulator seeds passed, and 26 of 27 fault runs, with 37 restores and 27 forced recoveries. In the other run a paused client died of SIGHUP at
 about the time that the shell which had started the harness exited, as under [wrong guesses](#wrong-guesses).
+
+## Format 3
+
+A model that had written none of these changes repeated the audit, and added [checkouts with git and hooks](../docs/internals/fault-testing.md#a-run) to the
+recorded clients. Three 4-core nodes with TLS ran optimized debug builds. One 8-core machine recorded 44 clients, one ran the `mixed` fleet at scale 0.03, and two
+repeated `mixed` storms of 30 replicas. The faults were kills, 6 s pauses, an emptied disk, power loss of one and of all nodes, a disk
+limited to 60 operations and 10 MiB a second, a 12 s cut, and a link of 50 Mbit/s with 80 ms of delay and 3% loss. The last three overlapped.
+
+| Finding | Found by | Change |
+| --- | --- | --- |
+| A sync returned without `relayed_by`, or before its redaction's blobs were erased. It listed its deltas only once the session was open, and an upload in the first flight was acknowledged by then. | `Convergence`, in at least 2 of 20 shared threads | The deltas are listed before the first barrier. |
+| A download never ended. Its 4 MiB of entries waited for blobs, and the session decoded no frame until they were committed. Release 0.2 has the same code. | The fleet's final downloads, in 2 of 6 runs | Responses pass the queued entries. |
+| A repository's new thread uploaded its import to an unrelated cluster, because only stores recorded their cluster. | A second cluster with the same addresses, certificates and token | The repository's blob store names the cluster of its new threads. |
+| A node of 0.2 was accepted as a peer and opened a newer directory, but could not serve the newer entries. | Reading, and a downgrade | Version 3 of the peer handshake and of the directory |
+| Deleting a thread just after a failover cancelled its blob erasures. | Known; a test now fails without the change | The deletion waits for them. |
+| An uploader that was only claimed could fill unverified text. | Reading a replaced test | Only the author or an administrator may. |
+
+The stalled download gave no error but its timeout. Upload slots, leases, lost barriers and relays were wrong guesses from reading the code, and 11 local runs and 12 shorter
+ones on those machines did not reproduce it: they omitted the final downloads. A build that printed a session's state and last frames after 30 s showed the cause at once.
+No local sweep had found it, because their threads with blobs are small, and their large threads have no blobs.
+
+A script filled a cluster, a backup, stores with unsynced deltas, and a checkout with a fork and pending hooks, once with each of 0.1 and 0.2. For 0.2 it added a
+redaction and 16 MB of pending transcripts. After the upgrade all had the same text, times, blame and state hashes. So did restores of the old generation, and of one that extended it.
