@@ -467,6 +467,9 @@ impl Capture {
             new_git: state.new_git.clone(),
             ..DiskState::default()
         };
+        settled.created_paths = (settled.changes.iter())
+            .filter_map(|change| state.created_paths.get(&change.path).cloned())
+            .collect();
         paths.retain(|path| !state.is_complete || state.unsettled_paths.contains(path));
         state.unsettled_git = match &state.old_git {
             Some(old) if paths.is_empty() && *old != state.new_git => {

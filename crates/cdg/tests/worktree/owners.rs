@@ -705,13 +705,20 @@ fn a_remote_edit_that_git_restores_after_a_remote_change_keeps_its_cause() {
 #[test]
 fn an_edit_does_not_hide_that_git_restored_a_file_after_a_local_rename() {
     let (_cluster, origin) = create_origin();
-    let checkouts = create_pair(&origin, "tax");
-    checkouts[0].rename_file("tax.py", "moved.py");
-    sync_all(&checkouts);
-    checkouts[0].run_shell("git checkout origin/main -- tax.py; echo later >> tax.py");
-    let expected = checkouts.each_ref().map(read_files);
-    sync_all(&checkouts);
-    assert_eq!(checkouts.each_ref().map(read_files), expected);
+    for is_open_during_scan in [false, true] {
+        let checkouts = create_pair(&origin, &is_open_during_scan.to_string());
+        checkouts[0].rename_file("tax.py", "moved.py");
+        sync_all(&checkouts);
+        checkouts[0].run_git("checkout origin/main -- tax.py");
+        if is_open_during_scan {
+            let _file = std::fs::File::create(checkouts[0].root.join("tax.py")).unwrap();
+            checkouts[0].run_cdg("status");
+        }
+        checkouts[0].write_file("tax.py", format!("{TAX_SOURCE}later\n"));
+        let expected = checkouts.each_ref().map(read_files);
+        sync_all(&checkouts);
+        assert_eq!(checkouts.each_ref().map(read_files), expected);
+    }
 }
 
 #[test]
