@@ -86,12 +86,20 @@ pub fn is_stale_save(contents: [&FileContent; 3]) -> bool {
 
 /// Returns whether the lines that both have are at most a tenth of the shorter content.
 pub fn is_unrelated(old: &FileContent, new: &FileContent) -> bool {
+    10 * measure_shared_lines(old, new) <= new.bytes.len().min(old.bytes.len())
+}
+
+/// Returns whether `new` keeps at most a tenth of `old`, so that `old` may have moved to another path.
+pub fn is_replaced(old: &FileContent, new: &FileContent) -> bool {
+    is_unrelated(old, new) || 10 * measure_shared_lines(old, new) <= measure_shared_lines(old, old)
+}
+
+fn measure_shared_lines(old: &FileContent, new: &FileContent) -> usize {
     let (old_lines, new_lines) = (list_content_lines(old), list_content_lines(new));
-    let shared_size: usize = new_lines
+    new_lines
         .intersection(&old_lines)
         .map(|line| line.len())
-        .sum();
-    10 * shared_size <= new.bytes.len().min(old.bytes.len())
+        .sum()
 }
 
 pub fn list_content_lines(content: &FileContent) -> FxHashSet<&str> {

@@ -20,7 +20,7 @@ use crate::disk::content::{FileChange, FileContent};
 use crate::disk::index::IndexEntry;
 use crate::disk::{STATE_DIRECTORY_NAME, is_recordable_path, join_path};
 use crate::error::{Error, IoContext, Result};
-use crate::lineage::{has_own_line_count, is_unrelated, measure_distance};
+use crate::lineage::{has_own_line_count, is_replaced, measure_distance};
 use crate::renames::match_renames;
 
 const CHECKPOINT_KEY: &str = "checkpoint";
@@ -330,7 +330,7 @@ impl Recorder<'_> {
         let (mut removed, mut created) = ((Vec::new(), Vec::new()), (Vec::new(), Vec::new()));
         for FileChange { path, content } in sources {
             let old = read_content(document, state.get_base(path), path)?;
-            let old = old.filter(|old| content.as_ref().is_none_or(|new| is_unrelated(old, new)));
+            let old = old.filter(|old| content.as_ref().is_none_or(|new| is_replaced(old, new)));
             removed.extend(old.map(|old| (path, (path.clone(), old))));
         }
         for FileChange { path, content } in changes.iter().filter(|_| !removed.0.is_empty()) {

@@ -15,7 +15,7 @@ use crate::disk::content::{FileChange, FileContent};
 use crate::disk::is_within_path;
 use crate::editor::{Change, list_keystrokes};
 use crate::error::Result;
-use crate::lineage::is_unrelated;
+use crate::lineage::is_replaced;
 use crate::renames::match_renames;
 
 /// Shorter content, such as a version number, equals that of another file by coincidence.
@@ -147,7 +147,7 @@ pub fn plan_updates(
             && old
                 .as_ref()
                 .zip(new.as_ref())
-                .is_none_or(|(old, new)| is_unrelated(&old.1, &new.1))
+                .is_none_or(|(old, new)| is_replaced(&old.1, &new.1))
         {
             let is_movable = |file: &&(String, FileContent)| {
                 old.is_none() || new.is_none() || file.1.bytes.len() >= MIN_REPLACED_FILE_BYTES

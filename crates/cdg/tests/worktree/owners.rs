@@ -733,3 +733,17 @@ fn a_copy_with_an_unrecorded_rename_does_not_receive_the_owners_git_change() {
     sync_all(&checkouts);
     assert_eq!(checkouts.each_ref().map(read_files), expected);
 }
+
+#[test]
+fn a_remote_edit_follows_a_move_although_the_old_path_keeps_a_line() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[0].run_shell("seq -f 'line number %g' 20 > list.txt");
+    sync_all(&checkouts);
+    checkouts[0].run_shell("sed -i 10d list.txt");
+    checkouts[1].run_shell("mv list.txt moved.txt; head -1 moved.txt > list.txt");
+    let expected = checkouts[0].read_file("list.txt");
+    sync_all(&checkouts);
+    assert_eq!(checkouts[0].read_file("moved.txt"), expected);
+    assert_eq!(checkouts[0].read_file("list.txt"), "line number 1\n");
+}
