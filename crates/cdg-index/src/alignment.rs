@@ -20,6 +20,8 @@ use crate::{Cause, FileRecord, IMPORT_AUTHOR, Query};
 const MAX_QUERY_LINE_COUNT: usize = 64;
 /// Consecutive equal lines with less weight than this can be a coincidence.
 const MIN_RUN_WEIGHT: usize = 16;
+/// Bounds the time of [`extend_run`] in a repetitive file.
+const MAX_EXTENSION_LINE_COUNT: usize = 16;
 
 /// A file as a commit leaves it.
 pub struct CommitFile<'a> {
@@ -194,7 +196,7 @@ impl<'a> CommitFile<'a> {
         let runs = pairs.chunk_by(|left, right| {
             left.0 + 1 == right.0 && records[left.1].index + 1 == records[right.1].index
         });
-        let is_reliable = |run: &&[(usize, usize)]| {
+        let is_reliable = |run: &[(usize, usize)]| {
             let weight: usize = run.iter().map(|pair| records[pair.1].get_weight()).sum();
             let evidence = [
                 is_same_change,
@@ -206,8 +208,46 @@ impl<'a> CommitFile<'a> {
             ];
             evidence.into_iter().filter(|holds| *holds).count() >= 2
         };
-        runs.filter(is_reliable).flatten().copied().collect()
+        let (mut matches, mut extended_pairs) = (BTreeMap::new(), Vec::new());
+        for run in runs {
+            let extended_run = extend_run(run, records, fingerprints);
+            if is_reliable(&extended_run) {
+                matches.extend(run.iter().copied());
+                extended_pairs.extend(extended_run);
+            }
+        }
+        let mut matched_positions = FxHashSet::from_iter(matches.values().copied());
+        for (index, position) in extended_pairs {
+            if !matches.contains_key(&index) && matched_positions.insert(position) {
+                matches.insert(index, position);
+            }
+        }
+        matches
     }
+}
+
+/// Adds the equal lines around `run`, which a diff may have paired with their duplicates elsewhere.
+/// Each pair has an index in `fingerprints` and one in `records`.
+fn extend_run(
+    run: &[(usize, usize)],
+    records: &[LineRecord],
+    fingerprints: &[u64],
+) -> Vec<(usize, usize)> {
+    let list_neighbors = |start: (usize, usize), step: isize| {
+        let find_next = move |&(index, position): &(usize, usize)| {
+            let next = (
+                index.checked_add_signed(step)?,
+                position.checked_add_signed(step)?,
+            );
+            let record = records.get(next.1)?;
+            (record.fingerprint == *fingerprints.get(next.0)?
+                && record.index.abs_diff(records[position].index) == 1)
+                .then_some(next)
+        };
+        std::iter::successors(find_next(&start), find_next).take(MAX_EXTENSION_LINE_COUNT)
+    };
+    let neighbors = list_neighbors(run[0], -1).chain(list_neighbors(run[run.len() - 1], 1));
+    run.iter().copied().chain(neighbors).collect()
 }
 
 fn is_written(line: &LineRecord, until_s: u64) -> bool {

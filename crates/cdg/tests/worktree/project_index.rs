@@ -243,6 +243,19 @@ fn old_text_that_only_one_of_two_equal_threads_rewrote_is_not_linked() {
 }
 
 #[test]
+fn a_repeated_line_does_not_link_reformatted_text_to_a_similar_thread() {
+    let (_cluster, upstream) = start_project(1);
+    let text = "# ---\n# Retries\n# ---\n\nmax_attempt_count=3\n";
+    let task = run_task(&upstream, "shop/retry", "add retry", text);
+    run_task(&upstream, "shop/decoy", "decoy", &format!("#{text}"));
+    squash_task(&upstream, &task);
+    upstream.write_file("tax.py", text.replace('=', " = "));
+    upstream.commit_all();
+    wait_until_indexed(&upstream);
+    assert_prompt(&upstream, "tax.py:5:1", "add retry", "inferred");
+}
+
+#[test]
 fn unrecorded_text_is_not_linked_to_a_similar_or_a_later_thread() {
     let (_cluster, upstream) = start_project(1);
     run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
