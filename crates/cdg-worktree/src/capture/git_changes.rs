@@ -303,8 +303,7 @@ impl<'a> Evidence<'a> {
                 .filter(|object| !is_edit(*object))
                 .find_map(|object| created_files.get(object))
         };
-        let (mut edits, mut removed_entries, mut removed_paths) =
-            (Vec::new(), Vec::new(), Vec::new());
+        let (mut edits, mut removed_entries, mut removals) = (Vec::new(), Vec::new(), Vec::new());
         for (change, object) in undecided {
             if object
                 .zip(known_objects.get(&change.path))
@@ -323,7 +322,7 @@ impl<'a> Evidence<'a> {
             } else if change.content.is_none() {
                 match self.checked_out_entries.get(&change.path) {
                     Some(entry) => removed_entries.push(entry.clone()),
-                    None => removed_paths.push(change.path.as_str()),
+                    None => removals.push(change),
                 }
             }
         }
@@ -335,6 +334,10 @@ impl<'a> Evidence<'a> {
         files.append(&mut self.find_sources(&edits, created_paths)?);
         if self.has_new_state {
             let written_paths = HashSet::<_>::from_iter(files.iter().map(|file| &file.path));
+            // A file without a source may have taken the path of one that was moved.
+            removals.extend(edits.iter().filter(|edit| {
+                !written_paths.contains(&edit.path) && !created_paths.contains(&edit.path)
+            }));
             let targets = new_files
                 .iter()
                 .filter(|file| !written_paths.contains(&file.path));
@@ -346,8 +349,7 @@ impl<'a> Evidence<'a> {
                 .values()
                 .chain(self.merged_entries.values())
                 .filter(|entry| !written_paths.contains(&entry.path));
-            let mut sources =
-                self.find_move_sources(&removed_paths, unseen, &targets, moved_paths)?;
+            let mut sources = self.find_move_sources(&removals, unseen, &targets, moved_paths)?;
             files.append(&mut sources);
         }
         let matches_head = files.iter().all(|file| {
@@ -359,10 +361,10 @@ impl<'a> Evidence<'a> {
     }
 
     /// Returns what git wrote into the files that were then moved to `targets`. The old path of each is
-    /// in `removed_paths`, or in `unseen_entries` if git added it after the last scan.
+    /// in `removals`, or in `unseen_entries` if git added it after the last scan.
     fn find_move_sources<'e>(
         &self,
-        removed_paths: &[&str],
+        removals: &[&FileChange],
         unseen_entries: impl Iterator<Item = &'e TreeEntry>,
         targets: &[(String, FileContent)],
         moved_paths: &mut BTreeMap<String, String>,
@@ -370,11 +372,15 @@ impl<'a> Evidence<'a> {
         if targets.is_empty() {
             return Ok(Vec::new());
         }
-        let old_entries = self.list_old_entries(removed_paths);
-        let scanned_paths = HashSet::<_>::from_iter(removed_paths.iter().copied());
+        let replacements = HashMap::<_, _>::from_iter(
+            removals
+                .iter()
+                .map(|change| (change.path.as_str(), change.content.as_ref())),
+        );
+        let old_entries = self.list_old_entries(&Vec::from_iter(replacements.keys().copied()));
         let absent_entries = unseen_entries.filter(|entry| {
             entry.mode.is_some()
-                && !scanned_paths.contains(entry.path.as_str())
+                && !replacements.contains_key(entry.path.as_str())
                 && !self.repository.has_file(&entry.path)
         });
         let entries = Vec::from_iter(
@@ -384,9 +390,13 @@ impl<'a> Evidence<'a> {
                 .chain(absent_entries.take(MAX_ABSENT_FILE_COUNT).cloned()),
         );
         let contents = entries.iter().zip(self.repository.read_files(&entries)?);
-        let removed = Vec::from_iter(
+        let mut removed = Vec::from_iter(
             contents.filter_map(|(entry, content)| Some((entry.path.clone(), content?))),
         );
+        removed.retain(|(path, old)| {
+            (replacements.get(path.as_str()).copied().flatten())
+                .is_none_or(|new| is_unrelated(old, new))
+        });
         let (mut sources, mut edits) = (Vec::new(), Vec::new());
         for (from, to) in match_renames(&Vec::from_iter(&removed), &Vec::from_iter(targets)) {
             let ((old_path, source), (new_path, saved)) =

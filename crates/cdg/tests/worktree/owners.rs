@@ -505,6 +505,7 @@ fn a_rename_does_not_hide_that_git_restored_the_file() {
     for (index, script) in [
         "git restore tax.py; mv tax.py old.py",
         "git restore tax.py; mv tax.py old.py; echo later >> old.py",
+        "git restore tax.py; mv tax.py old.py; echo later >> old.py; echo 'import old' > tax.py",
         "git stash -q; git mv tax.py old.py; echo later >> old.py",
         "git merge -q origin/adding; mv added.txt old.txt",
         "git merge -q origin/adding; git mv added.txt old.txt; echo later >> old.txt; git commit -qam move",
