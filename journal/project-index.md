@@ -71,6 +71,19 @@ candidates, and the decoy, with 31 and 8, had no competitor. The replay depends 
 The first two turn the link into `unknown` with both candidates. Not built: indexing the version before each edit without a known cause, which
 would make the replayed case exact. A formatter's edit that is recorded after the commit would then make the formatted version too new for that commit.
 
+Requests at `HEAD~700` then gave 39,123 / 64 / 0 twice. A rerun of the old build missed the race, and gave 39,195 / 0 / 0. The cost at `HEAD~400` is
+17 more unlinked characters: 16,860 / 225 / 0. The three changes were measured only together.
+
+## Repeated lines
+
+A new range, requests at `HEAD~550`, gave 76,721 / 4,223 / 943. Of those, 93 went to a decoy. A commit changed only whitespace in a line, and the diff
+paired the `---` above it with an earlier `---` of the merged thread. The remaining run was too short to count, but the decoy had changed
+its first `---`. Runs are now extended over equal neighbors before they are judged. Two runs gave 76,758 / 4,222 / 850 and 76,723 / 4,255 / 850,
+so 93.8% is right. The unlinked characters are not diagnosed.
+
+The 850 are in `hacks.html` (736) and `appveyor.yml` (114), whose text was removed and later restored. They name the tasks that first wrote it. For
+`hacks.html`, blame inside the restoring thread was checked, and gives the same origin. The oracle knows only moves within one task, and was not changed.
+
 ## Through the command line
 
 Blame ran git four times in a row. It now finds the root itself, reads both versions of the file concurrently, asks only the shards of

@@ -6,7 +6,7 @@ mod fresh_clone;
 mod ledger;
 mod other_threads;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -72,6 +72,8 @@ struct Score {
     /// Written by a task, and linked to no prompt.
     unlinked_count: usize,
     wrong_count: usize,
+    /// `wrong_count` by path and linked prompt.
+    wrong_counts: BTreeMap<String, usize>,
     examples: Vec<String>,
 }
 
@@ -261,6 +263,10 @@ impl Score {
                     self.unlinked_count += usize::from(!is_expected && task.is_none());
                     self.wrong_count += usize::from(!is_expected && task.is_some());
                     if !is_expected {
+                        if let Some(prompt) = prompt {
+                            let key = format!("{path}: {prompt}");
+                            *self.wrong_counts.entry(key).or_default() += 1;
+                        }
                         example.get_or_insert_with(|| {
                             format!(
                                 "{path}:{number}: {token:?} has {prompt:?}, expected {authors:?}"
