@@ -94,3 +94,14 @@ unacknowledged deltas now waits up to 250 ms for a connection to the host.
 
 Three site nodes got about 150, 110 and 40 clients, because a new client keeps the connection that answers first. The first was idle
 after 20 s, and rejoin took 70 s. Clients now map the host's sources to their site nodes, so the host's balancing applies to those.
+
+## The final runs
+
+The figures of ab978db are in docs/performance.md. Balancing took the site storm from 70 s to 31 s, with about 700 MB on the link in each run.
+The slowest acknowledgements fell from 4.4–8.2 s to 3.4–4.5 s, on other machines. Three things remain unexplained:
+
+- The first `mixed` run took 28.4 s, and the next two 35.6 and 36.3 s. In the third, the nodes sent at a fraction of their rate for the first
+  4 to 8 s and more slowly afterwards, and one lost about half a core to other guests.
+- After a follower was killed, one survivor was nearly idle from 34 s on, while the other served its last clients until 46 s.
+  Downloads are not balanced again.
+- From a site without site nodes, the median acknowledgement took 0.38 s and the p99 8.4 s.
