@@ -303,3 +303,8 @@ No local sweep had found it, because their threads with blobs are small, and the
 
 A script filled a cluster, a backup, stores with unsynced deltas, and a checkout with a fork and pending hooks, once with each of 0.1 and 0.2. For 0.2 it added a
 redaction and 16 MB of pending transcripts. After the upgrade all had the same text, times, blame and state hashes. So did restores of the old generation, and of one that extended it.
+
+The repeat on d0697e2, with new seeds and all those faults, found nothing. It recorded 222,229 calls, 55,590 acknowledged deltas, and 1,408 edits and 4,549 blames in checkouts.
+All 12 storms and 3 fleets verified, a new replica of each storm had the expected state hash, and no node counted a cursor mismatch. The slowest acknowledgement took 24 s.
+On one machine 39 of 39 fault runs passed; ten that were still in progress are not counted.
+The simulator passed 100,000 new seeds, from 910000000, on 8c5af2f.

@@ -103,3 +103,14 @@ A future time on a user's file has a cost: `tar` warns when it extracts it. Two 
 A second reading tried each git command with a move and an edit before one scan. Six of ten such scripts changed the other checkout,
 because only equal content, or a path that `HEAD` changed, connected the two paths. A scan now pairs them with the recorder's rename matcher,
 and the recorder judges the pair like an edit in place.
+
+## Open failures
+
+On 8c5af2f, 7 of the 2,000 seeds from 900000 failed.
+
+| Seeds | Check | Finding |
+| --- | --- | --- |
+| 900025 | Doubled | A copied checkout received a file that git restored in the original, beside the same file under its new name. It repeats. |
+| 900985 | Lost | After `git stash -u && git stash pop`, a guest left the shared branch between the two halves of a move. The line is on its disk and its own branch. It repeats. |
+| 900306, 901054 | Doubled | Each passed when run alone. Not diagnosed. |
+| 901411; 901589; 901851 | Doubled; lost; not linked | Not diagnosed. |
