@@ -178,7 +178,19 @@ report a healthy cluster within 120 s. Its nodes answered status requests and st
 through the harness's proxies, timed out for up to 100 s and then arrived up to 31 in one instant. That points to the harness process.
 
 To test that, the same machine ran about the same load as 12 processes of 4 jobs, with no other change. In 300 s, 203 new seeds and
-that seed passed; none failed, and the timeout ended one that was still progressing. What stalls in the large process is not identified.
+that seed passed; none failed, and the timeout ended one that was still progressing.
+
+The cause was found later, with the harness and the nodes of that release: 20 jobs from that seed, confined to 4 busy cores for 100 s, while
+`/proc/PID/task/*/syscall` was sampled each second. Descriptor and mapping limits were wrong guesses: 50 jobs reach about half of each.
+
+| Proxies | Most threads waiting for one lock | Longest that a thread was seen waiting |
+| --- | --- | --- |
+| A thread for each listener, and two for each connection | 851 | 37 s |
+| Tasks on two threads (**chosen**), two runs with the current nodes | 18, 10 | 1 s |
+
+The lock is the last field of glibc's `_rtld_global`, its lock of the thread stack cache. Starting or ending a thread takes it, it is not fair, and its
+holder also waits for the process's memory map. A proxy whose listener starves there accepts nothing, while the node redials into its backlog, which then
+arrives at once. The nodes had no part in it. A full stall of 120 s was not reproduced, because 50 jobs did not fit the machine.
 
 ## Changes to checks
 
@@ -257,8 +269,42 @@ during its rewrite. Every zstd frame in the files of the nodes and of four store
 | d2e778e | 37,000 of 37,000 | 144 of 144 | 39 of 39 |
 
 Runs that were still in progress when a sweep ended are not counted. The three simulator failures were of liveness, after forced
-recoveries. fe51f57 fixes two; seed 204732698085979 still leaves a shard without a leader. The store's simulation passed 200,000
+recoveries. fe51f57 fixes two; seed 204732698085979 is [explained with the identity rules](identity.md#a-replica-set-without-a-log). The store's simulation passed 200,000
 seeds on 745be70.
 
-The harness excuses `unavailable` more widely than it needs to: for the rest of a process's life after one files-first sync, and on
-every store after a restore with such a process. So it does not yet prove that text which was in a backup survives that restore.
+The harness then excused `unavailable` for the rest of a process's life after one files-first sync, and on every store after a restore
+with such a process. [Restored text](restored-text.md) has the exact check and its findings.
+
+Three of 24 later runs lacked a new file after a successful `cdg sync`. In the two that recorded times, the harness's write of it had taken 40 ms instead of 1, which fits a
+fork in another thread whose child then held the descriptor. The sync silently skipped any file that was open for writing. It now waits, and then names the file.
+
+On bb62db2, 6,000 new simulator seeds passed, and 26 of 27 fault runs, with 37 restores and 27 forced recoveries. In the other run a paused client died of SIGHUP at
+about the time that the shell which had started the harness exited, as under [wrong guesses](#wrong-guesses).
+
+## Format 3
+
+A model that had written none of these changes repeated the audit, and added [checkouts with git and hooks](../docs/internals/fault-testing.md#a-run) to the
+recorded clients. Three 4-core nodes with TLS ran optimized debug builds. One 8-core machine recorded 44 clients, one ran the `mixed` fleet at scale 0.03, and two
+repeated `mixed` storms of 30 replicas. The faults were kills, 6 s pauses, an emptied disk, power loss of one and of all nodes, a disk
+limited to 60 operations and 10 MiB a second, a 12 s cut, and a link of 50 Mbit/s with 80 ms of delay and 3% loss. The last three overlapped.
+
+| Finding | Found by | Change |
+| --- | --- | --- |
+| A sync returned without `relayed_by`, or before its redaction's blobs were erased. It listed its deltas only once the session was open, and an upload in the first flight was acknowledged by then. | `Convergence`, in at least 2 of 20 shared threads | The deltas are listed before the first barrier. |
+| A download never ended. Its 4 MiB of entries waited for blobs, and the session decoded no frame until they were committed. Release 0.2 has the same code. | The fleet's final downloads, in 2 of 6 runs | Responses pass the queued entries. |
+| A repository's new thread uploaded its import to an unrelated cluster, because only stores recorded their cluster. | A second cluster with the same addresses, certificates and token | The repository's blob store names the cluster of its new threads. |
+| A node of 0.2 was accepted as a peer and opened a newer directory, but could not serve the newer entries. | Reading, and a downgrade | Version 3 of the peer handshake and of the directory |
+| Deleting a thread just after a failover cancelled its blob erasures. | Known; a test now fails without the change | The deletion waits for them. |
+| An uploader that was only claimed could fill unverified text. | Reading a replaced test | Only the author or an administrator may. |
+
+The stalled download gave no error but its timeout. Upload slots, leases, lost barriers and relays were wrong guesses from reading the code, and 11 local runs and 12 shorter
+ones on those machines did not reproduce it: they omitted the final downloads. A build that printed a session's state and last frames after 30 s showed the cause at once.
+No local sweep had found it, because their threads with blobs are small, and their large threads have no blobs.
+
+A script filled a cluster, a backup, stores with unsynced deltas, and a checkout with a fork and pending hooks, once with each of 0.1 and 0.2. For 0.2 it added a
+redaction and 16 MB of pending transcripts. After the upgrade all had the same text, times, blame and state hashes. So did restores of the old generation, and of one that extended it.
+
+The repeat on d0697e2, with new seeds and all those faults, found nothing. It recorded 222,229 calls, 55,590 acknowledged deltas, and 1,408 edits and 4,549 blames in checkouts.
+All 12 storms and 3 fleets verified, a new replica of each storm had the expected state hash, and no node counted a cursor mismatch. The slowest acknowledgement took 24 s.
+On one machine 39 of 39 fault runs passed; ten that were still in progress are not counted.
+The simulator passed 100,000 new seeds, from 910000000, on 8c5af2f.

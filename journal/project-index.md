@@ -46,3 +46,54 @@ text keeps its origin, and so it holds exactly the commit's file with characters
 
 The rule that a commit must have two thirds of a thread's lines was not tuned. It trades links after a reviewer's edits against links from
 hand-written text to an abandoned thread.
+
+## Commits outside the development set
+
+First results, as right / unlinked / wrong characters: cargo 89,380 / 0 / 0, git 1,583,969 / 0 / 0, and requests at `HEAD~400` 14,253 / 2,348 / 0,
+which is 85.9%. There, one task restored lines of a lock file that another had removed 61 commits earlier. Their origin was the earlier
+thread's import, so the index gave no cause. Naming the restoring edit gave 16,876 / 208 / 0, or 98.8%.
+
+A further range, requests at `HEAD~700`, then gave 39,123 / 33 / 31. The wrong characters are in three lines of a changelog, and go to the
+task's decoy. The first guess, that the task's thread had those lines as kept or moved text, was wrong.
+
+## Uncommitted lines in the merged thread
+
+The replay writes a teammate's line of 26 characters before it starts the next thread, so that line is recorded in the previous one. If this happens
+in the second of the commit, the thread has 34 committed characters and 26 uncommitted ones. The rule of two thirds then removed it from the
+candidates, and the decoy, with 31 and 8, had no competitor. The replay depends on timing, but any partial commit has the same effect, and a test reproduces it.
+
+| Change | Wrong link that it removes |
+| --- | --- |
+| The rule of two thirds applies after the comparison | The merged thread was dropped, and a similar one won. |
+| A thread cannot lose to an inexact one that wrote less of the commit | The merged thread passed the rule, but lost by its uncommitted lines. |
+| No link if a tied attempt at the same change has the character from git | Old text that only the unmerged thread rewrote. |
+
+The first two turn the link into `unknown` with both candidates. Not built: indexing the version before each edit without a known cause, which
+would make the replayed case exact. A formatter's edit that is recorded after the commit would then make the formatted version too new for that commit.
+
+Requests at `HEAD~700` then gave 39,123 / 64 / 0 twice. A rerun of the old build missed the race, and gave 39,195 / 0 / 0. The cost at `HEAD~400` is
+17 more unlinked characters: 16,860 / 225 / 0. The three changes were measured only together.
+
+## Repeated lines
+
+A new range, requests at `HEAD~550`, gave 76,721 / 4,223 / 943. Of those, 93 went to a decoy. A commit changed only whitespace in a line, and the diff
+paired the `---` above it with an earlier `---` of the merged thread. The remaining run was too short to count, but the decoy had changed
+its first `---`. Runs are now extended over equal neighbors before they are judged. Two runs gave 76,758 / 4,222 / 850 and 76,723 / 4,255 / 850,
+so 93.8% is right. The unlinked characters are not diagnosed.
+
+The 850 are in `hacks.html` (736) and `appveyor.yml` (114), whose text was removed and later restored. They name the tasks that first wrote it. For
+`hacks.html`, blame inside the restoring thread was checked, and gives the same origin. The oracle knows only moves within one task, and was not changed.
+
+## Through the command line
+
+Blame ran git four times in a row. It now finds the root itself, reads both versions of the file concurrently, asks only the shards of
+the messages, and is answered by a thread of normal priority. The load was too uneven to measure any of these: the overhead over `git blame` was 25 ms at p50 at a load
+of 86 before, and 29 ms at 147 after. The target of 25 ms at p99 is missed. Not tried: connecting during `git blame`, and one `git cat-file --batch`.
+
+`--other-threads 1000000` did not finish within its timeout of 530 s on 32 cores, so that size is still measured only in process. The worker takes about 0.4 ms
+of CPU time for each small thread.
+
+## Keystrokes
+
+Recording everything that a person types and deletes before a save would upload a password that went into the wrong window. So only
+corrections of up to 5 characters are kept.

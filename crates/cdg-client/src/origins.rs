@@ -1,11 +1,12 @@
 //! Who wrote a delta, and which edit first wrote a range of text. `cdg blame` and the viewer share this.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cdg_core::CharacterSpan;
-use cdg_delta::{CharacterId, FileId, Origin, RunHeader};
+use cdg_core::{CharacterSpan, Source};
+use cdg_delta::{CharacterId, FileId, Origin};
 use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +67,9 @@ pub struct TracedSpan {
     pub length: u64,
     /// Where the characters were first written. It always names its thread.
     pub origin: Origin,
+    /// For a known delta of another thread: its Unix time in seconds, and its causal depth there.
+    #[serde(skip)]
+    pub foreign_order: Option<(u64, u64)>,
 }
 
 impl TracedSpan {
@@ -77,21 +81,32 @@ impl TracedSpan {
     }
 }
 
-/// Gives each of the `characters` of `file` the origin that its delta stores, or else that delta.
+/// A source that knows the name of its thread.
+pub trait ThreadSource: Source {
+    fn get_thread(&self) -> &str;
+}
+
+impl ThreadSource for Store {
+    fn get_thread(&self) -> &str {
+        Store::get_thread(self)
+    }
+}
+
+/// Gives each span of `files` the origin that its delta stores, or else that delta.
 pub fn trace_stored_origins(
-    document: &mut Document,
-    file: FileId,
-    characters: &[CharacterSpan],
+    document: &mut cdg_core::Document<impl ThreadSource>,
+    files: &[(FileId, &[CharacterSpan])],
 ) -> cdg_core::Result<Vec<TracedSpan>> {
     let thread = Arc::<str>::from(document.get_source().get_thread());
-    let (mut spans, mut last_header) = (Vec::new(), None::<RunHeader>);
-    for span in characters {
+    let characters =
+        (files.iter()).flat_map(|&(file, spans)| spans.iter().map(move |span| (file, span)));
+    // Files share chunks, so the authors of all files are loaded in one pass.
+    let authors =
+        document.load_run_authors(characters.clone().map(|(_, span)| span.character.delta))?;
+    let mut spans = Vec::new();
+    for (file, span) in characters {
         let delta = span.character.delta;
-        let has_delta = |header: &RunHeader| (header.id..=header.get_last_id()).contains(&delta);
-        let header = match last_header.take().filter(has_delta) {
-            Some(header) => header,
-            None => document.get_run_structure(delta)?,
-        };
+        let (_, author) = authors.range(delta..).next().expect("the run was loaded");
         let (message, certainty, attribution) = document.get_cause(delta)?;
         let stored = attribution.and_then(|attribution| attribution.origin.clone());
         let mut origin = stored.unwrap_or_else(|| Origin {
@@ -99,7 +114,7 @@ pub fn trace_stored_origins(
             file,
             character: CharacterId { delta, offset: 0 },
             message,
-            author: header.author.clone(),
+            author: author.clone(),
             certainty,
         });
         origin.character.offset = (origin.character.offset).saturating_add(span.character.offset);
@@ -108,10 +123,39 @@ pub fn trace_stored_origins(
             offset: span.offset,
             length: span.length,
             origin,
+            foreign_order: None,
         });
-        last_header = Some(header);
     }
+    update_thread_names(document, &mut spans);
     Ok(spans)
+}
+
+/// Returns the external ID of the message whose text is the new name of the thread `old_name`.
+pub fn format_rename_id(old_name: &str) -> String {
+    format!("renamed-thread:{old_name}")
+}
+
+/// Replaces the old names of renamed threads in `spans`, which were traced in `document`.
+fn update_thread_names(
+    document: &mut cdg_core::Document<impl ThreadSource>,
+    spans: &mut [TracedSpan],
+) {
+    let own_name = Arc::<str>::from(document.get_source().get_thread());
+    let mut names = BTreeMap::from_iter([(own_name.clone(), own_name)]);
+    for span in spans {
+        let name = names
+            .entry(span.get_thread().clone())
+            .or_insert_with_key(|old_name| {
+                // Without the transcripts, the origin keeps its stored name.
+                let message = document
+                    .find_message_by_external_id(&format_rename_id(old_name), None)
+                    .ok()
+                    .flatten();
+                let message = message.and_then(|message| document.get_message(message).ok());
+                message.map_or(old_name.clone(), |message| message.text.into())
+            });
+        span.origin.thread = Some(name.clone());
+    }
 }
 
 /// Returns the span that was written last, of the ascending `spans` that overlap `range`. `imports`
@@ -131,6 +175,6 @@ pub fn find_newest_span<'a>(
             let delta = span.origin.character.delta;
             let is_local = **span.get_thread() == *document.get_source().get_thread();
             let depth = is_local.then(|| document.get_graph().get_depth(delta));
-            (!imports.contains(&delta), depth, delta)
+            (!imports.contains(&delta), depth, span.foreign_order, delta)
         })
 }

@@ -7,38 +7,14 @@ use cdg_delta::{Chunk, FileId, GitRecord, Run, SeriesTable};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use rustc_hash::FxHashSet;
 
-use crate::cache::{ExternalIds, Loader, WeaveCache};
+use crate::cache::{ExternalIds, IndexPages, Loader, WeaveCache};
 use crate::index::{Index, RunNumber};
+use crate::options::Options;
 use crate::tree::{FileState, Tree};
 use crate::{Error, Result, Source};
 
-#[derive(Clone, Copy, Debug)]
-pub struct Options {
-    /// The memory budget of all caches and of the runs that wait for their merge. The most recently
-    /// used file and chunk stay even if they are larger.
-    pub memory_budget_bytes: usize,
-    /// Whether files are merged on the global `rayon` pool.
-    pub is_parallel: bool,
-    /// The number of replayed deltas at which a file's snapshot is worth rewriting. It is added
-    /// again for each MiB of the merged file.
-    pub snapshot_interval: u64,
-    /// Whether stored snapshots are used. Verification turns this off to replay every delta.
-    pub reads_snapshots: bool,
-    /// The most characters that the history of one file may insert. The default is the maximum.
-    pub max_history_length: u32,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            memory_budget_bytes: 320 << 20,
-            is_parallel: true,
-            snapshot_interval: 1024,
-            reads_snapshots: true,
-            max_history_length: cdg_text::MAX_CONTENT_LENGTH,
-        }
-    }
-}
+/// The index rarely grows by more than this for one series.
+const MAX_INDEX_BYTES_PER_SERIES: usize = 512;
 
 /// All known deltas of one thread, on all branches.
 ///
@@ -47,6 +23,10 @@ impl Default for Options {
 pub struct Document<S> {
     pub(crate) options: Options,
     pub(crate) index: Index,
+    /// The size of the index's old parts when it was last measured, and the series ingested since then.
+    pub(crate) index_bytes: usize,
+    pub(crate) unmeasured_series_count: usize,
+    pub(crate) index_pages: Arc<IndexPages>,
     pub(crate) tree: Tree,
     pub(crate) loader: Loader<S>,
     pub(crate) weaves: WeaveCache,
@@ -66,6 +46,9 @@ impl<S: Source> Document<S> {
         Self {
             options,
             index: Index::default(),
+            index_bytes: 0,
+            index_pages: Arc::default(),
+            unmeasured_series_count: 0,
             tree: Tree::default(),
             loader: Loader::new(source, options),
             weaves: WeaveCache::default(),
@@ -104,6 +87,12 @@ impl<S: Source> Document<S> {
         let delta_count = self.index.graph.get_delta_count();
         let redaction_count = self.get_redaction_count();
         self.index.add_series(series)?;
+        self.unmeasured_series_count += series.iter().len();
+        let max_bytes = self.options.get_index_budget();
+        if self.unmeasured_series_count > max_bytes / MAX_INDEX_BYTES_PER_SERIES {
+            (self.index_bytes, self.unmeasured_series_count) =
+                (self.index.limit_memory(max_bytes), 0);
+        }
         if self.get_redaction_count() != redaction_count {
             self.clear_caches();
         }

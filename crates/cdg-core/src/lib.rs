@@ -20,6 +20,7 @@ mod document;
 mod error;
 mod index;
 mod memory;
+mod options;
 mod query;
 mod source;
 mod tree;
@@ -27,16 +28,19 @@ mod unit;
 mod write;
 
 pub use cdg_delta::MAIN_BRANCH;
-pub use cdg_text::BlockSource;
-pub use document::{Document, Options};
+pub use cdg_text::{BlockSource, Snapshot};
+pub use document::Document;
+pub use error::SourceError;
 pub use error::{Error, ErrorKind, Result};
 pub use memory::MemorySource;
+pub use options::Options;
 pub use query::{
     BlameOrigin, BlameSpan, ChangeSpan, CharacterPosition, CharacterSpan, CharacterTrace, Comment,
-    Conflict, ConflictDetail, ConflictKind, ConflictSide, FileDiff, FileReader, HistoryFilter,
-    MarkedText, Message, MessageEdit, Occurrences, OriginSpan, Redaction, SearchGap, StateHash,
+    Conflict, ConflictDetail, ConflictKind, ConflictPaths, ConflictSide, FileDiff, FileReader,
+    HistoryFilter, MarkedText, Message, MessageEdit, Occurrences, OriginSpan, Redaction, SearchGap,
+    SearchedBlobs, StateHash, TextBounds, Timeline,
 };
-pub use source::{Source, SourceError};
+pub use source::Source;
 pub use tree::FileEntry;
 pub use unit::Unit;
 pub use write::{Commit, MAX_FILE_LENGTH, Transaction, Writer};

@@ -1,8 +1,9 @@
 //! Decides which thread wrote each character that a commit adds to a file.
 //!
 //! The *weight* of a line is the number of its characters other than whitespace. A thread's version
-//! of the file is a candidate if the commit has most of the weight that the thread wrote. A candidate
-//! loses to one that clearly fits better. If those that remain disagree, all are reported.
+//! of the file is a candidate if the commit adds a line that the thread wrote. A candidate loses to one
+//! that clearly fits better. If those that remain disagree, all are reported. None is reported unless
+//! the commit has most of the weight that one of them wrote.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,8 @@ use crate::{Cause, FileRecord, IMPORT_AUTHOR, Query};
 const MAX_QUERY_LINE_COUNT: usize = 64;
 /// Consecutive equal lines with less weight than this can be a coincidence.
 const MIN_RUN_WEIGHT: usize = 16;
+/// Bounds the time of [`extend_run`] in a repetitive file.
+const MAX_EXTENSION_LINE_COUNT: usize = 16;
 
 /// A file as a commit leaves it.
 pub struct CommitFile<'a> {
@@ -49,6 +52,8 @@ struct Candidate {
     is_exact: bool,
     /// Maps the index of an added line to the index of its record in `file`.
     matches: BTreeMap<usize, usize>,
+    /// The weight of the lines that the thread wrote before the commit, and that the commit adds.
+    committed_weight: usize,
     /// The weight of the lines that the thread wrote before the commit, and that git never got.
     missing_weight: usize,
 }
@@ -59,6 +64,8 @@ pub struct Alignment<'a> {
     candidates: Vec<Candidate>,
     /// For each candidate, the indexes of those that clearly fit better.
     better_candidates: Vec<Vec<usize>>,
+    /// For each candidate, the indexes of other threads' attempts at the same change that fit as well.
+    tied_candidates: Vec<Vec<usize>>,
 }
 
 impl<'a> CommitFile<'a> {
@@ -111,10 +118,16 @@ impl<'a> CommitFile<'a> {
                 .filter(|&index| candidates[index].fits_better(candidate))
                 .collect()
         };
+        let list_tied = |candidate| {
+            (0..candidates.len())
+                .filter(|&index| candidates[index].is_tied_with(candidate, self.time_s))
+                .collect()
+        };
         Alignment {
             lines,
             time_s: self.time_s,
             better_candidates: candidates.iter().map(list_better).collect(),
+            tied_candidates: candidates.iter().map(list_tied).collect(),
             candidates,
         }
     }
@@ -136,14 +149,19 @@ impl<'a> CommitFile<'a> {
             .iter()
             .filter(|line| is_written(line, self.time_s) && !committed.contains(&line.fingerprint));
         let missing_weight = missing.map(LineRecord::get_weight).sum();
-        let candidate = Candidate {
+        let committed_weight = matches
+            .values()
+            .map(|&position| &file.lines[position])
+            .filter(|line| is_written(line, self.time_s))
+            .map(LineRecord::get_weight)
+            .sum();
+        (is_exact || committed_weight > 0).then(|| Candidate {
             file: file.into(),
             is_exact,
             matches,
+            committed_weight,
             missing_weight,
-        };
-        let weight = candidate.sum_weights(|_, line| is_written(line, self.time_s));
-        (is_exact || weight > 0 && weight >= 2 * missing_weight).then_some(candidate)
+        })
     }
 
     fn match_lines(&self, records: &[LineRecord], fingerprints: &[u64]) -> BTreeMap<usize, usize> {
@@ -178,7 +196,7 @@ impl<'a> CommitFile<'a> {
         let runs = pairs.chunk_by(|left, right| {
             left.0 + 1 == right.0 && records[left.1].index + 1 == records[right.1].index
         });
-        let is_reliable = |run: &&[(usize, usize)]| {
+        let is_reliable = |run: &[(usize, usize)]| {
             let weight: usize = run.iter().map(|pair| records[pair.1].get_weight()).sum();
             let evidence = [
                 is_same_change,
@@ -190,8 +208,46 @@ impl<'a> CommitFile<'a> {
             ];
             evidence.into_iter().filter(|holds| *holds).count() >= 2
         };
-        runs.filter(is_reliable).flatten().copied().collect()
+        let (mut matches, mut extended_pairs) = (BTreeMap::new(), Vec::new());
+        for run in runs {
+            let extended_run = extend_run(run, records, fingerprints);
+            if is_reliable(&extended_run) {
+                matches.extend(run.iter().copied());
+                extended_pairs.extend(extended_run);
+            }
+        }
+        let mut matched_positions = FxHashSet::from_iter(matches.values().copied());
+        for (index, position) in extended_pairs {
+            if !matches.contains_key(&index) && matched_positions.insert(position) {
+                matches.insert(index, position);
+            }
+        }
+        matches
     }
+}
+
+/// Adds the equal lines around `run`, which a diff may have paired with their duplicates elsewhere.
+/// Each pair has an index in `fingerprints` and one in `records`.
+fn extend_run(
+    run: &[(usize, usize)],
+    records: &[LineRecord],
+    fingerprints: &[u64],
+) -> Vec<(usize, usize)> {
+    let list_neighbors = |start: (usize, usize), step: isize| {
+        let find_next = move |&(index, position): &(usize, usize)| {
+            let next = (
+                index.checked_add_signed(step)?,
+                position.checked_add_signed(step)?,
+            );
+            let record = records.get(next.1)?;
+            (record.fingerprint == *fingerprints.get(next.0)?
+                && record.index.abs_diff(records[position].index) == 1)
+                .then_some(next)
+        };
+        std::iter::successors(find_next(&start), find_next).take(MAX_EXTENSION_LINE_COUNT)
+    };
+    let neighbors = list_neighbors(run[0], -1).chain(list_neighbors(run[run.len() - 1], 1));
+    run.iter().copied().chain(neighbors).collect()
 }
 
 fn is_written(line: &LineRecord, until_s: u64) -> bool {
@@ -215,17 +271,36 @@ impl Candidate {
             .sum()
     }
 
+    /// A candidate for which this is false still competes, because its commit may be partial.
+    fn is_mostly_committed(&self) -> bool {
+        self.is_exact || self.committed_weight >= 2 * self.missing_weight
+    }
+
     /// Lines that neither candidate has do not count, because a third thread may have written them.
+    /// If `other` wrote more of the commit, its uncommitted lines cannot make it lose.
     fn fits_better(&self, other: &Self) -> bool {
         let compute_error = |own: &Self, other: &Self| {
             own.missing_weight + other.sum_weights(|index, _| own.get_line(index).is_none())
         };
         !other.is_exact
-            && (self.is_exact || 2 * compute_error(self, other) < compute_error(other, self))
+            && (self.is_exact
+                || self.committed_weight >= other.committed_weight
+                    && 2 * compute_error(self, other) < compute_error(other, self))
     }
 
     /// Returns whether `other` is a worse attempt at the same change, which explains none of it.
     fn supersedes(&self, other: &Self, time_s: u64) -> bool {
+        self.fits_better(other) && self.repeats_change(other, time_s)
+    }
+
+    fn is_tied_with(&self, other: &Self, time_s: u64) -> bool {
+        self.file.thread != other.file.thread
+            && self.repeats_change(other, time_s)
+            && !other.fits_better(self)
+    }
+
+    /// Returns whether this candidate also wrote most of the committed weight of `other`.
+    fn repeats_change(&self, other: &Self, time_s: u64) -> bool {
         let is_shared = |index, line: &LineRecord| {
             is_written(line, time_s)
                 && self.get_line(index).is_some_and(|own| {
@@ -240,9 +315,7 @@ impl Candidate {
                     2 * get_written_weight(own) > get_written_weight(line)
                 })
         };
-        self.fits_better(other)
-            && 2 * other.sum_weights(is_shared)
-                > other.sum_weights(|_, line| is_written(line, time_s))
+        2 * other.sum_weights(is_shared) > other.sum_weights(|_, line| is_written(line, time_s))
     }
 }
 
@@ -298,22 +371,34 @@ impl Alignment<'_> {
         }
         claims
             .iter()
-            .map(|claims| self.select_links(claims))
+            .map(|claims| self.select_links(line_index, claims))
             .collect()
     }
 
-    fn select_links(&self, claims: &BTreeMap<usize, CharacterLink>) -> Vec<CharacterLink> {
+    fn select_links(
+        &self,
+        line_index: usize,
+        claims: &BTreeMap<usize, CharacterLink>,
+    ) -> Vec<CharacterLink> {
         let is_best = |index: usize| {
             !self.better_candidates[index]
                 .iter()
                 .any(|better| claims.contains_key(better))
         };
-        let mut links = Vec::from_iter(
-            claims
-                .iter()
-                .filter(|(index, _)| is_best(**index))
-                .map(|(_, link)| link.clone()),
-        );
+        // If a tied candidate has the character from git, it may be older than the commit.
+        let is_disputed = |index: usize| {
+            self.tied_candidates[index].iter().any(|tied| {
+                !claims.contains_key(tied) && self.candidates[*tied].get_line(line_index).is_some()
+            })
+        };
+        let best_claims = claims.iter().filter(|(index, _)| is_best(**index));
+        if !best_claims
+            .clone()
+            .any(|(&index, _)| self.candidates[index].is_mostly_committed() && !is_disputed(index))
+        {
+            return Vec::new();
+        }
+        let mut links = Vec::from_iter(best_claims.map(|(_, link)| link.clone()));
         links.sort_by_key(|link| {
             (
                 link.cause.thread.clone(),

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cdg_client::{Authorship, Document, TracedSpan, trace_stored_origins};
-use cdg_core::{HistoryFilter, Message};
+use cdg_client::{TracedSpan, trace_stored_origins};
+use cdg_core::{HistoryFilter, Message, Source};
 use cdg_delta::{Certainty, FileId, Operation, Role, RunHeader};
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -12,7 +12,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::record::{
     Insertion, LineRecord, Segment, compute_fingerprint, compute_weight, hash_content,
 };
-use crate::storage::list_words;
+use crate::source::Document;
+use crate::words::list_words;
 use crate::{Cause, FileRecord, MessageRecord, Result, ThreadRecord};
 
 /// The author of text that came from git.
@@ -50,8 +51,8 @@ struct BranchChanges {
     checkout_times_s: FxHashMap<FileId, u64>,
 }
 
-struct Extractor<'a> {
-    document: &'a mut Document,
+struct Extractor<'a, 'node> {
+    document: &'a mut Document<'node>,
     thread: Arc<str>,
     content: ThreadContent,
     /// For each file, the versions that may have been committed, with their paths and checkout times.
@@ -64,9 +65,9 @@ struct Extractor<'a> {
     causes: FxHashMap<FileId, FxHashSet<DeltaId>>,
 }
 
-pub(crate) fn extract_thread(document: &mut Document) -> Result<ThreadContent> {
+pub(crate) fn extract_thread(document: &mut Document<'_>) -> Result<ThreadContent> {
     let mut extractor = Extractor {
-        thread: document.get_source().get_thread().into(),
+        thread: document.get_source().thread.as_str().into(),
         document,
         content: ThreadContent::default(),
         versions: BTreeMap::new(),
@@ -92,7 +93,7 @@ pub(crate) fn extract_thread(document: &mut Document) -> Result<ThreadContent> {
 }
 
 /// Lists the last delta of every run on any branch, parents first.
-pub(crate) fn list_runs(document: &mut Document) -> Result<Vec<DeltaId>> {
+pub(crate) fn list_runs(document: &mut cdg_core::Document<impl Source>) -> Result<Vec<DeltaId>> {
     let mut tips = Vec::new();
     for branch in document.list_branches() {
         tips.extend(document.get_head(&branch)?.iter());
@@ -100,7 +101,7 @@ pub(crate) fn list_runs(document: &mut Document) -> Result<Vec<DeltaId>> {
     Ok(document.list_history(&Frontier::from_iter(tips), HistoryFilter::All)?)
 }
 
-impl Extractor<'_> {
+impl Extractor<'_, '_> {
     /// A branch has a checkpoint before each prompt, each call that may commit and each change by
     /// git, and at its end.
     fn read_history(&mut self) -> Result<()> {
@@ -238,9 +239,7 @@ impl Extractor<'_> {
             time,
             ..
         } = message;
-        let Authorship {
-            author, relayed_by, ..
-        } = Authorship::read(self.document.get_source(), id, author)?;
+        let relayed_by = self.document.get_source().get_relayer(id, &author);
         if role == Role::User {
             let terms = SearchTerms {
                 words: list_words(&text),
@@ -312,7 +311,7 @@ impl Extractor<'_> {
         let text = self.document.read_file(&version, &path)?;
         let characters = self.document.list_characters(&version, &path, 0, None)?;
         let (mut cause_indexes, mut spans) = (FxHashMap::default(), Vec::new());
-        for (span, own) in trace_stored_origins(self.document, file, &characters)?
+        for (span, own) in trace_stored_origins(self.document, &[(file, &characters)])?
             .iter()
             .zip(&characters)
         {
@@ -339,33 +338,36 @@ impl Extractor<'_> {
         own_delta: DeltaId,
         cause_indexes: &mut FxHashMap<Cause, usize>,
     ) -> Result<Option<Insertion>> {
-        let (origin, delta) = (&span.origin, span.origin.character.delta);
-        // Imported text that the thread has moved is kept, so that no rival is credited with it.
-        if *origin.author == *IMPORT_AUTHOR
-            && *self.document.get_run_structure(own_delta)?.author == *IMPORT_AUTHOR
-        {
-            return Ok(None);
+        let (origin, mut delta) = (&span.origin, span.origin.character.delta);
+        let mut cause = Cause {
+            thread: span.get_thread().clone(),
+            message: origin.message,
+            author: origin.author.clone(),
+            relayed_by: None,
+            certainty: origin.certainty,
+        };
+        // Imported text that the thread has moved is kept, so that no other thread is credited with it.
+        if *origin.author == *IMPORT_AUTHOR {
+            let author = self.document.get_run_structure(own_delta)?.author;
+            if *author == *IMPORT_AUTHOR {
+                return Ok(None);
+            }
+            // An earlier thread has removed this text, and the edit that restores it is its only recorded cause.
+            if cause.thread != self.thread {
+                (cause.message, cause.certainty, _) = self.document.get_cause(own_delta)?;
+                (cause.thread, cause.author, delta) = (self.thread.clone(), author, own_delta);
+            }
         }
         // Only the delta that names an origin in another thread has a known time and uploader.
-        let known_delta = if *span.get_thread() == self.thread {
+        let known_delta = if cause.thread == self.thread {
             delta
         } else {
             own_delta
         };
-        let Authorship {
-            author, relayed_by, ..
-        } = Authorship::read(
-            self.document.get_source(),
-            known_delta,
-            origin.author.clone(),
-        )?;
-        let cause = Cause {
-            thread: span.get_thread().clone(),
-            message: origin.message,
-            author,
-            relayed_by,
-            certainty: origin.certainty,
-        };
+        cause.relayed_by = self
+            .document
+            .get_source()
+            .get_relayer(known_delta, &cause.author);
         let next_index = cause_indexes.len();
         Ok(Some(Insertion {
             cause_index: *cause_indexes.entry(cause).or_insert(next_index),

@@ -28,9 +28,12 @@ use crate::scans::{Scan, ScanQueue};
 use crate::shard_store::ShardStore;
 use crate::transfer::Transfers;
 use crate::{
-    Job, JobResult, LatencyHistogram, MAX_ADVANCE_INTERVAL, NodeConfig, NodeError, NodeOutput,
-    ShardRequest, ShardResponse,
+    Job, JobResult, LatencyHistogram, NodeConfig, NodeError, NodeOutput, ShardRequest,
+    ShardResponse,
 };
+
+/// The longest time that a driver should wait for input between two calls of [`Node::advance`].
+pub const MAX_ADVANCE_INTERVAL: Duration = Duration::from_millis(10);
 
 const TICK_INTERVAL: Duration = Duration::from_millis(TICK_INTERVAL_MS);
 const RETRY_DELAY_MS: u32 = 100;
@@ -519,6 +522,7 @@ impl Engine {
         let level = storage.get_space_level();
         replication.set_store_stalled(storage.is_stalled());
         replication.set_transfers_paused(storage.is_congested());
+        replication.set_spare_disk_space(storage.has_spare_space());
         replication.set_condition(Condition::LowDiskSpace, level >= SpaceLevel::Low);
         replication.set_condition(Condition::FullDisk, level == SpaceLevel::Full);
     }
@@ -545,7 +549,8 @@ impl Engine {
     fn apply_cluster_status(&mut self) {
         self.publish_cluster_identity();
         let status = self.replication.get_status();
-        if status.is_healthy {
+        // A rebuild may need the space of the quarantined files to finish.
+        if status.is_healthy || (status.is_writable && !self.store.storage.has_spare_space()) {
             self.store.storage.remove_quarantined_files();
         }
         for shard_status in status.shards {

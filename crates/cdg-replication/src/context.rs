@@ -1,6 +1,6 @@
 //! Node-wide state that every group reads or writes: outputs, peers and the shared log.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -8,9 +8,10 @@ use rand::rngs::StdRng;
 
 use crate::format::packet::Envelope;
 use crate::format::record::{Change, write_change};
+use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::membership::Membership;
 use crate::output::take_bytes;
-use crate::peers::{Incarnation, IncarnationTable, Peers};
+use crate::peers::Peers;
 use crate::replica_set::ReplicaSet;
 use crate::{Conditions, Config, GroupId, Metrics, NodeId, Output};
 
@@ -57,11 +58,16 @@ pub(crate) struct Context {
     /// Bytes that this node has proposed as a serving leader and not yet applied.
     pub unapplied_bytes: usize,
     pub is_store_stalled: bool,
+    pub has_spare_disk_space: bool,
     /// Ticks since the disk was last idle or made progress.
     pub stalled_ticks: u64,
 
     /// Planned handovers that may still start before the next tick.
     pub handover_budget: usize,
+    /// The nodes that were recently behind in a group that this node leads, each with the last such tick.
+    pub lagging_nodes: BTreeMap<NodeId, u64>,
+    /// When the first transfer since the last checkpoint had all its chunks.
+    pub transfer_end_tick: Option<u64>,
     /// Only the counters are maintained here.
     pub metrics: Metrics,
     record: Vec<u8>,
@@ -91,8 +97,11 @@ impl Context {
             forced_recovery: None,
             unapplied_bytes: 0,
             is_store_stalled: false,
+            has_spare_disk_space: true,
             stalled_ticks: 0,
             handover_budget: usize::MAX,
+            lagging_nodes: BTreeMap::new(),
+            transfer_end_tick: None,
             metrics: Metrics::default(),
             record: Vec::new(),
             persisted_sequence: 0,

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cdg_node::{JobResult, Node, NodeId, ShardRequest, ShardResponse};
+use cdg_node::{JobResult, Node, NodeId, ShardId, ShardRequest, ShardResponse};
 use cdg_protocol::host::ConnectionId;
+use cdg_protocol::store::{ReadError, ShardReader};
 use cdg_protocol::wire::ClientFrame;
 use cdg_protocol::{Identity, Refusal};
 use parking_lot::{Condvar, Mutex};
@@ -18,11 +19,11 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use crate::bulk_pacer::Echo;
 use crate::client::Outbox;
 use crate::forwarding::RequestForwarder;
+use crate::refusal::create_retry_refusal;
 
 /// Bounds the client work of one turn of the node thread to a few milliseconds.
 const MAX_CLIENT_BYTES_PER_TURN: usize = 512 * 1024;
 const MAX_TURN_INTERVAL: Duration = Duration::from_millis(500);
-const RETRY_DELAY_MS: u32 = 200;
 
 pub(crate) type ShardReply = oneshot::Sender<Result<ShardResponse, Refusal>>;
 
@@ -133,6 +134,27 @@ impl Inbox {
         wait_for_reply(result).await
     }
 
+    /// Runs `read` on a snapshot of the local replica of `shard`, off the node thread.
+    pub async fn read_shard<T: Send + 'static>(
+        &self,
+        shard: ShardId,
+        read: impl FnOnce(&mut dyn ShardReader) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let reader = self.call_node(move |node| {
+            (node.is_readable(shard) && !node.lacks_replica(shard))
+                .then(|| node.create_reader(shard))
+        });
+        let Some(mut reader) = reader.await? else {
+            return Err(create_retry_refusal(format!(
+                "this node has no complete replica of shard {shard}"
+            )));
+        };
+        match tokio::task::spawn_blocking(move || read(&mut reader)).await {
+            Ok(result) => Ok(result?),
+            Err(error) => Err(create_retry_refusal(error.to_string())),
+        }
+    }
+
     /// Reads or writes a shard that this node leads; otherwise returns a redirect.
     pub async fn execute_request(&self, request: ShardRequest) -> Result<ShardResponse, Refusal> {
         let (reply, result) = oneshot::channel();
@@ -145,11 +167,4 @@ async fn wait_for_reply<T>(result: oneshot::Receiver<T>) -> Result<T, Refusal> {
     result
         .await
         .map_err(|_| create_retry_refusal("the node is stopping"))
-}
-
-pub(crate) fn create_retry_refusal(reason: impl Into<String>) -> Refusal {
-    Refusal::Retry {
-        delay_ms: RETRY_DELAY_MS,
-        reason: reason.into(),
-    }
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use cdg_node::{Job, JobKind, MAX_ADVANCE_INTERVAL, Node, NodeError, NodeOutput};
 use cdg_protocol::host::ConnectionId;
 use cdg_protocol::wire::ServerFrame;
+use cdg_replication::Condition;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -18,13 +19,16 @@ use crate::bulk_pacer::BulkPacer;
 use crate::client::Outbox;
 use crate::counters::Counters;
 use crate::forwarding::{RequestForwarder, RoutePublisher};
-use crate::inbox::{Event, Inbox, ShardReply, create_retry_refusal};
+use crate::inbox::{Event, Inbox, ShardReply};
 use crate::peer::PeerLinks;
-use crate::turn_pacer::TurnPacer;
+use crate::refusal::create_retry_refusal;
+use crate::turn_pacer::{ThreadGroup, TurnPacer};
 
 /// Waking a task from outside its runtime can cost a system call. Beyond this many in one turn,
 /// the node thread starts one task that wakes the others.
 const MAX_DIRECT_WAKE_COUNT: usize = 2;
+/// More would overflow a worker's queue, which then runs the first tasks last.
+const WAKE_BATCH_COUNT: usize = 128;
 
 struct NodeThread {
     node: Node,
@@ -33,13 +37,15 @@ struct NodeThread {
     peers: PeerLinks,
     client_runtime: Handle,
     job_queues: BTreeMap<JobKind, mpsc::Sender<Job>>,
-    outboxes: FxHashMap<ConnectionId, Arc<Outbox>>,
+    /// Each with the number of frames that it has been given.
+    outboxes: FxHashMap<ConnectionId, (Arc<Outbox>, u64)>,
     outboxes_to_wake: Vec<Arc<Outbox>>,
     replies: FxHashMap<u64, ShardReply>,
     request_count: u64,
     start_time: Instant,
     bulk_pacer: BulkPacer,
     routes: RoutePublisher,
+    is_slow: bool,
     /// The key `None` has this node's token.
     forwarders: FxHashMap<Option<ConnectionId>, Arc<RequestForwarder>>,
 }
@@ -50,7 +56,7 @@ pub(crate) fn spawn_node_thread(
     inbox: Arc<Inbox>,
     counters: Arc<Counters>,
     peers: PeerLinks,
-    bulk_pacer: BulkPacer,
+    (bulk_pacer, turn_pacer): (BulkPacer, Arc<TurnPacer>),
     routes: RoutePublisher,
     forwarder: RequestForwarder,
 ) -> Result<oneshot::Receiver<Result<(), NodeError>>, ServerError> {
@@ -77,11 +83,12 @@ pub(crate) fn spawn_node_thread(
         start_time: Instant::now(),
         bulk_pacer,
         routes,
+        is_slow: false,
         forwarders: FxHashMap::from_iter([(None, forwarder.into())]),
     };
     let (sender, result) = oneshot::channel();
-    spawn_thread("cdg-node", || {
-        drop(sender.send(node_thread.run_event_loop()))
+    spawn_thread("cdg-node", move || {
+        drop(sender.send(node_thread.run_event_loop(&turn_pacer)))
     })?;
     Ok(result)
 }
@@ -120,11 +127,9 @@ pub(crate) fn spawn_thread(
 }
 
 impl NodeThread {
-    fn run_event_loop(mut self) -> Result<(), NodeError> {
-        let start_time = self.start_time;
+    fn run_event_loop(mut self, pacer: &TurnPacer) -> Result<(), NodeError> {
         let mut events = Vec::new();
         let mut timeout = Duration::ZERO;
-        let mut pacer = TurnPacer::default();
         loop {
             self.inbox.take_events(&mut events, timeout);
             let turn_start_time = Instant::now();
@@ -139,6 +144,7 @@ impl NodeThread {
             } else {
                 MAX_ADVANCE_INTERVAL
             };
+            self.disconnect_clients_if_slow();
             while let Some(output) = self.node.poll_output() {
                 self.handle_output(output)?;
             }
@@ -151,7 +157,8 @@ impl NodeThread {
                 .lock()
                 .record_sample(turn_duration);
             if !has_more_work {
-                thread::sleep(pacer.record_turn(start_time.elapsed()));
+                pacer.set_connection_count(self.outboxes.len());
+                pacer.wait_for_turn(ThreadGroup::Node);
             }
         }
     }
@@ -177,6 +184,25 @@ impl NodeThread {
         }
     }
 
+    /// Closes every client connection when the node's link or process becomes slow. The clients then
+    /// dial the successors, as after a crash. A redirect would keep them here as relayed sessions.
+    fn disconnect_clients_if_slow(&mut self) {
+        let is_slow = self
+            .node
+            .get_replication()
+            .has_condition(Condition::SlowResponses);
+        if !std::mem::replace(&mut self.is_slow, is_slow) && is_slow {
+            // A slow node may need seconds to close them all, so the busiest go first.
+            let mut outboxes = Vec::from_iter(self.outboxes.drain());
+            outboxes.sort_unstable_by_key(|(_, (_, frame_count))| std::cmp::Reverse(*frame_count));
+            for (connection, (outbox, _)) in outboxes {
+                self.node.handle_disconnect(connection);
+                outbox.close();
+                self.outboxes_to_wake.push(outbox);
+            }
+        }
+    }
+
     fn get_time_us(&self) -> u64 {
         self.start_time.elapsed().as_micros() as u64
     }
@@ -189,7 +215,7 @@ impl NodeThread {
                 outbox,
                 forwarder,
             } => {
-                self.outboxes.insert(connection, outbox);
+                self.outboxes.insert(connection, (outbox, 0));
                 self.forwarders.insert(Some(connection), forwarder);
                 self.node.handle_connect(connection, identity);
             }
@@ -229,7 +255,7 @@ impl NodeThread {
         match output {
             NodeOutput::SendFrame { connection, frame } => self.send_frame(connection, frame),
             NodeOutput::Close { connection } => {
-                if let Some(outbox) = self.outboxes.remove(&connection) {
+                if let Some((outbox, _)) = self.outboxes.remove(&connection) {
                     outbox.close();
                     self.outboxes_to_wake.push(outbox);
                 }
@@ -277,9 +303,11 @@ impl NodeThread {
     }
 
     fn send_frame(&mut self, connection: ConnectionId, frame: ServerFrame) {
-        if let Some(outbox) = self.outboxes.get(&connection)
-            && outbox.push_frame(frame)
-        {
+        let Some((outbox, frame_count)) = self.outboxes.get_mut(&connection) else {
+            return;
+        };
+        *frame_count += 1;
+        if outbox.push_frame(frame) {
             self.outboxes_to_wake.push(outbox.clone());
         }
     }
@@ -291,8 +319,14 @@ impl NodeThread {
                 .for_each(|outbox| outbox.wake_writer());
         } else {
             let outboxes = std::mem::take(&mut self.outboxes_to_wake);
-            self.client_runtime
-                .spawn(async move { outboxes.iter().for_each(|outbox| outbox.wake_writer()) });
+            self.client_runtime.spawn(async move {
+                for batch in outboxes.chunks(WAKE_BATCH_COUNT) {
+                    batch.iter().for_each(|outbox| outbox.wake_writer());
+                    if batch.len() == WAKE_BATCH_COUNT {
+                        tokio::task::yield_now().await;
+                    }
+                }
+            });
         }
     }
 }

@@ -17,16 +17,19 @@ use crate::bulk_pacer::BulkPacer;
 use crate::client::{Backend, ClientContext, serve_clients};
 use crate::config::{Config, MIB};
 use crate::counters::Counters;
-use crate::descriptors::fit_descriptor_limit;
+use crate::descriptors::{fit_descriptor_limit, reserve_segment_descriptors};
 use crate::forwarding::{Links, RequestForwarder, RoutePublisher, Routes};
 use crate::http::{HttpContext, create_router, serve_http};
 use crate::inbox::{Event, Inbox};
 use crate::index::IndexService;
 use crate::node_thread::{spawn_node_thread, spawn_thread};
 use crate::peer::{PeerContext, PeerLinks, serve_peers};
+use crate::redaction::RedactionService;
 use crate::tls::Tls;
 use crate::transport::bind_listener;
-use crate::viewer::{ClusterThreads, WorkerCommandFactory};
+use crate::turn_pacer::{ThreadGroup, TurnPacer};
+use crate::viewer::ClusterThreads;
+use crate::worker::WorkerCommandFactory;
 use crate::{ServerError, Service};
 
 /// More workers than this only contend for the one node thread.
@@ -42,6 +45,7 @@ pub fn run_server(
     config: &Config,
     create_viewer_command: WorkerCommandFactory,
     create_index_command: WorkerCommandFactory,
+    create_scan_command: WorkerCommandFactory,
     stop_signal: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
     let address = config.get_address()?;
@@ -60,8 +64,19 @@ pub fn run_server(
     let worker_count = std::thread::available_parallelism()
         .map_or(1, usize::from)
         .min(MAX_CLIENT_WORKER_COUNT);
-    let client_runtime = create_runtime("cdg-client", worker_count)?;
-    let peer_runtime = create_runtime("cdg-peer", PEER_WORKER_COUNT.min(worker_count))?;
+    let turn_pacer = Arc::new(TurnPacer::new());
+    let client_runtime = create_runtime(
+        "cdg-client",
+        worker_count,
+        turn_pacer.clone(),
+        ThreadGroup::Clients,
+    )?;
+    let peer_runtime = create_runtime(
+        "cdg-peer",
+        PEER_WORKER_COUNT.min(worker_count),
+        turn_pacer.clone(),
+        ThreadGroup::Peers,
+    )?;
     let client_listener = bind_service(config, Service::Client, &client_runtime)?;
     let peer_listener = bind_service(config, Service::Peer, &peer_runtime)?;
     let http_listener = bind_service(config, Service::Http, &client_runtime)?;
@@ -100,6 +115,12 @@ pub fn run_server(
         );
         RequestForwarder::new(links.clone(), routes.clone(), &token)
     });
+    let redaction = RedactionService::start(
+        config,
+        inbox.clone(),
+        create_scan_command,
+        client_runtime.handle(),
+    );
     let backend = Backend::Member {
         authenticator: authenticator.clone(),
         admin: AdminService {
@@ -107,10 +128,13 @@ pub fn run_server(
             index: IndexService::start(
                 config,
                 inbox.clone(),
+                counters.clone(),
+                redaction.clone(),
                 index_forwarder,
                 create_index_command,
             )
             .into(),
+            redaction,
             certificate_pin,
         },
         inbox: inbox.clone(),
@@ -125,17 +149,23 @@ pub fn run_server(
     );
 
     let peers = PeerLinks::new(peer_context.clone(), peer_runtime.handle().clone());
+    let bulk_pacer = BulkPacer::new(u64::from(limits.bulk_window_mib.get()) * MIB as u64);
     let node_result = spawn_node_thread(
         node,
         inbox.clone(),
         counters,
         peers,
-        BulkPacer::new(u64::from(limits.bulk_window_mib.get()) * MIB as u64),
+        (bulk_pacer, turn_pacer),
         RoutePublisher::new(routes, config.node_id),
         forwarder,
     )?;
     tracing::info!(node_id = config.node_id, %address, tls = tls.is_some(), version = env!("CARGO_PKG_VERSION"), "node started");
     peer_runtime.spawn(serve_peers(peer_listener, peer_context));
+    client_runtime.spawn(reserve_segment_descriptors(
+        config.limits,
+        inbox.clone(),
+        client_context.get_connection_slots(),
+    ));
     client_runtime.spawn(serve_clients(client_listener, client_context.clone()));
     client_runtime.spawn(serve_http(
         http_listener,
@@ -215,10 +245,16 @@ async fn hand_over_leadership(inbox: &Inbox) {
     tracing::info!(is_complete, duration_ms, "handed over leadership; stopping");
 }
 
-fn create_runtime(thread_name: &str, worker_count: usize) -> Result<Runtime, ServerError> {
+fn create_runtime(
+    thread_name: &str,
+    worker_count: usize,
+    pacer: Arc<TurnPacer>,
+    group: ThreadGroup,
+) -> Result<Runtime, ServerError> {
     Builder::new_multi_thread()
         .thread_name(thread_name)
         .worker_threads(worker_count)
+        .on_thread_park(move || pacer.wait_for_turn(group))
         .enable_all()
         .build()
         .map_err(ServerError::Thread)

@@ -16,7 +16,8 @@
 //! which distinguishes a newer format from a damaged version byte.
 //!
 //! Version 1 lacks `start`, the sealed files and `scrub_number`. Its log and segments are valid in
-//! version 2, so its migration replaces only the manifest.
+//! later versions, so its migration replaces only the manifest. Version 3 has the layout of version 2,
+//! whose release cannot decode the newer values.
 
 use std::sync::Arc;
 
@@ -25,13 +26,13 @@ use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, append_checksum, verify_checksum, write_bytes, write_varint};
 
 use crate::error::{self, StorageError};
-use crate::file::{Directory, FileName};
+use crate::file::{Directory, FileName, SYNC_INTERVAL_BYTES};
 use crate::key::{Key, KeyRef};
 use crate::segment::{Location, Segment, SegmentMetadata};
 use crate::store::{FrozenMemtable, LayoutMetadata, RangeTombstone, SealedFile};
 
 const MAGIC: [u8; 8] = *b"cdg-node";
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const MAX_LIST_LENGTH: usize = 1 << 24;
 /// Without this room, the fields after a large checkpoint would double the buffer.
 const RESERVED_LAYOUT_BYTES: usize = 1 << 20;
@@ -81,7 +82,7 @@ impl ManifestJob {
 }
 
 impl Manifest {
-    /// Replaces a manifest of version 1 at once, so that its release no longer opens the directory.
+    /// Replaces a manifest of an earlier version at once, so that its release no longer opens the directory.
     pub fn read_from(directory: &Directory) -> error::Result<Self> {
         let bytes = directory.open_file(FileName::Manifest)?.read_all()?;
         let manifest = Self::decode(&bytes)
@@ -94,8 +95,10 @@ impl Manifest {
 
     pub fn write_to(&self, directory: &Directory) -> error::Result<()> {
         let file = directory.create_file(FileName::TemporaryManifest)?;
-        file.write_at(0, &self.encode())?;
-        file.sync_data()?;
+        for (index, part) in self.encode().chunks(SYNC_INTERVAL_BYTES).enumerate() {
+            file.write_at((index * SYNC_INTERVAL_BYTES) as u64, part)?;
+            file.sync_data()?;
+        }
         directory.rename_file(&FileName::TemporaryManifest, &FileName::Manifest)?;
         directory.sync_names()
     }
@@ -141,7 +144,7 @@ impl Manifest {
         }
         let is_format1 = match reader.read_u8()? {
             1 => true,
-            FORMAT_VERSION => false,
+            2..=FORMAT_VERSION => false,
             version => return Err(DecodeError::UnsupportedVersion(version)),
         };
         let read_segment = if is_format1 {
@@ -240,5 +243,6 @@ fn read_tombstone(reader: &mut Reader<'_>) -> Result<RangeTombstone, DecodeError
         start: read_key(reader)?,
         end: read_key(reader)?,
         generation: reader.read_varint()?,
+        is_due: true,
     })
 }

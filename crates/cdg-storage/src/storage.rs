@@ -21,6 +21,7 @@ use crate::job::{Job, JobKind, JobResult, Task};
 use crate::key::ShardRange;
 use crate::log::{NextFile, NodeLog};
 use crate::manifest::{Checkpoint, Manifest, ManifestJob};
+use crate::pacing::{LAYERS_PER_DOUBLING, WritePacer};
 use crate::segment::Segment;
 use crate::space::SpaceLevel;
 use crate::store::{FlushJob, FrozenMemtable, Layout, LayoutMetadata, Scrubber, SegmentStore};
@@ -28,6 +29,10 @@ use crate::store::{FlushJob, FrozenMemtable, Layout, LayoutMetadata, Scrubber, S
 /// Writes stall at this layer count, because the cost of a read is proportional to it.
 const MAX_LAYER_COUNT: usize = 64;
 const CONGESTED_LAYER_COUNT: usize = 40;
+/// Free space below this fraction of the stored data is needed for uploads and compactions.
+const SPARE_SPACE_DIVISOR: u64 = 6;
+/// Below this layer count, compactions run at their lowest rate during a checkpoint.
+const YIELDING_LAYER_COUNT: usize = 32;
 
 /// The durable state of one node. After any input, call [`Self::poll_job`] until it returns `None`.
 pub struct Storage {
@@ -37,6 +42,7 @@ pub struct Storage {
     log_salt: u64,
     store: SegmentStore,
     scrubber: Scrubber,
+    compaction_pacer: WritePacer,
     /// The checkpoint that the live segments correspond to.
     checkpoint: Checkpoint,
     pending_checkpoint: Option<PendingCheckpoint>,
@@ -50,6 +56,7 @@ pub struct Storage {
     removing_file_count: usize,
     quarantined_files: Vec<FileName>,
     space_level: SpaceLevel,
+    has_spare_space: bool,
     metrics: StorageMetrics,
 }
 
@@ -155,7 +162,8 @@ impl Storage {
             log,
             log_salt,
             scrubber: Scrubber::new(config, &layout),
-            store: SegmentStore::new(layout, config.block_cache_bytes),
+            compaction_pacer: WritePacer::default(),
+            store: SegmentStore::new(layout, &config),
             checkpoint,
             pending_checkpoint: None,
             workers: Default::default(),
@@ -164,6 +172,7 @@ impl Storage {
             removing_file_count: 0,
             quarantined_files,
             space_level: SpaceLevel::Sufficient,
+            has_spare_space: true,
             metrics: StorageMetrics::default(),
         };
         storage.measure_space();
@@ -228,6 +237,11 @@ impl Storage {
         }
     }
 
+    /// Returns whether the disk has space for data that the cluster can do without.
+    pub fn has_spare_space(&self) -> bool {
+        self.has_spare_space
+    }
+
     /// Returns whether background writes should pause, because [`Self::is_stalled`] is near.
     pub fn is_congested(&self) -> bool {
         self.store.get_memtable_bytes() >= self.config.memtable_bytes
@@ -283,7 +297,11 @@ impl Storage {
             worker.delay_ticks = worker.delay_ticks.saturating_sub(1);
         }
         self.scrubber.handle_tick(&self.store.layout);
+        self.store.layout.handle_tick(self.space_level);
         self.measure_space();
+        self.update_spare_space();
+        self.compaction_pacer
+            .set_backlog(self.compute_compaction_backlog());
     }
 
     pub fn poll_job(&mut self) -> Option<Job> {
@@ -300,7 +318,10 @@ impl Storage {
             self.workers[kind as usize].is_running = true;
             Some(Job {
                 kind,
-                directory: self.directory.clone(),
+                directory: match kind {
+                    JobKind::Compaction => self.directory.with_pacer(&self.compaction_pacer),
+                    JobKind::Log | JobKind::Flush => self.directory.clone(),
+                },
                 task: Box::new(task),
             })
         })
@@ -342,6 +363,21 @@ impl Storage {
         Ok(())
     }
 
+    /// Returns how urgent compactions and erasures are, in layers.
+    fn compute_compaction_backlog(&self) -> usize {
+        let layout = &self.store.layout;
+        let layer_count = layout.get_layer_count();
+        if self.space_level != SpaceLevel::Sufficient || layer_count >= CONGESTED_LAYER_COUNT {
+            usize::MAX
+        } else if self.is_checkpoint_running() && layer_count < YIELDING_LAYER_COUNT {
+            0
+        } else {
+            let erasure_backlog =
+                usize::from(layout.get_pending_erasure_count() > 0) * LAYERS_PER_DOUBLING;
+            layout.count_excess_layers() + erasure_backlog
+        }
+    }
+
     fn measure_space(&mut self) {
         let space = self.directory.get_space();
         self.metrics.disk_total_bytes = space.total_bytes;
@@ -349,6 +385,15 @@ impl Storage {
         self.space_level = self
             .space_level
             .compute_next(space.available_bytes, self.config.reserve_bytes as u64);
+    }
+
+    /// Visits every segment, so it runs only once in a tick.
+    fn update_spare_space(&mut self) {
+        let segments = self.store.layout.list_segments();
+        let stored_bytes: u64 = segments.map(Segment::get_byte_count).sum();
+        let min_spare_bytes =
+            (stored_bytes / SPARE_SPACE_DIVISOR).max(2 * self.config.reserve_bytes as u64);
+        self.has_spare_space = self.metrics.disk_available_bytes >= min_spare_bytes;
     }
 
     fn schedule_retry(&mut self, job: Job) {

@@ -13,8 +13,8 @@ use std::cell::RefCell;
 use cdg_graph::Graph;
 
 use crate::bulk::{Layer, MIN_LAYER_WIDTH, plan_layers};
-use crate::patch::{Composer, Patch, PatchOrigin};
-use crate::queue::Segment;
+use crate::patch::PatchOrigin;
+use crate::queue::{PatchBuffers, Segment};
 use crate::stretches::Stretch;
 use crate::tree::Requester;
 use crate::{Result, Weave};
@@ -22,6 +22,7 @@ use crate::{Result, Weave};
 /// Packing this many pieces takes as long as merging one edit.
 const PACKED_PIECES_PER_EDIT: usize = if cfg!(test) { 200 } else { 32 };
 const MIN_BULK_EDIT_COUNT: usize = if cfg!(test) { 2 } else { 256 };
+const LAYER_PIECES_PER_TAIL_EDIT: usize = if cfg!(test) { 1 } else { 4 };
 
 /// Each round of resolution sweeps over the tree's versions, so it waits for one edit for this many pieces.
 const PIECES_PER_PREPARED_EDIT: usize = if cfg!(test) { 50 } else { 6 };
@@ -34,20 +35,14 @@ const MAX_RETAINED_PIECE_COUNT: usize = 1 << 15;
 
 thread_local! {
     /// Most patches are small, and reused buffers are already in the CPU cache.
-    static BUFFERS: RefCell<Buffers> = RefCell::default();
+    static BUFFERS: RefCell<PatchBuffers> = RefCell::default();
 }
 
-#[derive(Default)]
-struct Buffers {
-    composer: Composer,
-    patch: Patch,
-}
-
-fn use_buffers<T>(operation: impl FnOnce(&mut Buffers) -> T) -> T {
+fn use_buffers<T>(operation: impl FnOnce(&mut PatchBuffers) -> T) -> T {
     BUFFERS.with_borrow_mut(|buffers| {
         let result = operation(buffers);
         if buffers.patch.pieces.capacity() > MAX_RETAINED_PIECE_COUNT {
-            *buffers = Buffers::default();
+            *buffers = PatchBuffers::default();
         }
         result
     })
@@ -73,7 +68,7 @@ impl Weave {
     /// worthwhile instead.
     pub fn prepare_merge(&mut self) -> bool {
         if self.has_long_segments() {
-            use_buffers(|Buffers { composer, patch }| self.queue.compose_patches(composer, patch));
+            use_buffers(|buffers| self.queue.compose_patches(buffers));
             return false;
         }
         let piece_count = self.tree.estimate_packing_cost() + self.tree.get_packed_piece_count();
@@ -101,10 +96,21 @@ impl Weave {
         }
     }
 
-    /// Returns the ascending `indexes` of queued segments in replay order.
+    /// Returns the ascending `indexes` of queued segments in replay order: branches stay together, and
+    /// follow each other in the order of their versions of the tree.
     fn sort_segments(&self, graph: &Graph, mut indexes: Vec<u32>) -> Vec<u32> {
         graph.sort_for_replay(&mut indexes, |&index| {
             self.queue.segments[index as usize].parent_clock
+        });
+        let end = self
+            .layer
+            .as_ref()
+            .map_or(u32::MAX, |layer| layer.get_first_stretch());
+        indexes.sort_by_cached_key(|&index| {
+            let clock = self.queue.segments[index as usize].parent_clock;
+            self.tree
+                .stretches
+                .estimate_included_count(graph, clock, end)
         });
         indexes
     }
@@ -137,24 +143,21 @@ impl Weave {
         {
             return vec![(order, false)];
         }
-        let mut layers = plan_layers(graph, &self.queue.segments, order, |indexes| {
+        plan_layers(graph, &self.queue.segments, order, |indexes| {
             self.is_worth_packing(indexes)
-        });
-        if layers.len() > 1 {
-            for (indexes, _) in &mut layers {
-                indexes.sort_unstable();
-                *indexes = self.sort_segments(graph, std::mem::take(indexes));
-            }
-        }
-        layers
+        })
+    }
+
+    fn count_edits(&self, indexes: &[u32]) -> usize {
+        indexes
+            .iter()
+            .map(|&index| self.queue.segments[index as usize].edit_count as usize)
+            .sum()
     }
 
     /// Returns whether the segments at `indexes` justify a bulk merge, which packs the whole tree.
     fn is_worth_packing(&self, indexes: &[u32]) -> bool {
-        let edit_count: usize = indexes
-            .iter()
-            .map(|&index| self.queue.segments[index as usize].edit_count as usize)
-            .sum();
+        let edit_count = self.count_edits(indexes);
         edit_count >= MIN_BULK_EDIT_COUNT
             && edit_count * PACKED_PIECES_PER_EDIT >= self.tree.estimate_packing_cost()
     }
@@ -162,10 +165,23 @@ impl Weave {
     /// Merges the whole queue. The last bulk layer may stay open.
     fn merge_layers(&mut self, graph: &Graph, layers: Vec<(Vec<u32>, bool)>) -> Result<()> {
         use_buffers(|buffers| {
-            for (indexes, is_bulk) in layers {
-                if is_bulk {
+            let is_divided = layers.len() > 1;
+            for (mut indexes, is_bulk) in layers {
+                // A short tail of a layer is cheaper in it than in the packed tree.
+                let piece_count = self
+                    .layer
+                    .as_ref()
+                    .map_or(0, |layer| layer.get_piece_count());
+                if is_bulk || self.count_edits(&indexes) > piece_count / LAYER_PIECES_PER_TAIL_EDIT
+                {
                     self.close_layer();
+                }
+                if is_bulk {
                     self.layer = Some(Box::new(Layer::new(&mut self.tree)));
+                }
+                if is_divided {
+                    indexes.sort_unstable();
+                    indexes = self.sort_segments(graph, indexes);
                 }
                 for index in indexes {
                     if self.layer.is_none()
@@ -186,7 +202,7 @@ impl Weave {
         &mut self,
         graph: &Graph,
         index: usize,
-        buffers: &mut Buffers,
+        buffers: &mut PatchBuffers,
         is_planned: bool,
     ) -> Result<bool> {
         let Some(layer) = &mut self.layer else {
@@ -204,31 +220,22 @@ impl Weave {
             return Ok(false);
         }
         let file_length = layer.update_view(&mut self.tree);
-        let mut prepared = self.queue.take_patch(
-            index,
-            &mut buffers.composer,
-            file_length,
-            &mut buffers.patch,
-        );
-        let patch = prepared.as_deref_mut().unwrap_or(&mut buffers.patch);
+        let patch = self.queue.take_patch(index, file_length, buffers);
         self.invalid_deltas.extend(&patch.invalid_deltas);
-        let stretch = self.tree.stretches.add_stretch(Stretch {
+        self.tree.stretches.add_stretch(Stretch {
             start: id,
             length: (end_sequence - id.sequence) as u16,
         });
-        layer.add_patch(
-            &mut self.tree,
-            patch,
-            PatchOrigin {
-                stretch,
-                first_index: 0,
-            },
-            id.actor,
-        )?;
+        layer.add_patch(&mut self.tree, patch, id.actor, self.queue.edit_count)?;
         Ok(true)
     }
 
-    fn apply_segment(&mut self, graph: &Graph, index: usize, buffers: &mut Buffers) -> Result<()> {
+    fn apply_segment(
+        &mut self,
+        graph: &Graph,
+        index: usize,
+        buffers: &mut PatchBuffers,
+    ) -> Result<()> {
         let Segment {
             id,
             end_sequence,
@@ -237,13 +244,9 @@ impl Weave {
         } = self.queue.segments[index];
         self.tree
             .select_version_for(graph, parent_clock, Requester::Writer(id.actor))?;
-        let mut prepared = self.queue.take_patch(
-            index,
-            &mut buffers.composer,
-            self.tree.get_text_length(),
-            &mut buffers.patch,
-        );
-        let patch = prepared.as_deref_mut().unwrap_or(&mut buffers.patch);
+        let patch = self
+            .queue
+            .take_patch(index, self.tree.get_text_length(), buffers);
         if !patch.invalid_deltas.is_empty() {
             self.invalid_deltas.extend(&patch.invalid_deltas);
         }

@@ -24,6 +24,12 @@ impl Stamp {
         step: 0,
     };
 
+    /// The deletion of a piece that has none.
+    pub const NONE: Self = Self {
+        stretch: NO_STRETCH,
+        ..Self::BASE
+    };
+
     /// Returns the stamp of the characters from `distance` on. Indexes wrap.
     #[inline]
     pub fn shift_by(self, distance: u16) -> Self {
@@ -91,7 +97,7 @@ impl Depths {
 /// A character's position in the Fugue tree is kept as two depths, which never change.
 /// `right_depth` counts the right edges from the root, and `left_depth` the left edges after the
 /// last right edge. Within a piece, each character is the right child of the previous one.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 #[repr(C, align(32))]
 pub struct Piece {
     pub content_start: u32,
@@ -109,15 +115,22 @@ pub struct Piece {
 }
 
 impl Piece {
+    pub const EMPTY: Self = Self::new(Stamp::NONE, 0, 0);
+
     #[inline]
-    pub fn new(insertion: Stamp, content_start: u32, length: u16) -> Self {
+    pub const fn new(insertion: Stamp, content_start: u32, length: u16) -> Self {
         Self {
             content_start,
             length,
             insertion_stretch: insertion.stretch,
             insertion_index: insertion.index,
             insertion_step: insertion.step,
-            ..Self::default()
+            right_depth: 0,
+            left_depth: 0,
+            deletion_stretch: NO_STRETCH,
+            deletion_index: 0,
+            deletion_step: 0,
+            later_deletions: 0,
         }
     }
 
@@ -194,18 +207,23 @@ impl Piece {
         is_continuation
     }
 
+    #[inline(always)]
+    pub fn get_part(&self, Range { start, end }: Range<u16>) -> Self {
+        Self {
+            content_start: self.content_start + u32::from(start),
+            right_depth: self.right_depth + u32::from(start),
+            left_depth: select_unpredictable(start == 0, self.left_depth, 0),
+            length: end - start,
+            insertion_index: self.get_insertion().shift_by(start).index,
+            deletion_index: self.get_first_deletion().shift_by(start).index,
+            ..*self
+        }
+    }
+
     /// Keeps the first `length` characters and returns the others.
     #[inline]
     pub fn split_off(&mut self, length: u16) -> Self {
-        let suffix = Self {
-            content_start: self.content_start + u32::from(length),
-            right_depth: self.right_depth + u32::from(length),
-            left_depth: 0,
-            length: self.length - length,
-            insertion_index: self.get_insertion().shift_by(length).index,
-            deletion_index: self.get_first_deletion().shift_by(length).index,
-            ..*self
-        };
+        let suffix = self.get_part(length..self.length);
         self.length = length;
         suffix
     }
@@ -305,6 +323,10 @@ pub struct DeletionLists {
 impl DeletionLists {
     pub fn get_memory_bytes(&self) -> usize {
         size_of_val(&self.nodes[..])
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.nodes.len()
     }
 
     /// Returns the head of a list of `deletion` followed by the list at `head`.

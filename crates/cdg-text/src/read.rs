@@ -5,7 +5,7 @@ use std::ops::Range;
 use cdg_delta::split_at_scalar;
 use cdg_graph::{Clock, DeltaId, Graph};
 
-use crate::content::ContentRanges;
+use crate::content::ContentReader;
 use crate::piece::{DeletionLists, Piece, Slice, Stamp};
 use crate::stretches::{BASE_STRETCH, Stretches};
 use crate::{Result, Weave};
@@ -35,6 +35,8 @@ pub struct Fragment<'a> {
     /// The number of visible characters before the fragment.
     pub offset: u32,
     pub span: Span,
+    /// Where [`Weave::read_content`] finds the first character.
+    pub content_start: u32,
     /// The deletions in the version, in no particular order. Empty for visible characters.
     pub deleters: &'a [Deleter],
 }
@@ -61,6 +63,13 @@ fn get_span(stretches: &Stretches, slice: Slice) -> Span {
     }
 }
 
+#[inline(never)]
+fn visit_slice_spans(stretches: &Stretches, slices: &[Slice], visit: &mut impl FnMut(Span)) {
+    for &slice in slices {
+        visit(get_span(stretches, slice))
+    }
+}
+
 impl Weave {
     /// Returns the number of Unicode scalar values at `clock`.
     pub fn get_length(&mut self, graph: &Graph, clock: Clock) -> Result<u32> {
@@ -74,12 +83,25 @@ impl Weave {
 
     /// Returns the characters of `clock` that are in `range`.
     pub fn read_range(&mut self, graph: &Graph, clock: Clock, range: Range<u32>) -> Result<String> {
+        self.read_with_spans(graph, clock, range, drop)
+    }
+
+    /// Does what [`Self::read_range`] and [`Self::visit_spans`] do, in one pass.
+    pub fn read_with_spans(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        range: Range<u32>,
+        mut visit: impl FnMut(Span),
+    ) -> Result<String> {
         self.select_version(graph, clock)?;
-        let mut ranges = ContentRanges::default();
-        self.tree.visit_slices(range, |_, slice| {
-            ranges.push(slice.content_start, slice.get_length())
+        let end = range.end.min(self.tree.get_text_length());
+        let mut reader = self.content.create_reader(end.saturating_sub(range.start));
+        self.tree.visit_slices(range, |tree, slices| {
+            reader.append_slices(slices);
+            visit_slice_spans(&tree.stretches, slices, &mut visit);
         })?;
-        self.content.read_text(&ranges, &self.tree.storage)
+        reader.finish(&self.tree.storage)
     }
 
     /// Visits the visible characters in `range`, in order. Spans are not maximal.
@@ -91,8 +113,9 @@ impl Weave {
         mut visit: impl FnMut(Span),
     ) -> Result<()> {
         self.select_version(graph, clock)?;
-        self.tree
-            .visit_slices(range, |tree, slice| visit(get_span(&tree.stretches, slice)))
+        self.tree.visit_slices(range, |tree, slices| {
+            visit_slice_spans(&tree.stretches, slices, &mut visit)
+        })
     }
 
     /// Visits the characters that are inserted at `clock`, deleted ones included, in order.
@@ -100,16 +123,56 @@ impl Weave {
         &mut self,
         graph: &Graph,
         clock: Clock,
+        visit: impl FnMut(Fragment<'_>),
+    ) -> Result<()> {
+        self.visit_range_fragments(graph, clock, 0..u32::MAX, visit)
+    }
+
+    /// As [`Self::visit_fragments`], for the visible characters in `range` and the deleted ones that
+    /// are in it or at its ends.
+    pub fn visit_range_fragments(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        range: Range<u32>,
         mut visit: impl FnMut(Fragment<'_>),
     ) -> Result<()> {
         self.select_version(graph, clock)?;
-        let (tree, mut offset) = (&self.tree, 0);
-        tree.list_leaves(0).try_for_each(|leaf| {
-            tree.map_pieces(leaf, |pieces, deletions| {
-                offset =
-                    visit_piece_fragments(&tree.stretches, deletions, offset, pieces, &mut visit)
-            })
-        })
+        let (first_leaf, mut offset) = self.tree.find_preceding_leaf(range.start);
+        let tree = &self.tree;
+        for leaf in tree.list_leaves(first_leaf) {
+            offset = tree.map_pieces(leaf, |pieces, deletions| {
+                let stretches = &tree.stretches;
+                visit_piece_fragments(stretches, deletions, offset, &range, pieces, &mut visit)
+            })?;
+            if offset > range.end {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the concatenated characters, visible or not, at `ranges` of [`Fragment::content_start`].
+    pub fn read_content(&self, ranges: impl Iterator<Item = Range<u32>>) -> Result<String> {
+        let mut reader = self.content.create_reader(0);
+        ranges.for_each(|range| reader.append_range(range.start, range.len() as u32));
+        reader.finish(&self.tree.storage)
+    }
+
+    /// Lists sorted ranges of the version `clock` whose fragments include all that the deltas outside
+    /// its ancestor `other_clock` inserted or deleted.
+    pub fn list_edited_ranges(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        other_clock: Clock,
+    ) -> Result<Vec<Range<u32>>> {
+        self.select_version(graph, clock)?;
+        let leaves = self.tree.list_changed_leaves(graph, other_clock)?;
+        let ranges = leaves
+            .into_iter()
+            .map(|leaf| self.tree.compute_text_range(leaf));
+        Ok(ranges.collect())
     }
 
     /// Returns the changes that turn the text at `from` into the text at `to`.
@@ -123,37 +186,29 @@ impl Weave {
         let tree = &mut self.tree;
         let (mut leaves, mut old_ranges) = (Vec::new(), Vec::new());
         for leaf in tree.list_changed_leaves(graph, to)? {
-            tree.map_pieces(tree.get_leaf(leaf), |pieces, deletions| {
-                leaves.push((leaf, old_ranges.len()..old_ranges.len() + pieces.len()));
-                old_ranges.extend(
-                    pieces
-                        .iter()
-                        .map(|piece| deletions.get_visible_range(piece, &tree.stretches.counts)),
-                )
-            })?;
+            let start = old_ranges.len();
+            tree.visit_visible_ranges(leaf, |_, range| old_ranges.push(range))?;
+            leaves.push((leaf, start..old_ranges.len()));
         }
         tree.select_version_with(graph, to, |_| {})?;
-        let mut collector = ChangeCollector::default();
-        for (first_leaf, indexes) in leaves {
-            collector.offset = tree.compute_leaf_offset(tree.get_leaf(first_leaf));
-            // The selection may have expanded the leaf into several.
-            let (mut leaves, mut old_ranges) =
-                (tree.list_leaves(first_leaf), old_ranges[indexes].iter());
-            while old_ranges.len() > 0
-                && let Some(leaf) = leaves.next()
-            {
-                tree.map_pieces(leaf, |pieces, deletions| {
-                    for (piece, old) in pieces.iter().zip(&mut old_ranges) {
-                        collector.add_piece(
-                            piece,
-                            old.clone(),
-                            deletions.get_visible_range(piece, &tree.stretches.counts),
-                        );
+        let mut collector = ChangeCollector {
+            changes: Vec::new(),
+            inserted: self.content.create_reader(0),
+            offset: 0,
+        };
+        for (mut leaf, mut indexes) in leaves {
+            tree.record_decode(leaf)?;
+            collector.offset = tree.compute_leaf_offset(tree.get_leaf(leaf));
+            // The leaf may have been expanded into several.
+            while !indexes.is_empty() {
+                leaf = tree.visit_visible_ranges(leaf, |piece, range| {
+                    if let Some(index) = indexes.next() {
+                        collector.add_piece(piece, old_ranges[index].clone(), range);
                     }
                 })?;
             }
         }
-        let text = self.content.read_text(&collector.inserted, &tree.storage)?;
+        let text = collector.inserted.finish(&tree.storage)?;
         let mut remaining_text = &text[..];
         let changes = collector
             .changes
@@ -173,21 +228,18 @@ impl Weave {
 
     /// Follows characters, each given as a version and an offset, to the version `to`. Returns for
     /// each the number of visible characters before it and whether it is visible, or `None` if the
-    /// offset is out of range.
+    /// offset is out of range. The versions are selected in the order of `anchors`.
     pub fn map_anchors(
         &mut self,
         graph: &Graph,
         anchors: &[(Clock, u32)],
         to: Clock,
     ) -> Result<Vec<Option<(u32, bool)>>> {
-        let mut characters = Vec::with_capacity(anchors.len());
-        for &(clock, offset) in anchors {
-            let is_in_range = offset < self.get_length(graph, clock)?;
-            characters.push(
-                is_in_range
-                    .then(|| self.tree.seek_character(offset + 1))
-                    .transpose()?,
-            );
+        let mut characters = vec![None; anchors.len()];
+        for (index, &(clock, offset)) in anchors.iter().enumerate() {
+            if offset < self.get_length(graph, clock)? {
+                characters[index] = Some(self.tree.seek_character(offset + 1)?);
+            }
         }
         self.select_version(graph, to)?;
         let map_character = |character: Option<(_, Range<u16>)>| {
@@ -202,16 +254,25 @@ impl Weave {
     }
 }
 
-/// Visits the fragments of `pieces`, which start at `offset`. Returns the offset after them.
+/// Visits the fragments in `range` of `pieces`, which start at `offset`. Returns the offset after
+/// them, or any offset after `range`.
 fn visit_piece_fragments(
     stretches: &Stretches,
     deletions: &DeletionLists,
     mut offset: u32,
+    range: &Range<u32>,
     pieces: &[Piece],
     visit: &mut impl FnMut(Fragment<'_>),
 ) -> u32 {
     let mut deleters = Vec::new();
     for piece in pieces.iter().filter(|piece| !piece.is_sentinel()) {
+        if offset < range.start {
+            let end = offset + deletions.get_visible_range(piece, &stretches.counts).len() as u32;
+            if end < range.start {
+                offset = end;
+                continue;
+            }
+        }
         let inserted_length = piece.get_inserted_length(&stretches.counts);
         let mut start = 0;
         while start < inserted_length {
@@ -237,14 +298,28 @@ fn visit_piece_fragments(
                     _ => {}
                 }
             }
-            let span = get_span(stretches, Slice::from_piece(piece, start..start + length));
-            visit(Fragment {
-                offset,
-                span,
-                deleters: &deleters,
-            });
             if deleters.is_empty() {
-                offset += span.length;
+                if offset >= range.end {
+                    return u32::MAX;
+                }
+                let boundary = if offset < range.start {
+                    range.start
+                } else {
+                    range.end
+                };
+                length = (boundary - offset).min(length.into()) as u16;
+            }
+            if offset >= range.start {
+                let slice = Slice::from_piece(piece, start..start + length);
+                visit(Fragment {
+                    offset,
+                    span: get_span(stretches, slice),
+                    content_start: slice.content_start,
+                    deleters: &deleters,
+                });
+            }
+            if deleters.is_empty() {
+                offset += u32::from(length);
             }
             start += length;
         }
@@ -252,16 +327,15 @@ fn visit_piece_fragments(
     offset
 }
 
-#[derive(Default)]
-struct ChangeCollector {
+struct ChangeCollector<'a> {
     /// The text offset, the delete count and the insert count of each change.
     changes: Vec<(u32, u32, u32)>,
-    inserted: ContentRanges,
+    inserted: ContentReader<'a>,
     /// The tree offset of the next piece at the new version.
     offset: u32,
 }
 
-impl ChangeCollector {
+impl ChangeCollector<'_> {
     /// Adds `piece`, whose visible characters change from `old` to `new`.
     #[inline]
     fn add_piece(&mut self, piece: &Piece, old: Range<u16>, new: Range<u16>) {
@@ -285,7 +359,7 @@ impl ChangeCollector {
                     self.changes.last_mut().expect("a change was pushed");
                 if is_visible {
                     self.inserted
-                        .push(piece.content_start + u32::from(start), length);
+                        .append_range(piece.content_start + u32::from(start), length);
                     *insert_count += length;
                 } else {
                     *delete_count += length;

@@ -3,23 +3,75 @@
 //! The format has no columns, so a line belongs to every message that wrote a character in it other
 //! than whitespace. Imported text is left out: its author is in git.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use cdg_delta::{Certainty, Role};
+use cdg_delta::{Certainty, Operation, Role};
 use cdg_graph::DeltaId;
+use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::error::Result;
-use crate::origins::{TracedSpan, is_from_git};
+use crate::origins::{OriginSources, TracedSpan, is_from_git};
 use crate::other_threads::OtherThreads;
 use crate::worktree::Worktree;
+
+/// Files share chunks, so this many are merged together.
+const MERGED_FILE_COUNT: usize = 1024;
 
 /// Inclusive ranges of line numbers, counted from 1.
 type LineRanges = Vec<(u64, u64)>;
 
 /// A message, its thread, and how text was linked to it.
 type Link = (DeltaId, Arc<str>, Certainty);
+
+/// A record can have millions of ranges, so its repeated parts are not [`Value`] trees.
+#[derive(Serialize)]
+struct Record {
+    #[serde(flatten)]
+    header: Value,
+    files: Vec<TracedFile>,
+}
+
+#[derive(Serialize)]
+struct TracedFile {
+    path: String,
+    conversations: Vec<ConversationRanges>,
+}
+
+#[derive(Serialize)]
+struct ConversationRanges {
+    #[serde(flatten)]
+    conversation: Arc<Conversation>,
+    ranges: Vec<LineRange>,
+}
+
+#[derive(Serialize)]
+struct LineRange {
+    start_line: u64,
+    end_line: u64,
+}
+
+#[derive(Serialize)]
+struct Conversation {
+    url: String,
+    contributor: Contributor,
+    related: Vec<RelatedResource>,
+    certainty: Certainty,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Contributor {
+    Ai,
+    Unknown,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum RelatedResource {
+    Prompt { url: String },
+}
 
 /// `commit` is the git commit that has the files of `version`, if there is one. `format_url`
 /// returns the link to a message of a thread.
@@ -28,45 +80,58 @@ pub fn build_agent_trace(
     version: &[DeltaId],
     commit: Option<&str>,
     format_url: &dyn Fn(&str, DeltaId) -> String,
-) -> Result<Value> {
-    let mut templates: HashMap<Link, Value> = HashMap::new();
-    let mut threads = OtherThreads::new(worktree.get_layout());
-    let mut files = Vec::new();
-    for entry in worktree.get_document().list_files(version)? {
-        if entry.blob.is_some() || entry.imported_blob.is_some() {
-            continue;
-        }
-        let mut conversations = Vec::new();
-        let text = worktree.get_document().read_file(version, &entry.path)?;
-        for (link, ranges) in
-            list_line_ranges(&text, &worktree.trace_text(version, &entry.path, 0, None)?)
-        {
-            if !templates.contains_key(&link) {
-                templates.insert(
-                    link.clone(),
-                    describe_conversation(&mut threads, &link, format_url)?,
-                );
+) -> Result<impl Serialize + use<>> {
+    let (mut traced_files, mut links) = (Vec::new(), HashMap::<DeltaId, BTreeSet<Link>>::new());
+    let mut entries = worktree.get_document().list_files(version)?;
+    entries.retain(|entry| entry.blob.is_none() && entry.imported_blob.is_none());
+    let paths = Vec::from_iter(entries.iter().map(|entry| &*entry.path));
+    let mut sources = None;
+    for paths in paths.chunks(MERGED_FILE_COUNT) {
+        let texts = worktree.get_document().read_files(version, paths)?;
+        let span_lists = OriginSources::use_finder(
+            &mut sources,
+            &worktree.capture,
+            worktree.replica.get_document(),
+            |finder| finder.trace_files(&finder.thread.clone(), version, paths, 0, None),
+        )?;
+        for ((path, text), spans) in paths.iter().zip(texts).zip(span_lists) {
+            let ranges = list_line_ranges(&text, &spans);
+            for link in ranges.keys() {
+                links.entry(link.0).or_default().insert(link.clone());
             }
-            let mut conversation = templates[&link].clone();
-            let describe = |(start, end)| json!({ "start_line": start, "end_line": end });
-            conversation["ranges"] = ranges.into_iter().map(describe).collect();
-            conversations.push(conversation);
-        }
-        if !conversations.is_empty() {
-            files.push(json!({ "path": entry.path, "conversations": conversations }));
+            traced_files.extend((!ranges.is_empty()).then_some((path, ranges)));
         }
     }
-    let mut record = json!({
+    let (mut threads, mut templates) = (OtherThreads::new(worktree.get_layout()), HashMap::new());
+    let mut messages = Vec::from_iter(links.keys().copied());
+    worktree.get_document().sort_for_reading(&mut messages);
+    for link in messages.iter().flat_map(|message| &links[message]) {
+        templates.insert(link, describe_conversation(&mut threads, link, format_url)?);
+    }
+    let files = Vec::from_iter(traced_files.into_iter().map(|(path, ranges)| {
+        let convert_range = |(start_line, end_line)| LineRange {
+            start_line,
+            end_line,
+        };
+        let conversations = ranges.into_iter().map(|(link, ranges)| ConversationRanges {
+            conversation: Arc::clone(&templates[&link]),
+            ranges: ranges.into_iter().map(convert_range).collect(),
+        });
+        TracedFile {
+            path: path.to_string(),
+            conversations: conversations.collect(),
+        }
+    }));
+    let mut header = json!({
         "version": "0.1.0",
         "id": uuid::Builder::from_random_bytes(rand::random()).into_uuid().to_string(),
         "timestamp": format!("{:.0}", jiff::Timestamp::now()),
         "tool": { "name": "cdg", "version": env!("CARGO_PKG_VERSION") },
-        "files": files,
     });
     if let Some(commit) = commit {
-        record["vcs"] = json!({ "type": "git", "revision": commit });
+        header["vcs"] = json!({ "type": "git", "revision": commit });
     }
-    Ok(record)
+    Ok(Record { header, files })
 }
 
 fn list_line_ranges(text: &str, spans: &[TracedSpan]) -> BTreeMap<Link, LineRanges> {
@@ -97,24 +162,31 @@ fn describe_conversation(
     threads: &mut OtherThreads,
     (message, thread, certainty): &Link,
     format_url: &dyn Fn(&str, DeltaId) -> String,
-) -> Result<Value> {
-    let chain = threads
-        .open_replica(thread)?
-        .map(|replica| replica.get_document().list_message_chain(*message));
-    let chain = chain.transpose()?.unwrap_or_default();
-    let contributor = match chain.first().map(|cause| cause.role) {
-        Some(Role::Tool | Role::Assistant) => "ai",
+) -> Result<Arc<Conversation>> {
+    let mut chain = Vec::new();
+    if let Some(replica) = threads.open_replica(thread)? {
+        let (document, mut next) = (replica.get_document(), Some(*message));
+        while let Some(id) = next {
+            chain.push(match document.get_run_structure(id)?.operation {
+                Operation::Message { role, .. } => (id, role),
+                _ => (id, Role::System),
+            });
+            next = document.get_message_parent(id)?;
+        }
+    }
+    let contributor = match chain.first().map(|(_, role)| role) {
+        Some(Role::Tool | Role::Assistant) => Contributor::Ai,
         // An editor, a formatter and an agent without hooks all look the same on disk.
-        _ => "unknown",
+        _ => Contributor::Unknown,
     };
-    let prompts = chain.iter().filter(|message| message.role == Role::User);
-    let related: Value = prompts
-        .map(|prompt| json!({ "type": "prompt", "url": format_url(thread, prompt.message) }))
-        .collect();
-    Ok(json!({
-        "url": format_url(thread, *message),
-        "contributor": { "type": contributor },
-        "related": related,
-        "certainty": certainty,
+    let prompts = chain.iter().filter(|(_, role)| *role == Role::User);
+    let related = prompts.map(|(prompt, _)| RelatedResource::Prompt {
+        url: format_url(thread, *prompt),
+    });
+    Ok(Arc::new(Conversation {
+        url: format_url(thread, *message),
+        contributor,
+        related: related.collect(),
+        certainty: *certainty,
     }))
 }

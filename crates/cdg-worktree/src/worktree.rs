@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use cdg_client::sync::{ServerConfig, SyncDriver, SyncReport};
-use cdg_client::{Document, Replica, Store, Transaction};
+use cdg_client::{Document, Replica, Store, TracedSpan, Transaction};
 
 use cdg_graph::{DeltaId, Frontier};
 
@@ -15,6 +16,7 @@ use crate::disk::scan::Scope;
 use crate::error::{Error, Result};
 use crate::layout::Layout;
 use crate::migration::finish_migration;
+use crate::origins::OriginSources;
 use crate::record::state::RecorderState;
 use crate::record::{
     BatchFilter, BlockedFile, BranchStatus, Cause, CheckoutReport, FileUpdate, Recorder, Timeouts,
@@ -30,6 +32,8 @@ pub struct Worktree {
     author: String,
     /// Whether the next checkout writes changes that the user has asked for, such as a merge.
     pub(crate) is_checkout_requested: bool,
+    /// The files that the last recording left out because they were being written.
+    unsettled_paths: BTreeSet<String>,
 }
 
 impl Worktree {
@@ -64,6 +68,7 @@ impl Worktree {
             replica,
             author,
             is_checkout_requested: false,
+            unsettled_paths: BTreeSet::new(),
         })
     }
 
@@ -110,11 +115,15 @@ impl Worktree {
     }
 
     fn record_deferred_files(&mut self, is_needed: impl Fn(&String) -> bool) -> Result<()> {
+        let state = self.load_state()?;
+        // The directory's base may lack the edits of a file that has a base of its own.
+        let unmerged_paths =
+            (state.path_bases.keys()).filter(|_| state.branches.is_checkout_suspended());
         if !self.get_store().is_read_only()
-            && self
-                .load_state()?
+            && state
                 .branches
                 .list_deferred_paths()
+                .chain(unmerged_paths)
                 .any(is_needed)
         {
             self.open_recorder()?.create_deferred_branch()?;
@@ -216,6 +225,19 @@ impl Worktree {
         self.record_with_timeouts(Timeouts::NONE)
     }
 
+    /// As [`Self::record_changes`], but waits up to `timeout` for the files that are being written.
+    /// Returns those that it has not recorded.
+    pub fn record_after_writes(&mut self, timeout: Duration) -> Result<&BTreeSet<String>> {
+        const RESCAN_INTERVAL: Duration = Duration::from_millis(50);
+        self.record_changes()?;
+        let deadline = Instant::now() + timeout;
+        while !self.unsettled_paths.is_empty() && Instant::now() < deadline {
+            std::thread::sleep(RESCAN_INTERVAL);
+            self.record_changes()?;
+        }
+        Ok(&self.unsettled_paths)
+    }
+
     /// As [`Self::record_changes`], but leaves a change in the spool while a tool call that may have made
     /// it is still running.
     pub fn record_settled_changes(&mut self) -> Result<Vec<String>> {
@@ -233,7 +255,10 @@ impl Worktree {
                 let head = self.replica.get_head().ok()?;
                 self.replica.get_document().find_file(&head, "").ok()
             });
-            self.capture.observe_disk(&Scope::All, |_| true)
+            self.capture.observe_disk(&Scope::All, |scan| {
+                self.unsettled_paths.clone_from(&scan.unsettled_paths);
+                true
+            })
         })?;
         let mut paths = BTreeSet::from_iter(self.open_recorder()?.drain_edits(timeouts)?);
         self.drain_other_spools()?;
@@ -307,6 +332,7 @@ impl Worktree {
                     was_blob,
                     cause: None,
                     hunks: None,
+                    typed_changes: None,
                 });
             }
         }
@@ -370,6 +396,9 @@ impl Worktree {
 
     /// Lists the files that have changes in the store that are not on disk.
     pub fn list_outdated_paths(&mut self) -> Result<Vec<String>> {
+        if self.load_state()?.branches.is_checkout_suspended() {
+            return Ok(Vec::new());
+        }
         let head = self.get_recorded_head()?;
         Ok(Vec::from_iter(
             self.open_recorder()?.list_outdated_paths(&head)?,
@@ -378,15 +407,14 @@ impl Worktree {
 
     pub fn list_conflicted_paths(&mut self) -> Result<Vec<String>> {
         let head = self.get_recorded_head()?;
-        let conflicts =
-            self.get_document()
-                .list_conflicts(&head, None, None, cdg_core::Unit::Scalar)?;
-        Ok(Vec::from_iter(BTreeSet::from_iter(
-            conflicts.iter().map(|conflict| conflict.path.to_string()),
-        )))
+        let paths = self.get_document().list_conflicted_paths(&head, |_| true)?;
+        Ok(paths.iter().map(ToString::to_string).collect())
     }
 
     pub fn list_blocked_files(&mut self) -> Result<Vec<BlockedFile>> {
+        if self.load_state()?.branches.is_checkout_suspended() {
+            return Ok(Vec::new());
+        }
         self.open_recorder()?.list_blocked_files()
     }
 
@@ -404,4 +432,22 @@ pub(crate) fn parse_thread_name(name: &str) -> Result<cdg_protocol::ThreadName> 
 pub fn start_sync_driver(store: &Store, server: &ServerConfig) -> Result<SyncDriver> {
     let thread = parse_thread_name(store.get_thread())?;
     Ok(SyncDriver::start(server.clone(), thread, store.clone())?)
+}
+
+impl Worktree {
+    /// Traces a range of a file, in Unicode scalar values. Without `length`, it runs to the end.
+    pub fn trace_text(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Vec<TracedSpan>> {
+        OriginSources::use_finder(
+            &mut None,
+            &self.capture,
+            self.replica.get_document(),
+            |finder| finder.trace_ordered_text(version, path, offset, length),
+        )
+    }
 }

@@ -3,12 +3,28 @@
 //! A blob keeps its ID when a range of it is redacted, so its extent's checksum verifies it.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, BlobRange};
+use cdg_delta::{BlobId, BlobRange, Operation, decode_manifest_part};
 
-use super::Store;
-use super::error::Result;
+use super::data_files::Payload;
+use super::error::{Result, StoreError};
+use super::redactions::RedactionTargets;
+use super::state::{Edit, State};
+use super::{Batch, Store};
+
+/// Holds the IDs of the blobs that were downloaded with redacted ranges.
+const UNVERIFIED_BLOBS_KEY: &str = "unverified_blobs";
+
+fn decode_unverified_blobs(state: &State) -> BTreeSet<BlobId> {
+    let value = state.metadata.get(UNVERIFIED_BLOBS_KEY).into_iter();
+    (value
+        .flat_map(|bytes| bytes.as_chunks().0)
+        .copied()
+        .map(BlobId))
+    .collect()
+}
 
 impl Store {
     /// Lists this store, and then its shared blob store if it has one.
@@ -67,6 +83,123 @@ impl Store {
                     .iter()
                     .any(|range| !own.named_blob_ranges.contains(range)))
         })
+    }
+
+    /// Returns the store that receives new blobs.
+    fn get_blob_store(&self) -> &Store {
+        self.shared.blob_store.as_ref().unwrap_or(self)
+    }
+
+    pub(super) fn read_unverified_blobs(&self) -> Result<BTreeSet<BlobId>> {
+        let state = self.get_blob_store().lock_state()?;
+        Ok(&decode_unverified_blobs(&state) - &state.redactions.erased_blobs)
+    }
+
+    fn update_unverified_blobs(&self, update: impl Fn(&mut BTreeSet<BlobId>)) -> Result<()> {
+        let result = self.get_blob_store().shared.log.commit(|state, _| {
+            let mut ids = decode_unverified_blobs(state);
+            update(&mut ids);
+            let value = (!ids.is_empty()).then(|| ids.iter().flat_map(|id| id.0).collect());
+            Ok(Some(vec![Edit::SetMetadata(
+                UNVERIFIED_BLOBS_KEY.into(),
+                value,
+            )]))
+        });
+        result.map(drop)
+    }
+
+    /// Notes those of the downloaded `blobs` that are new, and have redacted ranges.
+    pub(super) fn note_unverified_blobs(&self, blobs: &[(BlobId, Bytes)]) -> Result<()> {
+        let redactions = self.lock_state()?.redactions.clone();
+        for &(id, _) in blobs {
+            if redactions.blob_ranges.contains_key(&id) && !self.has_blob(id)? {
+                self.update_unverified_blobs(|ids| ids.extend([id]))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the unverified blobs whose originals are among `blobs`.
+    pub(super) fn replace_with_originals(&self, blobs: &[(BlobId, Bytes)]) -> Result<()> {
+        if blobs.is_empty() {
+            return Ok(());
+        }
+        let unverified_ids = self.read_unverified_blobs()?;
+        (blobs.iter())
+            .filter(|(id, content)| unverified_ids.contains(id) && BlobId::compute(content) == *id)
+            .try_for_each(|(id, content)| self.replace_blob(*id, content))
+    }
+
+    /// Makes the verified `content` that of the stored blob `id`.
+    pub(super) fn replace_blob(&self, id: BlobId, content: &Bytes) -> Result<()> {
+        self.finish_erasure()?;
+        let store = self.get_blob_store();
+        loop {
+            let redactions = store.lock_state()?.redactions.clone();
+            let (Some(stored), Some(content)) = (
+                store.read_blob(id)?,
+                redactions.redact_blob(id, content.clone()),
+            ) else {
+                break;
+            };
+            if stored == content {
+                break;
+            }
+            // A recent item hides a sealed one with its key, and the next seal drops that one. The
+            // repeated redaction causes this seal, and invalidates every cache of the old content.
+            store.seal()?;
+            let targets = RedactionTargets {
+                blob_ranges: Vec::from_iter(store.list_blob_ranges(id)?.pop()),
+                ..RedactionTargets::default()
+            };
+            let edits = vec![
+                Edit::AddItems(vec![(id.0, Payload::Inline(content))]),
+                Edit::Redact(None, targets),
+            ];
+            let appended = store.shared.log.commit(|state, _| {
+                let is_sealed = state.items.recent.iter().all(|(key, _)| *key != id.0);
+                let is_current = state.redactions.get_count() == redactions.get_count();
+                Ok((is_sealed && is_current).then(|| edits.clone()))
+            })?;
+            if appended.is_some() {
+                self.finish_erasure()?;
+                break;
+            }
+        }
+        self.update_unverified_blobs(|ids| ids.retain(|other| *other != id))
+    }
+
+    /// Lists the blobs that the deltas of this store need, including the files of its imports.
+    pub fn list_used_blobs(&self) -> Result<BTreeSet<BlobId>> {
+        let mut ids = BTreeSet::new();
+        for header in self.read_blob_headers()? {
+            ids.extend(header.list_blobs());
+            let is_import = matches!(header.operation, Operation::Import { .. });
+            for &part in header.list_blobs().iter().filter(|_| is_import) {
+                if let Some(bytes) = self.read_blob(part)? {
+                    let entries = decode_manifest_part(&bytes)
+                        .map_err(|error| StoreError::new_corrupt("manifest", error))?;
+                    ids.extend(entries.iter().map(|entry| entry.blob));
+                }
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Creates a blob store in `directory` with the redactions of this one, and those of `ids` that it has.
+    pub fn copy_blobs(&self, ids: &BTreeSet<BlobId>, directory: &Path) -> Result<()> {
+        let (copy, mut edits) = (Self::open(directory, "")?, self.lock_state()?.list_edits());
+        edits.retain(|edit| matches!(edit, Edit::SetRedactions(_) | Edit::SetMetadata(..)));
+        copy.shared.log.commit(|_, _| Ok(Some(edits.clone())))?;
+        for &id in ids {
+            let blobs = Vec::from_iter(self.read_blob(id)?.map(|content| (id, content)));
+            copy.commit_unsynced(Batch {
+                blobs,
+                ..Batch::default()
+            })?;
+        }
+        copy.seal()?;
+        copy.shared.log.flush_all_commits()
     }
 
     /// Returns the blob's content, or `None` when it is absent or erased.

@@ -89,6 +89,7 @@ impl Store {
         }
         batch.blobs.sort_unstable_by_key(|(id, _)| id.0);
         batch.blobs.dedup_by_key(|(id, _)| *id);
+        self.replace_with_originals(&batch.blobs)?;
         let outlines: Result<_, _> = batch.chunks.drain(..).map(ChunkOutline::decode).collect();
         let outlines = outlines.map_err(StoreError::InvalidChunk)?;
         if let (Some(blob_store), false) = (&self.shared.blob_store, batch.blobs.is_empty()) {
@@ -187,10 +188,13 @@ impl<'a> PreparedBatch<'a> {
             .filter(|payload| matches!(payload, Payload::Inline(_)))
             .collect();
         let byte_count: usize = payloads.iter().map(|payload| payload.get_length()).sum();
+        let count_redactions = || Ok(store.shared.log.lock_state()?.redactions.get_count());
         let mut writer = store
             .shared
             .files
-            .create_writer(&store.shared.log, plan.redactions.get_count());
+            .create_writer(plan.redactions.get_count(), count_redactions);
+        // Few transcripts are ever read, and files parts are merged at once.
+        writer.is_uncached = !self.batch.transcripts.is_empty();
         for payload in payloads {
             if byte_count >= store.shared.tuning.min_data_file_bytes {
                 writer.move_payload(payload)?;
@@ -244,7 +248,8 @@ impl<'a> PreparedBatch<'a> {
         if !lengths.is_empty() {
             edits.push(Edit::Acknowledge(lengths));
         }
-        edits.extend(state.users.list_upload_edits(&batch.uploads));
+        let user_ranges = state.users.list_changed_ranges(&batch.uploads);
+        edits.extend(user_ranges.map(|(users, ranges)| Edit::SetUsers(users, ranges)));
         let is_unchanged = |(key, value): &(String, Option<Vec<u8>>)| {
             state.metadata.get(key).map(|stored| &stored[..]) == value.as_deref()
         };

@@ -16,6 +16,9 @@ use super::outline::ChunkOutline;
 use super::{Batch, LeaseKind, Store, StoreError, Upload};
 
 pub(super) const STATE_KEY: &str = "sync/state";
+/// In a repository's blob store: the state of its threads that have never synced. It names the
+/// repository's cluster, so that they refuse any other.
+const INITIAL_STATE_KEY: &str = "sync/initial_state";
 
 pub(super) const PARTIAL_DOWNLOAD_FILE: &str = "partial-download";
 
@@ -31,6 +34,20 @@ impl From<StoreError> for client::StoreError {
 }
 
 impl Store {
+    /// Reads the headers of the runs that name a blob.
+    pub(super) fn read_blob_headers(&self) -> super::error::Result<Vec<RunHeader>> {
+        self.shared.log.retry_read(|| {
+            let (entries, mut headers) = (self.lock_state()?.chunks.clone(), Vec::new());
+            for entry in entries {
+                let summary = RunSummary::from_chunk(&entry.read_chunk(&self.shared.files, false)?)
+                    .map_err(|error| report_corrupt_chunk(&entry, error))?;
+                headers.extend(summary.blob_headers);
+                headers.extend(summary.redactions.into_iter().map(|run| run.header));
+            }
+            Ok(headers)
+        })
+    }
+
     /// Commits `batch` together with the sync state as `update` changes it, and returns the number
     /// of new deltas. Starts again when another process changes the state in between.
     fn commit_with_state(
@@ -46,9 +63,26 @@ impl Store {
             batch.swap_metadata(STATE_KEY, stored, state.to_bytes());
             match batch.commit(None) {
                 Err(StoreError::MetadataChanged(_)) => {}
-                result => return Ok(result?.new_delta_count),
+                result => {
+                    let new_delta_count = result?.new_delta_count;
+                    self.update_initial_state(&state)?;
+                    return Ok(new_delta_count);
+                }
             }
         }
+    }
+
+    fn update_initial_state(&self, state: &SyncState) -> Result<()> {
+        if let Some(blob_store) = &self.shared.blob_store
+            && let Some(bytes) = state.create_initial_state().map(|state| state.to_bytes())
+            && blob_store.get_metadata(INITIAL_STATE_KEY)?.as_deref() != Some(&bytes)
+        {
+            blob_store.commit_unsynced(Batch {
+                metadata: vec![(INITIAL_STATE_KEY.into(), Some(bytes))],
+                ..Batch::default()
+            })?;
+        }
+        Ok(())
     }
 }
 
@@ -59,7 +93,11 @@ fn decode_state(bytes: Option<&[u8]>) -> Result<SyncState> {
 
 impl ReplicaStore for Store {
     fn get_sync_state(&mut self) -> Result<SyncState> {
-        decode_state(self.get_metadata(STATE_KEY)?.as_deref())
+        let stored = match (self.get_metadata(STATE_KEY)?, &self.shared.blob_store) {
+            (None, Some(blob_store)) => blob_store.get_metadata(INITIAL_STATE_KEY)?,
+            (stored, _) => stored,
+        };
+        decode_state(stored.as_deref())
     }
 
     fn list_unacknowledged(&mut self) -> Result<Vec<DeltaRange>> {
@@ -171,16 +209,7 @@ impl ReplicaStore for Store {
     }
 
     fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>> {
-        Ok(self.shared.log.retry_read(|| {
-            let (entries, mut headers) = (self.lock_state()?.chunks.clone(), Vec::new());
-            for entry in entries {
-                let summary = RunSummary::from_chunk(&entry.read_chunk(&self.shared.files, false)?)
-                    .map_err(|error| report_corrupt_chunk(&entry, error))?;
-                headers.extend(summary.blob_headers);
-                headers.extend(summary.redactions.into_iter().map(|run| run.header));
-            }
-            Ok(headers)
-        })?)
+        Ok(self.read_blob_headers()?)
     }
 
     fn replace_partial_download(&mut self, bytes: Option<&[u8]>) {
@@ -232,7 +261,16 @@ impl ReplicaStore for Store {
                 None => batch.redacted_blobs.push(id),
             }
         }
+        self.note_unverified_blobs(&batch.blobs)?;
         self.commit_unsynced(batch)?;
         Ok(())
+    }
+
+    fn list_unverified_blobs(&mut self) -> Result<Vec<BlobId>> {
+        Ok(Vec::from_iter(self.read_unverified_blobs()?))
+    }
+
+    fn replace_unverified_blob(&mut self, id: BlobId, content: Bytes) -> Result<()> {
+        Ok(self.replace_blob(id, &content)?)
     }
 }

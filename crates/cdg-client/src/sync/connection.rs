@@ -11,11 +11,10 @@ use cdg_protocol::client::LinkStatus;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
-use super::SyncError;
 use super::endpoint::{Endpoint, Route};
 use super::layers::{LayerStack, create_closed_error};
-use super::network::SocketEvent;
 use super::resolver::{CONNECTION_ATTEMPT_DELAY, Resolution, prefer_address};
+use super::{Cause, SyncError};
 
 /// The kernel takes no more data while it holds this much that it has not sent, so a live edit does
 /// not wait behind a whole socket buffer.
@@ -38,7 +37,8 @@ pub(super) struct Connection {
     unresolved_count: usize,
     candidates: VecDeque<(Route, SocketAddr)>,
     attempts: Vec<Attempt>,
-    next_attempt_time: Instant,
+    /// For each route.
+    next_attempt_times: [Instant; 2],
     has_reported_connection: bool,
     /// Whether the server has closed the connection, so that input is read up to its end.
     pub is_read_closed: bool,
@@ -53,7 +53,7 @@ impl Connection {
             endpoint,
             candidates: VecDeque::new(),
             attempts: Vec::new(),
-            next_attempt_time: Instant::now(),
+            next_attempt_times: [Instant::now(); 2],
             has_reported_connection: false,
             is_read_closed: false,
             payload: Vec::new(),
@@ -72,11 +72,24 @@ impl Connection {
         }
     }
 
-    /// Returns when another attempt is due. None starts while one is in its handshakes, because a
-    /// slow handshake is a sign of an overloaded node.
     pub fn get_attempt_time(&self) -> Option<Instant> {
-        let is_connected = self.attempts.iter().any(|attempt| attempt.is_connected);
-        (!is_connected && !self.candidates.is_empty()).then_some(self.next_attempt_time)
+        self.find_next_candidate().map(|(time, _)| time)
+    }
+
+    /// Returns when another attempt is due, and the index of its candidate. The routes do not wait for
+    /// each other. Within a route, no attempt starts while one is in its handshakes, because a slow
+    /// handshake is a sign of an overloaded node.
+    fn find_next_candidate(&self) -> Option<(Instant, usize)> {
+        let is_blocked = |route| {
+            self.attempts.iter().any(|attempt| {
+                attempt.layers.is_ready() || (attempt.is_connected && attempt.route == route)
+            })
+        };
+        let candidates = self.candidates.iter().enumerate();
+        candidates
+            .filter(|(_, (route, _))| !is_blocked(*route))
+            .map(|(index, &(route, _))| (self.next_attempt_times[route as usize], index))
+            .min()
     }
 
     pub fn send_bytes(&mut self, bytes: &[u8]) {
@@ -123,10 +136,11 @@ impl Connection {
                 continue;
             };
             self.errors.push(error);
-            if self.attempts.remove(index).layers.is_ready() {
+            let attempt = self.attempts.remove(index);
+            if attempt.layers.is_ready() {
                 return Err(self.create_error());
             }
-            self.next_attempt_time = Instant::now();
+            self.next_attempt_times[attempt.route as usize] = Instant::now();
         }
         self.start_due_attempt(registry, token);
         if self.attempts.is_empty() && self.unresolved_count == 0 {
@@ -136,8 +150,9 @@ impl Connection {
     }
 
     fn start_due_attempt(&mut self, registry: &Registry, token: Token) {
-        while (self.get_attempt_time()).is_some_and(|time| time <= Instant::now())
-            && let Some((route, address)) = self.candidates.pop_front()
+        while let Some((time, index)) = self.find_next_candidate()
+            && time <= Instant::now()
+            && let Some((route, address)) = self.candidates.remove(index)
         {
             let attempt = TcpStream::connect(address).and_then(|mut stream| {
                 registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
@@ -153,7 +168,8 @@ impl Connection {
             match attempt {
                 Ok(attempt) => {
                     self.attempts.push(attempt);
-                    self.next_attempt_time = Instant::now() + CONNECTION_ATTEMPT_DELAY;
+                    self.next_attempt_times[route as usize] =
+                        Instant::now() + CONNECTION_ATTEMPT_DELAY;
                 }
                 Err(error) => self.errors.push(error),
             }
@@ -161,19 +177,26 @@ impl Connection {
     }
 
     fn create_error(&self) -> SyncError {
-        let address = &self.endpoint.address;
+        let address = self.endpoint.address.clone();
         let mut causes = self.errors.iter().filter_map(io::Error::get_ref);
         if let Some(rustls::Error::InvalidCertificate(cause)) =
             causes.find_map(|cause| cause.downcast_ref())
         {
-            return SyncError::Unauthorized(format!(
-                "the certificate of {address} is not trusted ({cause}): check CDG_TOKEN and CDG_CA_FILE"
-            ));
+            let reason = cause.to_string();
+            return SyncError::Unauthorized(Cause::UntrustedCertificate { address, reason });
         }
-        let mut messages = Vec::from_iter(self.errors.iter().map(io::Error::to_string));
-        messages.dedup();
-        let messages = messages.join("; ");
-        SyncError::Unavailable(format!("connection to {address} failed: {messages}"))
+        let mut reasons = Vec::from_iter(self.errors.iter().map(describe_error));
+        reasons.dedup();
+        SyncError::Unavailable(Cause::Connection { address, reasons })
+    }
+}
+
+fn describe_error(error: &io::Error) -> String {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidMessage(rustls::InvalidMessage::InvalidContentType)) => {
+            "the server does not use TLS; check CDG_SERVER, CDG_TOKEN and CDG_CA_FILE".to_owned()
+        }
+        _ => error.to_string(),
     }
 }
 
@@ -238,11 +261,28 @@ fn ignore_would_block(result: io::Result<()>) -> io::Result<()> {
 }
 
 #[cfg(target_os = "linux")]
+impl Drop for Attempt {
+    /// Resets a connection that is in retransmission backoff. A FIN would wait behind its data, and
+    /// the node would hold the connection for up to two more minutes.
+    fn drop(&mut self) {
+        if self.is_connected && read_tcp_info(&self.stream).tcpi_retransmits > 2 {
+            let _ = socket2::SockRef::from(&self.stream).set_linger(Some(Default::default()));
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
 fn read_round_trip_ms(stream: &TcpStream) -> u64 {
+    let info = read_tcp_info(stream);
+    (u64::from(info.tcpi_rtt) + 4 * u64::from(info.tcpi_rttvar)) / 1000
+}
+
+#[cfg(target_os = "linux")]
+fn read_tcp_info(stream: &TcpStream) -> libc::tcp_info {
     let descriptor = std::os::fd::AsRawFd::as_raw_fd(stream);
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: all zeros is a valid `tcp_info`, and the kernel writes at most `length` bytes of it.
-    let info = unsafe {
+    unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
         libc::getsockopt(
             descriptor,
@@ -252,11 +292,17 @@ fn read_round_trip_ms(stream: &TcpStream) -> u64 {
             &mut length,
         );
         info
-    };
-    (u64::from(info.tcpi_rtt) + 4 * u64::from(info.tcpi_rttvar)) / 1000
+    }
 }
 
 #[cfg(not(target_os = "linux"))]
 fn read_round_trip_ms(_: &TcpStream) -> u64 {
     0
+}
+
+pub enum SocketEvent<'a> {
+    /// TCP has connected. The handshakes may still be running.
+    Connected,
+    Received(&'a [u8]),
+    Closed(SyncError),
 }

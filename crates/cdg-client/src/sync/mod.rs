@@ -11,9 +11,10 @@ mod requests;
 pub mod resolver;
 mod tls;
 
-pub use cdg_protocol::client::{SyncError, SyncReport, SyncStatus, SyncTimeout, Until};
+pub use cdg_protocol::client::{Cause, SyncError, SyncReport, SyncStatus, SyncTimeout, Until};
 pub use cdg_protocol::wire::StateHashReport;
 pub use config::ServerConfig;
+pub use connection::SocketEvent;
 pub use driver::SyncDriver;
-pub use network::{Network, SocketEvent};
+pub use network::Network;
 pub use requests::RequestClient;

@@ -10,21 +10,14 @@ use cdg_protocol::client::{LinkStatus, SocketId};
 use mio::{Events, Poll, Token, Waker};
 use rustc_hash::FxHashMap;
 
-use super::connection::Connection;
+use super::connection::{Connection, SocketEvent};
 use super::endpoint::{Endpoint, Route};
 use super::resolver::{Resolution, resolve_name};
 use super::tls::TlsConfigs;
-use super::{ServerConfig, SyncError};
+use super::{Cause, ServerConfig, SyncError};
 
 const READ_BUFFER_BYTES: usize = 128 << 10;
 const WAKER_TOKEN: Token = Token(usize::MAX);
-
-pub enum SocketEvent<'a> {
-    /// TCP has connected. The handshakes may still be running.
-    Connected,
-    Received(&'a [u8]),
-    Closed(SyncError),
-}
 
 type ResolvedRoute = (SocketId, Route, Resolution);
 
@@ -44,8 +37,9 @@ pub struct Network {
 
 impl Network {
     pub fn new(config: ServerConfig) -> Result<Self, SyncError> {
-        let convert_error =
-            |error| SyncError::Unavailable(format!("cannot create the network poller: {error}"));
+        let convert_error = |error| {
+            SyncError::Unavailable(Cause::from_setup_error("create the network poller", error))
+        };
         let poll = Poll::new().map_err(convert_error)?;
         Ok(Self {
             config,
@@ -156,5 +150,32 @@ impl Network {
             sockets.extend(self.attempt_timers.pop_first().map(|(_, socket)| socket));
         }
         sockets
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn silent_route_does_not_delay_the_other() {
+        // A client never proxies 127.0.0.1.
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.2:0").unwrap());
+        let [node, proxy] = listeners
+            .each_ref()
+            .map(|listener| listener.local_addr().unwrap().to_string());
+        let mut config = ServerConfig::new(&node, "secret.pin");
+        config.proxy = Some(format!("http://{proxy}"));
+        let mut network = Network::new(config).unwrap();
+        network.connect(1, &node).unwrap();
+        let acceptor =
+            std::thread::spawn(move || listeners.map(|listener| listener.accept().unwrap()));
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !acceptor.is_finished() {
+            assert!(Instant::now() < deadline, "only one route was dialed");
+            network.poll_events(Some(Duration::from_millis(10)), |_, _| {});
+        }
     }
 }

@@ -3,11 +3,13 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use cdg_delta::BlobId;
 use cdg_protocol::ThreadName;
-use cdg_protocol::client::{ClientOutput, RequestChannel};
+use cdg_protocol::client::{ClientOutput, RequestChannel, download_blob};
 use cdg_protocol::wire::{Request, Response, ThreadSummary};
 
-use super::network::{Network, SocketEvent};
+use super::connection::SocketEvent;
+use super::network::Network;
 use super::{ServerConfig, SyncError};
 
 /// Each request waits when asked to and tries the other servers, until nothing has arrived for the
@@ -34,12 +36,25 @@ impl RequestClient {
     }
 
     pub fn send_admin(&mut self, payload: Bytes) -> Result<Bytes, SyncError> {
-        match self.send_request(&Request::Admin(payload))? {
+        Ok(self.send_admin_batch([payload])?.remove(0))
+    }
+
+    /// Pipelines independent administrative requests, and returns their responses in the same order.
+    pub fn send_admin_batch(
+        &mut self,
+        payloads: impl IntoIterator<Item = Bytes>,
+    ) -> Result<Vec<Bytes>, SyncError> {
+        let requests = Vec::from_iter(payloads.into_iter().map(Request::Admin));
+        let get_payload = |response| match response {
             Response::Admin(payload) => Ok(payload),
             _ => Err(SyncError::from_protocol_violation(
                 "expected an administrative response",
             )),
-        }
+        };
+        self.send_requests(&requests)?
+            .into_iter()
+            .map(get_payload)
+            .collect()
     }
 
     /// Lists the first `limit` readable threads whose names start with `prefix`, sorted by name.
@@ -124,7 +139,7 @@ impl RequestClient {
         Ok(summaries.collect())
     }
 
-    fn get_shard_count(&mut self) -> Result<u32, SyncError> {
+    pub fn get_shard_count(&mut self) -> Result<u32, SyncError> {
         let request = Request::ListThreads {
             shard: 0,
             prefix: String::new(),
@@ -155,6 +170,11 @@ impl RequestClient {
             .map(drop)
     }
 
+    /// Returns the content of the blob `id`, or `None` if it is erased.
+    pub fn download_blob(&mut self, project: &str, id: BlobId) -> Result<Option<Bytes>, SyncError> {
+        download_blob(project, id, |request| self.send_request(request))
+    }
+
     pub fn delete_thread(&mut self, thread: &ThreadName) -> Result<(), SyncError> {
         self.send_request(&Request::DeleteThread {
             thread: thread.clone(),
@@ -167,12 +187,14 @@ impl RequestClient {
     }
 
     /// Pipelines independent requests, and returns their responses in the same order.
-    fn send_requests(&mut self, requests: &[Request]) -> Result<Vec<Response>, SyncError> {
+    pub fn send_requests(&mut self, requests: &[Request]) -> Result<Vec<Response>, SyncError> {
         self.channel
             .start_batch(self.epoch.elapsed().as_millis() as u64, requests);
         // The connection may have closed since the last request.
         self.receive_events(Duration::ZERO);
         loop {
+            self.channel
+                .update_link(|socket| self.network.get_link_status(socket));
             let result = self
                 .channel
                 .advance(self.epoch.elapsed().as_millis() as u64);

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use cdg_protocol::wire::negotiation::PROTOCOL_NAME;
+use cdg_protocol::wire::negotiation::{CLUSTER_HASH_REQUEST, PROTOCOL_NAME};
 use cdg_protocol::{compute_certificate_pin, split_token};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
@@ -16,7 +16,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
 };
 
-use super::{ServerConfig, SyncError};
+use super::{Cause, ServerConfig, SyncError};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Verification {
@@ -46,14 +46,14 @@ impl TlsConfigs {
         let mut tls_config = build_tls_config(config, verification)?;
         tls_config.alpn_protocols = match verification {
             Verification::Ingress => vec!["http/1.1".into()],
-            _ => vec![PROTOCOL_NAME.into()],
+            _ => vec![PROTOCOL_NAME.into(), CLUSTER_HASH_REQUEST.into()],
         };
         Ok(cached.insert(tls_config.into()).clone())
     }
 }
 
 fn convert_setup_error(error: rustls::Error) -> SyncError {
-    SyncError::Invalid(format!("cannot configure TLS: {error}"))
+    SyncError::Invalid(Cause::from_setup_error("configure TLS", error))
 }
 
 fn build_tls_config(
@@ -97,10 +97,10 @@ fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, SyncEr
     CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
         .map_err(|error| {
-            SyncError::Invalid(format!(
-                "cannot read certificates from {}: {error}",
-                path.display()
-            ))
+            SyncError::Invalid(Cause::UnreadableCertificates {
+                path: path.to_owned(),
+                reason: error.to_string(),
+            })
         })
 }
 

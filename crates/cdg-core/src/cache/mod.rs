@@ -1,21 +1,28 @@
 //! Data that is derived from the source on demand and kept under a memory budget.
 
+mod causes;
 mod chunks;
+mod external_id_lookup;
 mod external_ids;
 mod history_limit;
+mod index_pages;
 mod loader;
 mod lru;
 mod replay;
 mod snapshots;
+mod weave_cache;
 mod weaves;
 
 use rayon::prelude::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
 
+pub(crate) use self::causes::CauseTable;
+pub use self::causes::OriginSpan;
 pub(crate) use self::chunks::ChunkPart;
 pub(crate) use self::external_ids::ExternalIds;
+pub(crate) use self::index_pages::{IndexPages, PageBlocks};
 pub(crate) use self::loader::Loader;
-pub(crate) use self::weaves::WeaveCache;
 use crate::Options;
+pub(crate) use weave_cache::WeaveCache;
 
 /// The shares of [`Options::memory_budget_bytes`]. The rest is for the merge that is in progress.
 impl Options {
@@ -23,9 +30,14 @@ impl Options {
         self.memory_budget_bytes / 20
     }
 
+    /// Returns the budget of the index's old parts that are not compressed.
+    pub(crate) fn get_index_budget(self) -> usize {
+        self.memory_budget_bytes / 20
+    }
+
     /// Returns the budget of merged files between reads.
     fn get_weave_budget(self) -> usize {
-        self.memory_budget_bytes / 4
+        self.memory_budget_bytes / 5
     }
 
     /// Returns the budget of files while runs wait for their merge, including those runs.

@@ -8,9 +8,9 @@ use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId};
 use rustc_hash::FxHashMap;
 
-use super::weaves::CachedWeave;
+use super::weave_cache::CachedWeave;
 use crate::index::{Index, RunKind, RunNumber};
-use crate::{Document, Result, Source};
+use crate::{Document, MAIN_BRANCH, Result, Source};
 
 /// Replaying this much inserted text costs about as much as replaying one more delta.
 const BYTES_PER_REPLAY_UNIT: usize = 256;
@@ -22,6 +22,8 @@ const RUN_COST: u64 = 64;
 const STEP_COST: u64 = 100_000;
 /// Less is merged quickly enough when it is read.
 const MIN_STEP_COST: u64 = 2000;
+/// A replay of this many files leaves little in a chunk that a later read needs.
+const MIN_STREAMED_FILE_COUNT: usize = 64;
 /// The size of a queued run without its edits and its text.
 const RUN_OVERHEAD_BYTES: usize = 128;
 
@@ -99,6 +101,7 @@ impl CachedWeave {
         };
         self.has_unknown_deltas =
             self.has_unknown_deltas && !self.weave.is_within_graph(&index.graph);
+        self.merge_count += u64::from(!missing.is_empty());
         runs.extend(missing.into_iter().rev());
     }
 }
@@ -170,6 +173,9 @@ impl<S: Source> Document<S> {
                     free_bytes += cached.unspilled_bytes;
                     self.spill_weave(cached)?;
                 }
+                if weaves.len() >= MIN_STREAMED_FILE_COUNT {
+                    self.loader.evict_chunks(options.get_chunk_budget() / 4);
+                }
                 if free_bytes == 0 {
                     free_bytes = self.spill_largest_weaves(weaves)?;
                 }
@@ -220,7 +226,14 @@ impl<S: Source> Document<S> {
             return Ok(false);
         }
         if cost < MIN_STEP_COST.min(self.options.snapshot_interval.max(1)) {
-            return Ok(self.resolve_next_file());
+            let has_resolved = self.resolve_next_file();
+            if has_resolved && self.resolvable_files.is_empty() {
+                // A manifest may not have arrived yet.
+                self.get_head(MAIN_BRANCH)
+                    .and_then(|head| self.check_out(&head))
+                    .ok();
+            }
+            return Ok(has_resolved);
         }
         self.next_unprepared_run = end;
         // The base text may not have arrived yet. The read that needs the file reports any error.
@@ -234,7 +247,9 @@ impl<S: Source> Document<S> {
             .flat_map(|(cached, index)| cached.list_missing_runs(&self.index, index));
         let runs = runs.filter(|run| run.run < end).collect();
         self.queue_runs(&mut weaves, runs)?;
+        self.loader.evict_chunks(0);
         for mut cached in weaves {
+            cached.merge_count = 0;
             self.resolvable_files
                 .extend(cached.weave.prepare_merge().then_some(cached.file));
             self.insert_weave(cached);

@@ -9,8 +9,8 @@ use cdg_graph::{Clock, DeltaId};
 use cdg_text::Weave;
 
 use super::history_limit::skip_oversized_files;
-use super::lru::LruMap;
 use super::map_items;
+use super::weave_cache::{CachedWeave, WeaveCache};
 use crate::index::{FileRecord, Index};
 use crate::tree::{BaseText, FileState};
 use crate::unit::OffsetCache;
@@ -19,32 +19,9 @@ use crate::{Document, Error, Result, Source};
 /// Smaller weaves take less time to merge and read than waking other threads does.
 const MIN_PARALLEL_BYTES: usize = 256 << 10;
 
-pub(crate) type WeaveCache = LruMap<FileId, Box<CachedWeave>>;
-
-pub(crate) struct CachedWeave {
-    pub file: FileId,
-    pub base: Option<BaseText>,
-    pub weave: Weave,
-    offsets: OffsetCache,
-    /// Whether the weave's snapshot had deltas that the graph lacked.
-    pub has_unknown_deltas: bool,
-    /// The number of reads since the weave last had all runs.
-    pub deferral_count: u32,
-    /// The last version read. The weave has all of its runs.
-    pub last_clock: Clock,
-    /// The work, in deltas, of rebuilding the weave from the stored snapshot.
-    pub replay_cost: u64,
-    /// The decoded size of the runs that were added since the weave was loaded or spilled.
-    pub unspilled_bytes: usize,
-    /// The weave's size at that time, which another spill would not free.
-    pub loaded_bytes: usize,
-}
-
-impl CachedWeave {
-    pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.weave.get_memory_bytes()
-    }
-}
+/// About the size of a small file after its replay.
+const MIN_LOADED_BYTES: usize = 12 << 10;
+const MAX_UNMEASURED_PAGE_COUNT: usize = 512;
 
 impl<S: Source> Document<S> {
     /// Calls `read` with the weave of one file, which is complete for the versions `clocks`. If
@@ -121,22 +98,29 @@ impl<S: Source> Document<S> {
     }
 
     /// Calls `visit` with groups of weaves that are complete for `clocks`, each after its index in
-    /// `states`, until it returns false. Returns whether it never did. The largest files come last, so
-    /// that they stay cached. Files whose snapshots turn out to be damaged may be omitted.
+    /// `states`, until it returns false. Returns whether it never did. The largest merges come first,
+    /// so that the others reuse their memory, and the largest other files last, so that they stay cached.
+    /// Files whose snapshots turn out to be damaged may be omitted.
     pub(super) fn visit_weave_groups(
         &mut self,
         states: &[FileState],
         clocks: &[Clock],
         mut visit: impl FnMut(&mut Self, Vec<(usize, Box<CachedWeave>)>) -> Result<bool>,
     ) -> Result<bool> {
+        // Files that were first edited at about the same time share their chunks.
+        let mut order = Vec::from_iter(0..states.len());
+        order.sort_by_cached_key(|&index| {
+            let record = self.index.files.find_record(states[index].entry.file)?;
+            record.splice_runs.get(0).copied()
+        });
         let mut end = 0;
         while end < states.len() {
             let (start, mut weaves, mut loaded_bytes) = (end, Vec::new(), 0);
             while end < states.len() && loaded_bytes <= self.options.get_weave_budget() {
                 let cached_bytes = self.weaves.get_byte_count();
-                let cached = self.take_weave(&states[end])?;
+                let cached = self.take_weave(&states[order[end]])?;
                 if cached_bytes == self.weaves.get_byte_count() {
-                    loaded_bytes += cached.get_memory_bytes();
+                    loaded_bytes += cached.get_memory_bytes().max(MIN_LOADED_BYTES);
                 }
                 weaves.push(cached);
                 end += 1;
@@ -145,8 +129,15 @@ impl<S: Source> Document<S> {
                 Err(Error::DamagedSnapshot(_)) => continue,
                 result => result?,
             }
-            let mut weaves = Vec::from_iter((start..).zip(weaves));
-            weaves.sort_by_cached_key(|(_, cached)| std::cmp::Reverse(cached.get_memory_bytes()));
+            let mut weaves = Vec::from_iter(order[start..].iter().copied().zip(weaves));
+            weaves.sort_by_cached_key(|(_, cached)| {
+                let sign = if cached.weave.has_unmerged_runs() {
+                    1
+                } else {
+                    -1
+                };
+                sign * cached.get_memory_bytes() as isize
+            });
             let max_bytes = self.get_group_bytes();
             while !weaves.is_empty() {
                 let mut byte_count = 0;
@@ -205,6 +196,7 @@ impl<S: Source> Document<S> {
             weave,
             offsets: OffsetCache::default(),
             deferral_count: 0,
+            merge_count: 0,
             last_clock: Clock::default(),
             replay_cost: 0,
             unspilled_bytes: 0,
@@ -232,7 +224,13 @@ impl<S: Source> Document<S> {
 
     pub(super) fn insert_weave(&mut self, cached: Box<CachedWeave>) {
         let byte_count = cached.get_memory_bytes();
-        self.weaves.insert(cached.file, cached, byte_count);
+        let is_pending = cached.weave.has_unmerged_runs()
+            || (!cached.is_live() && cached.needs_snapshot(self.options));
+        let weaves = match is_pending {
+            true => &mut self.weaves.pending,
+            false => &mut self.weaves.others,
+        };
+        weaves.insert(cached.file, cached, byte_count);
     }
 
     /// Caches `weaves`, and evicts the files that exceed the budget. Files that wait for their merge or
@@ -240,19 +238,29 @@ impl<S: Source> Document<S> {
     pub(super) fn cache_weaves(&mut self, weaves: impl IntoIterator<Item = Box<CachedWeave>>) {
         let options = self.options;
         for mut cached in weaves {
-            if cached.get_memory_bytes() > cached.loaded_bytes + options.get_replay_budget() / 2
+            let budget = match cached.is_live() {
+                true => options.get_weave_budget(),
+                false => options.get_replay_budget(),
+            };
+            if cached.get_memory_bytes() > cached.loaded_bytes + budget / 2
                 && self.spill_weave(&mut cached).is_err()
             {
                 continue;
             }
             self.insert_weave(cached);
         }
-        let mut evicted = self.weaves.evict_to(|cached| {
-            match cached.weave.has_unmerged_runs() || cached.needs_snapshot(options) {
-                true => options.get_replay_budget(),
-                false => options.get_weave_budget(),
-            }
-        });
+        // The reads of several files share pages, so they get a larger budget than ingestion.
+        if self.index_pages.lock_blocks().read_count > MAX_UNMEASURED_PAGE_COUNT {
+            self.index_pages.lock_blocks().read_count = 0;
+            self.index_bytes = self.index.limit_memory(options.get_replay_budget() / 2);
+        }
+        let WeaveCache { others, pending } = &mut self.weaves;
+        let (max_bytes, used_bytes) = (
+            options.get_weave_budget(),
+            self.index_bytes + pending.get_byte_count(),
+        );
+        let mut evicted = others.evict_to(max_bytes.saturating_sub(used_bytes).max(max_bytes / 4));
+        evicted.extend(pending.evict_to(options.get_replay_budget()));
         evicted.retain(|cached| cached.needs_snapshot(options));
         // A lost snapshot only costs a replay, so a full disk must not fail the read that evicts.
         self.save_weaves(&mut evicted).ok();

@@ -3,22 +3,23 @@
 mod branches;
 mod files;
 mod ingestion;
-mod paged_vec;
 mod register;
 mod runs;
+mod sequence_list;
 mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use cdg_delta::{Attribution, BlobId, BlobRange, Certainty, FileId, GitRecord, TextRange};
-use cdg_graph::{Clock, DeltaId, Graph, GraphError};
+use cdg_graph::{Clock, DeltaId, Graph, GraphError, PagedBytes, PagedList};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use self::branches::Branches;
+pub(crate) use self::files::FileRecord;
 use self::files::FileTable;
-pub(crate) use self::files::{FileNumber, FileRecord};
 pub(crate) use self::register::Register;
 use self::runs::RunTable;
 pub(crate) use self::runs::{RunEntry, RunKind, RunNumber, RunRecord};
@@ -76,8 +77,37 @@ pub(crate) struct Index {
 }
 
 impl Index {
+    /// Compresses the old parts of the index if they exceed `max_bytes`. Returns their size after that.
+    pub fn limit_memory(&mut self, max_bytes: usize) -> usize {
+        let mut total = PagedBytes::default();
+        self.visit_paged_lists(|list| {
+            let bytes = list.get_memory_bytes();
+            total.compressed += bytes.compressed;
+            total.compressible += bytes.compressible;
+        });
+        if total.compressible <= max_bytes {
+            return total.compressed + total.compressible;
+        }
+        self.visit_paged_lists(|list| list.compress());
+        self.limit_memory(max_bytes)
+    }
+
+    pub fn visit_paged_lists(&mut self, mut visit: impl FnMut(&mut dyn PagedList)) {
+        self.graph.visit_paged_lists(&mut visit);
+        self.runs.visit_paged_lists(&mut visit);
+        self.files.visit_paged_lists(&mut visit);
+    }
+
     pub fn get_order_key(&self, id: DeltaId) -> OrderKey {
         (self.graph.get_depth(id).unwrap_or(u64::MAX), id)
+    }
+
+    /// Sorts `items` so that loading the delta of each decodes each chunk about once.
+    pub fn sort_by_chunk<T>(&self, items: &mut [T], get_id: impl Fn(&T) -> DeltaId) {
+        items.sort_by_cached_key(|item| {
+            let id = get_id(item);
+            (self.graph.get_actor_number(id.actor), id.sequence)
+        });
     }
 
     pub fn check_delta(&self, id: DeltaId) -> Result<()> {
@@ -144,10 +174,9 @@ impl Index {
 
     /// Lists the files in which `message` caused splices. A file may repeat.
     pub fn list_edited_files(&self, message: DeltaId) -> impl Iterator<Item = FileId> {
-        let records = self.runs.list_records(RunNumber::default());
-        records
-            .filter(move |(_, run)| run.message == message && run.kind == RunKind::Splices)
-            .filter_map(|(_, run)| Some(self.files[run.file?].id))
+        (self.runs.list_dependent_records(&[message], false))
+            .filter(move |run| run.message == message && run.kind == RunKind::Splices)
+            .filter_map(|run| Some(self.files[run.file?].id))
     }
 
     /// Returns the last delta of `run` that the version `clock` contains.
@@ -161,7 +190,11 @@ impl Index {
         file: &'a FileRecord,
         clock: Clock,
     ) -> impl Iterator<Item = DeltaId> + 'a {
-        let runs = file.register_runs.iter().chain(&file.splice_runs).rev();
+        let runs = file
+            .register_runs
+            .iter()
+            .chain(file.splice_runs.iter())
+            .rev();
         runs.filter_map(move |&run| self.get_last_included_id(&self.runs[run], clock))
     }
 
@@ -178,3 +211,9 @@ impl Index {
         files
     }
 }
+
+/// The replica-local number of a file.
+#[derive(
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
+pub(crate) struct FileNumber(NonZeroU32);

@@ -7,12 +7,15 @@
 use std::ops::{Index, Range};
 
 use cdg_delta::Certainty;
-use cdg_graph::{ActorId, DeltaId};
-use rustc_hash::FxHashMap;
+use cdg_graph::{ActorId, DeltaId, PagedList, PagedVec};
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::FileNumber;
-use super::paged_vec::PagedVec;
+use super::sequence_list::SequenceList;
+
+/// A new dependent of an actor is compared with this many of its latest ones.
+const COMPARED_DEPENDENT_COUNT: usize = 16;
 
 /// The replica-local number of a [`RunRecord`]. Ancestors have lower numbers.
 #[derive(
@@ -67,16 +70,20 @@ impl RunRecord {
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 struct ActorRuns {
     /// The sequence number of each message.
-    messages: Vec<u32>,
+    messages: SequenceList,
     /// The first sequence number of each record.
-    records: SmallVec<[(u32, RunNumber); 2]>,
+    records: PagedVec<(u32, RunNumber)>,
+    /// The other actors with a delta whose cause or parent is of this actor. They may repeat.
+    dependents: SmallVec<[ActorId; 2]>,
 }
 
 impl ActorRuns {
     /// Returns the number of messages and of records that start at or before `sequence`.
     fn count_started(&self, sequence: u32) -> (usize, usize) {
         (
-            self.messages.partition_point(|&start| start <= sequence),
+            self.messages
+                .as_slice()
+                .partition_point(|&start| start <= sequence),
             self.records
                 .partition_point(|&(start, _)| start <= sequence),
         )
@@ -98,6 +105,13 @@ pub(crate) struct RunTable {
 }
 
 impl RunTable {
+    pub(super) fn visit_paged_lists(&mut self, visit: &mut impl FnMut(&mut dyn PagedList)) {
+        visit(&mut self.records);
+        self.actors
+            .values_mut()
+            .for_each(|runs| visit(&mut runs.records));
+    }
+
     pub fn get_next_number(&self) -> RunNumber {
         RunNumber(u32::try_from(self.records.len()).expect("run count fits in 32 bits"))
     }
@@ -118,6 +132,41 @@ impl RunTable {
     pub(super) fn add_messages(&mut self, actor: ActorId, sequences: &[u32]) {
         let actor = self.actors.entry(actor).or_default();
         actor.messages.extend_from_slice(sequences);
+    }
+
+    /// Notes that `cause` is the cause or the parent of a delta of `actor`.
+    #[inline]
+    pub(super) fn add_cause(&mut self, cause: DeltaId, actor: ActorId) {
+        if cause.actor != actor {
+            let dependents = &mut self.actors.entry(cause.actor).or_default().dependents;
+            if !dependents[dependents.len().saturating_sub(COMPARED_DEPENDENT_COUNT)..]
+                .contains(&actor)
+            {
+                dependents.push(actor);
+            }
+        }
+    }
+
+    /// Lists records that include all those that `messages` caused, and with `has_descendants` also
+    /// those of the messages that they led to.
+    pub fn list_dependent_records(
+        &self,
+        messages: &[DeltaId],
+        has_descendants: bool,
+    ) -> impl Iterator<Item = &RunRecord> + use<'_> {
+        let mut actors = FxHashSet::from_iter(messages.iter().map(|message| message.actor));
+        let mut pending = Vec::from_iter(actors.iter().copied());
+        while let Some(actor) = pending.pop() {
+            for &dependent in self
+                .actors
+                .get(&actor)
+                .iter()
+                .flat_map(|runs| &runs.dependents)
+            {
+                pending.extend((actors.insert(dependent) && has_descendants).then_some(dependent));
+            }
+        }
+        (actors.into_iter()).flat_map(|actor| self.list_actor_runs(actor, 0..u32::MAX))
     }
 
     pub(super) fn find_last_record(&self, actor: ActorId) -> Option<RunNumber> {
@@ -141,7 +190,8 @@ impl RunTable {
     pub fn find_record(&self, id: DeltaId) -> Option<&RunRecord> {
         let records = &self.actors.get(&id.actor)?.records;
         let count = records.partition_point(|&(start, _)| start <= id.sequence);
-        Some(&self[records[..count].last()?.1]).filter(|run| id.sequence < run.get_end_sequence())
+        Some(&self[records[count.checked_sub(1)?].1])
+            .filter(|run| id.sequence < run.get_end_sequence())
     }
 
     /// Returns the sequence number of the first message or record of `id.actor` after `id`.
@@ -149,7 +199,7 @@ impl RunTable {
         let actor = self.actors.get(&id.actor)?;
         let (message_count, record_count) = actor.count_started(id.sequence);
         let record_start = actor.records.get(record_count).map(|(start, _)| start);
-        let starts = actor.messages.get(message_count).into_iter();
+        let starts = actor.messages.as_slice().get(message_count).into_iter();
         starts.chain(record_start).min().copied()
     }
 
@@ -158,7 +208,7 @@ impl RunTable {
         let messages = self
             .actors
             .get(&actor)
-            .map_or(&[][..], |runs| &runs.messages);
+            .map_or(&[][..], |runs| runs.messages.as_slice());
         let messages = &messages[..messages.partition_point(|&start| start < sequences.end)];
         &messages[messages.partition_point(|&start| start < sequences.start)..]
     }
@@ -175,13 +225,15 @@ impl RunTable {
         actor: ActorId,
         sequences: Range<u32>,
     ) -> impl Iterator<Item = &RunRecord> {
-        let records = self
-            .actors
-            .get(&actor)
-            .map_or(&[][..], |runs| &runs.records);
-        let count = records.partition_point(|&(start, _)| start <= sequences.start);
-        records[count.saturating_sub(1)..]
-            .iter()
+        let records = self.actors.get(&actor).map(|runs| {
+            let count = runs
+                .records
+                .partition_point(|&(start, _)| start <= sequences.start);
+            runs.records.iter_from(count.saturating_sub(1))
+        });
+        records
+            .into_iter()
+            .flatten()
             .take_while(move |&&(start, _)| start < sequences.end)
             .map(|&(_, number)| &self[number])
             .filter(move |record| sequences.start < record.get_end_sequence())

@@ -15,20 +15,22 @@ mod message_edits;
 mod redaction;
 mod state_hash;
 mod text_conflicts;
+mod timeline;
 mod transcript;
 
 pub use blame::{BlameOrigin, BlameSpan, ChangeSpan};
 pub use characters::{CharacterPosition, CharacterSpan, CharacterTrace};
 pub use comments::Comment;
 pub(crate) use conflicts::MergeCheck;
-pub use conflicts::{Conflict, ConflictKind};
+pub use conflicts::{Conflict, ConflictKind, ConflictPaths};
 pub use diff::FileDiff;
 pub use files::{FileReader, OriginSpan};
 pub use history::HistoryFilter;
 pub use message_edits::MessageEdit;
-pub use redaction::{Occurrences, Redaction, SearchGap};
+pub use redaction::{Occurrences, Redaction, SearchGap, SearchedBlobs, TextBounds};
 pub use state_hash::StateHash;
 pub use text_conflicts::{ConflictDetail, ConflictSide, MarkedText};
+pub use timeline::Timeline;
 pub use transcript::Message;
 
 /// Sorts `ranges`, and joins those that touch.

@@ -51,7 +51,7 @@ impl Index {
 
     /// Lists in transcript order the messages of `clock` after `after` that a delta outside `since`
     /// created, extended or gave a parent.
-    fn list_transcript(
+    pub(super) fn list_transcript(
         &self,
         clock: Clock,
         since: Clock,
@@ -117,7 +117,7 @@ impl Index {
     }
 
     /// Returns the parent that the latest write in `scope` gave to `message`.
-    fn find_late_parent(&self, message: DeltaId, scope: Scope) -> Option<DeltaId> {
+    pub(super) fn find_late_parent(&self, message: DeltaId, scope: Scope) -> Option<DeltaId> {
         let writes = self
             .parent_writes
             .get(&message)?
@@ -279,12 +279,7 @@ impl<S: Source> Document<S> {
         clock: Clock,
     ) -> Result<Vec<Message>> {
         let mut order = Vec::from_iter(0..ids.len());
-        order.sort_by_cached_key(|&index| {
-            (
-                self.index.graph.get_actor_number(ids[index].actor),
-                ids[index].sequence,
-            )
-        });
+        self.index.sort_by_chunk(&mut order, |&index| ids[index]);
         let (mut messages, mut are_ids_updated) = (vec![None; ids.len()], false);
         for index in order {
             let (message, external_id) = self.load_message(ids[index], Some(clock))?;

@@ -11,10 +11,9 @@ use cdg_delta::{
     Attribution, BlobId, Certainty, FileId, GitRecord, Operation, Origin, Role, Run, RunBody,
     RunHeader,
 };
-use cdg_graph::{Clock, DeltaId, Frontier};
+use cdg_graph::{ActorId, Clock, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::files::{PendingText, TreeStatus};
 use crate::query::MergeCheck;
 use crate::{Document, Error, Redaction, Result, Source, Writer};
 
@@ -286,6 +285,15 @@ impl<'a, S: Source> Transaction<'a, S> {
     /// Erases text and blobs from every version on every branch, and returns the redaction deltas.
     /// They have no parents, so they become further tips of `main`.
     pub fn redact(&mut self, redaction: Redaction) -> Result<Frontier> {
+        self.redact_with_actors(redaction, |actor| actor)
+    }
+
+    /// As [`Self::redact`], but `map_actor` changes the random actor of each delta. It must stay unique.
+    pub fn redact_with_actors(
+        &mut self,
+        redaction: Redaction,
+        map_actor: impl Fn(ActorId) -> ActorId,
+    ) -> Result<Frontier> {
         let index = &self.document.index;
         for range in &redaction.ranges {
             index.check_delta(range.delta)?;
@@ -311,7 +319,7 @@ impl<'a, S: Source> Transaction<'a, S> {
             .chain(blob_batches.map(|blobs| (&[][..], blobs, &[][..])))
             .chain(blob_range_batches.map(|ranges| (&[][..], &[][..], ranges)))
         {
-            let actor = self.writer.create_redaction_actor();
+            let actor = map_actor(self.writer.create_redaction_actor());
             let run = Run::new_redaction(
                 actor,
                 self.author.clone(),
@@ -501,4 +509,21 @@ impl<'a, S: Source> Transaction<'a, S> {
             self.push_run(marker.into(), Some(self.get_stored_cause(stage[0])));
         }
     }
+}
+
+pub(super) enum TreeStatus {
+    /// No write has needed the tree yet. Transactions with only messages never load it.
+    Unloaded,
+    Loaded,
+    /// The tree lacks the files of an import in this transaction.
+    Outdated,
+}
+
+/// The splices of this transaction on one file.
+#[derive(Default)]
+pub(super) struct PendingText {
+    pub(super) bodies: Vec<RunBody>,
+    pub(super) scalar_count: u32,
+    /// The characters in the merged history and in `bodies`, deleted ones included.
+    pub(super) character_count: u32,
 }

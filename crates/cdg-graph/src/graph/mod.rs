@@ -18,13 +18,13 @@ use self::bounds::ActorBounds;
 use crate::clock::{Clock, Prefix};
 use crate::labels::{ActorSet, Label, LabelArena};
 use crate::replay_order::GroupGraph;
-use crate::{ActorId, DeltaId, Frontier};
+use crate::{ActorId, DeltaId, Frontier, PagedList, PagedVec};
 
 const MAX_JOINED_CLOCK_COUNT: usize = 256;
-/// Up to this many groups of segments replay in arrival order, which needs no traversal.
-const MAX_UNORDERED_GROUP_COUNT: usize = 16;
-/// Scanning this many groups takes about as long as one change to a distant version.
-const MAX_SCANNED_GROUPS_PER_ITEM: usize = 2048;
+/// Arrival order suits items of which each descends from the one this far before it.
+const MAX_UNORDERED_DISTANCE: usize = 32;
+/// In arrival order, `n` items can cost `n * n` retreats. Ordering one group costs this many.
+const RETREATS_PER_ORDERED_GROUP: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GraphError {
@@ -89,7 +89,7 @@ struct Chain {
     /// Whether the last delta has no children.
     is_tip: bool,
     is_tip_candidate: bool,
-    segments: SmallVec<[Segment; 1]>,
+    segments: PagedVec<Segment>,
 }
 
 impl Chain {
@@ -112,23 +112,17 @@ impl Chain {
     /// Returns the index of the segment that contains `sequence`.
     #[inline]
     fn find_segment(&self, sequence: u32) -> usize {
-        // Most lookups are for recent deltas, so the search gallops from the end.
-        let segments = &self.segments[..];
-        if let Some([first, recent @ ..]) = segments.last_chunk::<8>()
+        // Most lookups are for recent deltas.
+        if let Some([first, recent @ ..]) = self.segments.get_recent().last_chunk::<8>()
             && first.start_sequence <= sequence
         {
             let later = recent
                 .iter()
                 .filter(|segment| segment.start_sequence > sequence);
-            return segments.len() - 1 - later.count();
+            return self.segments.len() - 1 - later.count();
         }
-        let (mut end, mut step) = (segments.len(), 1);
-        while step < end && segments[end - step].start_sequence > sequence {
-            end -= step;
-            step *= 8;
-        }
-        let start = end.saturating_sub(step);
-        start + segments[start..end].partition_point(|segment| segment.start_sequence <= sequence)
+        self.segments
+            .partition_point(|segment| segment.start_sequence <= sequence)
             - 1
     }
 }
@@ -197,12 +191,22 @@ impl Graph {
         self.delta_count
     }
 
-    /// Returns the approximate heap size.
+    /// Visits the lists that grow with the number of merges.
+    pub fn visit_paged_lists(&mut self, visit: &mut impl FnMut(&mut dyn PagedList)) {
+        visit(&mut self.labels.nodes);
+        visit(&mut self.groups.parents);
+        visit(&mut self.groups.parent_ends);
+        self.chains
+            .iter_mut()
+            .for_each(|chain| visit(&mut chain.segments));
+    }
+
+    /// Returns the approximate heap size without compression.
     pub fn get_memory_bytes(&self) -> usize {
         let chain_bytes = self
             .chains
             .iter()
-            .map(|chain| size_of::<Chain>() + size_of_val(&chain.segments[..]));
+            .map(|chain| size_of::<Chain>() + chain.segments.len() * size_of::<Segment>());
         self.labels.get_memory_bytes() + self.groups.get_memory_bytes() + chain_bytes.sum::<usize>()
     }
 
@@ -299,11 +303,14 @@ impl Graph {
         Some(chain.segments[*hint as usize].get_clock(number, id.sequence))
     }
 
-    /// Reorders `items`, in which ancestors come first, so that neighbors have similar parents: branches
-    /// stay together, and follow each other in the order of their latest ancestors outside `items`.
-    /// `get_clock` returns the result of [`Self::get_parent_clock`] for an item's first delta.
+    /// Reorders `items`, in which ancestors come first, so that branches stay together. `get_clock`
+    /// returns the result of [`Self::get_parent_clock`] for an item's first delta.
     pub fn sort_for_replay<T: Copy>(&self, items: &mut [T], get_clock: impl Fn(&T) -> Clock) {
-        if items.len() <= 2 {
+        let is_narrow = |window: &[T]| {
+            let Prefix { actor, count } = get_clock(&window[0]).own;
+            get_clock(&window[MAX_UNORDERED_DISTANCE]).get_count(&self.labels, actor) > count
+        };
+        if items.windows(MAX_UNORDERED_DISTANCE + 1).all(is_narrow) {
             return;
         }
         // Sequence numbers ascend within an actor, so each search starts where the actor's last one ended.
@@ -315,29 +322,21 @@ impl Graph {
                 &mut hints[actor as usize % 64],
             );
             *segment = chain.find_segment_from(*segment, count);
-            (u64::from(chain.segments[*segment].group), *item)
+            (chain.segments[*segment].group, *item)
         }));
         let group_count = entries.chunk_by(|left, right| left.0 == right.0).count();
-        if group_count > MAX_UNORDERED_GROUP_COUNT {
-            let groups = entries.iter().map(|&(group, _)| group as u32);
-            let (first, last) = (
-                groups.clone().fold(u32::MAX, u32::min),
-                groups.fold(0, u32::max),
-            );
+        let groups = entries.iter().map(|&(group, _)| group);
+        let (first, last) = (
+            groups.clone().fold(u32::MAX, u32::min),
+            groups.fold(0, u32::max),
+        );
+        if group_count.pow(2)
+            > RETREATS_PER_ORDERED_GROUP * (self.groups.parent_ends.len() - first as usize)
+        {
             let order = self.groups.get_order(first, last);
-            let is_sparse = (last - first) as usize > group_count * MAX_SCANNED_GROUPS_PER_ITEM;
-            let bases = if is_sparse {
-                Vec::new()
-            } else {
-                self.groups.list_latest_ancestors(first, last)
-            };
-            for (key, _) in &mut entries {
-                let base = bases
-                    .get(*key as usize - first as usize)
-                    .copied()
-                    .unwrap_or(0);
-                *key = u64::from(base) << 32 | u64::from(order.get_rank(*key as u32));
-            }
+            entries
+                .iter_mut()
+                .for_each(|(key, _)| *key = order.get_rank(*key));
         }
         entries.sort_by_key(|&(key, _)| key);
         items

@@ -6,8 +6,8 @@
 
 use std::collections::VecDeque;
 
-use super::SyncError;
 use super::socket::{RESPONSE_TIMEOUT_MS, Socket, Transport};
+use super::{Cause, SyncError};
 use crate::Refusal;
 use crate::wire::{ClientFrame, FailoverHint, ServerFrame};
 
@@ -34,6 +34,9 @@ const MIN_SPREAD_MS: u64 = 200;
 const SPREAD_FACTOR: u64 = 24;
 /// Limits the spread when a new connection moves to its host.
 const MAX_HINT_DELAY_MS: u64 = 2000;
+/// Each turn with progress shortens that wait by this much, so that the few sessions with most of
+/// the traffic leave the relay first.
+const HINT_ADVANCE_MS: u64 = 2000;
 const HINT_RETRY_DELAY_MS: u64 = 300_000;
 const MAX_RETRANSMISSION_WAIT_MS: u64 = 8000;
 
@@ -55,6 +58,8 @@ pub enum Relocation {
     Never,
     Later,
     Now,
+    /// As `Now`, and the host is dialed without a delay.
+    BeforeUpload,
 }
 
 pub struct Dialer {
@@ -82,6 +87,8 @@ pub struct Dialer {
     probe_ms: Option<u64>,
     /// The time of the next probe to a hinted host.
     hint_ms: Option<u64>,
+    /// Whether that is not the first one for the current connection.
+    is_hint_retry: bool,
     /// The time at which a probe that has answered replaces the current connection.
     replacement_ms: Option<u64>,
     /// Whether any connection has answered, or any probe has started.
@@ -90,6 +97,8 @@ pub struct Dialer {
     is_reconnecting: bool,
     /// Whether the current connection was restarted. All clients of its node may then be moving at once.
     is_restarted: bool,
+    /// Whether no server was reachable for a time since the session was last on its host.
+    has_had_outage: bool,
     spread_ms: u64,
 }
 
@@ -110,10 +119,12 @@ impl Dialer {
             probes: VecDeque::new(),
             probe_ms: None,
             hint_ms: None,
+            is_hint_retry: false,
             replacement_ms: None,
             has_history: false,
             is_reconnecting: false,
             is_restarted: false,
+            has_had_outage: false,
             spread_ms: MIN_SPREAD_MS,
         }
     }
@@ -137,9 +148,7 @@ impl Dialer {
                 self.probe_ms = probe.is_suspected().then_some(transport.now_ms);
                 Ok(probe)
             }
-            None if self.servers.is_empty() => {
-                Err(SyncError::Invalid("no server address is configured".into()))
-            }
+            None if self.servers.is_empty() => Err(SyncError::Invalid(Cause::NoServer)),
             None => Ok(Socket::connect(transport, self.take_address(None))),
         }
     }
@@ -193,7 +202,7 @@ impl Dialer {
     ) -> bool {
         let now_ms = transport.now_ms;
         if current.has_answered {
-            (self.follows_hints, self.has_history) = (!current.is_only_route(), true);
+            (self.follows_hints, self.has_history) = (!current.is_only_route, true);
         }
         if let Some(hint) = hint {
             self.spread_ms = MIN_SPREAD_MS
@@ -217,8 +226,13 @@ impl Dialer {
                 .host_hint
                 .as_ref()
                 .filter(|_| self.follows_hints && relocation != Relocation::Never);
+            if relocation == Relocation::BeforeUpload
+                && !(self.is_hint_retry && self.hint_ms.is_some())
+            {
+                self.hint_ms = Some(now_ms);
+            }
             self.follow_host_hint(transport, host);
-            is_replaced = relocation == Relocation::Now
+            is_replaced = matches!(relocation, Relocation::Now | Relocation::BeforeUpload)
                 && (self.probes.iter()).any(|probe| probe.has_answered && !probe.is_suspected());
         } else {
             self.probe_during_handshake(transport, current);
@@ -253,6 +267,9 @@ impl Dialer {
         {
             self.accept_hint(address.clone());
         }
+        if self.probes.len() == MAX_PROBE_COUNT && current.get_stall_start_ms().is_none() {
+            self.close_probes_after_outage(transport);
+        }
         let probe_ms = self.probe_ms.unwrap_or(now_ms + delay_ms);
         self.probe_ms = Some(probe_ms.max(self.get_handshake_deadline_ms(current)));
         if !self.has_answer() && self.probe_ms <= Some(now_ms) {
@@ -270,6 +287,21 @@ impl Dialer {
             };
             self.probe_ms = Some(now_ms + delay_ms);
             self.start_probe(transport, address);
+        }
+    }
+
+    /// When the first of several probes connects, the others soon would too. A whole office may be
+    /// returning, so each client makes one handshake, and moves to its host only gradually.
+    fn close_probes_after_outage(&mut self, transport: &mut Transport) {
+        if self.probes.iter().all(|probe| !probe.is_connected) {
+            self.has_had_outage = true;
+        } else if self.has_had_outage {
+            for probe in std::mem::take(&mut self.probes) {
+                match probe.is_connected {
+                    true => self.probes.push_back(probe),
+                    false => probe.close(transport),
+                }
+            }
         }
     }
 
@@ -351,20 +383,24 @@ impl Dialer {
             self.close_probes(transport);
         }
         let Some(host) = host else {
-            self.hint_ms = None;
+            (self.hint_ms, self.has_had_outage) = (None, false);
             return;
         };
-        let spread_ms = if self.is_restarted {
+        let is_mass_move = self.is_restarted || self.has_had_outage;
+        let spread_ms = if is_mass_move {
             self.spread_ms
         } else {
             self.spread_ms.min(MAX_HINT_DELAY_MS)
         };
-        if *self
+        self.is_hint_retry &= self.hint_ms.is_some();
+        let hint_ms = self
             .hint_ms
-            .get_or_insert_with(|| now_ms + transport.draw_number(spread_ms))
-            <= now_ms
-        {
-            self.hint_ms = Some(now_ms + HINT_RETRY_DELAY_MS);
+            .get_or_insert_with(|| now_ms + transport.draw_number(spread_ms));
+        if transport.progress_ms == now_ms && is_mass_move && !self.is_hint_retry {
+            *hint_ms = hint_ms.saturating_sub(HINT_ADVANCE_MS);
+        }
+        if *hint_ms <= now_ms {
+            (self.hint_ms, self.is_hint_retry) = (Some(now_ms + HINT_RETRY_DELAY_MS), true);
             self.start_probe(transport, host.clone());
         }
     }
@@ -397,6 +433,12 @@ impl Dialer {
                     if recent_addresses.contains(&address) =>
                 {
                     Failure::Error(Refusal::Redirect { address }.into())
+                }
+                // The probed node has itself become the host, or has lost its link to the old one.
+                Ok(Some(ServerFrame::Refused(Refusal::Retry { delay_ms: 0, .. }))) => {
+                    Failure::Refused(Refusal::Redirect {
+                        address: probe.address.clone(),
+                    })
                 }
                 Ok(Some(ServerFrame::Refused(refusal))) => Failure::Refused(refusal),
                 Ok(Some(_)) => SyncError::from_protocol_violation("unexpected frame").into(),
@@ -509,10 +551,10 @@ impl Dialer {
                 self.servers.push(socket.address.clone());
             }
             match (&socket.error, &failure) {
-                (Some(SyncError::Unauthorized(message)), Failure::Error(_))
+                (Some(SyncError::Unauthorized(cause)), Failure::Error(_))
                     if self.mark_untrusted(&socket.address) =>
                 {
-                    failure = SyncError::Unavailable(message.clone()).into();
+                    failure = SyncError::Unavailable(cause.clone()).into();
                 }
                 // The relaying node has failed, and not the host.
                 (Some(_), Failure::Error(_)) => socket
@@ -631,6 +673,55 @@ mod tests {
     }
 
     #[test]
+    fn busy_relayed_session_probes_its_host_early_and_once() {
+        let list_probe_times = |is_busy: bool| {
+            let (mut dialer, mut transport) = create_dialer();
+            (dialer.is_restarted, dialer.spread_ms) = (true, 72_000);
+            Vec::from_iter((100..80_000).step_by(100).filter(|&now_ms| {
+                (transport.now_ms, transport.progress_ms) = (now_ms, now_ms * u64::from(is_busy));
+                dialer.follow_host_hint(&mut transport, Some(&"host".into()));
+                dialer.probes.pop_back().is_some()
+            }))
+        };
+        assert!(matches!(list_probe_times(true)[..], [..=3600]));
+        assert!(matches!(list_probe_times(false)[..], [3601..=72_100]));
+    }
+
+    #[test]
+    fn only_the_first_probe_that_connects_after_an_outage_is_kept() {
+        let (mut dialer, mut transport) = create_dialer();
+        let current = dialer.open_socket(&mut transport).unwrap();
+        for now_ms in (0..40_000).step_by(100) {
+            transport.now_ms = now_ms;
+            dialer.advance_probes(&mut transport, &current, None, Relocation::Never);
+        }
+        assert_eq!(dialer.probes.len(), MAX_PROBE_COUNT);
+        let expected_id = dialer.probes[1].id;
+        dialer.probes[1].handle_connected();
+        dialer.advance_probes(&mut transport, &current, None, Relocation::Never);
+        assert!(dialer.probes.iter().map(|probe| probe.id).eq([expected_id]));
+    }
+
+    #[test]
+    fn probed_node_that_becomes_the_host_is_probed_again_at_once() {
+        let (mut dialer, mut transport) = create_dialer();
+        dialer.start_probe(&mut transport, "other".into());
+        (dialer.first_failure_ms, dialer.probe_ms, transport.now_ms) = (Some(0), Some(9000), 3000);
+        let (mut bytes, reason) = (Vec::new(), "new host".into());
+        let frame = ServerFrame::Refused(Refusal::Retry {
+            delay_ms: 0,
+            reason,
+        });
+        crate::wire::ServerEncoder::default().encode_vectored(&frame, &mut bytes, &mut Vec::new());
+        dialer.probes[0].handle_bytes(&bytes);
+        dialer.check_probes(&mut transport);
+        assert_eq!(
+            (dialer.probe_ms, dialer.next_address.as_deref()),
+            (Some(3000), Some("other"))
+        );
+    }
+
+    #[test]
     fn backoff_grows_to_three_seconds() {
         let (mut dialer, mut transport) = create_dialer();
         let delays_ms = Vec::from_iter((0..60).map(|_| {
@@ -638,7 +729,7 @@ mod tests {
             dialer.handle_failure(
                 &mut transport,
                 None,
-                SyncError::Unavailable(String::new()).into(),
+                SyncError::Unavailable("reset".into()).into(),
             );
             dialer.retry_ms - transport.now_ms
         }));

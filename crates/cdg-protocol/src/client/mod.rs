@@ -24,8 +24,9 @@ use std::time::Duration;
 use cdg_graph::DeltaId;
 
 use self::blobs::BlobDownload;
+pub use self::blobs::download_blob;
 use self::dialer::{Dialer, Failure, Relocation};
-pub use self::error::SyncError;
+pub use self::error::{Cause, SyncError};
 use self::inbox::Inbox;
 pub use self::memory_store::MemoryStore;
 use self::reassembly::Reassembly;
@@ -179,6 +180,7 @@ pub struct SyncClient {
 impl SyncClient {
     pub fn new(config: ClientConfig) -> Self {
         let mut transport = Transport::new(split_token(&config.token).0.to_owned(), config.seed);
+        transport.configured_servers.clone_from(&config.servers);
         let first_index = transport.draw_number(config.servers.len().saturating_sub(1) as u64);
         let probe_frame = ClientFrame::Route {
             thread: config.thread.clone(),
@@ -465,12 +467,9 @@ impl SyncClient {
             session
                 .redaction_check
                 .start_if_due(self.transport.now_ms, store)?;
-            session.uploader.send_uploads(
-                self.transport.now_ms,
-                &mut session.socket,
-                store,
-                !session.inbox.has_acknowledgements,
-            )?;
+            if session.relocation_deadline_ms.is_none() {
+                session.send_uploads(self.transport.now_ms, store)?;
+            }
             session.send_state_hash(&mut self.state_hash_report);
         }
         let is_files_first =
@@ -482,6 +481,7 @@ impl SyncClient {
             self.transport.progress_ms = self.transport.now_ms;
         }
         session.set_subscribed(self.live_until.is_some());
+        self.requests.record_unacknowledged(store)?;
         self.requests.send_barrier(&mut session.socket);
         session.send_blob_requests(self.transport.now_ms, store)?;
         if let Some(refusal) = session.uploader.get_write_refusal() {
@@ -497,8 +497,12 @@ impl SyncClient {
             .filter(|session| session.is_open && !self.requests.is_empty())
         {
             let status = self.get_status();
-            self.requests
-                .finish_completed(&mut self.transport, store, session, &status)?;
+            self.requests.finish_completed(
+                &mut self.transport,
+                store,
+                session.get_progress(),
+                &status,
+            )?;
         }
         if let Some(session) = &mut self.session {
             self.requests.send_barrier(&mut session.socket);
@@ -561,11 +565,16 @@ impl SyncClient {
 
     /// Ends the session if a probe has found a better connection.
     fn advance_probes(&mut self) {
-        let Some(session) = &self.session else {
+        let Some(session) = &mut self.session else {
             return;
         };
-        let is_long_lived = self.live_until.is_some() || self.requests.get_total_count() > 1;
-        let relocation = match (is_long_lived, self.requests.is_empty() && session.is_idle()) {
+        let is_early = session.poll_early_relocation(self.transport.now_ms);
+        let is_long_lived = self.live_until.is_some() || self.requests.get_round_count() > 1;
+        let relocation = match (
+            is_long_lived,
+            self.requests.is_empty() && session.can_relocate(),
+        ) {
+            _ if is_early => Relocation::BeforeUpload,
             (false, _) => Relocation::Never,
             (true, false) => Relocation::Later,
             (true, true) => Relocation::Now,
@@ -577,6 +586,12 @@ impl SyncClient {
             && let Some(socket) = self.end_session()
         {
             socket.close(&mut self.transport);
+        } else if let Some(session) = self
+            .session
+            .as_mut()
+            .filter(|_| self.dialer.probes.is_empty())
+        {
+            session.relocation_deadline_ms = None;
         }
     }
 

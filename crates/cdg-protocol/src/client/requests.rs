@@ -4,18 +4,55 @@
 use cdg_graph::DeltaId;
 use rustc_hash::FxHashMap;
 
-use super::session::Session;
+use super::inbox::Inbox;
 use super::socket::{Socket, Transport};
+use super::transcripts::TranscriptFetcher;
+use super::uploader::Uploader;
 use super::{
-    ClientOutput, ReplicaStore, StoreError, SyncError, SyncReport, SyncStatus, SyncTimeout, Until,
+    Cause, ClientOutput, ReplicaStore, StoreError, SyncError, SyncReport, SyncStatus, SyncTimeout,
+    Until,
 };
 use crate::DeltaRange;
 use crate::wire::ClientFrame;
+
+/// Covers a few retransmission timeouts of TCP, and then a new connection.
+const SILENCE_ROUND_TRIP_COUNT: u64 = 16;
+const MAX_SILENCE_EXTENSION_MS: u64 = 90_000;
+
+/// Extends a silence timeout on a link with a long round trip, such as a deeply queued one.
+#[derive(Default)]
+pub struct SilenceExtension {
+    progress_ms: u64,
+    /// The longest since `progress_ms`. A new connection has not met the link's queue yet.
+    round_trip_ms: u64,
+}
+
+impl SilenceExtension {
+    pub fn record_round_trip(&mut self, transport: &Transport, socket: &Socket) {
+        if std::mem::replace(&mut self.progress_ms, transport.progress_ms) != transport.progress_ms
+        {
+            self.round_trip_ms = 0;
+        }
+        self.round_trip_ms = self.round_trip_ms.max(socket.link.round_trip_ms);
+    }
+
+    pub fn get_duration_ms(&self) -> u64 {
+        MAX_SILENCE_EXTENSION_MS.min(SILENCE_ROUND_TRIP_COUNT * self.round_trip_ms)
+    }
+}
 
 pub enum Goal {
     Sync(Until),
     /// The transcripts of these stored deltas.
     Transcripts(Vec<DeltaId>),
+}
+
+/// The parts of an open session that decide whether a request is complete.
+pub struct SessionProgress<'a> {
+    pub inbox: &'a Inbox,
+    pub uploader: &'a Uploader,
+    pub transcripts: &'a TranscriptFetcher,
+    pub is_reconciled: bool,
 }
 
 struct SyncRequest {
@@ -26,8 +63,9 @@ struct SyncRequest {
     start_status: SyncStatus,
     /// The deltas that must still be acknowledged. `None` until they are first listed.
     unacknowledged: Option<Vec<DeltaRange>>,
-    /// Whether another session has uploaded some of them, so that only the log names their uploader.
-    lacks_uploaders: bool,
+    /// Whether the barrier must follow them: one is a redaction, whose blobs the host erases before it
+    /// answers, or another session has uploaded some, so that only the log names their uploader.
+    needs_later_barrier: bool,
     is_barrier_sent: bool,
     barrier_offset: Option<u64>,
     connected_ms: Option<u64>,
@@ -37,10 +75,13 @@ struct SyncRequest {
 }
 
 impl SyncRequest {
-    fn get_deadline_ms(&self, transport: &Transport) -> u64 {
+    fn get_deadline_ms(&self, transport: &Transport, extension: &SilenceExtension) -> u64 {
         let (start_ms, duration) = match self.timeout {
             SyncTimeout::Deadline(duration) => (self.start_ms, duration),
-            SyncTimeout::Silence(duration) => (self.start_ms.max(transport.progress_ms), duration),
+            SyncTimeout::Silence(duration) => (
+                self.start_ms.max(transport.progress_ms) + extension.get_duration_ms(),
+                duration,
+            ),
         };
         start_ms.saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX))
     }
@@ -68,6 +109,9 @@ impl SyncRequest {
 pub struct SyncRequests {
     pending: Vec<SyncRequest>,
     last_id: u64,
+    /// The number of requests that started while none was pending.
+    round_count: u64,
+    pub extension: SilenceExtension,
 }
 
 impl SyncRequests {
@@ -75,14 +119,14 @@ impl SyncRequests {
         self.pending.is_empty()
     }
 
-    pub fn get_total_count(&self) -> u64 {
-        self.last_id
+    pub fn get_round_count(&self) -> u64 {
+        self.round_count
     }
 
     pub fn get_deadline_ms(&self, transport: &Transport) -> Option<u64> {
         self.pending
             .iter()
-            .map(|request| request.get_deadline_ms(transport))
+            .map(|request| request.get_deadline_ms(transport, &self.extension))
             .min()
     }
 
@@ -120,6 +164,7 @@ impl SyncRequests {
         start_status: SyncStatus,
     ) -> u64 {
         self.last_id += 1;
+        self.round_count += u64::from(self.pending.is_empty());
         self.pending.push(SyncRequest {
             id: self.last_id,
             goal,
@@ -127,7 +172,7 @@ impl SyncRequests {
             timeout,
             start_status,
             unacknowledged: None,
-            lacks_uploaders: false,
+            needs_later_barrier: false,
             is_barrier_sent: false,
             barrier_offset: None,
             connected_ms: None,
@@ -147,6 +192,22 @@ impl SyncRequests {
                 request.barrier_offset,
             ) = (None, false, None);
         }
+    }
+
+    /// Lists the deltas that each new request waits for. This must precede its barrier, because their
+    /// acknowledgement can arrive in the turn that opens the session.
+    pub fn record_unacknowledged(
+        &mut self,
+        store: &mut dyn ReplicaStore,
+    ) -> Result<(), StoreError> {
+        for request in &mut self.pending {
+            if request.unacknowledged.is_none() {
+                let ranges = request.unacknowledged.insert(store.list_unacknowledged()?);
+                request.needs_later_barrier |=
+                    !ranges.is_empty() && !store.read_unacknowledged_redactions(&|_| 0)?.is_empty();
+            }
+        }
+        Ok(())
     }
 
     /// Sends one barrier for all requests that lack one.
@@ -171,12 +232,12 @@ impl SyncRequests {
             .for_each(|request| request.negotiated_ms = Some(now_ms));
     }
 
-    /// Finishes the requests that are complete; others may need a new barrier. `session` must be open.
+    /// Finishes the requests that are complete; others may need a new barrier.
     pub fn finish_completed(
         &mut self,
         transport: &mut Transport,
         store: &mut dyn ReplicaStore,
-        session: &Session,
+        session: SessionProgress<'_>,
         status: &SyncStatus,
     ) -> Result<(), StoreError> {
         // The store is the authority, because another process may upload these deltas.
@@ -201,14 +262,14 @@ impl SyncRequests {
             for range in unacknowledged.extract_if(.., is_acknowledged) {
                 let spans = store.list_uploaders(range)?.into_iter();
                 let known_count: u64 = spans.map(|(span, _)| span.get_delta_count()).sum();
-                request.lacks_uploaders |= known_count < range.get_delta_count();
+                request.needs_later_barrier |= known_count < range.get_delta_count();
             }
             let is_early = |offset: &mut u64| *offset < state.acknowledged.offset;
-            if request.lacks_uploaders
+            if request.needs_later_barrier
                 && unacknowledged.is_empty()
                 && request.barrier_offset.take_if(is_early).is_some()
             {
-                (request.lacks_uploaders, request.is_barrier_sent) = (false, false);
+                (request.needs_later_barrier, request.is_barrier_sent) = (false, false);
             }
         }
         self.pending.retain_mut(|request| {
@@ -220,9 +281,8 @@ impl SyncRequests {
             let barrier_offset = request.barrier_offset.unwrap_or(u64::MAX);
             let is_uploaded =
                 unacknowledged.is_empty() || (uploader.is_read_only() && uploader.is_idle());
-            let is_ready = is_uploaded
-                && barrier_offset <= stored.downloaded.offset
-                && session.is_reconciled();
+            let is_ready =
+                is_uploaded && barrier_offset <= stored.downloaded.offset && session.is_reconciled;
             if is_ready {
                 request.ready_ms.get_or_insert(now_ms);
             }
@@ -262,26 +322,55 @@ impl SyncRequests {
 
     pub fn fail_expired(&mut self, transport: &mut Transport, last_error: Option<&SyncError>) {
         let expired = self.pending.extract_if(.., |request| {
-            request.get_deadline_ms(transport) <= transport.now_ms
+            request.get_deadline_ms(transport, &self.extension) <= transport.now_ms
         });
         for request in Vec::from_iter(expired) {
-            let cause = last_error
-                .map(|error| format!(": {error}"))
-                .unwrap_or_default();
-            let message = match request.timeout {
-                SyncTimeout::Deadline(duration) => format!(
-                    "sync did not finish within {} ms{cause}",
-                    duration.as_millis()
-                ),
-                SyncTimeout::Silence(duration) => format!(
-                    "sync made no progress for {} ms{cause}",
-                    duration.as_millis()
-                ),
+            let last_error = last_error.cloned().map(Box::new);
+            let cause = match request.timeout {
+                SyncTimeout::Deadline(timeout) => Cause::Deadline {
+                    timeout,
+                    last_error,
+                },
+                SyncTimeout::Silence(timeout) => Cause::NoProgress {
+                    timeout,
+                    last_error,
+                },
             };
             transport.outputs.push_back(ClientOutput::SyncFinished {
                 request: request.id,
-                result: Err(SyncError::Unavailable(message)),
+                result: Err(SyncError::Unavailable(cause)),
             });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn round_trip_extends_a_silence_timeout_but_no_deadline() {
+        let mut transport = Transport::new(String::new(), 1);
+        let mut socket = Socket::connect(&mut transport, "node".into());
+        let duration = Duration::from_secs(30);
+        for (timeout, expected_ms) in [
+            (SyncTimeout::Silence(duration), 62_000),
+            (SyncTimeout::Deadline(duration), 30_000),
+        ] {
+            let mut requests = SyncRequests::default();
+            requests.add_request(
+                0,
+                timeout,
+                Goal::Sync(Until::Complete),
+                SyncStatus::default(),
+            );
+            for round_trip_ms in [2000, 600] {
+                socket.link.round_trip_ms = round_trip_ms;
+                requests.extension.record_round_trip(&transport, &socket);
+            }
+            assert_eq!(requests.get_deadline_ms(&transport), Some(expected_ms));
         }
     }
 }

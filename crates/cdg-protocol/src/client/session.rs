@@ -3,24 +3,34 @@
 
 use super::blobs::{BlobPipeline, RedactionCheck, Transfers};
 use super::dialer::Failure;
-use super::follower::FollowerConnection;
+use super::follower::{FollowerConnection, select_entry_point};
 use super::inbox::Inbox;
 use super::lease::LeaseState;
-use super::requests::SyncRequests;
+use super::requests::{SessionProgress, SyncRequests};
 use super::socket::{Socket, Transport};
 use super::transcripts::TranscriptFetcher;
 use super::uploader::Uploader;
-use super::{ReplicaStore, SyncError, SyncStatus};
+use super::{Cause, ReplicaStore, SyncError, SyncStatus};
+use crate::wire::negotiation::ClusterHash;
 use crate::wire::{
     ClientFrame, Delegation, Delivery, FailoverHint, FetchRequest, OpenRequest, ServerFrame,
     SessionInfo,
 };
 use crate::{ClusterIdentity, ExpectedCluster, Refusal, ThreadName};
 
+/// How long a relayed session with a large backlog waits for a connection to its host.
+const RELOCATION_TIMEOUT_MS: u64 = 250;
+/// A more distant client uploads through the relay, because a handshake would cost it more.
+const MAX_RELOCATION_ROUND_TRIP_MS: u64 = 75;
+
 pub struct Session {
+    /// Uploads wait until then.
+    pub relocation_deadline_ms: Option<u64>,
     thread: ThreadName,
     pub socket: Socket,
     pub follower: Option<FollowerConnection>,
+    /// Followers to which TCP has not connected.
+    unreachable_addresses: Vec<String>,
     pub is_open: bool,
     pub may_adopt_cluster: bool,
     /// The cluster's timeline, while the store's blobs are being offered on it.
@@ -53,7 +63,9 @@ impl Session {
             redaction_check: RedactionCheck::new(&thread),
             thread,
             socket,
+            relocation_deadline_ms: None,
             follower: None,
+            unreachable_addresses: Vec::new(),
             is_open: false,
             may_adopt_cluster: false,
             new_timeline: None,
@@ -90,12 +102,13 @@ impl Session {
     }
 
     /// Returns whether the cluster has the blobs and the text that it had lost and this store holds,
-    /// and the store knows the project's erased blobs.
+    /// and the store knows who restored them, and the project's erased blobs.
     pub fn is_reconciled(&self) -> bool {
         let stored = &self.inbox.stored;
         (stored.blob_loss_count == stored.blob_recovery_count || self.inbox.blobs.is_finished())
             && self.new_timeline.is_none()
             && !self.uploader.has_fills()
+            && !self.inbox.has_uploaders()
             && !self.redaction_check.is_running()
     }
 
@@ -143,8 +156,13 @@ impl Session {
                 .take_if(|_| self.inbox.stored.timeline == timeline);
         }
         let stored = &self.inbox.stored;
-        let is_stream_finished = stored.transcript_offset >= stored.downloaded.offset
-            || requests.has_passed_barrier(stored.transcript_offset);
+        let has_passed_barrier = requests.has_passed_barrier(stored.transcript_offset);
+        let is_stream_finished =
+            has_passed_barrier || stored.transcript_offset >= stored.downloaded.offset;
+        if has_passed_barrier {
+            // Another process may have stored chunks without their transcripts.
+            self.transcripts.invalidate_listing();
+        }
         let urgent_deltas = requests.list_requested_deltas();
         if self.is_open {
             self.transcripts.send_request(
@@ -197,22 +215,33 @@ impl Session {
         status: &mut SyncStatus,
     ) -> Result<(), Failure> {
         self.socket.check_keepalive(transport);
+        requests
+            .extension
+            .record_round_trip(transport, &self.socket);
         self.receive_from_follower(transport);
-        while !self.inbox.is_full()
-            && let Some(frame) = self.socket.receive_frame()?
-        {
+        while let Some(frame) = self.receive_frame()? {
             match frame {
                 ServerFrame::Refused(refusal) => return Err(Failure::Refused(refusal)),
                 ServerFrame::CursorMismatch {
                     cluster,
                     is_expected_cluster,
-                } => {
-                    self.reset_store(store, cluster, is_expected_cluster, status)?;
-                    return Err(Failure::Refused(Refusal::Redirect {
-                        address: self.socket.address.clone(),
-                    }));
+                } => return self.reset_store(store, cluster, is_expected_cluster, status),
+                // Only the log can show that a delta no longer has the restorer that the store names.
+                ServerFrame::Opened(SessionInfo { cluster, .. })
+                    if self
+                        .inbox
+                        .stored
+                        .has_restorers_from_before(cluster.timeline) =>
+                {
+                    return self.reset_store(store, cluster, true, status);
                 }
-                ServerFrame::Opened(info) => self.handle_opened(store, info, status)?,
+                ServerFrame::Opened(info) => {
+                    self.handle_opened(store, info, status)?;
+                    // The next session follows an interrupted one, so it does not start early.
+                    if self.uploader.has_unauthorized_start() {
+                        return Err(self.create_reconnect_failure());
+                    }
+                }
                 ServerFrame::Inventory { lengths } => {
                     self.uploader.handle_inventory(&lengths)?;
                     requests.record_negotiation(transport.now_ms);
@@ -221,7 +250,7 @@ impl Session {
                     cursor,
                     is_appended,
                 } => {
-                    let sent = self.uploader.handle_acknowledgement()?;
+                    let sent = self.uploader.handle_acknowledgement(is_appended)?;
                     (status.uploaded_count, status.last_error) =
                         (status.uploaded_count + sent.get_uploaded_count(), None);
                     self.inbox.add_acknowledged(cursor, sent, is_appended);
@@ -244,10 +273,9 @@ impl Session {
                         u64::from(delay_ms) + transport.draw_number(2 * u64::from(delay_ms));
                     self.uploader
                         .handle_refusal(accepted_count, transport.now_ms + delay_ms);
-                    status.last_error = Some(SyncError::Unavailable(format!(
-                        "{} refuses uploads: it is overloaded or its disk is full",
-                        self.socket.address
-                    )));
+                    let address = self.socket.address.clone();
+                    status.last_error =
+                        Some(SyncError::Unavailable(Cause::RefusedUploads { address }));
                 }
                 ServerFrame::DigestMismatch { accepted_count } => {
                     self.uploader.handle_digest_mismatch(accepted_count)
@@ -255,11 +283,20 @@ impl Session {
                 ServerFrame::Response { id, result } => self.blobs.add_response(id, result),
                 ServerFrame::Barrier { id, offset } => requests.handle_barrier(id, offset),
                 ServerFrame::Delegate {
+                    source,
                     address,
                     number,
                     delegation,
                 } => {
                     self.delegation_number = number;
+                    let address = match self.socket.is_only_route {
+                        true => select_entry_point(
+                            &transport.configured_servers,
+                            &self.socket.address,
+                            source,
+                        ),
+                        false => address,
+                    };
                     self.start_delegation(transport, address, delegation);
                 }
                 ServerFrame::Recall => {
@@ -270,14 +307,21 @@ impl Session {
                 }
                 ServerFrame::StateHashMismatch => {
                     status.hash_mismatch_count += 1;
-                    let message = "this replica's state hash differs from another replica's at \
-                        the same version: run `cdg verify` on both";
-                    return Err(SyncError::Corrupt(message.into()).into());
+                    return Err(SyncError::Corrupt(Cause::StateHashMismatch).into());
                 }
                 frame => self.inbox.add_frame(frame)?,
             }
         }
         Ok(())
+    }
+
+    /// A full inbox takes no further entries, but its commit may still need the content of blobs.
+    fn receive_frame(&mut self) -> Result<Option<ServerFrame>, SyncError> {
+        match self.inbox.is_full() {
+            false => self.socket.receive_frame(),
+            true if self.inbox.blobs.is_finished() => Ok(None),
+            true => self.socket.receive_response(),
+        }
     }
 
     fn handle_opened(
@@ -287,6 +331,7 @@ impl Session {
         status: &mut SyncStatus,
     ) -> Result<(), SyncError> {
         let (state, timeline) = (self.inbox.get_state_mut(), info.cluster.timeline);
+        state.confirm_log(timeline);
         if std::mem::replace(&mut state.cluster, ExpectedCluster::Id(info.cluster.id))
             == ExpectedCluster::Any
         {
@@ -308,24 +353,49 @@ impl Session {
         Ok(())
     }
 
-    /// Makes the store offer all its deltas to `cluster`, unless it belongs to another one.
+    /// Makes the store offer all its deltas to `cluster`, unless it belongs to another one. Either
+    /// way the session ends.
     fn reset_store(
         &self,
         store: &mut dyn ReplicaStore,
         cluster: ClusterIdentity,
         is_expected_cluster: bool,
         status: &mut SyncStatus,
-    ) -> Result<(), SyncError> {
+    ) -> Result<(), Failure> {
         if !is_expected_cluster && !self.may_adopt_cluster {
-            return Err(SyncError::Invalid(format!(
-                "{} is not the cluster that this store of thread {} has synced with, so nothing was \
-                 sent or received: check CDG_SERVER, or run `cdg sync --adopt-cluster` to move the \
-                 store and its whole history there",
-                self.socket.address, self.thread
-            )));
+            let (address, thread) = (self.socket.address.clone(), self.thread.clone());
+            return Err(SyncError::Invalid(Cause::OtherCluster { address, thread }).into());
         }
         status.new_timeline_count += u64::from(!is_expected_cluster);
-        Ok(store.reset_progress(cluster.id)?)
+        store.reset_progress(cluster.id)?;
+        Err(self.create_reconnect_failure())
+    }
+
+    fn create_reconnect_failure(&self) -> Failure {
+        let address = self.socket.address.clone();
+        Failure::Refused(Refusal::Redirect { address })
+    }
+
+    pub fn send_uploads(
+        &mut self,
+        now_ms: u64,
+        store: &mut dyn ReplicaStore,
+    ) -> Result<(), SyncError> {
+        let is_store_current = !self.inbox.has_acknowledgements;
+        self.uploader
+            .send_uploads(now_ms, &mut self.socket, store, is_store_current)?;
+        let may_start_early = !self.is_open
+            && match self.inbox.stored.cluster {
+                ExpectedCluster::Any => self.socket.is_connected,
+                ExpectedCluster::Id(id) => {
+                    self.socket.cluster_hash == Some(ClusterHash::compute(&id))
+                }
+                ExpectedCluster::HolderOf(_) => false,
+            };
+        if may_start_early {
+            self.uploader.start_early(&mut self.socket, store)?;
+        }
+        Ok(())
     }
 
     fn is_fetching(&self) -> bool {
@@ -343,7 +413,10 @@ impl Session {
         if self.delivery == Delivery::Paused {
             return;
         }
-        if address.is_empty() || self.socket.is_only_route() {
+        if address.is_empty() {
+            address = self.socket.host_hint.clone().unwrap_or_default();
+        }
+        if address.is_empty() || self.unreachable_addresses.contains(&address) {
             address.clone_from(&self.socket.address);
         }
         if self
@@ -355,7 +428,7 @@ impl Session {
         }
         let follower = self
             .follower
-            .get_or_insert_with(|| FollowerConnection::connect(transport, address));
+            .get_or_insert_with(|| FollowerConnection::connect(transport, address, &self.socket));
         follower.start_fetch(FetchRequest {
             thread: self.thread.clone(),
             delegation,
@@ -368,6 +441,12 @@ impl Session {
         let Some(follower) = &mut self.follower else {
             return;
         };
+        // Behind a load balancer, the fetch takes the session's route, and any node serves it.
+        if let Some(delegation) = follower.take_fetch_if_unusable(transport.now_ms, &self.socket) {
+            let address = follower.socket.address.clone();
+            self.unreachable_addresses.push(address.clone());
+            return self.start_delegation(transport, address, delegation);
+        }
         let was_fetching = follower.is_fetching();
         let result = follower.receive_entries(transport, &mut self.inbox);
         if was_fetching && (result.is_err() || !follower.is_fetching()) {
@@ -389,6 +468,15 @@ impl Session {
     pub fn close_follower(&mut self, transport: &mut Transport) {
         if let Some(follower) = self.follower.take() {
             follower.socket.close(transport);
+        }
+    }
+
+    pub fn get_progress(&self) -> SessionProgress<'_> {
+        SessionProgress {
+            inbox: &self.inbox,
+            uploader: &self.uploader,
+            transcripts: &self.transcripts,
+            is_reconciled: self.is_reconciled(),
         }
     }
 
@@ -419,12 +507,31 @@ impl Session {
 
     /// Returns whether another connection could take over without repeating any work.
     pub fn is_idle(&self) -> bool {
-        self.uploader.is_idle()
+        self.uploader.is_idle() && self.can_relocate()
+    }
+
+    /// As [`Self::is_idle`], but small uploads may be in flight, as they always are for a busy replica.
+    pub fn can_relocate(&self) -> bool {
+        self.uploader.can_restart()
             && !(self.blobs.is_waiting_for_node()
                 || self.is_fetching()
                 || self.inbox.expects_items()
                 || self.inbox.has_downloads()
                 || self.inbox.has_acknowledgements)
+    }
+
+    /// Returns whether the session should move to its host before it uploads. A relayed backlog shares
+    /// one connection with all others of its relay, which that node's downloads can starve.
+    pub fn poll_early_relocation(&mut self, now_ms: u64) -> bool {
+        if self.is_open
+            && std::mem::take(&mut self.uploader.has_large_backlog)
+            && self.socket.link.round_trip_ms <= MAX_RELOCATION_ROUND_TRIP_MS
+        {
+            self.relocation_deadline_ms = Some(now_ms + RELOCATION_TIMEOUT_MS);
+        }
+        self.relocation_deadline_ms
+            .take_if(|deadline_ms| *deadline_ms <= now_ms);
+        self.relocation_deadline_ms.is_some()
     }
 
     pub fn handle_blob_responses(
@@ -491,6 +598,7 @@ impl Session {
             self.inbox.get_commit_ms(),
             self.blobs.get_deadline_ms(now_ms),
             self.lease.get_deadline_ms(),
+            self.relocation_deadline_ms,
             self.transcripts.get_deadline_ms(),
             self.redaction_check
                 .get_deadline_ms()

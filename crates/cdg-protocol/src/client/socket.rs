@@ -5,9 +5,9 @@ use std::mem;
 
 use bytes::{Buf, BytesMut};
 
-use super::{ClientOutput, SocketId, SyncError};
+use super::{Cause, ClientOutput, SocketId, SyncError};
 use crate::cursor::mix_bits;
-use crate::wire::negotiation::RESTART_MARKER;
+use crate::wire::negotiation::{ClusterHash, RESTART_MARKER};
 use crate::wire::{ClientDecoder, ClientEncoder, ClientFrame, MAX_PIECE_BYTES, ServerFrame};
 
 /// The silence after which the client pings, while it expects a reply.
@@ -27,6 +27,7 @@ const MAX_BACKOFF_MS: u64 = 3000;
 pub struct Transport {
     pub now_ms: u64,
     pub token: String,
+    pub configured_servers: Vec<String>,
     pub outputs: VecDeque<ClientOutput>,
     pub bytes_sent: u64,
     /// The last time that any transfer advanced. Handshakes, pongs and refusals do not count.
@@ -40,6 +41,7 @@ impl Transport {
         Self {
             now_ms: 0,
             token,
+            configured_servers: Vec::new(),
             outputs: VecDeque::new(),
             bytes_sent: 0,
             progress_ms: 0,
@@ -99,7 +101,9 @@ pub struct Socket {
     pub has_answered: bool,
     /// The host, if the node relays the session and has named it.
     pub host_hint: Option<String>,
-    is_site_node: bool,
+    /// Whether the server is a site node or an HTTP ingress, whose clients dial no other node.
+    pub is_only_route: bool,
+    pub cluster_hash: Option<ClusterHash>,
     /// Whether the node has offered [`Self::restart`].
     pub is_restartable: bool,
     /// The error that closed the socket. It is reported after the buffered frames.
@@ -148,13 +152,14 @@ impl Socket {
     fn start_protocol(transport: &Transport, id: SocketId, address: String) -> Self {
         let mut socket = Self {
             id,
+            is_only_route: address.starts_with("https://"),
             address,
             is_connected: false,
             dialed_ms: transport.now_ms,
             connected_ms: None,
             has_answered: false,
             host_hint: None,
-            is_site_node: false,
+            cluster_hash: None,
             is_restartable: false,
             error: None,
             input: BytesMut::new(),
@@ -191,7 +196,6 @@ impl Socket {
     /// Splits frames off at once. A buffer that held a whole window would be copied as it grew, and
     /// the allocator would reuse little of it.
     pub fn handle_bytes(&mut self, bytes: &[u8]) {
-        self.has_new_input = true;
         self.input.extend_from_slice(bytes);
         while self.error.is_none() {
             if self.input.first() == Some(&RESTART_MARKER) {
@@ -205,20 +209,29 @@ impl Socket {
             }
         }
         self.has_progress |= !self.input.is_empty();
+        self.has_new_input |= !self.input.is_empty();
     }
 
     fn add_frame(&mut self, frame: ServerFrame) {
         use ServerFrame::{
             Acknowledged, Item, Piece, PieceStored, Pong, Progress, Refused, Relayed,
         };
-        self.has_answered |= !matches!(frame, Refused(_) | Relayed { .. });
+        self.has_answered |= !matches!(
+            frame,
+            Refused(_) | Relayed { .. } | ServerFrame::ClusterHash(_)
+        );
+        // After an outage, TCP can take as long again to retransmit. Other replicas' edits arrive
+        // meanwhile, so they do not show that the host receives this client's frames.
+        self.has_new_input |= !(self.is_busy && matches!(frame, ServerFrame::Runs { .. }));
         self.has_progress |= matches!(
             frame,
             Acknowledged { .. } | Item { .. } | Piece { .. } | PieceStored { .. } | Progress
         );
         match frame {
             Pong | Progress => {}
-            Relayed { host } => (self.is_site_node, self.host_hint) = (host.is_none(), host),
+            Relayed { host: None } => self.is_only_route = true,
+            Relayed { host } => self.host_hint = host,
+            ServerFrame::ClusterHash(hash) => self.cluster_hash = Some(hash),
             frame => self.frames.push_back(frame),
         }
     }
@@ -261,6 +274,20 @@ impl Socket {
         }
     }
 
+    /// As [`Self::receive_frame`], but leaves all frames queued except responses and the final refusal.
+    pub fn receive_response(&mut self) -> Result<Option<ServerFrame>, SyncError> {
+        let is_selected = |frame: &_| {
+            matches!(
+                frame,
+                ServerFrame::Response { .. } | ServerFrame::Refused(_)
+            )
+        };
+        match self.frames.iter().position(is_selected) {
+            Some(index) => Ok(self.frames.remove(index)),
+            None => self.error.clone().map_or(Ok(None), Err),
+        }
+    }
+
     /// Pings a silent node, and suspects it if it stays silent. Call it once in each turn, before
     /// any other use of the socket.
     pub fn check_keepalive(&mut self, transport: &mut Transport) {
@@ -270,10 +297,11 @@ impl Socket {
         }
         if mem::take(&mut self.has_new_input) {
             self.connected_ms.get_or_insert(now_ms);
+            // A longer silence was an outage, and not a round trip.
             if let Keepalive::Waiting { since_ms } | Keepalive::Suspected { since_ms } =
                 self.keepalive
+                && let sample_ms @ ..MAX_TIMEOUT_MS = now_ms.saturating_sub(since_ms)
             {
-                let sample_ms = now_ms.saturating_sub(since_ms).min(MAX_TIMEOUT_MS);
                 self.round_trip_ms = sample_ms.max(sample_ms.midpoint(self.round_trip_ms));
             }
             self.keepalive = Keepalive::Quiet { since_ms: now_ms };
@@ -299,9 +327,23 @@ impl Socket {
         (RESPONSE_TIMEOUT_MS + link_ms.max(2 * self.round_trip_ms)).min(MAX_TIMEOUT_MS)
     }
 
-    /// Returns whether the server is a site node or an HTTP ingress, whose clients dial no other node.
-    pub fn is_only_route(&self) -> bool {
-        self.is_site_node || self.address.starts_with("https://")
+    /// Estimates the bytes that the link carries in one round trip.
+    pub fn get_bandwidth_delay_bytes(&self) -> usize {
+        let (_, current_bytes, previous_bytes) = self.recent_output;
+        let interval_ms = BATCH_INTERVAL_MS as usize;
+        current_bytes.max(previous_bytes) * self.link.round_trip_ms as usize / interval_ms
+    }
+
+    /// Returns since when the driver has been waiting for TCP to connect, if it still is.
+    pub fn get_connect_start_ms(&self) -> Option<u64> {
+        match self.keepalive {
+            Keepalive::Waiting { since_ms } | Keepalive::Suspected { since_ms }
+                if !self.is_connected =>
+            {
+                Some(since_ms)
+            }
+            _ => None,
+        }
     }
 
     pub fn is_suspected(&self) -> bool {
@@ -320,11 +362,10 @@ impl Socket {
 
     pub fn get_silence_error(&self) -> Option<SyncError> {
         let create_error = || {
-            SyncError::Unavailable(format!(
-                "{} did not respond within {} ms",
-                self.address,
-                self.get_timeout_ms()
-            ))
+            SyncError::Unavailable(Cause::SilentServer {
+                address: self.address.clone(),
+                timeout_ms: self.get_timeout_ms(),
+            })
         };
         self.is_suspected().then(create_error)
     }
@@ -379,5 +420,40 @@ impl Socket {
             Keepalive::Waiting { since_ms } => since_ms + self.get_timeout_ms(),
             Keepalive::Suspected { .. } => u64::MAX,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn host_that_only_sends_after_an_outage_is_suspected_again() {
+        let mut transport = Transport::new(String::new(), 1);
+        let mut socket = Socket::connect(&mut transport, "host".into());
+        socket.handle_connected();
+        let mut run_turns = |socket: &mut Socket, duration_ms, frame: Option<ServerFrame>| {
+            for _ in 0..duration_ms / 100 {
+                frame
+                    .iter()
+                    .for_each(|frame| socket.add_frame(frame.clone()));
+                socket.check_keepalive(&mut transport);
+                socket.flush_output(&mut transport, true);
+                transport.now_ms += 100;
+            }
+            socket.is_suspected()
+        };
+        assert!(run_turns(&mut socket, 40_000, None));
+        assert!(!run_turns(
+            &mut socket,
+            100,
+            Some(ServerFrame::CreditRequest(1))
+        ));
+        let edit = ServerFrame::Runs {
+            end: Default::default(),
+            uploader: "other".into(),
+            runs: Default::default(),
+        };
+        assert!(run_turns(&mut socket, 2000, Some(edit)));
     }
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! state = version varint(generation) expected_cluster varint(timeline) downloaded acknowledged
 //!         varint(transcript_offset) varint(redaction_offset) varint(blob_loss_count) varint(blob_recovery_count)
+//!         [varint(restoration_hash) varint(log_timeline), unless those are 0 and timeline]
 //! ```
 
 use cdg_delta::DecodeError;
@@ -21,6 +22,10 @@ pub struct SyncState {
     pub(super) cluster: ExpectedCluster,
     /// The timeline on which the cluster is known to hold the store's blobs.
     pub(super) timeline: u64,
+    /// The timeline of the log that the cursors belong to.
+    log_timeline: u64,
+    /// The timeline and the cursors that the host of `log_timeline` has confirmed. It is not stored.
+    confirmed_log: Option<(u64, [Cursor; 2])>,
     /// The store holds this prefix of the log, possibly without some transcripts.
     pub(super) downloaded: Cursor,
     /// This prefix of the log holds every delta that the store counts as acknowledged.
@@ -33,6 +38,8 @@ pub struct SyncState {
     pub(super) blob_loss_count: u64,
     /// The value of that count when the store last had all its blobs.
     pub(super) blob_recovery_count: u64,
+    /// Identifies the restorers that the store has recorded; 0 for none.
+    pub(super) restoration_hash: u64,
 }
 
 impl SyncState {
@@ -71,13 +78,17 @@ impl SyncState {
         write_varint(&mut output, self.redaction_offset);
         write_varint(&mut output, self.blob_loss_count);
         write_varint(&mut output, self.blob_recovery_count);
+        if (self.restoration_hash, self.log_timeline) != (0, self.timeline) {
+            write_varint(&mut output, self.restoration_hash);
+            write_varint(&mut output, self.log_timeline);
+        }
         output
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(bytes);
         reader.expect_version(FORMAT_VERSION)?;
-        let state = Self {
+        let mut state = Self {
             generation: reader.read_varint()?,
             cluster: ExpectedCluster::decode(reader)?,
             timeline: reader.read_varint()?,
@@ -87,16 +98,23 @@ impl SyncState {
             redaction_offset: reader.read_varint()?,
             blob_loss_count: reader.read_varint()?,
             blob_recovery_count: reader.read_varint()?,
+            ..Self::default()
+        };
+        (state.restoration_hash, state.log_timeline) = match reader.is_empty() {
+            true => (0, state.timeline),
+            false => (reader.read_varint()?, reader.read_varint()?),
         };
         reader.expect_end().map(|()| state)
     }
 
     /// Takes the cluster and the further cursors of `other`. Returns false, and changes nothing, if
-    /// a reset lies between the two states or they name different clusters.
+    /// a reset lies between the two states or they name different clusters or logs.
     #[must_use]
     pub fn merge(&mut self, other: &Self) -> bool {
         use ExpectedCluster::Id;
         if self.generation != other.generation
+            || (self.log_timeline != other.log_timeline
+                && other.confirmed_log != Some(self.get_log()))
             || matches!((self.cluster, other.cluster), (Id(id), Id(other_id)) if id != other_id)
         {
             return false;
@@ -104,13 +122,48 @@ impl SyncState {
         if self.cluster == ExpectedCluster::Any || matches!(other.cluster, Id(_)) {
             (self.cluster, self.timeline) = (other.cluster, other.timeline);
         }
+        (self.log_timeline, self.confirmed_log) = (other.log_timeline, other.confirmed_log);
         self.downloaded.advance_to(other.downloaded);
         self.acknowledged.advance_to(other.acknowledged);
         self.transcript_offset = self.transcript_offset.max(other.transcript_offset);
         self.redaction_offset = self.redaction_offset.max(other.redaction_offset);
         self.blob_loss_count = self.blob_loss_count.max(other.blob_loss_count);
         self.blob_recovery_count = self.blob_recovery_count.max(other.blob_recovery_count);
+        // An outdated hash only makes the host send the restorations again.
+        if other.restoration_hash != 0 {
+            self.restoration_hash = other.restoration_hash;
+        }
         true
+    }
+
+    pub(super) fn has_restorers_from_before(&self, timeline: u64) -> bool {
+        self.restoration_hash != 0 && self.log_timeline != timeline
+    }
+
+    pub fn get_log_timeline(&self) -> u64 {
+        self.log_timeline
+    }
+
+    /// Records that the log of `timeline` has both cursors. Once that is stored, another process cannot
+    /// add the acknowledgements that it got on the previous timeline.
+    pub(super) fn confirm_log(&mut self, timeline: u64) {
+        if self.log_timeline != timeline {
+            (self.confirmed_log, self.log_timeline) = (Some(self.get_log()), timeline);
+        }
+    }
+
+    fn get_log(&self) -> (u64, [Cursor; 2]) {
+        (self.log_timeline, [self.downloaded, self.acknowledged])
+    }
+
+    /// Returns the state of a new store of the same cluster, if that cluster holds any delta of this one.
+    pub fn create_initial_state(&self) -> Option<Self> {
+        let has_deltas = self.downloaded.offset > 0 || self.acknowledged.offset > 0;
+        (has_deltas && matches!(self.cluster, ExpectedCluster::Id(_))).then(|| Self {
+            cluster: self.cluster,
+            timeline: self.timeline,
+            ..Self::default()
+        })
     }
 
     /// Forgets the log, and makes `cluster` the store's cluster.
@@ -121,5 +174,24 @@ impl SyncState {
             timeline: self.timeline,
             ..Self::default()
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn store_never_merges_the_progress_of_two_timelines() {
+        let earlier = SyncState::from_format_1([(ActorId(1), 1)]);
+        let mut later = SyncState::default();
+        later.confirm_log(7);
+        for [first, second] in [[earlier, later], [later, earlier]] {
+            let mut stored = SyncState::default();
+            assert!(stored.merge(&first));
+            let mut stored = SyncState::from_bytes(&stored.to_bytes()).unwrap();
+            assert!(!stored.merge(&second));
+            assert!(stored.merge(&first));
+        }
     }
 }

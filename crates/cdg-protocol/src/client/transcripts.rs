@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::inbox::Commit;
 use super::socket::Socket;
-use super::{PendingTranscript, ReplicaStore, SyncError};
+use super::{Cause, PendingTranscript, ReplicaStore, SyncError};
 use crate::DeltaRange;
 use crate::wire::ClientFrame;
 
@@ -36,6 +36,11 @@ impl TranscriptFetcher {
     pub fn retry_all(&mut self) {
         (self.pending, self.retry_ms) = (None, None);
         self.requested_ids.clear();
+    }
+
+    /// Makes the next request list the store again.
+    pub fn invalidate_listing(&mut self) {
+        self.pending = None;
     }
 
     pub fn handle_commit(&mut self, commit: &Commit) {
@@ -69,11 +74,9 @@ impl TranscriptFetcher {
         {
             None => Some(Ok(())),
             Some(chunk) => self.is_answered(chunk).then(|| {
-                Err(SyncError::Unavailable(format!(
-                    "the cluster lost the transcript from delta {} on in a restore, and no replica \
-                     that holds it has synced since",
-                    chunk.ranges[0].get_first_id()
-                )))
+                Err(SyncError::Unavailable(Cause::LostTranscript {
+                    first_delta: chunk.ranges[0].get_first_id(),
+                }))
             }),
         }
     }

@@ -9,12 +9,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::entry::{ENTRY_OVERHEAD_BYTES, Entry, ItemNumber};
+use super::entry::{Content, ENTRY_OVERHEAD_BYTES, Entry, ItemNumber, is_joinable};
 use super::jobs::JobClass;
-use super::joining::is_joinable;
 use super::log_reader::LogReader;
-use super::thread_table::ThreadId;
-use super::{ConnectionId, Host};
+use super::{ConnectionId, Host, ThreadId};
 use crate::Refusal;
 use crate::store::ReadError;
 
@@ -124,7 +122,7 @@ impl Cache {
         );
     }
 
-    /// Removes the entries in `offsets` that a join may have replaced.
+    /// Removes the entries in `offsets` that are small enough to be joined.
     pub fn remove_small_entries(&mut self, thread: ThreadId, offsets: Range<u64>) {
         let [start, end] = [offsets.start, offsets.end.max(offsets.start)]
             .map(|offset| (thread, CacheKey::Entry(offset)));
@@ -174,6 +172,9 @@ fn read_values(
             let chunk = log.read_chunk(&entry)?;
             decoded_bytes += chunk.get_decoded_bytes();
             entry.chunk = (&chunk).into();
+        } else if let Content::Inline(bytes) = &mut entry.chunk.content {
+            // A slice would retain its whole block or write batch, which the cache does not count.
+            *bytes = Bytes::copy_from_slice(bytes);
         }
         values.push(CacheValue::Entry(Arc::new(entry)));
     }

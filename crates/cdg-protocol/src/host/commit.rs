@@ -1,43 +1,33 @@
 //! A thread's writes, from their proposal to their commit.
 
-use std::sync::Arc;
-
-use cdg_delta::{Run, TextRange};
-
+use super::completion::Completion;
 use super::entry::Entry;
-use super::jobs::Continuation;
 use super::keys::ThreadKey;
-use super::shards::Completion;
-use super::thread_table::ThreadId;
-use super::{ConnectionId, Host};
+use super::thread::{Append, PendingWrite};
+use super::{Host, ThreadId};
+use crate::Restoration;
 use crate::ThreadName;
 use crate::range::write_ranges;
 use crate::store::WriteBatch;
 use crate::wire::ServerFrame;
 
-/// A proposed change to a thread.
-pub(super) struct PendingWrite {
-    append: Option<Append>,
-    /// They run in order after the commit.
-    continuations: Vec<Continuation>,
-}
-
-/// A new entry at the end of the log.
-pub(super) struct Append {
-    pub entry: Entry,
-    pub live_runs: Option<Arc<Vec<Run>>>,
-    /// `Some` for an entry of redactions.
-    pub redacted_ranges: Option<Vec<TextRange>>,
-    /// The session whose upload has exactly the entry's deltas, if there is one.
-    pub connection: Option<ConnectionId>,
-}
-
-/// Adds to `batch` a new `entry`, and the record that its transcript is missing if it is.
+/// Adds to `batch` a new `entry` and its records.
 pub(super) fn write_new_entry(batch: &mut WriteBatch, thread: &ThreadName, entry: &Entry) {
     batch.put(
         ThreadKey::Entry.build(thread, entry.end.offset),
         entry.encode(),
     );
+    write_entry_records(batch, thread, entry);
+}
+
+/// Adds to `batch` those of [`ThreadKey::ENTRY_RECORDS`] that `entry` has.
+pub(super) fn write_entry_records(batch: &mut WriteBatch, thread: &ThreadName, entry: &Entry) {
+    if let Some(record) = Restoration::new(&entry.ranges, &entry.uploaders) {
+        batch.put(
+            ThreadKey::Restoration.build(thread, entry.start.offset),
+            record.encode(),
+        );
+    }
     if !entry.chunk.has_transcript {
         let mut value = Vec::new();
         write_ranges(&mut value, &entry.ranges);
@@ -117,6 +107,7 @@ impl Host {
         }
         if is_redaction {
             self.invalidate_cache(id);
+            self.start_blob_erasure(id, entry.start.offset);
         }
         if let Some(context) = append
             .connection
@@ -129,9 +120,7 @@ impl Host {
             };
             context.outbox.send_frame(context.connection, frame);
         }
-        if !entry.chunk.has_transcript {
-            self.record_missing_transcript(id, &entry);
-        }
+        self.record_restored_entry(id, &entry);
         self.broadcast_entry(id, entry, append.live_runs, !is_redacted);
         self.schedule_join(id);
     }

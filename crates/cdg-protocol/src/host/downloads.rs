@@ -5,13 +5,11 @@ use std::sync::Arc;
 use cdg_delta::Run;
 
 use super::cache::CacheValue;
+use super::completion::ConfirmedRead;
 use super::entry::{Content, Entry};
 use super::jobs::JobClass;
 use super::log_reader::LogReader;
-use super::sessions::SessionKind;
-use super::shards::ConfirmedRead;
-use super::thread_table::ThreadId;
-use super::{ConnectionId, Host};
+use super::{ConnectionId, Host, SessionKind, ThreadId};
 use crate::wire::{Delivery, DownloadPosition, ItemContent, ServerFrame, Stream};
 use crate::{DeltaRanges, Refusal};
 
@@ -39,9 +37,11 @@ impl Host {
         let mut context = self.get_session(connection, SessionKind::Host)?;
         let offset = context.thread.index.committed.offset;
         context.session.download.requested_offset = offset;
-        context.send_missing_transcripts();
-        self.outbox
-            .send_frame(connection, ServerFrame::Barrier { id, offset });
+        context.send_restore_records();
+        if !self.defer_barrier(connection, id) {
+            self.outbox
+                .send_frame(connection, ServerFrame::Barrier { id, offset });
+        }
         self.schedule_download(connection);
         Ok(())
     }
@@ -56,7 +56,7 @@ impl Host {
         if !is_subscribed {
             context.thread.subscribers.remove(&connection);
         } else if context.thread.subscribers.insert(connection) {
-            context.send_missing_transcripts();
+            context.send_restore_records();
         }
         self.schedule_download(connection);
         Ok(())
@@ -164,7 +164,7 @@ impl Host {
             }
             _ => None,
         };
-        let mut lagging_sessions = Vec::new();
+        let (mut lagging_sessions, mut current_count) = (Vec::new(), 0);
         for &connection in &thread.subscribers {
             let Some(state) = self.connections.get_mut(&connection) else {
                 continue;
@@ -191,12 +191,14 @@ impl Host {
             } else if download.position.entry_offset < entry.end.offset && !download.is_scheduled {
                 lagging_sessions.push(connection);
             }
+            current_count += usize::from(download.position.entry_offset >= entry.end.offset);
         }
         for connection in lagging_sessions {
             self.schedule_download(connection);
         }
         let thread = &self.threads[id];
-        if is_final && thread.sessions.len() > 1 && !is_live {
+        // An entry that every session has would only evict others.
+        if is_final && thread.sessions.len() > current_count.max(1) && !is_live {
             self.cache
                 .insert_value(id, CacheValue::Entry(Arc::new(entry)));
         }

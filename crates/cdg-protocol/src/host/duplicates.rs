@@ -4,13 +4,11 @@ use cdg_delta::limits::MAX_CHUNK_BYTES;
 use cdg_delta::{Chunk, DecodeError, Operation, Run};
 use rustc_hash::FxHashMap;
 
-use super::index::Locator;
 use super::jobs::JobClass;
-use super::log_reader::LogReader;
+use super::log_reader::{Locator, LogReader};
 use super::pieces::ChunkSource;
-use super::sessions::SessionKind;
 use super::uploads::Candidate;
-use super::{ConnectionId, Host};
+use super::{ConnectionId, Host, SessionKind};
 use crate::range::count_deltas;
 use crate::slicing::{decode_available_runs, partition_runs};
 use crate::wire::{MAX_PIECE_BYTES, RunDigest, ServerFrame, ValidUpload};
@@ -79,8 +77,9 @@ impl Host {
             candidate.is_whole &= locator.ranges.is_empty();
             let chunk = candidate.upload.chunk.clone();
             let class = ChunkSource::Inline(chunk.clone()).get_job_class();
-            let run = move |log: &mut LogReader<'_>| remove_duplicates(log, &locator, chunk);
-            host.wait_for_job(connection, class, run, move |host, result| {
+            let run =
+                move |log: &mut LogReader<'_>| (remove_duplicates(log, &locator, chunk), locator);
+            host.wait_for_job(connection, class, run, move |host, (result, known)| {
                 if result.is_err()
                     && host
                         .get_session(connection, SessionKind::Host)?
@@ -94,6 +93,11 @@ impl Host {
                 host.discard_item(connection, candidate.item.take())?;
                 let (remainder, duplicate_run_count) = result?;
                 host.outbox.metrics.duplicate_run_count += duplicate_run_count as u64;
+                if candidate.upload.chunk.has_transcript() {
+                    // Another replica may have uploaded these deltas without their text since the barrier.
+                    host.get_session(connection, SessionKind::Host)?
+                        .send_missing_transcripts(|_, ranges| known.overlaps(ranges));
+                }
                 match remainder {
                     None => host.acknowledge_step(connection),
                     Some(upload)

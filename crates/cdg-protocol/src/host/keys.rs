@@ -41,6 +41,8 @@ pub fn write_erasure_version(batch: &mut WriteBatch) {
 pub enum ThreadKey {
     /// The checkpoint of the index, with the number 0.
     Checkpoint = b'i',
+    /// The progress of the scan for fingerprints, with the number 0.
+    ScanCheckpoint = b'j',
     /// A log entry, by its end offset.
     Entry = b'l',
     /// The prefix of the pieces of an item.
@@ -51,11 +53,18 @@ pub enum ThreadKey {
     Redaction = b'r',
     /// A reported state hash, by its slot.
     StateHash = b's',
+    /// The uploaders of an entry that names a restorer, by its start offset.
+    Restoration = b't',
     /// The state of an item's pieces, by its number.
     Item = b'u',
+    /// Only a work key: the entry of redactions at this offset names blobs that may not be erased yet.
+    BlobErasure = b'v',
 }
 
 impl ThreadKey {
+    /// The records that only an entry from after a restore has.
+    pub const ENTRY_RECORDS: [Self; 2] = [Self::MissingTranscript, Self::Restoration];
+
     pub fn build(self, thread: &ThreadName, number: u64) -> Vec<u8> {
         build_thread_key(thread, self as u8, &number.to_be_bytes())
     }

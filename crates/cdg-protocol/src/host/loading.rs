@@ -2,27 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use cdg_delta::DecodeError;
 use cdg_delta::binary::Reader;
+use cdg_delta::{Chunk, DecodeError};
 
-use super::Host;
 use super::catalog::{self, ThreadStatus};
 use super::entry::ItemNumber;
-use super::fingerprints::{Fingerprint, read_fingerprints};
 use super::index::LogIndex;
+use super::items::ItemState;
 use super::jobs::JobClass;
 use super::keys::{ThreadKey, WORK_BOUNDS, parse_thread_name};
 use super::log_reader::LogReader;
 use super::migration::has_format_1_entries;
-use super::pieces::ItemState;
-use super::redaction::Redactions;
-use super::sessions::create_deletion_refusal;
+use super::redaction_records::Redactions;
 use super::thread::Thread;
-use super::thread_table::ThreadId;
+use super::{Host, ThreadId};
 use crate::range::read_ranges;
 use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::wire::{MAX_ITEM_COUNT, StateHashReport, ThreadSummary};
-use crate::{DeltaRanges, Refusal, ShardId, ThreadName};
+use crate::{DeltaRanges, Refusal, Restoration, ShardId, ThreadName};
 
 /// The small keys of a thread.
 #[derive(Default)]
@@ -30,9 +27,25 @@ pub(super) struct Records {
     pub redactions: Redactions,
     pub items: Vec<(ItemNumber, ItemState)>,
     missing_transcripts: BTreeMap<u64, DeltaRanges>,
+    restorations: BTreeMap<u64, Restoration>,
     state_hashes: BTreeMap<u8, StateHashReport>,
     summary: Option<ThreadSummary>,
-    fingerprints: Vec<Fingerprint>,
+    blob_erasure_offsets: Vec<u64>,
+}
+
+impl Records {
+    /// Removes the records of the entries from `end_offset` on, and returns their deletion. A backup
+    /// may hold those of an entry that was appended after it had read the log.
+    pub fn truncate(&mut self, thread: &ThreadName, end_offset: u64) -> WriteBatch {
+        let missing = self.missing_transcripts.split_off(&end_offset).into_keys();
+        let mut batch = WriteBatch::default();
+        for offset in missing.chain(self.restorations.split_off(&end_offset).into_keys()) {
+            for kind in ThreadKey::ENTRY_RECORDS {
+                batch.delete(kind.build(thread, offset));
+            }
+        }
+        batch
+    }
 }
 
 pub(super) fn read_records(log: &mut LogReader<'_>) -> Result<Records, ReadError> {
@@ -48,6 +61,10 @@ pub(super) fn read_records(log: &mut LogReader<'_>) -> Result<Records, ReadError
                 .insert(number, read_ranges(reader)?);
         } else if kind == ThreadKey::Redaction as u8 {
             redactions.push((number, !value.is_empty()));
+        } else if kind == ThreadKey::Restoration as u8 {
+            records
+                .restorations
+                .insert(number, Restoration::decode(reader)?);
         } else if kind == ThreadKey::StateHash as u8 {
             let (key, hash) = (reader.read_array()?, reader.read_array()?);
             records
@@ -63,6 +80,9 @@ pub(super) fn read_records(log: &mut LogReader<'_>) -> Result<Records, ReadError
             .then(|| log.read_redacted_ranges(offset))
             .transpose()?;
         records.redactions.add_entry(offset, ranges);
+        let key = ThreadKey::BlobErasure.build_work_key(&log.name, offset);
+        let work = log.reader.get(log.shard, &key)?;
+        records.blob_erasure_offsets.extend(work.and(Some(offset)));
     }
     Ok(records)
 }
@@ -82,12 +102,10 @@ fn read_thread(
         Some(_) if is_leader => Some(LogIndex::load(log)?),
         _ => Some(LogIndex::default()),
     };
-    let fingerprints = read_fingerprints(log.reader, log.shard, log.name.get_project())?;
     Ok((
         index,
         Records {
             summary,
-            fingerprints,
             ..read_records(log)?
         },
     ))
@@ -137,14 +155,9 @@ impl Host {
         is_leader: bool,
     ) {
         let thread = &mut self.threads[id];
-        // A backup may hold the records of an entry that was appended after it had read the log.
-        let mut cleanup = WriteBatch::default();
-        for offset in records
-            .missing_transcripts
-            .split_off(&index.end.offset)
-            .into_keys()
-        {
-            cleanup.delete(ThreadKey::MissingTranscript.build(&thread.name, offset));
+        let mut cleanup = records.truncate(&thread.name, index.end.offset);
+        for (offset, record) in records.restorations {
+            thread.restorations.replace_record(offset, Some(record));
         }
         (thread.index, thread.redactions) = (index, records.redactions);
         (thread.missing_transcripts, thread.state_hashes) =
@@ -152,13 +165,15 @@ impl Host {
         let continuations = thread.load_continuations.take();
         if is_leader {
             thread.catalog = records.summary.map(Into::into);
-            thread.fingerprints.add_stored(records.fingerprints);
             thread.rewrite.has_redaction_work = true;
             self.install_items(id, records.items, &mut cleanup);
             if !cleanup.operations.is_empty() {
                 self.propose_write(id, cleanup, None);
             }
             self.start_next_rewrite(id);
+            for offset in records.blob_erasure_offsets {
+                self.start_blob_erasure(id, offset);
+            }
         }
         for continuation in continuations.into_iter().flatten() {
             continuation(self);
@@ -214,4 +229,19 @@ impl Host {
             }
         });
     }
+}
+
+pub(super) fn create_deletion_refusal(name: &ThreadName) -> Refusal {
+    Refusal::NotFound(format!("thread {name} was deleted"))
+}
+
+/// Reads the chunks of the committed log of `thread` in order, as a download would receive them.
+pub fn read_thread_chunks(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+    thread: &ThreadName,
+) -> Result<Vec<Chunk>, ReadError> {
+    let mut log = LogReader::new(reader, shard, thread);
+    log.redactions = read_records(&mut log)?.redactions;
+    log.read_all_chunks()
 }

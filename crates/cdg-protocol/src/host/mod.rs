@@ -9,8 +9,10 @@ mod blobs;
 mod cache;
 mod catalog;
 mod commit;
+mod completion;
 mod config;
 mod delegation;
+mod download_state;
 mod downloads;
 mod duplicates;
 mod entry;
@@ -18,25 +20,32 @@ mod fair_queue;
 mod fills;
 mod fingerprints;
 mod index;
+mod items;
 mod jobs;
 mod joining;
 mod keys;
+mod late_redactions;
 mod loading;
+mod local_log;
 mod log_reader;
 mod migration;
 mod offers;
 mod outbox;
 mod pieces;
 mod redaction;
+mod redaction_records;
 mod requests;
 mod revision;
 mod rewrite;
+mod scan_state;
 mod scheduler;
 mod sessions;
 mod shards;
 mod streams;
 mod thread;
 mod thread_table;
+mod upload_slots;
+mod upload_state;
 mod uploads;
 
 use std::collections::BTreeSet;
@@ -53,19 +62,25 @@ use self::jobs::JobQueues;
 pub use self::jobs::{HostJob, HostJobResult, WORKER_COUNT};
 use self::joining::JoinQueue;
 pub use self::keys::ERASURE_VERSION_KEY;
-pub use self::log_reader::{read_stored_chunks, read_thread_chunks};
+pub use self::late_redactions::{append_late_redactions, find_redacted_thread};
+pub use self::local_log::{LogEntry, read_log_page};
+pub use self::log_reader::read_stored_chunks;
 use self::outbox::{Credit, Outbox};
+pub use loading::read_thread_chunks;
 
+pub use self::fingerprints::FingerprintSet;
 pub use self::revision::ThreadRevision;
+pub use self::scan_state::ScanState;
 use self::scheduler::Scheduler;
-use self::sessions::{Session, SessionKind};
+use self::sessions::Session;
 use self::shards::Shard;
 pub use self::shards::ShardRoute;
-use self::thread_table::{ThreadId, ThreadTable};
-use self::uploads::UploadStep;
+use self::thread_table::ThreadTable;
+use self::upload_slots::UploadSlots;
 use crate::store::WriteBatch;
 use crate::wire::{ClientFrame, Request, ServerFrame};
 use crate::{ClusterIdentity, Identity, Refusal, ShardId};
+use upload_state::UploadStep;
 
 /// How long a client waits for a node that has just started to learn the cluster's timeline.
 const STARTUP_RETRY_DELAY_MS: u32 = 50;
@@ -102,9 +117,7 @@ pub enum HostOutput {
 
 struct Connection {
     identity: Arc<Identity>,
-    /// Whether the client reaches this node through another one.
-    is_relayed: bool,
-    /// Whether that node is a member, so that its requests are not forwarded again.
+    /// Whether a member relays the connection, so that its requests are not forwarded again.
     is_final: bool,
     credit: Credit,
     session: Option<Session>,
@@ -140,6 +153,7 @@ pub struct Host {
     negotiating_threads: BTreeSet<ThreadId>,
     /// The threads that may have unfinished uploads in pieces.
     staging_threads: BTreeSet<ThreadId>,
+    upload_slots: UploadSlots,
     join_queue: JoinQueue,
     blobs: BlobService,
 }
@@ -165,6 +179,7 @@ impl Host {
             balancer: Balancer::default(),
             negotiating_threads: BTreeSet::new(),
             staging_threads: BTreeSet::new(),
+            upload_slots: UploadSlots::default(),
             join_queue: JoinQueue::default(),
             blobs: BlobService::default(),
             config,
@@ -212,7 +227,6 @@ impl Host {
     pub fn handle_connect(&mut self, connection: ConnectionId, identity: Arc<Identity>) {
         let state = Connection {
             identity,
-            is_relayed: false,
             is_final: false,
             credit: Credit::default(),
             session: None,
@@ -258,7 +272,8 @@ impl Host {
                 self.outbox.send_frame(connection, ServerFrame::Progress);
             }
             ClientFrame::Relayed { is_final } => {
-                (state.is_relayed, state.is_final) = (true, is_final)
+                self.outbox.mark_relayed(&mut state.credit);
+                state.is_final = is_final;
             }
             ClientFrame::Route { thread } => {
                 let shard = crate::get_thread_shard(&thread, self.config.shard_count);
@@ -355,6 +370,7 @@ impl Host {
 
     /// Does a bounded amount of bulk work, so that live edits never wait long behind it.
     pub fn run_deferred_work(&mut self) {
+        self.grant_upload_slots();
         self.serve_downloads();
     }
 
@@ -399,4 +415,17 @@ impl Host {
             .push_back(HostOutput::Close { connection });
         self.handle_disconnect(connection);
     }
+}
+
+/// Identifies one load of a thread. It is never reused, so a stale ID finds nothing.
+pub type ThreadId = u64;
+
+type Continuation = Box<dyn FnOnce(&mut Host) + Send>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum SessionKind {
+    /// Started by an Open frame, on the leader.
+    Host,
+    /// Started by a Fetch frame, on any node. It only downloads.
+    Fetch,
 }

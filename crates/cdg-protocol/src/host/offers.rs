@@ -14,18 +14,16 @@ use cdg_graph::ActorId;
 use rustc_hash::FxHashMap;
 
 use super::index::LogIndex;
-use super::sessions::SessionKind;
-use super::thread_table::ThreadId;
-use super::{ConnectionId, Host};
+use super::{ConnectionId, Host, SessionKind, ThreadId};
 use crate::Refusal;
 use crate::wire::ServerFrame;
 
 /// A lease expires when its holder has uploaded nothing for this long.
 const LEASE_DURATION_MS: u64 = 2000;
-/// The rate at which one thread invites uploads. Typing has about one byte for each delta.
-const INVITED_DELTAS_PER_MS: u64 = 42_000;
+/// The rate at which one thread grants uploads. Typing has about one byte for each delta.
+const GRANTED_DELTAS_PER_MS: u64 = 42_000;
 /// Offers may exceed that rate by this much time, which covers the interval between two ticks.
-const MAX_INVITATION_LEAD_MS: u64 = 20;
+const MAX_BURST_MS: u64 = 20;
 /// A smaller offer never waits. A larger one counts as the maximum, which fills a client's window.
 const PACED_DELTA_COUNTS: RangeInclusive<u64> = 1000..=2_000_000;
 /// Large offers wait while a thread's uncommitted writes exceed this fraction of the node's limit.
@@ -35,6 +33,9 @@ type Offer = Vec<(ActorId, u32)>;
 
 struct Lease {
     expiry_ms: u64,
+    /// What the offer has added to the rate limiter, until the first upload. A client that leaves before
+    /// that returns it.
+    unused_delta_count: u64,
     offer: Offer,
 }
 
@@ -52,19 +53,18 @@ pub struct Negotiation {
 impl Negotiation {
     pub fn renew_lease(&mut self, connection: ConnectionId, now_ms: u64) {
         if let Some(lease) = self.leases.get_mut(&connection) {
-            lease.expiry_ms = now_ms + LEASE_DURATION_MS;
+            (lease.expiry_ms, lease.unused_delta_count) = (now_ms + LEASE_DURATION_MS, 0);
         }
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.waiting_offers
             .retain(|(other, _)| *other != connection);
-        for (actor, _) in self
-            .leases
-            .remove(&connection)
-            .into_iter()
-            .flat_map(|lease| lease.offer)
-        {
+        let Some(lease) = self.leases.remove(&connection) else {
+            return;
+        };
+        self.virtual_time_deltas -= lease.unused_delta_count;
+        for (actor, _) in lease.offer {
             if self
                 .holders
                 .get(&actor)
@@ -88,27 +88,22 @@ impl Negotiation {
     }
 
     /// Returns whether the rate allows the upload of `offer` now, and if so counts its deltas.
-    fn try_invite_upload(
+    fn try_grant_upload(
         &mut self,
         offer: &Offer,
         index: &LogIndex,
         now_ms: u64,
         is_busy: bool,
     ) -> bool {
-        let delta_count: u64 = offer
-            .iter()
-            .map(|&(actor, length)| u64::from(length.saturating_sub(index.get_length(actor))))
-            .sum();
-        if delta_count < *PACED_DELTA_COUNTS.start() {
+        let delta_count = count_paced_deltas(offer, index);
+        if delta_count == 0 {
             return true;
         }
-        if is_busy
-            || self.virtual_time_deltas >= (now_ms + MAX_INVITATION_LEAD_MS) * INVITED_DELTAS_PER_MS
-        {
+        if is_busy || self.virtual_time_deltas >= (now_ms + MAX_BURST_MS) * GRANTED_DELTAS_PER_MS {
             return false;
         }
-        self.virtual_time_deltas = self.virtual_time_deltas.max(now_ms * INVITED_DELTAS_PER_MS)
-            + delta_count.min(*PACED_DELTA_COUNTS.end());
+        self.virtual_time_deltas =
+            self.virtual_time_deltas.max(now_ms * GRANTED_DELTAS_PER_MS) + delta_count;
         true
     }
 
@@ -129,6 +124,7 @@ impl Negotiation {
             connection,
             Lease {
                 expiry_ms: now_ms + LEASE_DURATION_MS,
+                unused_delta_count: count_paced_deltas(&offer, index),
                 offer,
             },
         );
@@ -172,7 +168,7 @@ impl Host {
         let (negotiation, index) = (&mut thread.negotiation, &thread.index);
         for (connection, offer) in std::mem::take(&mut negotiation.waiting_offers) {
             if negotiation.is_blocked(&offer, index, self.now_ms)
-                || !negotiation.try_invite_upload(&offer, index, self.now_ms, is_busy)
+                || !negotiation.try_grant_upload(&offer, index, self.now_ms, is_busy)
             {
                 negotiation.waiting_offers.push((connection, offer));
                 self.negotiating_threads.insert(id);
@@ -182,6 +178,17 @@ impl Host {
                 .send_frame(connection, create_inventory(&offer, index));
             negotiation.grant_lease(connection, offer, index, self.now_ms);
         }
+    }
+}
+
+/// Returns what `offer` counts in the rate limiter.
+fn count_paced_deltas(offer: &Offer, index: &LogIndex) -> u64 {
+    let counts = offer
+        .iter()
+        .map(|&(actor, length)| u64::from(length.saturating_sub(index.get_length(actor))));
+    match counts.sum::<u64>() {
+        count if count < *PACED_DELTA_COUNTS.start() => 0,
+        count => count.min(*PACED_DELTA_COUNTS.end()),
     }
 }
 
@@ -199,21 +206,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_large_offers_wait_for_the_invitation_rate() {
+    fn only_large_offers_wait_for_the_rate_limiter() {
         let (mut negotiation, index) = (Negotiation::default(), LogIndex::default());
-        let mut count_invitations = |delta_count: u64, now_ms| {
+        let mut count_grants = |delta_count: u64, now_ms| {
             let offer = vec![(ActorId(1), delta_count as u32)];
             (0..100)
-                .filter(|_| negotiation.try_invite_upload(&offer, &index, now_ms, false))
+                .filter(|_| negotiation.try_grant_upload(&offer, &index, now_ms, false))
                 .count() as u64
         };
-        assert_eq!(
-            count_invitations(INVITED_DELTAS_PER_MS, 1000),
-            MAX_INVITATION_LEAD_MS
-        );
-        assert_eq!(count_invitations(12, 1000), 100);
-        assert_eq!(count_invitations(INVITED_DELTAS_PER_MS, 1010), 10);
-        assert_eq!(count_invitations(u32::MAX.into(), 2000), 1);
-        assert_eq!(count_invitations(u32::MAX.into(), 2050), 1);
+        assert_eq!(count_grants(GRANTED_DELTAS_PER_MS, 1000), MAX_BURST_MS);
+        assert_eq!(count_grants(12, 1000), 100);
+        assert_eq!(count_grants(GRANTED_DELTAS_PER_MS, 1010), 10);
+        assert_eq!(count_grants(u32::MAX.into(), 2000), 1);
+        assert_eq!(count_grants(u32::MAX.into(), 2050), 1);
     }
 }

@@ -13,8 +13,8 @@ use rustc_hash::FxBuildHasher;
 use super::cache::{CacheKey, CacheValue};
 use super::entry::Entry;
 use super::fair_queue::FairQueue;
-use super::sessions::{SessionContext, SessionKind};
-use super::{ConnectionId, Host};
+use super::sessions::SessionContext;
+use super::{ConnectionId, Host, SessionKind};
 use crate::wire::{Delivery, Stream};
 
 /// The payload that a session receives in one round-robin turn.
@@ -264,7 +264,7 @@ impl Host {
         let is_relayed = self
             .connections
             .get(&connection)
-            .is_some_and(|state| state.is_relayed);
+            .is_some_and(|state| state.credit.is_relayed());
         let context = self.find_session(connection).filter(|_| is_relayed);
         context.map_or(1, |context| context.thread.sessions.len().isqrt())
     }

@@ -1,19 +1,21 @@
 //! A thread in memory.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use super::ConnectionId;
+use cdg_delta::{Run, TextRange};
+
 use super::cache::CacheKey;
 use super::catalog::CatalogRecord;
-use super::commit::PendingWrite;
 use super::delegation::TranscriptHold;
-use super::fingerprints::FingerprintSet;
+use super::entry::Entry;
+use super::fills::Restorations;
 use super::index::LogIndex;
-use super::jobs::Continuation;
+use super::items::ItemTable;
 use super::offers::Negotiation;
-use super::pieces::ItemTable;
-use super::redaction::Redactions;
+use super::redaction_records::Redactions;
 use super::rewrite::RewriteState;
+use super::{ConnectionId, Continuation};
 use crate::wire::StateHashReport;
 use crate::{DeltaRanges, ShardId, ThreadName};
 
@@ -26,12 +28,12 @@ pub struct Thread {
     /// `None` before the first upload.
     pub catalog: Option<CatalogRecord>,
     pub index: LogIndex,
-    pub fingerprints: FingerprintSet,
     /// The committed redactions.
     pub redactions: Redactions,
     pub items: ItemTable,
     /// The committed entries that lack their transcripts, by start offset.
     pub missing_transcripts: BTreeMap<u64, DeltaRanges>,
+    pub restorations: Restorations,
     /// One report for each value of a key's first byte.
     pub state_hashes: BTreeMap<u8, StateHashReport>,
     /// In proposal order.
@@ -60,10 +62,10 @@ impl Thread {
             load_continuations: Some(Vec::new()),
             catalog: None,
             index: LogIndex::default(),
-            fingerprints: FingerprintSet::default(),
             redactions: Redactions::default(),
             items: ItemTable::default(),
             missing_transcripts: BTreeMap::new(),
+            restorations: Restorations::default(),
             state_hashes: BTreeMap::new(),
             pending: VecDeque::new(),
             pending_bytes: 0,
@@ -89,9 +91,26 @@ impl Thread {
 
     pub fn get_memory_bytes(&self) -> usize {
         self.index.get_memory_bytes()
-            + self.fingerprints.get_memory_bytes()
             + self.redactions.get_memory_bytes()
             + self.missing_transcripts.len() * size_of::<(u64, DeltaRanges)>()
+            + self.restorations.get_memory_bytes()
             + self.state_hashes.len() * size_of::<StateHashReport>()
     }
+}
+
+/// A proposed change to a thread.
+pub(super) struct PendingWrite {
+    pub(super) append: Option<Append>,
+    /// They run in order after the commit.
+    pub(super) continuations: Vec<Continuation>,
+}
+
+/// A new entry at the end of the log.
+pub(super) struct Append {
+    pub entry: Entry,
+    pub live_runs: Option<Arc<Vec<Run>>>,
+    /// `Some` for an entry of redactions.
+    pub redacted_ranges: Option<Vec<TextRange>>,
+    /// The session whose upload has exactly the entry's deltas, if there is one.
+    pub connection: Option<ConnectionId>,
 }

@@ -13,16 +13,17 @@ use cdg_delta::{DecodeError, Run, StreamDecoder, StreamEncoder};
 use super::framing::{
     read_bool, read_shared_bytes, take_frame, write_frame_head, write_list, write_str,
 };
+use super::negotiation::ClusterHash;
 use super::uploaders::{NameDecoder, NameEncoder};
 use super::{
     Delegation, ItemContent, ItemHeader, MAX_OFFER_COUNT, MAX_SERVER_FRAME_BYTES, PartialItem,
     Response, Stream,
 };
 use crate::range::{read_ranges, write_ranges};
-use crate::{ClusterIdentity, Cursor, DeltaRanges, Refusal};
+use crate::{ClusterIdentity, Cursor, DeltaRanges, Refusal, Restoration};
 
-/// A smaller payload is cheaper to copy than to write as its own buffer.
-const MIN_SHARED_BYTES: usize = 4096;
+/// A smaller payload is cheaper to copy, and to relay for each client, than to refer to.
+const MIN_SHARED_BYTES: usize = 192;
 
 mod tag {
     /// This frame keeps its format in every version, so any client can read a version error.
@@ -45,11 +46,13 @@ mod tag {
     pub const DIGEST_MISMATCH: u8 = 17;
     pub const PROGRESS: u8 = 32;
     pub const RELAYED: u8 = 33;
+    pub const CLUSTER_HASH: u8 = 34;
     pub const PIECE: u8 = 18;
     pub const PIECE_STORED: u8 = 19;
     pub const TRANSCRIPT_OFFSET: u8 = 20;
     pub const READ_FINISHED: u8 = 21;
     pub const MISSING_TRANSCRIPTS: u8 = 22;
+    pub const RESTORATIONS: u8 = 23;
 }
 
 /// How a client should reconnect if its host fails.
@@ -121,6 +124,13 @@ pub enum ServerFrame {
     ReadFinished,
     /// The start offset and the deltas of entries whose transcripts the host lacks.
     MissingTranscripts(Vec<(u64, DeltaRanges)>),
+    /// Uploaders that replace those of entries before `end_offset`. With them, the client has the
+    /// restorations that `hash` identifies.
+    Restorations {
+        end_offset: u64,
+        hash: u64,
+        records: Vec<Restoration>,
+    },
     /// The next log entry, in the stream encoding.
     Runs {
         end: Cursor,
@@ -138,8 +148,10 @@ pub enum ServerFrame {
         offset: u64,
     },
     /// The client should fetch from `address` in place of any earlier delegation, then resume. An
-    /// empty address means the one that the client dialed.
+    /// empty address means the host.
     Delegate {
+        /// The index of `address` among the thread's sources, and their number.
+        source: (u32, u32),
         address: String,
         number: u64,
         delegation: Delegation,
@@ -156,6 +168,8 @@ pub enum ServerFrame {
     Relayed {
         host: Option<String>,
     },
+    /// Precedes authentication, so that a client can upload to its own cluster in its first flight.
+    ClusterHash(ClusterHash),
     /// Another replica reported a different state hash for the same key.
     StateHashMismatch,
     Response {
@@ -277,6 +291,18 @@ impl ServerEncoder {
                 write_varint(output, *offset);
             }
             ServerFrame::ReadFinished => output.push(tag::READ_FINISHED),
+            ServerFrame::Restorations {
+                end_offset,
+                hash,
+                records,
+            } => {
+                output.push(tag::RESTORATIONS);
+                write_varint(output, *end_offset);
+                write_varint(output, *hash);
+                write_list(output, records, |output, record| {
+                    output.extend(record.encode())
+                });
+            }
             ServerFrame::MissingTranscripts(entries) => {
                 output.push(tag::MISSING_TRANSCRIPTS);
                 write_list(output, entries, |output, (offset, ranges)| {
@@ -303,11 +329,14 @@ impl ServerEncoder {
                 write_varint(output, *offset);
             }
             ServerFrame::Delegate {
+                source,
                 address,
                 number,
                 delegation,
             } => {
                 output.push(tag::DELEGATE);
+                write_varint(output, source.0.into());
+                write_varint(output, source.1.into());
                 write_str(output, address);
                 write_varint(output, *number);
                 delegation.encode(output);
@@ -321,6 +350,10 @@ impl ServerEncoder {
             ServerFrame::Relayed { host } => {
                 output.push(tag::RELAYED);
                 write_str(output, host.as_deref().unwrap_or_default());
+            }
+            ServerFrame::ClusterHash(hash) => {
+                output.push(tag::CLUSTER_HASH);
+                output.extend_from_slice(&hash.0);
             }
             ServerFrame::Pong => output.push(tag::PONG),
             ServerFrame::StateHashMismatch => output.push(tag::STATE_HASH_MISMATCH),
@@ -422,6 +455,11 @@ impl ClientDecoder {
             },
             tag::TRANSCRIPT_OFFSET => ServerFrame::TranscriptOffset(reader.read_varint()?),
             tag::READ_FINISHED => ServerFrame::ReadFinished,
+            tag::RESTORATIONS => ServerFrame::Restorations {
+                end_offset: reader.read_varint()?,
+                hash: reader.read_varint()?,
+                records: reader.read_list("entry count", usize::MAX, Restoration::decode)?,
+            },
             tag::MISSING_TRANSCRIPTS => ServerFrame::MissingTranscripts(reader.read_list(
                 "entry count",
                 usize::MAX,
@@ -444,6 +482,7 @@ impl ClientDecoder {
                 offset: reader.read_varint()?,
             },
             tag::DELEGATE => ServerFrame::Delegate {
+                source: (reader.read_u32()?, reader.read_u32()?),
                 address: reader.read_str()?.to_owned(),
                 number: reader.read_varint()?,
                 delegation: Delegation::decode(reader)?,
@@ -454,6 +493,7 @@ impl ClientDecoder {
             tag::RELAYED => ServerFrame::Relayed {
                 host: Some(reader.read_str()?.to_owned()).filter(|host| !host.is_empty()),
             },
+            tag::CLUSTER_HASH => ServerFrame::ClusterHash(ClusterHash(reader.read_array()?)),
             tag::PONG => ServerFrame::Pong,
             tag::STATE_HASH_MISMATCH => ServerFrame::StateHashMismatch,
             tag::RESPONSE => ServerFrame::Response {

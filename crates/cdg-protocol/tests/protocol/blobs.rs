@@ -274,6 +274,86 @@ fn download_blob(world: &mut World, id: BlobId) -> Option<Bytes> {
 }
 
 #[test]
+fn blob_arrives_after_the_later_entries_have_filled_the_inbox() {
+    for should_fail_over in [false, true] {
+        let (mut world, content) = (World::new(), generate_bytes(100));
+        let author = add_file(&mut world, THREAD, &content);
+        world.sync_replica(author).unwrap();
+        let mut writer = Writer::new(9);
+        for _ in 0..8 {
+            world.save_run(author, writer.write_random_message(1 << 20));
+            world.sync_replica(author).unwrap();
+        }
+        let reader = world.add_replica();
+        let request = world.start_sync(reader);
+        let count_served_bytes = |world: &World| -> u64 {
+            (world.nodes.iter())
+                .map(|node| node.host.get_metrics().downloaded_bytes)
+                .sum()
+        };
+        world.wait_until(|world| count_served_bytes(world) > 0);
+        // The read of a blob needs a quorum, and the running download does not.
+        world.has_quorum = false;
+        world.advance_time(300);
+        assert!(count_served_bytes(&world) > 4 << 20);
+        assert_eq!(world.replicas[reader].store.get_delta_count(), 0);
+        world.has_quorum = true;
+        if should_fail_over {
+            world.elect_leader(1);
+        }
+        world.finish_sync(reader, request).unwrap();
+        let stored = world.replicas[reader]
+            .store
+            .read_blob(&BlobId::compute(&content));
+        assert_eq!(stored, Ok(Some(content)));
+    }
+}
+
+#[test]
+fn blob_is_erased_exactly_if_its_redaction_commits_wherever_the_client_and_the_host_fail() {
+    let mut outcomes = Vec::new();
+    for delay_ms in 0..12 {
+        let (mut world, content) = (World::new(), generate_bytes(100));
+        let (redactor, id) = (
+            add_file(&mut world, THREAD, &content),
+            BlobId::compute(&content),
+        );
+        world.sync_replica(redactor).unwrap();
+        world.job_duration_ms = 2;
+        world.save_run(redactor, Writer::new(9).write_redaction(&[], &[id]));
+        world.start_sync(redactor);
+        world.advance_time(delay_ms);
+        let backup = world.nodes[world.leader].shards.clone();
+
+        let mut world = World::new();
+        world.restore_backup(&backup);
+        world.advance_time(500);
+        let has_delta = (world.list_host_runs().iter()).any(|run| run.header.is_redaction());
+        let is_erased = read_stored_blob(&mut world, id).is_none();
+        assert_eq!(is_erased, has_delta, "delay_ms is {delay_ms}");
+        outcomes.push(is_erased);
+
+        // A deletion of the thread must not cancel the erasure.
+        let mut world = World::new();
+        world.job_duration_ms = 50;
+        world.restore_backup(&backup);
+        let thread = THREAD.parse().unwrap();
+        let deletion = Request::DeleteThread { thread };
+        let (mut connection, request) = (world.connect_raw("root:admin"), deletion.clone());
+        world.send_frame(&mut connection, ClientFrame::Request { id: 1, request });
+        world.advance_time(1000);
+        world.job_duration_ms = 0;
+        world.advance_time(100);
+        assert_eq!(
+            world.send_request("root:admin", deletion),
+            Ok(Response::Done)
+        );
+        assert_eq!(read_stored_blob(&mut world, id).is_none(), has_delta);
+    }
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
+}
+
+#[test]
 fn upload_resumes_after_its_stored_pieces_and_replaces_wrong_ones() {
     let content = generate_bytes(40 * BLOB_PIECE_BYTES + 1);
     let id = BlobId::compute(&content);
@@ -414,6 +494,30 @@ fn unverified_content_is_not_served_for_another_uploaders_file() {
 }
 
 #[test]
+fn a_downloaded_wrong_copy_is_replaced_once_the_cluster_has_the_original() {
+    for byte_count in [100, 2 * BLOB_PIECE_BYTES + 1] {
+        let (mut world, content) = (World::new(), generate_bytes(byte_count));
+        let (id, wrong_content) = (BlobId::compute(&content), Bytes::from(vec![7; byte_count]));
+        let range = create_byte_range(id, 0);
+        let [expected, wrong] = [&content, &wrong_content]
+            .map(|content| redact_blob(id, content, &[range]).map(Bytes::from));
+        let (author, reader) = (add_file(&mut world, THREAD, &content), world.add_replica());
+        let store = &mut world.replicas[author].store;
+        store.erase_blobs(&[], &[range]).unwrap();
+        store.replace_unverified_blob(id, wrong_content).unwrap();
+        world.sync_replica(author).unwrap();
+        for _ in 0..2 {
+            assert!(sync_and_read(&mut world, reader, id) == wrong);
+        }
+
+        assert!((0..2).any(|_| upload_content(&mut world, id, &content)));
+        assert!(sync_and_read(&mut world, reader, id) == expected);
+        let store = &mut world.replicas[reader].store;
+        assert_eq!(store.list_unverified_blobs(), Ok(Vec::new()));
+    }
+}
+
+#[test]
 fn copies_with_different_redactions_do_not_conflict() {
     for byte_count in [100, 2 * BLOB_PIECE_BYTES + 1] {
         let (mut world, content) = (World::new(), generate_bytes(byte_count));
@@ -540,5 +644,24 @@ fn lost_blob_reaches_a_replica_that_synced_before_it_was_restored() {
             sync_and_read(&mut world, replica, id),
             Some(content.clone())
         );
+    }
+}
+
+#[test]
+fn blob_requests_of_many_connections_share_batches_of_jobs() {
+    let mut world = World::new();
+    let mut connections = Vec::from_iter((0..200).map(|_| world.connect_raw(WRITER_TOKEN)));
+    world.job_duration_ms = 100;
+    for connection in &mut connections {
+        let (id, kind) = (BlobId::compute(b"absent"), BlobKind::File);
+        let request = Request::Blobs {
+            project: crate::harness::parse_name(THREAD).get_project().into(),
+            operations: vec![BlobOperation::Check { id, kind }],
+        };
+        world.send_frame(connection, ClientFrame::Request { id: 1, request });
+    }
+    world.advance_time(5 * world.job_duration_ms);
+    for connection in &mut connections {
+        assert_eq!(world.receive_frames(connection).len(), 1);
     }
 }

@@ -3,6 +3,8 @@
 use cdg_delta::{Operation, Run, TextRange};
 use cdg_graph::DeltaId;
 use cdg_protocol::client::{MemoryStore, SyncError};
+use cdg_protocol::get_thread_shard;
+use cdg_protocol::host::ScanState;
 use cdg_protocol::wire::{MAX_ITEM_COUNT, Request, Response, ServerFrame};
 
 use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World, parse_name};
@@ -286,94 +288,40 @@ fn large_redaction_is_served_at_once_and_rewritten_in_small_steps_across_a_failo
     assert!(world.max_batch_bytes < 4096, "{}", world.max_batch_bytes);
 }
 
-fn set_fingerprint(world: &mut World, text: &str, is_active: bool) {
-    for shard in 0..SHARD_COUNT {
+#[test]
+fn a_scan_checkpoint_holds_until_the_thread_or_the_fingerprints_change() {
+    let (mut world, mut writer, thread) = (World::new(), Writer::new(1), THREAD.parse().unwrap());
+    let (author, shard) = (world.add_replica(), get_thread_shard(&thread, SHARD_COUNT));
+    let set_fingerprint = |world: &mut World, text: &str| {
         let request = Request::SetFingerprint {
             shard,
             project: "project".into(),
             text: text.into(),
-            is_active,
+            is_active: true,
         };
         assert!(world.send_request("reader:read", request.clone()).is_err());
-        assert_eq!(
-            world.send_request("admin:write", request),
-            Ok(Response::Done)
-        );
-    }
-}
-
-#[test]
-fn fingerprint_adds_a_redaction_to_a_duplicate_only_for_unredacted_text() {
-    for (offset, length, expected_text, expected_run_count) in [
-        (4, 10, "key=**********;", 2),
-        (3, 12, "key************", 2),
-        (4, 9, "key=**********;", 3),
-        (5, 9, "key=**********;", 3),
-    ] {
-        let (mut world, mut writer) = (World::new(), Writer::new(1));
-        let author = world.add_replica();
-        let message = writer.write_message("key=secret-123;");
-        let redaction = write_redaction(&mut writer, message.header.id, offset, length);
-        world.save_run(author, message.clone());
-        world.sync_replica(author).unwrap();
-        world.save_run(author, redaction);
-        world.sync_replica(author).unwrap();
-        set_fingerprint(&mut world, "secret-123", true);
-
-        let reply = upload_runs(&mut world, WRITER_TOKEN, vec![message]);
-        assert!(matches!(reply, Some(ServerFrame::Acknowledged { .. })));
-        world.sync_replica(author).unwrap();
-        let runs = world.list_host_runs();
-        assert_eq!(
-            (runs[0].body.get_text(), runs.len()),
-            (expected_text, expected_run_count),
-            "offset {offset}, length {length}"
-        );
-    }
-}
-
-#[test]
-fn fingerprint_redacts_later_uploads_until_it_is_removed() {
-    let (mut world, mut writer) = (World::new_tiny(), Writer::new(1));
-    world.piece_bytes = 10_000;
-    let (laptop, watcher) = (world.add_replica(), world.add_replica());
-    world.set_live(watcher, true);
-    set_fingerprint(&mut world, "sécret-123", true);
-    // The messages travel live, as a chunk and in pieces.
-    for (leader, filler_bytes) in [(1, 0), (2, 2000), (0, 50_000)] {
-        let filler = Writer::new(9).write_random_message(filler_bytes);
-        let message = writer.write_message(&format!(
-            "é sécret-123 sécret-12 {}sécret-123",
-            filler.body.get_text()
-        ));
-        world.save_run(laptop, message.clone());
-        world.sync_replica(laptop).unwrap();
-        world.wait_until(|world| {
-            world.replicas[watcher]
-                .store
-                .get_actor_length(message.header.id.actor)
-                > message.header.id.sequence
-        });
-        let expected = message.body.get_text().replace("sécret-123", "**********");
-        assert!(
-            world
-                .list_replica_runs(watcher)
-                .iter()
-                .any(|run| run.body.get_text() == expected)
-        );
-        world.elect_leader(leader);
-    }
-    world.assert_convergence();
-    let holds_secret = |world: &World| {
-        world
-            .list_stored_runs()
-            .iter()
-            .any(|run| run.body.get_text().contains("sécret-123"))
+        world.send_request("admin:write", request).unwrap();
+        world.advance_time(100);
     };
-    world.wait_until(|world| !holds_secret(world));
-
-    set_fingerprint(&mut world, "sécret-123", false);
-    world.save_run(laptop, writer.write_message("sécret-123"));
-    world.sync_replica(laptop).unwrap();
-    assert!(holds_secret(&world));
+    let read_state = |world: &mut World, unix_ms| {
+        let state = ScanState::read(&mut world.nodes[0].shards, shard, &thread, unix_ms);
+        state.unwrap().unwrap()
+    };
+    for delta_count in 1..=2 {
+        world.save_run(author, writer.write_message("text"));
+        world.sync_replica(author).unwrap();
+        set_fingerprint(&mut world, "secret-123");
+        let state = read_state(&mut world, 0);
+        assert!(!state.is_scanned);
+        let batch = state.build_checkpoint(&thread, delta_count, false);
+        world.nodes[0].shards.apply(shard, &batch);
+        set_fingerprint(&mut world, "secret-123");
+        for (unix_ms, expected_bytes) in [(0, Some(10)), (u64::MAX, None)] {
+            let state = read_state(&mut world, unix_ms);
+            assert!(state.is_scanned && !state.has_gaps);
+            assert_eq!(state.fingerprints.get_max_text_bytes(), expected_bytes);
+        }
+    }
+    set_fingerprint(&mut world, "another-secret");
+    assert!(!read_state(&mut world, 0).is_scanned);
 }

@@ -1,10 +1,10 @@
 //! Overload and slow readers.
 
-use cdg_protocol::client::{MemoryStore, SyncError};
+use cdg_protocol::client::{ClientConfig, MemoryStore, SyncClient, SyncError};
 use cdg_protocol::host::HostConfig;
-use cdg_protocol::wire::{ClientFrame, ServerFrame, Upload};
+use cdg_protocol::wire::{ClientFrame, ServerEncoder, ServerFrame, Upload};
 
-use crate::harness::{SHARD_COUNT, WRITER_TOKEN, World};
+use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World, parse_name};
 use crate::writer::Writer;
 
 #[test]
@@ -71,7 +71,7 @@ fn full_disk_refuses_uploads_and_serves_downloads() {
     world.nodes[0].host.set_overload(Some("the disk is full"));
     world.save_run(second, Writer::new(2).write_message("two"));
     assert!(
-        matches!(world.sync_replica(second), Err(SyncError::Unavailable(message)) if message.contains("disk is full"))
+        matches!(world.sync_replica(second), Err(SyncError::Unavailable(cause)) if cause.to_string().contains("disk is full"))
     );
     assert_eq!(world.replicas[second].store.get_delta_count(), 2);
     world.nodes[0].host.set_overload(None);
@@ -152,4 +152,53 @@ fn large_download_waits_a_bounded_time_for_an_acknowledgement() {
     assert_eq!(world.replicas[replica].store.get_delta_count(), 1);
     world.advance_time(500);
     assert_eq!(world.replicas[replica].store.get_delta_count(), 2);
+}
+
+#[test]
+fn large_uploads_start_in_arrival_order_even_if_the_first_ones_stall() {
+    let mut world = World::new();
+    let mut sessions = Vec::from_iter((0..30).map(|_| world.open_raw_session(WRITER_TOKEN)));
+    let expected = [ServerFrame::PieceStored { byte_count: 0 }];
+    for (session, index) in sessions.iter_mut().zip(0..) {
+        let (hash, offset, bytes) = ([index; 16], 0, Default::default());
+        world.send_frame(
+            session,
+            ClientFrame::Piece {
+                hash,
+                offset,
+                bytes,
+            },
+        );
+    }
+    assert_eq!(world.receive_frames(&mut sessions[0]), expected);
+    assert_eq!(world.receive_frames(&mut sessions[29]), []);
+    world.advance_time(1000);
+    for session in &mut sessions[1..] {
+        assert_eq!(world.receive_frames(session), expected);
+    }
+}
+
+#[test]
+fn relayed_session_moves_to_its_host_before_a_large_upload_if_it_can() {
+    for (host, expected_socket) in [("0", 2), ("2", 1)] {
+        let (mut world, mut writer) = (World::new(), Writer::new(1));
+        world.nodes[2].is_silent = true;
+        let replica = world.add_replica();
+        let config =
+            ClientConfig::new(vec!["0".into()], WRITER_TOKEN.into(), parse_name(THREAD), 0);
+        world.replicas[replica].client = SyncClient::new(config);
+        world.save_run(replica, writer.write_message("prompt"));
+        for offset in 0..10_000 {
+            world.save_run(replica, writer.write_keystroke(offset));
+        }
+        let request = world.start_sync(replica);
+        world.advance_replica(replica);
+        let (mut hint, host) = (Vec::new(), Some(host.into()));
+        ServerEncoder::default().encode_frame(&ServerFrame::Relayed { host }, &mut hint);
+        world.replicas[replica].client.handle_bytes(1, &hint);
+        world.finish_sync(replica, request).unwrap();
+        assert_eq!(world.list_open_sockets(replica), [expected_socket]);
+        assert_eq!(world.get_metrics().duplicate_run_count, 0);
+        world.assert_convergence();
+    }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use cdg_delta::{BlobId, BlobRange, Chunk};
 use cdg_graph::{ActorId, DeltaId};
+use cdg_protocol::wire::negotiation::ClusterHash;
 use cdg_protocol::wire::{
     BlobKind, BlobOperation, BlobReceipt, BlobRedaction, BlobResult, ClientDecoder, ClientEncoder,
     ClientFrame, Delegation, Delivery, DownloadPosition, FailoverHint, FetchRequest, ItemContent,
@@ -39,6 +40,7 @@ const POSITION: DownloadPosition = DownloadPosition {
     entry_offset: 300,
     transcript_offset: 200,
     redaction_offset: 400,
+    restoration_hash: 0,
     partial_items: [PARTIAL_ITEM; 4],
 };
 const BLOB: BlobId = BlobId([1; 32]);
@@ -238,6 +240,7 @@ fn list_server_frames() -> Vec<ServerFrame> {
         },
         ServerFrame::Barrier { id: 1, offset: 2 },
         ServerFrame::Delegate {
+            source: (1, 3),
             address: "a:1".into(),
             number: 3,
             delegation: DELEGATION,
@@ -246,6 +249,7 @@ fn list_server_frames() -> Vec<ServerFrame> {
         ServerFrame::DigestMismatch { accepted_count: 2 },
         ServerFrame::Recall,
         ServerFrame::Pong,
+        ServerFrame::ClusterHash(ClusterHash::compute(&[7; 16])),
         ServerFrame::StateHashMismatch,
         ServerFrame::Refused(Refusal::Redirect {
             address: "a:1".into(),

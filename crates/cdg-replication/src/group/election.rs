@@ -9,8 +9,9 @@ use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{INVALID_ID, StateRole};
 
 use super::Group;
-use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, REPLICATION_FACTOR};
+use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::context::Context;
+use crate::limits::REPLICATION_FACTOR;
 use crate::replica_set::LogPosition;
 use crate::{Condition, NodeId};
 
@@ -68,6 +69,14 @@ impl Group {
             timeout_ticks,
             ..
         } = self.election_timer;
+        // A slow leader may need seconds to finish its own handover.
+        let timeout_ticks = match context
+            .peers
+            .has_any_condition(self.raft.leader_id, Condition::SLOW)
+        {
+            true => timeout_ticks.min(HEARTBEAT_TICKS + 1),
+            false => timeout_ticks,
+        };
         // A degraded node leads only if no other replica does.
         let delay_ticks = if context.peers.can_lead(self.raft.id) {
             0

@@ -3,11 +3,13 @@
 use std::cmp::Reverse;
 
 use super::Replication;
-use crate::Config;
 use crate::context::Context;
 use crate::group::Group;
+use crate::{Config, Output};
 
 const MAX_OUTSTANDING_CHUNKS: usize = 8;
+/// A finished transfer waits this long for others, so that they share the checkpoint that ends them.
+const MAX_CHECKPOINT_DELAY_TICKS: u64 = 10;
 /// Entries that a reachable replica needs may exceed the retention budget by this factor.
 const CATCH_UP_RETENTION_FACTOR: usize = 4;
 
@@ -37,30 +39,51 @@ impl TransferScheduler {
             .saturating_add(budget);
     }
 
-    /// Requests chunks in shard order, so that few shards are incomplete for long.
+    /// Requests chunks equally from all sources, and from each in shard order, so that few shards
+    /// are incomplete for long.
     pub fn request_chunks(&mut self, context: &mut Context, groups: &mut [Group]) {
-        if self.is_paused
-            || context.is_store_stalled
-            || context.metrics.transfer_bytes >= self.byte_limit
-        {
-            return;
-        }
-        let mut outstanding_count = groups
-            .iter()
-            .filter(|group| group.has_chunk_request())
-            .count();
-        for group in groups {
-            if outstanding_count < MAX_OUTSTANDING_CHUNKS
-                && group.request_chunk(context, self.last_request_id + 1)
-            {
-                outstanding_count += 1;
-                self.last_request_id += 1;
+        let may_request = !self.is_paused
+            && !context.is_store_stalled
+            && context.metrics.transfer_bytes < self.byte_limit;
+        let requested = groups.iter().filter(|group| group.has_chunk_request());
+        let mut sources = Vec::from_iter(requested.filter_map(Group::get_chunk_source));
+        for max_count in (1..=MAX_OUTSTANDING_CHUNKS).filter(|_| may_request) {
+            for group in &mut *groups {
+                if sources.len() < MAX_OUTSTANDING_CHUNKS
+                    && let Some(source) = group.get_chunk_source()
+                    && sources.iter().filter(|&&other| other == source).count() < max_count
+                    && group.request_chunk(context, self.last_request_id + 1)
+                {
+                    sources.push(source);
+                    self.last_request_id += 1;
+                }
             }
+        }
+        let is_idle = may_request && sources.is_empty();
+        let is_due = |tick: &mut u64| is_idle || context.tick >= *tick + MAX_CHECKPOINT_DELAY_TICKS;
+        if context.transfer_end_tick.take_if(is_due).is_some() {
+            context.outputs.push_back(Output::CheckpointRequired);
         }
     }
 }
 
 impl Replication {
+    /// A node that has caught up stays listed for as long as a handover of all shards would take. Its
+    /// clients, which may still be arriving here, then do not move twice at once.
+    pub(super) fn update_lagging_nodes(&mut self) {
+        let (context, groups) = (&mut self.context, self.groups.iter());
+        let nodes = groups
+            .clone()
+            .flat_map(|group| group.list_lagging_nodes(context));
+        let entries = Vec::from_iter(nodes.map(|node| (node, context.tick)));
+        context.lagging_nodes.extend(entries);
+        let hold_ticks =
+            groups.filter(|group| group.is_serving()).count() / self.max_handovers_per_tick;
+        context
+            .lagging_nodes
+            .retain(|_, tick| context.tick <= *tick + hold_ticks as u64);
+    }
+
     /// Evicts first the entries that no reachable replica needs, then any. Each affected shard costs
     /// a transfer, so the shards that are affected already go first, then the largest logs.
     pub(super) fn enforce_retention_budget(&mut self) {

@@ -133,6 +133,7 @@ impl Replication {
     /// Call before each batch of outputs, with a monotonic time. It only measures latency.
     pub fn set_time(&mut self, now: Duration) {
         self.context.time_ms = now.as_millis() as u64;
+        self.slowness_detector.record_turn(self.context.time_ms);
     }
 
     /// Call every [`crate::TICK_INTERVAL_MS`]. Skip missed ticks: a node that was starved of CPU
@@ -156,6 +157,7 @@ impl Replication {
             self.handover_tick = context.tick;
         }
         self.update_conditions();
+        self.update_lagging_nodes();
 
         let context = &mut self.context;
         let moving_groups = self
@@ -193,6 +195,10 @@ impl Replication {
     /// Whether `node` is unreachable, slow or otherwise unfit to lead, so that clients should avoid it.
     pub fn is_degraded(&self, node: NodeId) -> bool {
         !self.context.peers.can_lead(node)
+    }
+
+    pub fn has_condition(&self, condition: Condition) -> bool {
+        self.context.has_any_condition(condition)
     }
 
     /// Sets a condition that only the driver can observe: disk space or the certificate.
@@ -324,6 +330,7 @@ impl Replication {
             "create_checkpoint requires that poll_output has returned None"
         );
         self.last_checkpoint_id += 1;
+        self.context.transfer_end_tick = None;
         let (id, context) = (self.last_checkpoint_id, &self.context);
         let mut writer = CheckpointWriter::new(&context.config, context.peers.get_incarnations());
         let groups = self.groups.iter_mut();
@@ -345,6 +352,12 @@ impl Replication {
     /// While the store is stalled, the node accepts no entries and requests no transfer chunks.
     pub fn set_store_stalled(&mut self, is_stalled: bool) {
         self.context.is_store_stalled = is_stalled;
+    }
+
+    /// Without spare disk space, the node does not copy the replicas of a lost node.
+    pub fn set_spare_disk_space(&mut self, has_spare_space: bool) {
+        let had_spare_space = mem::replace(&mut self.context.has_spare_disk_space, has_spare_space);
+        self.needs_transfer_scheduling |= has_spare_space && !had_spare_space;
     }
 
     /// Pauses incoming transfers, so that they never make the store stall live writes.
@@ -462,10 +475,7 @@ impl Replication {
             Condition::DamagedData,
             self.groups.iter().any(Group::is_damaged),
         );
-        let latency = NodeLatency {
-            sync_ms: detector.get_sync_ms(),
-            ..sample
-        };
+        let latency = detector.create_report(sample);
         peers.handle_tick(&context.membership, context.time_ms, latency);
     }
 

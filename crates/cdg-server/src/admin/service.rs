@@ -11,8 +11,10 @@ use serde::Serialize;
 
 use super::membership::execute_membership_request;
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
-use crate::inbox::{Inbox, create_retry_refusal};
+use crate::inbox::Inbox;
 use crate::index::IndexService;
+use crate::redaction::RedactionService;
+use crate::refusal::create_retry_refusal;
 use crate::tokens::{self, TOKEN_SHARD};
 
 const MAX_REQUEST_BYTES: usize = 256 * 1024;
@@ -20,6 +22,7 @@ const MAX_REQUEST_BYTES: usize = 256 * 1024;
 pub(crate) struct AdminService {
     pub inbox: Arc<Inbox>,
     pub index: Box<IndexService>,
+    pub redaction: Arc<RedactionService>,
     pub certificate_pin: Option<String>,
 }
 
@@ -33,7 +36,7 @@ impl AdminService {
         let user = &*identity.user;
         if !matches!(
             request,
-            AdminRequest::GetStatus | AdminRequest::QueryIndex(_)
+            AdminRequest::GetStatus | AdminRequest::QueryIndex(_) | AdminRequest::PollSearch(_)
         ) && !identity.has_role(ALL_PROJECTS, AccessRole::Admin)
         {
             return Err(Refusal::Unauthorized(format!(
@@ -55,6 +58,9 @@ impl AdminService {
                     Some(answer) => Ok(answer.encode().into()),
                     None => Err(create_retry_refusal("the index process is restarting")),
                 }
+            }
+            AdminRequest::PollSearch(poll) => {
+                encode_json(self.redaction.poll_search(identity, poll).await?)
             }
             AdminRequest::Scan(request) => Ok(self.scan_shard(request).await?.encode()),
             AdminRequest::PutToken(record) => {
@@ -104,7 +110,10 @@ impl AdminService {
             shard: request.shard,
             start: request.start.clone().into(),
             end: None,
-            max_bytes: MAX_PAGE_BYTES,
+            max_bytes: request
+                .max_bytes
+                .unwrap_or(usize::MAX)
+                .clamp(1, MAX_PAGE_BYTES),
         };
         match self.inbox.execute_request(scan).await? {
             ShardResponse::Page(page) => Ok(ScanPage::new(page, &request)),

@@ -7,6 +7,7 @@ mod outbox;
 mod rate_limiter;
 mod reader;
 mod relay;
+mod request_window;
 mod requests;
 mod session;
 mod websocket;
@@ -30,7 +31,8 @@ use crate::authenticator::Authenticator;
 use crate::config::Limits;
 use crate::counters::Counters;
 use crate::forwarding::{Links, Routes, Upstream};
-use crate::inbox::{Inbox, create_retry_refusal};
+use crate::inbox::Inbox;
+use crate::refusal::create_retry_refusal;
 use crate::tls::Tls;
 use crate::transport::accept_socket;
 
@@ -119,6 +121,11 @@ impl ClientContext {
             slots: ConnectionSlots::new(&limits),
             handshake_slots: Semaphore::new(HANDSHAKES_PER_WORKER * worker_count),
         })
+    }
+
+    /// Each client within `max_connections` holds one permit.
+    pub fn get_connection_slots(&self) -> Arc<Semaphore> {
+        self.slots.admitted.clone()
     }
 
     /// Returns `None` if the connection must be closed without a reply.

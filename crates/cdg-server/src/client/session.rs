@@ -1,7 +1,7 @@
 //! Passes the frames of an authenticated connection to the node thread, or to the thread's host.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -14,16 +14,20 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use super::rate_limiter::RateLimiter;
-use super::reader::{FrameBatch, FrameReader, ReadError};
+use super::reader::{FrameBatch, FrameReader, ReadError, needs_routing};
 use super::relay::Relay;
-use super::requests::{IncomingRequest, RequestWindow};
+use super::request_window::{IncomingRequest, RequestWindow};
 use super::{Backend, ClientContext, Outbox};
 use crate::forwarding::{Lane, RequestForwarder, Route, encode_frame};
-use crate::inbox::{Event, create_retry_refusal};
+use crate::inbox::Event;
+use crate::refusal::create_retry_refusal;
 
 /// A session beyond `max_connections` ends after this long, so that live clients cannot keep its
 /// slot. A longer sync reconnects and resumes.
 const EXCESS_SESSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A host that refuses a connection has probably just crashed. The session waits this long for its
+/// successor, because the client's backoff after a refusal is longer than the election.
+const FAILOVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// An authenticated connection. The node thread knows it until it is dropped.
 pub(super) struct Client {
@@ -73,8 +77,12 @@ impl Client {
         let requests = RunningRequests::default();
         // Polled after the reader, so it starts the requests that the reader has just added.
         let run_requests = std::future::poll_fn(|context| {
-            if let Some(requests) = &mut *requests.lock() {
-                while let Poll::Ready(Some(())) = requests.poll_next_unpin(context) {}
+            let mut requests = requests.lock();
+            while let Some(running) = &mut *requests
+                && let Poll::Ready(next) = running.poll_next_unpin(context)
+            {
+                // Otherwise every frame of a long session would poll the empty set.
+                requests.take_if(|_| next.is_none());
             }
             Poll::Pending
         });
@@ -179,15 +187,16 @@ impl Client {
             }
             _ if state.relay.is_some() => {}
             ClientFrame::Open(ref request) => {
-                state.relay = self.open_relay(state, &request.thread).await?
+                state.relay = self.open_relay(state, &request.thread, None).await?
             }
             ClientFrame::Route { ref thread } => {
-                state.relay = self.open_relay(state, thread).await?
+                state.relay = self.open_relay(state, thread, None).await?
             }
             ClientFrame::Fetch(ref request)
                 if !(state.is_local_fetch || self.has_replica(&request.thread).await) =>
             {
-                state.relay = self.open_relay(state, &request.thread).await?;
+                let follower = self.select_follower(&request.thread).await;
+                state.relay = self.open_relay(state, &request.thread, follower).await?;
             }
             ClientFrame::Fetch(_) => state.is_local_fetch = true,
             _ => {}
@@ -221,11 +230,33 @@ impl Client {
         inbox.call_node(move |node| node.is_readable(shard)).await == Ok(true)
     }
 
-    /// Waits until `thread` has a host. Returns `None` if this node must answer.
+    /// Returns the follower from which this node relays downloads. Supplying every member would fill the
+    /// host's link. The choice is stable, because each link carries a payload once.
+    async fn select_follower(&self, thread: &ThreadName) -> Option<Arc<str>> {
+        static CHOICE: LazyLock<u32> = LazyLock::new(rand::random);
+        let Backend::Member { inbox, .. } = &self.context.backend else {
+            return None;
+        };
+        let shard = self.context.routes.get_shard(thread);
+        let address = inbox.call_node(move |node| {
+            let replication = node.get_replication();
+            let status = replication.get_status().shards.swap_remove(shard as usize);
+            let mut followers = status.voters;
+            followers.retain(|&node| Some(node) != status.leader && !replication.is_degraded(node));
+            let index = (*CHOICE as usize)
+                .checked_rem(followers.len())
+                .filter(|_| !replication.is_replica(shard))?;
+            replication.get_address(followers[index]).map(Arc::from)
+        });
+        address.await.ok()?
+    }
+
+    /// Waits until `thread` has a host, and relays to it or to `follower`. Returns `None` if this node must answer.
     async fn open_relay(
         &self,
         state: &mut SessionState,
         thread: &ThreadName,
+        follower: Option<Arc<str>>,
     ) -> Result<Option<Box<Relay>>, Refusal> {
         let (context, token) = (&self.context, &self.forwarder.token);
         let (address, stream, host) = if let Backend::Site(upstream) = &context.backend {
@@ -237,8 +268,18 @@ impl Client {
                 Some(_) => return Ok(None),
                 None => return Err(create_retry_refusal("the shard has no leader")),
             };
+            let open_stream = async {
+                let result = context
+                    .links
+                    .open_connection(follower.as_ref().unwrap_or(&address), Lane::Sessions, token)
+                    .await;
+                if result.is_err() {
+                    tokio::time::sleep(FAILOVER_TIMEOUT).await;
+                }
+                result
+            };
             let stream = tokio::select! {
-                stream = context.links.open_connection(&address, Lane::Sessions, token) => stream?,
+                stream = open_stream => stream?,
                 refusal = context.routes.wait_for_new_host(thread, &address) => return Err(refusal),
             };
             (address.clone(), stream, Some(address.to_string()))
@@ -253,17 +294,4 @@ impl Client {
             Relay::start(stream, self.outbox.clone(), host_change).into(),
         ))
     }
-}
-
-/// Returns whether `frame` may have to go elsewhere than to the node thread, or changes where later
-/// frames go.
-pub(super) fn needs_routing(frame: &ClientFrame) -> bool {
-    matches!(
-        frame,
-        ClientFrame::Open { .. }
-            | ClientFrame::Route { .. }
-            | ClientFrame::Fetch { .. }
-            | ClientFrame::Relayed { .. }
-            | ClientFrame::Request { .. }
-    )
 }

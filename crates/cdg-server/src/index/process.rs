@@ -1,4 +1,4 @@
-//! Runs the index worker, and reports the changes of local storage to it.
+//! Runs the index worker, and reports the changes of local storage to it and to the redaction scan.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -7,26 +7,32 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cdg_index::{Answer, Query, Scope, WorkerRequest};
-use cdg_protocol::{ShardId, get_thread_shard};
+use cdg_index::{Answer, Query, Scope, WorkerInput, WorkerOutput};
+use cdg_protocol::host::{ThreadRevision, read_log_page};
+use cdg_protocol::{ShardId, ThreadName, get_thread_shard};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{ChildStdin, ChildStdout, Command};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep_until, timeout};
 
 use crate::WorkerCommandFactory;
 use crate::config::{Config, MIB};
-use crate::inbox::Inbox;
-use crate::viewer::worker::limit_resources;
+use crate::counters::Counters;
+use crate::inbox::{Event, Inbox};
+use crate::redaction::RedactionService;
+use crate::worker::limit_resources;
 
 const INDEX_DIRECTORY: &str = "index";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RESTART_DELAY: Duration = Duration::from_secs(5);
 const WORKER_TIMEOUT: Duration = Duration::from_secs(600);
-/// The node is busy for `BUSY_TIME` after a poll that finds this much change.
+/// The node is busy for `BUSY_TIME` after a poll that finds this much change or download.
 const BUSY_THREAD_COUNT: usize = 32;
 const BUSY_BYTES: usize = MIB;
 const BUSY_TIME: Duration = Duration::from_secs(3);
+/// While the node is busy, it lists large shards for at most one part in this many of the time.
+const BUSY_LISTING_FACTOR: u32 = 4;
+const UNPACED_LISTING_TIME: Duration = Duration::from_millis(10);
 
 pub(super) struct QueuedQuery {
     pub scope: Scope,
@@ -53,16 +59,27 @@ pub fn run_index_worker() -> io::Result<()> {
 pub(super) async fn supervise_worker(
     config: Config,
     inbox: Arc<Inbox>,
+    counters: Arc<Counters>,
+    redaction: Arc<RedactionService>,
     create_command: WorkerCommandFactory,
     mut queries: mpsc::Receiver<QueuedQuery>,
 ) {
     cdg_index::clear_attempts(&config.data_directory.join(INDEX_DIRECTORY));
     loop {
-        let Err(error) = serve_worker(create_command().into(), &config, &inbox, &mut queries).await;
+        let Err(error) = serve_worker(
+            create_command().into(),
+            &config,
+            &inbox,
+            &counters,
+            &redaction,
+            &mut queries,
+        )
+        .await;
         let drop_queries = async { while queries.recv().await.is_some() {} };
         if timeout(RESTART_DELAY, drop_queries).await.is_ok() {
             return;
         }
+        counters.index_restarts.increment();
         tracing::warn!(%error, "restarting the index process");
     }
 }
@@ -71,6 +88,8 @@ async fn serve_worker(
     mut command: Command,
     config: &Config,
     inbox: &Inbox,
+    counters: &Counters,
+    redaction: &RedactionService,
     queries: &mut mpsc::Receiver<QueuedQuery>,
 ) -> io::Result<Infallible> {
     // A panic message can quote a thread's text, which must not reach the node's log.
@@ -79,63 +98,128 @@ async fn serve_worker(
         .stdout(Stdio::piped())
         .stderr(Stdio::null());
     let mut child = command.process_group(0).spawn()?;
+    let (answer_sender, answers) = mpsc::channel(1);
+    let (read_sender, log_reads) = mpsc::channel(1);
     let mut worker = WorkerProcess {
         input: child.stdin.take().expect("stdin is piped"),
-        output: child.stdout.take().expect("stdout is piped"),
+        answers,
+        log_reads,
         shard_count: config.shard_count,
         listed_shards: BTreeSet::new(),
         absent_shards: BTreeSet::new(),
+        downloaded_bytes: 0,
         idle_time: Instant::now(),
+        next_listing_time: Instant::now(),
     };
-    let result = async {
+    let output = child.stdout.take().expect("stdout is piped");
+    let result = tokio::select! {
+        result = dispatch_outputs(output, counters, answer_sender, read_sender) => result,
+        result = worker.run_event_loop(config, inbox, redaction, queries) => result,
+    };
+    // The worker exits at the end of its input.
+    drop(worker);
+    drop(timeout(RESTART_DELAY, child.wait()).await);
+    child.kill().await.and(result)
+}
+
+/// Never waits for the event loop, which may be blocked on the worker's input.
+async fn dispatch_outputs(
+    mut output: ChildStdout,
+    counters: &Counters,
+    answers: mpsc::Sender<Box<Answer>>,
+    log_reads: mpsc::Sender<(String, u64)>,
+) -> io::Result<Infallible> {
+    loop {
+        let mut bytes = vec![0; output.read_u32().await? as usize];
+        output.read_exact(&mut bytes).await?;
+        match WorkerOutput::decode(&bytes).map_err(io::Error::other)? {
+            WorkerOutput::Answer(answer) => answers.try_send(answer).map_err(io::Error::other)?,
+            WorkerOutput::Backlog(backlog) => *counters.index_backlog.lock() = backlog,
+            WorkerOutput::FailedThread(thread) => {
+                tracing::warn!(%thread, "failed to index a thread")
+            }
+            WorkerOutput::ReadLog { thread, offset } => log_reads
+                .try_send((thread, offset))
+                .map_err(io::Error::other)?,
+        }
+    }
+}
+
+struct WorkerProcess {
+    input: ChildStdin,
+    answers: mpsc::Receiver<Box<Answer>>,
+    /// A thread and a log offset.
+    log_reads: mpsc::Receiver<(String, u64)>,
+    shard_count: u32,
+    /// The shards whose threads the worker knows.
+    listed_shards: BTreeSet<ShardId>,
+    /// The shards without a local replica. Their redactions never arrive, so their records are erased.
+    absent_shards: BTreeSet<ShardId>,
+    /// The node's total at the last poll.
+    downloaded_bytes: u64,
+    idle_time: Instant,
+    next_listing_time: Instant,
+}
+
+impl WorkerProcess {
+    async fn run_event_loop(
+        &mut self,
+        config: &Config,
+        inbox: &Inbox,
+        redaction: &RedactionService,
+        queries: &mut mpsc::Receiver<QueuedQuery>,
+    ) -> io::Result<Infallible> {
         let token = config.get_member_secrets().derive_node_token();
-        worker
-            .input
-            .write_all((serde_json::to_string(&(config, token))? + "\n").as_bytes())
-            .await?;
-        let mut delay = Duration::ZERO;
+        let settings = serde_json::to_string(&(config, token))? + "\n";
+        self.input.write_all(settings.as_bytes()).await?;
+        let mut poll_time = Instant::now();
         loop {
-            let query = timeout(delay, queries.recv()).await.ok().flatten();
+            let query = tokio::select! {
+                Some(query) = queries.recv() => Some(query),
+                () = sleep_until(poll_time.into()) => None,
+                Some((thread, offset)) = self.log_reads.recv() => {
+                    timeout(WORKER_TIMEOUT, self.send_log_page(inbox, &thread, offset)).await??;
+                    continue;
+                }
+            };
             let step = async {
-                let has_listed = worker.report_changes(inbox).await?;
-                delay = if has_listed {
-                    Duration::ZERO
-                } else {
-                    POLL_INTERVAL
-                };
+                let has_listed = self.report_changes(inbox, redaction).await?;
+                poll_time = Instant::now() + POLL_INTERVAL * u32::from(!has_listed);
                 match query.filter(|query| !query.reply.is_closed()) {
-                    Some(query) => worker.run_query(query).await,
+                    Some(query) => self.run_query(query).await,
                     None => Ok(()),
                 }
             };
             timeout(WORKER_TIMEOUT, step).await??;
         }
     }
-    .await;
-    // At the end of its input, the worker deletes its temporary replica and exits.
-    drop(worker);
-    drop(timeout(RESTART_DELAY, child.wait()).await);
-    child.kill().await.and(result)
-}
 
-struct WorkerProcess {
-    input: ChildStdin,
-    output: ChildStdout,
-    shard_count: u32,
-    /// The shards whose threads the worker knows.
-    listed_shards: BTreeSet<ShardId>,
-    /// The shards without a local replica. Their redactions never arrive, so their records are erased.
-    absent_shards: BTreeSet<ShardId>,
-    idle_time: Instant,
-}
+    async fn send_input(&mut self, input: WorkerInput) -> io::Result<()> {
+        self.input.write_all(&input.encode_frame()).await
+    }
 
-impl WorkerProcess {
-    async fn send_request(&mut self, request: WorkerRequest) -> io::Result<()> {
-        self.input.write_all(&request.encode_frame()).await
+    async fn send_log_page(&mut self, inbox: &Inbox, thread: &str, offset: u64) -> io::Result<()> {
+        let thread: ThreadName = thread.parse().map_err(io::Error::other)?;
+        let (shard, name) = (get_thread_shard(&thread, self.shard_count), thread.clone());
+        let page = inbox.read_shard(shard, move |reader| {
+            read_log_page(reader, shard, &name, offset)
+        });
+        let page = page.await;
+        if let Ok(None) = page {
+            inbox.push_event(Event::Call(Box::new(move |node| {
+                node.request_migration(&thread)
+            })));
+        }
+        self.send_input(WorkerInput::LogPage(page.ok().flatten()))
+            .await
     }
 
     /// Also lists one shard that the worker does not know, and returns whether there was one.
-    async fn report_changes(&mut self, inbox: &Inbox) -> io::Result<bool> {
+    async fn report_changes(
+        &mut self,
+        inbox: &Inbox,
+        redaction: &RedactionService,
+    ) -> io::Result<bool> {
         let (shard_count, mut listed_shards) =
             (self.shard_count, std::mem::take(&mut self.listed_shards));
         let poll = inbox.call_node(move |node| {
@@ -155,19 +239,24 @@ impl WorkerProcess {
                 changes.unwrap_or_default(),
                 listed_shards,
                 BTreeSet::from_iter((0..shard_count).filter(|&shard| node.lacks_replica(shard))),
-                unlisted.map(|shard| (shard, node.create_thread_listing(shard))),
+                unlisted,
+                node.get_downloaded_bytes(),
             )
         });
-        let (changes, listed_shards, absent_shards, listing) =
+        let (changes, listed_shards, absent_shards, unlisted_shard, downloaded_bytes) =
             poll.await.map_err(io::Error::other)?;
+        let previous_bytes = std::mem::replace(&mut self.downloaded_bytes, downloaded_bytes);
+        let byte_count =
+            changes.written_bytes + downloaded_bytes.saturating_sub(previous_bytes) as usize;
+        if changes.threads.len() >= BUSY_THREAD_COUNT || byte_count >= BUSY_BYTES {
+            self.idle_time = Instant::now() + BUSY_TIME;
+        }
+        redaction.handle_changes(&changes, self.idle_time);
         for shard in &absent_shards - &self.absent_shards {
-            self.send_request(WorkerRequest::Listing(shard, Vec::new()))
+            self.send_input(WorkerInput::Listing(shard, Vec::new()))
                 .await?;
         }
         self.absent_shards = absent_shards;
-        if changes.threads.len() >= BUSY_THREAD_COUNT || changes.written_bytes >= BUSY_BYTES {
-            self.idle_time = Instant::now() + BUSY_TIME;
-        }
         let is_listed = |name: &str| {
             name.parse()
                 .is_ok_and(|name| listed_shards.contains(&get_thread_shard(&name, shard_count)))
@@ -178,20 +267,27 @@ impl WorkerProcess {
             .filter(|(name, _)| is_listed(name))
             .collect();
         self.listed_shards = listed_shards;
-        self.send_request(WorkerRequest::Changes {
+        self.send_input(WorkerInput::Changes {
             threads,
             is_node_busy: Instant::now() < self.idle_time,
         })
         .await?;
-        let Some((shard, listing)) = listing else {
+        let start_time = Instant::now();
+        let is_paused = start_time < self.next_listing_time.min(self.idle_time);
+        let Some(shard) = unlisted_shard.filter(|_| !is_paused) else {
             return Ok(false);
         };
-        let threads = tokio::task::spawn_blocking(|| listing.run()).await?;
-        self.send_request(WorkerRequest::Listing(
-            shard,
-            threads.map_err(io::Error::other)?,
-        ))
-        .await?;
+        // The next poll reports every change since this one, so the snapshot may be newer than it.
+        let listing = inbox.read_shard(shard, move |reader| {
+            ThreadRevision::list_threads(reader, shard)
+        });
+        let Ok(threads) = listing.await else {
+            return Ok(false);
+        };
+        self.next_listing_time = start_time
+            + start_time.elapsed().saturating_sub(UNPACED_LISTING_TIME) * BUSY_LISTING_FACTOR;
+        self.send_input(WorkerInput::Listing(shard, threads))
+            .await?;
         Ok(self.listed_shards.insert(shard))
     }
 
@@ -205,11 +301,9 @@ impl WorkerProcess {
     ) -> io::Result<()> {
         let missing_shards = &scope.shards - &self.listed_shards;
         scope.shards = &scope.shards & &self.listed_shards;
-        self.send_request(WorkerRequest::Query(scope, query.into()))
+        self.send_input(WorkerInput::Query(scope, query.into()))
             .await?;
-        let mut bytes = vec![0; self.output.read_u32().await? as usize];
-        self.output.read_exact(&mut bytes).await?;
-        let mut answer = Answer::decode(&bytes).map_err(io::Error::other)?;
+        let mut answer = *(self.answers.recv().await).ok_or(io::ErrorKind::UnexpectedEof)?;
         answer.coverage.missing_shards = missing_shards;
         drop(reply.send(answer));
         Ok(())

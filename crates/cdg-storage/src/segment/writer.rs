@@ -5,14 +5,13 @@ use std::sync::Arc;
 use super::block::BlockBuilder;
 use super::{Location, Segment, SegmentMetadata, TREE_HEIGHT, Value};
 use crate::error::Result;
-use crate::file::{Directory, File, FileName};
+use crate::file::{Directory, File, FileName, SYNC_INTERVAL_BYTES};
 use crate::key::{Key, KeyRef};
 
-/// The file is synced in steps of this size, because a log sync waits behind each step.
-const SYNC_INTERVAL_BYTES: usize = 1 << 20;
 const ROOT_LEVEL: usize = TREE_HEIGHT - 1;
 
 pub(crate) struct SegmentWriter {
+    directory: Directory,
     file: File,
     number: u64,
     block_bytes: usize,
@@ -26,6 +25,7 @@ pub(crate) struct SegmentWriter {
 impl SegmentWriter {
     pub fn create(directory: &Directory, number: u64, block_bytes: usize) -> Result<Self> {
         Ok(Self {
+            directory: directory.clone(),
             file: directory.create_file(FileName::Segment(number))?,
             number,
             block_bytes,
@@ -97,6 +97,7 @@ impl SegmentWriter {
             self.buffer.extend_from_slice(part);
             if self.buffer.len() >= SYNC_INTERVAL_BYTES {
                 self.sync_buffer()?;
+                self.directory.pause_after_write(SYNC_INTERVAL_BYTES);
             }
         }
         Ok(location)

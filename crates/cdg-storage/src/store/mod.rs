@@ -25,9 +25,10 @@ pub(crate) use self::scrubber::Scrubber;
 pub(crate) use self::sealed::SealedFile;
 pub use self::snapshot::ShardSnapshot;
 pub(crate) use self::tombstone::RangeTombstone;
+use crate::config::StorageConfig;
 use crate::error::Result;
 use crate::key::{KeyRange, ShardId, get_successor};
-use crate::segment::BlockCache;
+use crate::segment::{BlockCache, Segment};
 
 /// Writes are visible at once, and become durable with the next checkpoint.
 pub struct SegmentStore {
@@ -38,12 +39,12 @@ pub struct SegmentStore {
 }
 
 impl SegmentStore {
-    pub(crate) fn new(layout: Layout, block_cache_bytes: usize) -> Self {
+    pub(crate) fn new(layout: Layout, config: &StorageConfig) -> Self {
         Self {
-            memtable: Memtable::new(layout.get_generation() + 1),
+            memtable: Memtable::new(layout.get_generation() + 1, config.sealed_value_bytes),
             frozen_memtable: None,
             layout,
-            cache: Arc::new(BlockCache::new(block_cache_bytes)),
+            cache: Arc::new(BlockCache::new(config.block_cache_bytes)),
         }
     }
 
@@ -64,13 +65,23 @@ impl SegmentStore {
     /// Deletes the keys in `start..end` and schedules the physical erasure of their values.
     /// Without `end`, the range extends to the end of `shard`.
     pub fn erase_range(&mut self, shard: ShardId, start: &[u8], end: Option<&[u8]>) {
-        let range = KeyRange::new(shard, start, end);
+        self.add_tombstone(KeyRange::new(shard, start, end), true);
+    }
+
+    /// Deletes all keys of `shard`. Their erasure only frees space, so it may wait for others.
+    pub fn delete_shard(&mut self, shard: ShardId) {
+        self.add_tombstone(KeyRange::new(shard, &[], None), false);
+    }
+
+    fn add_tombstone(&mut self, range: KeyRange<'_>, is_due: bool) {
         self.memtable.remove_range(range);
-        Arc::make_mut(&mut self.layout.tombstones).push(RangeTombstone {
+        let tombstone = RangeTombstone {
             start: range.start.to_key(),
             end: range.end.to_key(),
             generation: self.memtable.generation,
-        });
+            is_due,
+        };
+        self.layout.add_tombstone(tombstone);
     }
 
     /// Returns the current state of `shard`, without copying entries or reading the disk.
@@ -115,10 +126,12 @@ impl SegmentStore {
         frozen.map_or(0, FrozenMemtable::get_byte_count)
     }
 
-    /// Returns whether a range was erased since [`Self::freeze_memtable`].
+    /// Returns whether a tombstone from after the last [`Self::freeze_memtable`] is due.
     pub(crate) fn has_new_tombstones(&self) -> bool {
-        let newest = self.layout.tombstones.last();
-        newest.is_some_and(|tombstone| tombstone.generation == self.memtable.generation)
+        let tombstones = self.layout.tombstones.iter().rev();
+        tombstones
+            .take_while(|tombstone| tombstone.generation == self.memtable.generation)
+            .any(|tombstone| tombstone.is_due)
     }
 
     /// Starts a new memtable, and returns the job that flushes the current one.
@@ -126,7 +139,7 @@ impl SegmentStore {
         let memtable = Arc::new(self.memtable.freeze());
         let previous = self.frozen_memtable.replace(memtable.clone());
         assert!(previous.is_none(), "the previous memtable is not flushed");
-        let output = self.layout.create_output(memtable.generation);
+        let output = self.layout.create_flush_output(&memtable);
         FlushJob { memtable, output }
     }
 
@@ -137,3 +150,6 @@ impl SegmentStore {
         job.memtable
     }
 }
+
+/// Segments with ascending, disjoint key ranges.
+type Layer = Vec<Segment>;

@@ -5,7 +5,8 @@ use cdg_graph::ActorId;
 use super::view::ViewRange;
 use super::{Deletion, Layer, Point, ResolvedPatch, Subtree, create_point};
 use crate::Result;
-use crate::patch::{Patch, PatchOrigin};
+use crate::memory::{reserve_gradually, reserve_in_proportion};
+use crate::patch::Patch;
 use crate::piece::{Depths, Piece, Stamp};
 use crate::tree::PieceTree;
 
@@ -42,26 +43,29 @@ impl ViewCursor {
     }
 }
 
-/// Appends `item`. The lists of all files grow during a download, so they grow by less than usual.
-#[inline(always)]
-fn push_item<T>(items: &mut Vec<T>, item: T) {
-    if items.len() == items.capacity() {
-        items.reserve_exact(items.len() / 3 + 64);
-    }
-    items.push(item);
-}
-
 impl Layer {
-    /// Adds `patch`, whose parents are the selected version, and takes its pieces.
+    /// Adds `patch`, whose parents are the selected version and whose stretch is the last one. At most
+    /// `later_edit_count` edits follow it in this round.
     pub fn add_patch(
         &mut self,
         tree: &mut PieceTree,
         patch: &mut Patch,
-        origin: PatchOrigin,
         actor: ActorId,
+        later_edit_count: usize,
     ) -> Result<()> {
-        let (first_ordinal, first_subtree, first_deletion) =
-            (self.next_ordinal, self.subtrees.len(), self.deletions.len());
+        let (first_subtree, first_deletion) = (self.subtrees.len(), self.deletions.len());
+        let first_ordinal = self.pieces.first_ordinal + self.pieces.items.len() as u32;
+        let (origin, mut next_ordinal) = (
+            self.pieces.get_origin(self.patches.len() as u32),
+            first_ordinal,
+        );
+        // An edit adds about one piece, so this estimates the final sizes and saves copies.
+        let growth =
+            (later_edit_count as f32 / (self.pieces.items.len() + 1) as f32).clamp(0.25, 16.0);
+        reserve_in_proportion(&mut self.pieces.items, patch.pieces.len(), growth);
+        reserve_in_proportion(&mut self.subtrees, patch.changes.len(), growth);
+        reserve_in_proportion(&mut self.deletions, 8 * patch.changes.len(), growth);
+        self.pieces.items.extend_from_slice(&patch.pieces);
         let mut cursor = ViewCursor::default();
         for change in &patch.changes {
             if let Some(stamp) = change.get_deletion(origin) {
@@ -75,30 +79,20 @@ impl Layer {
             }
             let left = cursor.seek_offset(&self.view.ranges, change.offset);
             let Placement { point, root, .. } = self.place_subtree(tree, left, actor)?;
-            push_item(
-                &mut self.subtrees,
-                Subtree {
-                    point,
-                    root,
-                    root_index: change.index,
-                    patch: self.patches.len() as u32,
-                    first_ordinal: self.next_ordinal,
-                    end_ordinal: self.next_ordinal + change.count,
-                },
-            );
-            self.next_ordinal += change.count;
+            self.subtrees.push(Subtree {
+                point,
+                root,
+                root_index: change.index,
+                patch: self.patches.len() as u32,
+                first_ordinal: next_ordinal,
+                end_ordinal: next_ordinal + change.count,
+            });
+            next_ordinal += change.count;
         }
         std::mem::swap(&mut self.view.last_changes, &mut patch.changes);
-        // A buffer with spare capacity is kept for the next patch.
-        let is_exact = patch.pieces.len() == patch.pieces.capacity();
+        reserve_gradually(&mut self.patches, 1);
         self.patches.push(ResolvedPatch {
-            pieces: if is_exact {
-                std::mem::take(&mut patch.pieces)
-            } else {
-                patch.pieces.clone()
-            },
             first_ordinal,
-            origin,
             actor,
             subtrees: first_subtree..self.subtrees.len(),
             deletions: first_deletion..self.deletions.len(),
@@ -123,13 +117,11 @@ impl Layer {
                 point = self.create_tree_point(tree, position, visible.start);
                 length = length.min((visible.end - visible.start).into());
             }
-            push_item(
-                &mut self.deletions,
-                Deletion {
-                    packed_range: point << 16 | u64::from(length),
-                    stamp,
-                },
-            );
+            reserve_gradually(&mut self.deletions, 1);
+            self.deletions.push(Deletion {
+                packed_range: point << 16 | u64::from(length),
+                stamp,
+            });
             stamp = stamp.shift_by(length as u16);
             offsets.start += length;
         }
@@ -166,8 +158,7 @@ impl Layer {
             let subtree = &self.subtrees[self
                 .subtrees
                 .partition_point(|subtree| subtree.end_ordinal <= ordinal)];
-            let mut pieces =
-                self.patches[subtree.patch as usize].list_pieces(subtree, ordinal..ordinal + 1);
+            let mut pieces = self.pieces.list_pieces(subtree, ordinal..ordinal + 1);
             let depth = pieces.next().expect("the range has one piece").right_depth
                 + u32::from(left.start as u16)
                 + 1;
@@ -202,7 +193,7 @@ impl Layer {
         let patch = &self.patches[subtree.patch as usize];
         let list_pieces = || {
             let ordinals = (start >> 16) as u32..subtree.end_ordinal;
-            patch
+            self.pieces
                 .list_pieces(subtree, ordinals.clone())
                 .zip(ordinals)
                 .filter_map(|(mut piece, ordinal)| {
@@ -217,7 +208,7 @@ impl Layer {
             |piece: &Piece| piece.is_inserted(&tree.stretches.counts) || piece.right_depth < depth;
         let (gap_end, next) = list_pieces()
             .find(|(_, piece)| is_gap_end(piece))
-            .unwrap_or((subtree.get_end_point(), Piece::default()));
+            .unwrap_or((subtree.get_end_point(), Piece::EMPTY));
         let root = Depths::from_successor(depth, &next);
         // The gap is not empty only if the selected version has a part of the patch.
         let mut point = None;

@@ -8,9 +8,11 @@ mod composer;
 mod edits;
 mod group_index;
 
+use cdg_delta::binary::{Reader, write_varint};
 use cdg_graph::DeltaId;
 
 pub use self::composer::Composer;
+use crate::column::{list_rows, read_table, set_rows, write_table};
 use crate::piece::{Depths, Piece, Stamp};
 
 /// The deletion step of a piece that its segment does not delete.
@@ -34,14 +36,13 @@ pub struct Change {
 pub struct PatchPiece {
     content_start: u32,
     right_depth: u32,
-    left_depth: u16,
-    insertion_index: u16,
-    deletion_index: u16,
-    /// `length << 3 | (deletion step + 1) << 1 | insertion step`.
-    packed_length: u16,
+    /// `left depth << 16 | length << 3 | (deletion step + 1) << 1 | insertion step`.
+    packed_length: u32,
+    /// `deletion index << 16 | insertion index`. The former is 0 without a deletion.
+    packed_indexes: u32,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Patch {
     /// In ascending order.
     pub changes: Vec<Change>,
@@ -78,26 +79,102 @@ impl PatchPiece {
     pub fn unpack(self, origin: PatchOrigin, root: Depths) -> Piece {
         let insertion = Stamp {
             stretch: origin.stretch,
-            index: origin.first_index + self.insertion_index,
+            index: origin.first_index + self.packed_indexes as u16,
             step: (self.packed_length & 1) as i8,
         };
-        let mut piece = Piece::new(insertion, self.content_start, self.packed_length >> 3);
+        let mut piece = Piece::new(
+            insertion,
+            self.content_start,
+            self.packed_length as u16 >> 3,
+        );
         let step = (self.packed_length >> 1 & 3) as i8 - 1;
         let is_deleted = step != NOT_DELETED;
         piece.set_first_deletion(Stamp {
             stretch: u32::from(is_deleted) * origin.stretch,
-            index: u16::from(is_deleted) * origin.first_index.wrapping_add(self.deletion_index),
+            index: u16::from(is_deleted)
+                * origin
+                    .first_index
+                    .wrapping_add((self.packed_indexes >> 16) as u16),
             step: i8::from(is_deleted) * step,
         });
         piece.right_depth = root.right.wrapping_add(self.right_depth);
         piece.left_depth =
-            (u32::from(self.right_depth == 0) * root.left).wrapping_add(self.left_depth.into());
+            (u32::from(self.right_depth == 0) * root.left).wrapping_add(self.packed_length >> 16);
         piece
     }
 }
 
-impl Patch {
+/// A patch that waits for its merge, as bit-packed columns of less than half its size.
+pub struct PackedPatch(Box<[u8]>);
+
+/// Buffers for the columns of a [`PackedPatch`].
+#[derive(Default)]
+pub struct PatchColumns {
+    changes: [Vec<u32>; 3],
+    pieces: [Vec<u32>; 6],
+}
+
+impl PackedPatch {
+    /// Packs `patch`, which has no invalid deltas.
+    pub fn new(patch: &Patch, columns: &mut PatchColumns) -> Self {
+        let mut output = Vec::with_capacity(size_of_val(&patch.pieces[..]) + 256);
+        write_varint(&mut output, patch.min_file_length.into());
+        set_rows(&mut columns.changes, &patch.changes, |change| {
+            let stamp = u32::from(change.index) << 2 | (change.deletion_step + 1) as u32;
+            [change.offset, change.count, stamp]
+        });
+        write_table(&mut output, &columns.changes, patch.changes.len());
+        set_rows(&mut columns.pieces, &patch.pieces, |piece| {
+            [
+                piece.content_start,
+                piece.right_depth,
+                piece.packed_length >> 16,
+                piece.packed_length & 0xffff,
+                piece.packed_indexes >> 16,
+                piece.packed_indexes & 0xffff,
+            ]
+        });
+        write_table(&mut output, &columns.pieces, patch.pieces.len());
+        Self(output[..].into())
+    }
+
+    /// Sets `patch` to this one and returns `Some`, if that applies to a file of `file_length` characters.
+    pub fn unpack(
+        &self,
+        file_length: u32,
+        columns: &mut PatchColumns,
+        patch: &mut Patch,
+    ) -> Option<()> {
+        let mut reader = Reader::new(&self.0);
+        patch.min_file_length = reader
+            .read_u32()
+            .ok()
+            .filter(|&length| length <= file_length)?;
+        read_table(&mut reader, &mut columns.changes).ok()?;
+        read_table(&mut reader, &mut columns.pieces).ok()?;
+        patch.invalid_deltas.clear();
+        patch.changes.clear();
+        patch.changes.extend(
+            list_rows(&columns.changes).map(|[offset, count, stamp]| Change {
+                offset,
+                count,
+                index: (stamp >> 2) as u16,
+                deletion_step: (stamp & 3) as i8 - 1,
+            }),
+        );
+        patch.pieces.clear();
+        patch
+            .pieces
+            .extend(list_rows(&columns.pieces).map(|row| PatchPiece {
+                content_start: row[0],
+                right_depth: row[1],
+                packed_length: row[2] << 16 | row[3],
+                packed_indexes: row[4] << 16 | row[5],
+            }));
+        Some(())
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&self.changes[..]) + size_of_val(&self.pieces[..])
+        self.0.len()
     }
 }

@@ -5,12 +5,12 @@
 
 use super::{Branch, LEAF_CAPACITY, Leaf, NO_NODE, ParentLink, PieceTree, Position};
 use crate::block::{Block, BlockReader};
-use crate::piece::{DeletionLists, Piece, Stamp, list_base_pieces};
+use crate::piece::{DeletionLists, Piece, Slice, Stamp, list_base_pieces};
 use crate::storage::Storage;
 use crate::stretches::Stretches;
 use crate::{DamagedSnapshot, Result};
 
-/// A leaf is expanded when its summary has failed to answer this many versions.
+/// A leaf is expanded after this many diffs, or versions that its summary has failed to answer.
 const MAX_DECODE_COUNT: u8 = if cfg!(test) { 3 } else { 8 };
 
 impl PieceTree {
@@ -37,7 +37,7 @@ impl PieceTree {
             last = self.add_leaf_after(last as u32, [0; 2]) as usize;
         }
         let leaf = &mut self.leaves[last];
-        leaf.data.pieces[usize::from(leaf.piece_count)] = piece;
+        leaf.pieces[usize::from(leaf.piece_count)] = piece;
         leaf.piece_count += 1;
     }
 
@@ -66,8 +66,10 @@ impl PieceTree {
 
     pub fn from_blocks(blocks: Vec<Block>, stretches: Stretches, storage: Storage) -> Self {
         let mut tree = Self::with_root(stretches, storage);
+        tree.leaves.reserve_exact(blocks.len() + 1);
         for block in blocks {
             let leaf = tree.add_leaf_after(tree.leaves.len() as u32 - 1, [0; 2]);
+            tree.packed_leaf_count += 1;
             tree.packed_bytes += block.get_memory_bytes();
             tree.packed_piece_count += block.piece_count as usize;
             tree.leaves[leaf as usize].block = Some(Box::new(block));
@@ -126,7 +128,13 @@ impl PieceTree {
             return Ok(read(leaf.get_pieces(), &self.deletions));
         };
         let (mut reader, mut deletions) = (BlockReader::take(), DeletionLists::default());
-        let pieces = reader.decode_pieces(block, &self.storage, &self.stretches, &mut deletions)?;
+        let pieces = reader.decode_pieces(
+            block,
+            &self.storage,
+            &self.stretches,
+            &mut deletions,
+            |_| true,
+        )?;
         Ok(read(pieces, &deletions))
     }
 
@@ -138,21 +146,33 @@ impl PieceTree {
         let summary_length = BlockReader::take().evaluate_summary(block, counts)?;
         let length = match summary_length {
             Some(length) => length,
-            None => self.map_pieces(leaf, |pieces, deletions| {
-                pieces
-                    .iter()
-                    .map(|piece| deletions.get_visible_range(piece, counts).len() as u32)
-                    .sum()
-            })?,
+            None => {
+                let mut slices = Vec::new();
+                BlockReader::take().list_slices(
+                    block,
+                    &self.storage,
+                    &self.stretches,
+                    &mut slices,
+                )?;
+                slices.iter().map(Slice::get_length).sum()
+            }
         };
         self.visible_length = (self.visible_length - self.get_leaf_length(leaf))
             .checked_add(length)
             .ok_or(DamagedSnapshot)?;
         self.update_ancestors(number, length);
-        let decode_count = &mut self.leaves[number as usize].decode_count;
-        *decode_count += u8::from(summary_length.is_none());
-        if *decode_count == MAX_DECODE_COUNT {
-            self.expand_leaf(number)?;
+        summary_length.map_or_else(|| self.record_decode(number), |_| Ok(()))
+    }
+
+    /// Counts one decoding of the leaf `number` if it is packed, which may expand it.
+    pub fn record_decode(&mut self, number: u32) -> Result<()> {
+        let leaf = &mut self.leaves[number as usize];
+        if leaf.block.is_some() {
+            leaf.decode_count += 1;
+            if leaf.decode_count == MAX_DECODE_COUNT {
+                self.release_cursor();
+                self.expand_leaf(number)?;
+            }
         }
         Ok(())
     }
@@ -166,12 +186,18 @@ impl PieceTree {
             leaf.parent,
             leaf.rank,
         );
+        self.packed_leaf_count -= 1;
         self.packed_bytes -= block.get_memory_bytes();
         self.packed_piece_count -= block.piece_count as usize;
         self.add_to_ancestors(link, 0);
         let mut reader = BlockReader::take();
-        let pieces =
-            reader.decode_pieces(&block, &self.storage, &self.stretches, &mut self.deletions)?;
+        let pieces = reader.decode_pieces(
+            &block,
+            &self.storage,
+            &self.stretches,
+            &mut self.deletions,
+            |_| true,
+        )?;
         let mut remaining_lengths = self.branches[link.branch as usize]
             .visible_lengths
             .each_ref()
@@ -181,7 +207,7 @@ impl PieceTree {
                 number = self.add_leaf_after(number, remaining_lengths);
             }
             let leaf = &mut self.leaves[number as usize];
-            leaf.data.pieces[..pieces.len()].copy_from_slice(pieces);
+            leaf.pieces[..pieces.len()].copy_from_slice(pieces);
             (leaf.piece_count, leaf.rank) = (pieces.len() as u8, rank);
             let selections = [
                 (self.selection.get_index(), &self.stretches.counts[..]),
@@ -192,8 +218,9 @@ impl PieceTree {
             ];
             for &(selection, counts) in &selections[..=usize::from(self.alternate.exists)] {
                 let skips = &mut self.deletion_skips[selection];
-                for (length, piece) in leaf.data.visible_lengths[selection].iter_mut().zip(pieces) {
+                for (length, piece) in leaf.visible_lengths[selection].iter_mut().zip(pieces) {
                     *length = skips.compute_visible_length(piece, &self.deletions, counts);
+                    leaf.has_partial_piece |= (*length != 0) & (*length != piece.length);
                 }
                 let remaining_length =
                     remaining_lengths[selection].checked_sub(leaf.sum_lengths(selection));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{NO_NODE, PieceTree, Position, list_set_bits};
+use super::{NO_NODE, PieceTree, Position, list_set_bits, sum_prefix};
 use crate::block::BlockReader;
 use crate::piece::Slice;
 use crate::{DamagedSnapshot, Result};
@@ -10,8 +10,9 @@ use crate::{DamagedSnapshot, Result};
 /// Computes the tree offsets of ascending positions.
 pub struct OffsetScanner<'a> {
     tree: &'a PieceTree,
-    position: Position,
-    offset: u32,
+    /// The last leaf, and its tree offset.
+    leaf: u32,
+    leaf_start: u32,
 }
 
 impl<'a> OffsetScanner<'a> {
@@ -23,18 +24,16 @@ impl<'a> OffsetScanner<'a> {
     #[inline(always)]
     pub fn compute_offset(&mut self, position: Position, offset: u16) -> u32 {
         let leaf = &self.tree.leaves[position.leaf as usize];
-        if position.leaf != self.position.leaf {
-            (self.position.index, self.offset) = (0, self.tree.compute_leaf_offset(leaf));
+        if std::mem::replace(&mut self.leaf, position.leaf) != position.leaf {
+            self.leaf_start = self.tree.compute_leaf_offset(leaf);
         }
         let lengths = leaf.get_lengths(self.tree.selection);
-        let passed =
-            &lengths[std::mem::replace(&mut self.position, position).index..position.index];
-        self.offset += passed.iter().map(|&length| u32::from(length)).sum::<u32>();
-        if offset == 0 || lengths[position.index] == leaf.data.pieces[position.index].length {
-            return self.offset + u32::from(offset);
+        let start = self.leaf_start + sum_prefix(lengths, position.index);
+        if !leaf.has_partial_piece {
+            return start + u32::from(offset.min(lengths[position.index]));
         }
         let visible = self.tree.get_visible_range(position);
-        self.offset + u32::from(offset.clamp(visible.start, visible.end) - visible.start)
+        start + u32::from(offset.clamp(visible.start, visible.end) - visible.start)
     }
 }
 
@@ -43,20 +42,31 @@ impl PieceTree {
         self.publish_edits();
         OffsetScanner {
             tree: self,
-            position: Position {
-                leaf: NO_NODE,
-                index: 0,
-            },
-            offset: 0,
+            leaf: NO_NODE,
+            leaf_start: 0,
         }
     }
 
-    /// Visits the visible characters in `range`, which counts text offsets.
+    /// Returns the leaf of the character before the text offset `offset`, and its first text offset.
+    pub fn find_preceding_leaf(&mut self, offset: u32) -> (u32, u32) {
+        self.publish_edits();
+        let cursor = self.find_leaf(offset.min(self.get_text_length()));
+        (cursor.leaf, cursor.leaf_start.saturating_sub(1))
+    }
+
+    /// Returns the text offsets of the leaf `number`. All edits must be published.
+    pub fn compute_text_range(&self, number: u32) -> Range<u32> {
+        let leaf = self.get_leaf(number);
+        let start = self.compute_leaf_offset(leaf);
+        start.saturating_sub(1)..(start + self.get_leaf_length(leaf)).saturating_sub(1)
+    }
+
+    /// Visits the visible characters in `range`, which counts text offsets, one leaf at a time.
     #[inline]
     pub fn visit_slices(
         &mut self,
         range: Range<u32>,
-        mut visit: impl FnMut(&Self, Slice),
+        mut visit: impl FnMut(&Self, &[Slice]),
     ) -> Result<()> {
         let range = range.start.saturating_add(1)..range.end.min(self.get_text_length()) + 1;
         if range.is_empty() {
@@ -90,7 +100,7 @@ impl PieceTree {
                 let pieces = list_set_bits(
                     lengths.fold(0, |mask, &length| mask << 1 | u32::from(length != 0)),
                 )
-                .map(|index| &leaf.data.pieces[index]);
+                .map(|index| &leaf.pieces[index]);
                 slices.extend(pieces.map(|piece| {
                     Slice::from_piece(
                         piece,
@@ -110,7 +120,7 @@ impl PieceTree {
                     first < last
                 });
             }
-            slices.iter().for_each(|&slice| visit(self, slice));
+            visit(self, &slices);
         }
         Ok(())
     }

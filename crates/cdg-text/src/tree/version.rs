@@ -1,10 +1,13 @@
 //! Changes of the selected version. Their cost follows the difference between the two versions.
 
+use std::ops::Range;
+
 use cdg_graph::{Clock, Graph};
 
-use super::{LEAF_CAPACITY, LeafPieces, PieceTree, list_set_bits};
-use crate::block::BlockReader;
-use crate::prefetch::{PREFETCH_DISTANCE, prefetch_value};
+use super::{LEAF_CAPACITY, PieceTree, list_set_bits};
+use crate::block::summary::Summary;
+use crate::memory::{PREFETCH_DISTANCE, prefetch_value};
+use crate::piece::Piece;
 use crate::{DamagedSnapshot, Result};
 
 impl PieceTree {
@@ -55,7 +58,7 @@ impl PieceTree {
                 let upcoming = &self.leaves[upcoming as usize];
                 prefetch_value(upcoming.get_lengths(self.selection));
                 let pieces = list_set_bits(upcoming.recount_mask)
-                    .map_while(|index| upcoming.data.pieces.get(index));
+                    .map_while(|index| upcoming.pieces.get(index));
                 pieces.for_each(prefetch_value);
             }
             let edited = &mut self.leaves[leaf as usize];
@@ -89,6 +92,36 @@ impl PieceTree {
         Ok(leaves)
     }
 
+    /// Visits the pieces of the leaf `number` with their visible ranges. Returns the next leaf's number.
+    #[inline]
+    pub fn visit_visible_ranges(
+        &self,
+        number: u32,
+        mut visit: impl FnMut(&Piece, Range<u16>),
+    ) -> Result<u32> {
+        let (leaf, counts) = (&self.leaves[number as usize], &self.stretches.counts[..]);
+        if leaf.block.is_some() {
+            self.map_pieces(leaf, |pieces, deletions| {
+                for piece in pieces {
+                    visit(piece, deletions.get_visible_range(piece, counts));
+                }
+            })?;
+            return Ok(leaf.next);
+        }
+        for (piece, &length) in leaf
+            .get_pieces()
+            .iter()
+            .zip(leaf.get_lengths(self.selection))
+        {
+            // Only a partly visible piece needs its deletions, of which it may have thousands.
+            match length == 0 || length == piece.length {
+                true => visit(piece, 0..length),
+                false => visit(piece, self.deletions.get_visible_range(piece, counts)),
+            }
+        }
+        Ok(leaf.next)
+    }
+
     /// Returns a key that sorts leaves in document order: their slots from the root down.
     fn get_path_key(&self, leaf: u32) -> u128 {
         let (mut key, mut link) = (0, self.leaves[leaf as usize].parent);
@@ -113,13 +146,12 @@ impl PieceTree {
     fn record_all_touches(&mut self) -> Result<()> {
         self.release_cursor();
         self.stretches.clear_touches();
-        let mut reader = BlockReader::take();
         for leaf in 0..self.leaves.len() as u32 {
             self.record_touches(leaf);
             let Some(block) = &self.leaves[leaf as usize].block else {
                 continue;
             };
-            for &stretch in reader.summary.read_stretches(&block.summary)? {
+            for stretch in Summary::parse(&block.summary)?.list_stretches() {
                 self.stretches
                     .counts
                     .get(stretch as usize)
@@ -148,12 +180,9 @@ impl PieceTree {
         }
         let all_pieces = u32::MAX >> (32 - leaf.piece_count);
         let piece_mask = std::mem::take(&mut leaf.recount_mask) & all_pieces;
-        let LeafPieces {
-            visible_lengths,
-            pieces,
-        } = &mut *leaf.data;
+        let (visible_lengths, pieces) = (&mut leaf.visible_lengths, &*leaf.pieces);
         let (selection_index, counts) = (self.selection.get_index(), &self.stretches.counts[..]);
-        let mut change = 0u32;
+        let (mut change, mut has_partial_piece) = (0u32, false);
         for index in list_set_bits(piece_mask) {
             let piece = &pieces[index % LEAF_CAPACITY];
             let length = self.deletion_skips[selection_index].compute_visible_length(
@@ -161,6 +190,7 @@ impl PieceTree {
                 &self.deletions,
                 counts,
             );
+            has_partial_piece |= (length != 0) & (length != piece.length);
             let previous_length = std::mem::replace(
                 &mut visible_lengths[selection_index][index % LEAF_CAPACITY],
                 length,
@@ -169,6 +199,7 @@ impl PieceTree {
                 .wrapping_add(length.into())
                 .wrapping_sub(previous_length.into());
         }
+        leaf.has_partial_piece |= has_partial_piece;
         let link = leaf.parent;
         self.add_to_ancestors(link, change);
         self.visible_length = self.visible_length.wrapping_add(change);

@@ -10,11 +10,19 @@ use serde_json::{Value, json};
 use super::{QueryReader, Result, truncate_text};
 
 const MAX_MARKED_CONFLICT_COUNT: usize = 500;
+/// A click waits for this query, so it marks fewer conflicts in a file that is longer than this.
+const LONG_FILE_LENGTH: u64 = 1_000_000;
+const MAX_LONG_FILE_CONFLICT_COUNT: usize = 20;
 const MAX_QUOTE_LENGTH: usize = 4000;
 
 impl QueryReader<'_> {
     pub(super) fn list_annotated_ranges(&mut self, version: &[DeltaId], path: &str) -> Result {
-        let (path, limit) = (Some(path), Some(MAX_MARKED_CONFLICT_COUNT));
+        let limit = match self.document.get_file_length(version, path, Unit::Scalar) {
+            Ok(LONG_FILE_LENGTH..) => MAX_LONG_FILE_CONFLICT_COUNT,
+            // Listing the conflicts reports any error that matters.
+            _ => MAX_MARKED_CONFLICT_COUNT,
+        };
+        let (path, limit) = (Some(path), Some(limit));
         let mut conflicts = self
             .document
             .list_conflicts(version, path, limit, Unit::Scalar)?;
@@ -24,7 +32,14 @@ impl QueryReader<'_> {
     }
 
     pub(super) fn list_comments(&mut self, version: &[DeltaId], limit: usize) -> Result {
-        let comments = self.document.list_comments(version, None, Unit::Scalar)?;
+        let comments = (self.document).list_comment_page(
+            version,
+            &[],
+            None,
+            None,
+            Some(limit.saturating_add(1)),
+            Unit::Scalar,
+        )?;
         let mut page = Vec::from_iter(comments.iter().take(limit).enumerate());
         page.sort_by_key(|(_, comment)| &comment.path);
         let mut items = vec![Value::Null; page.len()];
@@ -67,14 +82,24 @@ impl QueryReader<'_> {
         let format_quote =
             |text: Option<String>| text.map(|text| truncate_text(&text, MAX_QUOTE_LENGTH));
         let mut items = Vec::new();
-        for conflict in conflicts.iter().take(limit) {
-            let detail = self
-                .document
-                .describe_conflict(version, conflict, Unit::Scalar)?;
+        let page = &conflicts[..conflicts.len().min(limit)];
+        let details = self
+            .document
+            .describe_conflicts(version, page, Unit::Scalar)?;
+        let mut deltas = Vec::from_iter(
+            page.iter()
+                .flat_map(|conflict| conflict.deltas.iter().copied()),
+        );
+        self.document.sort_for_reading(&mut deltas);
+        let causes = deltas
+            .into_iter()
+            .map(|delta| Ok((delta, self.describe_cause(version, delta)?)));
+        let causes = causes.collect::<Result<std::collections::HashMap<_, _>>>()?;
+        for (conflict, detail) in page.iter().zip(details) {
             let mut sides = Vec::new();
             for side in detail.sides {
                 sides.push(json!({
-                    "cause": self.describe_cause(version, side.delta)?,
+                    "cause": causes[&side.delta],
                     "action": describe_operation(&self.document.get_run_structure(side.delta)?.operation),
                     "line": side.line,
                     "text": format_quote(side.text),

@@ -143,6 +143,10 @@ impl Database {
         self.execute(sql, params![key, append_checksum(key, encode_json(value))])
     }
 
+    pub fn remove_value(&self, key: &str) -> Result<()> {
+        self.execute("DELETE FROM properties WHERE key = ?", [key])
+    }
+
     pub fn read_directory(&self, path: &str) -> Result<Option<Vec<u8>>> {
         self.query_blob("SELECT record FROM directories WHERE path = ?", path)
     }
@@ -199,9 +203,10 @@ impl Database {
 
     /// Erases the earlier versions of all pages.
     pub(super) fn truncate_log(&self) -> Result<()> {
+        // A passive checkpoint does the fsyncs without blocking hooks.
         Ok(self
             .connection
-            .execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
+            .execute_batch("PRAGMA wal_checkpoint(PASSIVE); PRAGMA wal_checkpoint(TRUNCATE)")?)
     }
 
     pub(super) fn add_ignored_paths(&self, paths: &[String]) -> Result<()> {

@@ -9,15 +9,18 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use cdg_delta::GitRecord;
 use serde::{Deserialize, Serialize};
 
-use super::scanning::DiskState;
-use crate::disk::content::FileChange;
+use super::disk_state::DiskState;
+use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::git::{DETACHED_HEAD, GitState, Repository, TreeEntry, compute_object_id};
 use crate::lineage::{is_unrelated, measure_distance};
+use crate::renames::match_renames;
 
 /// How many of git's contents for a path are compared with an edited file.
 const MAX_SOURCE_COUNT: usize = 12;
 const SOURCE_BATCH_FILE_COUNT: usize = 64;
+/// How many checked-out files that are not on disk are compared with new files. A sparse checkout has many.
+const MAX_ABSENT_FILE_COUNT: usize = 256;
 
 /// What git did between two scans. Its files are in the same spool entry.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -33,12 +36,29 @@ pub struct GitChange {
     pub matches_commit: bool,
     /// The files that no movement of `HEAD` explains, and that have an edit in the next spool entry.
     /// Git has written one only if that edit starts from its content here, not from the recorded one.
+    /// It has removed one only if that entry does not move it.
     pub edited_paths: BTreeSet<String>,
+    /// The files that git may have written before the next spool entry moved them, with their new paths.
+    pub moved_paths: BTreeMap<String, String>,
     /// Whether a command that discards or replaces changes is known to have run.
     pub has_reset: bool,
+    /// By path, the lines of edits that git stashed, or committed and replaced, before a scan saw them.
+    pub unscanned_edits: BTreeMap<String, Vec<String>>,
 }
 
 impl GitChange {
+    /// Describes a change that wrote no file.
+    pub fn new(old: &GitState, new: &GitState) -> Self {
+        Self {
+            commit: new.head.clone().unwrap_or_default(),
+            previous_commit: old.head.clone(),
+            git_branch: new.branch.clone(),
+            left_git_branch: old.branch.clone().filter(|_| old.branch != new.branch),
+            matches_commit: true,
+            ..Self::default()
+        }
+    }
+
     pub fn create_record(&self) -> GitRecord {
         GitRecord {
             commit: self.commit.as_str().into(),
@@ -72,7 +92,7 @@ pub fn extract_git_change(
     else {
         return Ok(None);
     };
-    let left_git_branch = old.branch.clone().filter(|_| old.branch != new.branch);
+    let mut change = GitChange::new(old, new);
     let is_candidate = |change: &&FileChange| match change.content {
         Some(_) if reconverted_paths.contains(&change.path) => false,
         Some(_) => {
@@ -88,7 +108,17 @@ pub fn extract_git_change(
         Some(head) => {
             let mut evidence = Evidence::collect(repository, [old, new], head, &candidates)?;
             evidence.has_reset |= was_cleaned;
-            let selection = evidence.select_files(&candidates, created_paths)?;
+            let created = Vec::from_iter(
+                changes
+                    .iter()
+                    .filter(|change| created_paths.contains(&change.path)),
+            );
+            let selection = evidence.select_files(
+                &candidates,
+                created_paths,
+                &created,
+                &mut change.moved_paths,
+            )?;
             (has_reset, checked_out_entries) = (evidence.has_reset, evidence.checked_out_entries);
             selection
         }
@@ -100,32 +130,45 @@ pub fn extract_git_change(
             (removals.cloned().collect(), false)
         }
     };
-    if files.is_empty() && left_git_branch.is_none() {
+    if files.is_empty() && change.left_git_branch.is_none() {
         return Ok(None);
     }
     let contents: HashMap<_, _> = files
         .iter()
         .map(|file| (&file.path, &file.content))
         .collect();
-    changes.retain(|change| contents.get(&change.path) != Some(&&change.content));
+    let may_be_moved = |change: &FileChange| {
+        change.content.is_none() && !checked_out_entries.contains_key(&change.path)
+    };
+    let has_creation = created_paths
+        .iter()
+        .any(|path| !contents.contains_key(path));
+    changes.retain(|change| {
+        contents.get(&change.path) != Some(&&change.content)
+            || (has_creation && may_be_moved(change))
+    });
+    // The index proves that git created a file, if it has that write with the content before the edit.
+    let is_created_by_git = |path: &String, source: &FileContent| {
+        created_paths.contains(path)
+            && (repository.find_indexed_object(path))
+                .is_some_and(|object| object == compute_object_id(&source.bytes, object.len()))
+            && repository.is_indexed_since(path, old)
+    };
     let edits = changes.iter().filter(|change| {
-        let source = contents
-            .get(&change.path)
-            .and_then(|source| source.as_ref());
         !checked_out_entries.contains_key(&change.path)
-            && source
-                .zip(change.content.as_ref())
-                .is_some_and(|(source, saved)| !is_unrelated(source, saved))
+            && match (contents.get(&change.path), &change.content) {
+                (Some(Some(source)), Some(saved)) => {
+                    !is_unrelated(source, saved) && !is_created_by_git(&change.path, source)
+                }
+                (source, _) => source == Some(&&change.content),
+            }
     });
     let edited_paths = BTreeSet::from_iter(edits.map(|change| change.path.clone()));
     let change = GitChange {
-        commit: new.head.clone().unwrap_or_default(),
-        previous_commit: old.head.clone(),
-        git_branch: new.branch.clone(),
-        left_git_branch,
         matches_commit,
         edited_paths,
         has_reset,
+        ..change
     };
     Ok(Some((change, files)))
 }
@@ -152,6 +195,7 @@ struct Evidence<'a> {
     checked_out_entries: Entries,
     /// What the commits since the last scan changed.
     committed_entries: Entries,
+    new_commits: Vec<String>,
     /// Whether a command ran that can remove files which no commit has, such as a stash or a reset.
     has_reset: bool,
 }
@@ -176,6 +220,7 @@ impl<'a> Evidence<'a> {
             merged_entries: index_entries(merged_entries.transpose()?.unwrap_or_default()),
             checked_out_entries: Entries::new(),
             committed_entries: Entries::new(),
+            new_commits: Vec::new(),
             has_reset: new
                 .stashes
                 .first()
@@ -187,17 +232,23 @@ impl<'a> Evidence<'a> {
             evidence.has_reset |= movement.writes_files;
             match movement.writes_files {
                 true => evidence.checked_out_entries.append(&mut entries),
-                false => evidence.committed_entries.append(&mut entries),
+                false => {
+                    evidence.committed_entries.append(&mut entries);
+                    evidence.new_commits.extend(movement.new_commits);
+                }
             }
         }
         Ok(evidence)
     }
 
-    /// Returns git's files, and whether all of them match `head`.
+    /// Returns git's files, and whether all of them match `head`. It fills `moved_paths`.
+    /// `new_files` also has the files that were moved to their paths, which are no `candidates`.
     fn select_files(
         &self,
         candidates: &[&FileChange],
         created_paths: &HashSet<String>,
+        new_files: &[&FileChange],
+        moved_paths: &mut BTreeMap<String, String>,
     ) -> Result<(Vec<FileChange>, bool)> {
         let (mut files, mut undecided) = (Vec::new(), Vec::new());
         for &change in candidates {
@@ -236,7 +287,7 @@ impl<'a> Evidence<'a> {
             .iter()
             .map(|(change, _)| change.path.as_str())
             .filter(|path| !created_files.is_empty() && !created_paths.contains(*path));
-        let recent_objects = self.list_recent_objects(&Vec::from_iter(old_paths))?;
+        let recent_objects = self.list_recent_objects(&Vec::from_iter(old_paths), &[])?;
         let find_moved_file = |path: &String| {
             let trees = [&self.head_entries, &self.merged_entries].into_iter();
             let objects = trees
@@ -252,7 +303,7 @@ impl<'a> Evidence<'a> {
                 .filter(|object| !is_edit(*object))
                 .find_map(|object| created_files.get(object))
         };
-        let mut edits = Vec::new();
+        let (mut edits, mut removed_entries, mut removals) = (Vec::new(), Vec::new(), Vec::new());
         for (change, object) in undecided {
             if object
                 .zip(known_objects.get(&change.path))
@@ -268,15 +319,111 @@ impl<'a> Evidence<'a> {
                 });
             } else if self.has_new_state && change.content.is_some() {
                 edits.push(change);
+            } else if change.content.is_none() {
+                match self.checked_out_entries.get(&change.path) {
+                    Some(entry) => removed_entries.push(entry.clone()),
+                    None => removals.push(change),
+                }
             }
         }
-        files.append(&mut self.find_sources(&edits)?);
+        // These files were removed, or edited and renamed, after a checkout wrote them.
+        let contents = self.repository.read_files(&removed_entries)?;
+        for (TreeEntry { path, .. }, content) in removed_entries.into_iter().zip(contents) {
+            files.extend(content.is_some().then_some(FileChange { path, content }));
+        }
+        files.append(&mut self.find_sources(&edits, created_paths)?);
+        if self.has_new_state {
+            let written_paths = HashSet::<_>::from_iter(files.iter().map(|file| &file.path));
+            // A file without a source may have taken the path of one that was moved.
+            removals.extend(edits.iter().filter(|edit| {
+                !written_paths.contains(&edit.path) && !created_paths.contains(&edit.path)
+            }));
+            let targets = new_files
+                .iter()
+                .filter(|file| !written_paths.contains(&file.path));
+            let targets = Vec::from_iter(
+                targets.filter_map(|file| Some((file.path.clone(), file.content.clone()?))),
+            );
+            let unseen = self
+                .checked_out_entries
+                .values()
+                .chain(self.merged_entries.values())
+                .filter(|entry| !written_paths.contains(&entry.path));
+            let mut sources = self.find_move_sources(&removals, unseen, &targets, moved_paths)?;
+            files.append(&mut sources);
+        }
         let matches_head = files.iter().all(|file| {
             let entry = self.head_entries.get(&file.path);
             entry.and_then(|entry| entry.mode) == file.content.as_ref().map(|content| content.mode)
                 && entry.and_then(get_object) == self.compute_object(file).as_ref()
         });
         Ok((files, matches_head))
+    }
+
+    /// Returns what git wrote into the files that were then moved to `targets`. The old path of each is
+    /// in `removals`, or in `unseen_entries` if git added it after the last scan.
+    fn find_move_sources<'e>(
+        &self,
+        removals: &[&FileChange],
+        unseen_entries: impl Iterator<Item = &'e TreeEntry>,
+        targets: &[(String, FileContent)],
+        moved_paths: &mut BTreeMap<String, String>,
+    ) -> Result<Vec<FileChange>> {
+        if targets.is_empty() {
+            return Ok(Vec::new());
+        }
+        let replacements = HashMap::<_, _>::from_iter(
+            removals
+                .iter()
+                .map(|change| (change.path.as_str(), change.content.as_ref())),
+        );
+        let old_entries = self.list_old_entries(&Vec::from_iter(replacements.keys().copied()));
+        let absent_entries = unseen_entries.filter(|entry| {
+            entry.mode.is_some()
+                && !replacements.contains_key(entry.path.as_str())
+                && !self.repository.has_file(&entry.path)
+        });
+        let entries = Vec::from_iter(
+            old_entries
+                .values()
+                .cloned()
+                .chain(absent_entries.take(MAX_ABSENT_FILE_COUNT).cloned()),
+        );
+        let contents = entries.iter().zip(self.repository.read_files(&entries)?);
+        let mut removed = Vec::from_iter(
+            contents.filter_map(|(entry, content)| Some((entry.path.clone(), content?))),
+        );
+        removed.retain(|(path, old)| {
+            (replacements.get(path.as_str()).copied().flatten())
+                .is_none_or(|new| is_unrelated(old, new))
+        });
+        let (mut sources, mut edits) = (Vec::new(), Vec::new());
+        for (from, to) in match_renames(&Vec::from_iter(&removed), &Vec::from_iter(targets)) {
+            let ((old_path, source), (new_path, saved)) =
+                (removed[from].clone(), targets[to].clone());
+            if old_entries.contains_key(&old_path) {
+                moved_paths.insert(old_path.clone(), new_path);
+                edits.push(FileChange {
+                    path: old_path,
+                    content: Some(saved),
+                });
+            } else {
+                sources.push(FileChange {
+                    path: new_path,
+                    content: Some(source),
+                });
+            }
+        }
+        sources.append(&mut self.find_sources(&Vec::from_iter(&edits), &HashSet::new())?);
+        Ok(sources)
+    }
+
+    /// Lists `paths` in the commit that `HEAD` had at the last scan.
+    fn list_old_entries(&self, paths: &[&str]) -> Entries {
+        let old_head = self.old.head.as_ref().filter(|_| !paths.is_empty());
+        // The commit may have been garbage collected.
+        let entries = old_head.and_then(|head| self.repository.list_tree(head, paths).ok());
+        index_entries(entries.unwrap_or_default())
     }
 
     /// A rebase leaves no tree of the conflict that applying its stash causes.
@@ -292,17 +439,20 @@ impl<'a> Evidence<'a> {
     }
 
     /// Returns, for each of `edits`, the closest content that git had for its path before the edit.
-    fn find_sources(&self, edits: &[&FileChange]) -> Result<Vec<FileChange>> {
+    fn find_sources(
+        &self,
+        edits: &[&FileChange],
+        created_paths: &HashSet<String>,
+    ) -> Result<Vec<FileChange>> {
         let paths = Vec::from_iter(edits.iter().map(|edit| edit.path.as_str()));
-        let old_head = self.old.head.as_ref().filter(|_| !paths.is_empty());
-        // The commit may have been garbage collected.
-        let old_entries = index_entries(
-            old_head
-                .and_then(|head| self.repository.list_tree(head, &paths).ok())
-                .unwrap_or_default(),
-        );
-
-        let mut recent_objects = self.list_recent_objects(&paths)?;
+        let old_entries = self.list_old_entries(&paths);
+        // An editor that saves a file after its remote move also recreates it from the commit's content.
+        let may_be_stale_save = |entry: &TreeEntry| {
+            !self.has_reset
+                && created_paths.contains(&entry.path)
+                && old_entries.get(&entry.path).and_then(get_object) == Some(&entry.object)
+        };
+        let mut recent_objects = self.list_recent_objects(&paths, &self.new_commits)?;
         let mut sources = Vec::new();
         for batch in edits.chunks(SOURCE_BATCH_FILE_COUNT) {
             let (mut entries, mut saved_contents) = (Vec::new(), Vec::new());
@@ -324,10 +474,7 @@ impl<'a> Evidence<'a> {
                         .into_iter()
                         .filter_map(|tree| get_object(tree.get(path)?).cloned()),
                 );
-                if !is_checked_out
-                    && !self.committed_entries.contains_key(path)
-                    && saved.as_text().is_some()
-                {
+                if !is_checked_out && saved.as_text().is_some() {
                     objects.extend(recent_objects.remove(path).unwrap_or_default());
                 }
                 let mut seen = HashSet::new();
@@ -361,7 +508,11 @@ impl<'a> Evidence<'a> {
             sources.extend(
                 ranked
                     .into_iter()
-                    .filter(|((_, saved), content)| content.as_ref() != Some(saved))
+                    // The file may have been touched, or edited and reverted, after git wrote it.
+                    .filter(|((entry, saved), content)| {
+                        (content.as_ref() != Some(saved) && !may_be_stale_save(entry))
+                            || self.repository.is_indexed_since(&entry.path, self.old)
+                    })
                     .map(|((entry, _), content)| FileChange {
                         path: entry.path.clone(),
                         content,
@@ -388,17 +539,23 @@ impl<'a> Evidence<'a> {
             }
         }
 
-        let mut objects = self.list_recent_objects(&other_paths)?;
-        objects.extend(
-            self.repository
-                .list_recent_objects(&["--not", self.head], &committed_paths)?,
-        );
+        let mut objects = self.list_recent_objects(&other_paths, &[])?;
+        objects.extend(self.repository.list_recent_objects(
+            &["--not", self.head],
+            &[],
+            &committed_paths,
+        )?);
         Ok(objects)
     }
 
-    fn list_recent_objects(&self, paths: &[&str]) -> Result<HashMap<String, Vec<String>>> {
+    fn list_recent_objects(
+        &self,
+        paths: &[&str],
+        excluded_commits: &[String],
+    ) -> Result<HashMap<String, Vec<String>>> {
         let stashes = Vec::from_iter(self.old.stashes.iter().map(String::as_str));
-        self.repository.list_recent_objects(&stashes, paths)
+        self.repository
+            .list_recent_objects(&stashes, excluded_commits, paths)
     }
 
     fn compute_object(&self, change: &FileChange) -> Option<String> {

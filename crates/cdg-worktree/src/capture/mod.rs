@@ -5,16 +5,21 @@
 
 pub mod checksum;
 pub mod database;
+pub(crate) mod disk_state;
 pub mod event_files;
 mod file_rules;
+mod filter_migration;
 pub mod git_changes;
 pub mod index_editor;
 mod large_values;
 pub mod markers;
 mod migration;
+mod removed_files;
 pub mod scanning;
 pub mod spool;
+mod temporary_copies;
 mod unrecorded_writes;
+mod unscanned_edits;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -32,8 +37,8 @@ use crate::hooks::event::{EventKind, HookEvent, ToolEffect};
 use crate::hooks::failures::{clear_failures, list_failures};
 use crate::layout::{Layout, LockKind};
 use database::Database;
+use disk_state::DiskState;
 use event_files::EventId;
-use scanning::DiskState;
 use spool::Observation;
 use unrecorded_writes::IgnoredChanges;
 
@@ -137,7 +142,7 @@ impl Capture {
                 let start_time_ms = database.find_start_time(&call_key)?;
                 let start_time_ms = start_time_ms
                     .unwrap_or(id.get_time_ms().saturating_sub(ASSUMED_CALL_DURATION_MS));
-                self.inspect_call(call, start_time_ms, text)?;
+                self.inspect_call(event.conversation.agent, call, start_time_ms, text)?;
             }
             database.append_event(id, event, text)
         };
@@ -151,10 +156,16 @@ impl Capture {
         append_event: Option<impl FnOnce() -> Result<()>>,
     ) -> Result<()> {
         let (database, time_ms) = (&self.database, get_time_ms());
+        let removals = state
+            .changes
+            .iter()
+            .filter(|change| change.content.is_none());
+        let removed_paths = Vec::from_iter(removals.map(|change| change.path.clone()));
         let git_change = self.extract_git_change(&mut state)?;
         database.run_transaction(|| {
             database.append_unspooled_events()?;
             database.add_ignored_paths(&state.ignored_paths)?;
+            self.note_directory_changes(&Vec::from_iter(state.records.keys()), &removed_paths)?;
             if let Some((change, files)) = git_change {
                 database.append_entry(time_ms, &Observation::Git(change), &files)?;
             }

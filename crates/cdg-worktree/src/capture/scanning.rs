@@ -1,25 +1,24 @@
 //! Turns a scan of the disk into the changes that may be spooled: complete files, in the form that
 //! git would commit, together with the state of the repository at the same moment.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cdg_delta::BlobId;
-
 use super::Capture;
+use super::disk_state::DiskState;
 use super::file_rules::FileRules;
 use super::git_changes::{GitChange, extract_git_change};
 use super::index_editor::IndexEditor;
+use super::temporary_copies::{TEMPORARY_COPY_REASON, list_temporary_copies};
 use crate::clock::get_time_ms;
 use crate::diff::mentions_name;
-use crate::disk::content::{FileChange, FileContent};
+use crate::disk::content::FileChange;
 use crate::disk::handle::DirectoryHandle;
-use crate::disk::index::{DirectoryRecord, IndexEntry};
+use crate::disk::index::IndexEntry;
 use crate::disk::scan::{DiskChange, Exclusions, Scan, Scope, scan_tree};
 use crate::disk::split_path;
 use crate::error::Result;
-use crate::git::{Conversion, GitState, RemovalTimes, Repository};
-use crate::lineage::is_unrelated;
+use crate::git::{Conversion, GitState, RemovalTime, Repository};
 use crate::watch::change_log::query_changed_paths;
 
 const GIT_STATE_KEY: &str = "git";
@@ -27,6 +26,10 @@ const UNSETTLED_GIT_KEY: &str = "unsettled_git";
 const SKIPPED_PATHS_KEY: &str = "skipped_paths";
 /// The paths that the next complete scan inspects, although no notification may name them.
 const REQUESTED_PATHS_KEY: &str = "requested_paths";
+/// For each unsettled path, the number of consecutive scans that have left it out.
+const DELAY_COUNTS_KEY: &str = "delay_counts";
+/// A file that stays open, such as a log, delays other changes by at most this many scans.
+const MAX_DELAY_COUNT: u8 = 4;
 const MAX_SCAN_ATTEMPT_COUNT: usize = 3;
 const MAX_CONVERSION_BATCH_BYTES: usize = 128 << 20;
 /// A creation or removal is recorded only if it lasts this long. `sed -i` and editors pass through
@@ -34,45 +37,6 @@ const MAX_CONVERSION_BATCH_BYTES: usize = 128 << 20;
 const MIN_TREE_CHANGE_AGE_MS: u64 = 30;
 /// A file that stays open for writing, such as a log, is recorded after this long without a write.
 const OPEN_FILE_IDLE_MS: u64 = 5_000;
-
-/// A new file is compared with the ignored files beside it up to this size.
-const MAX_COMPARED_FILE_BYTES: u64 = 1 << 20;
-
-/// A scan, and the repository at the previous scan and at this one.
-#[derive(Default)]
-pub struct DiskState {
-    /// In stored form, sorted by path.
-    pub changes: Vec<FileChange>,
-    /// The files that are being written, and that a later scan must read again.
-    pub unsettled_paths: BTreeSet<String>,
-    /// Files and directories whose text stays out of the thread, and that may have changed.
-    pub ignored_paths: Vec<String>,
-    pub(super) created_paths: HashSet<String>,
-    /// The files that have their recorded bytes on disk, and only a new stored form.
-    pub(super) reconverted_paths: HashSet<String>,
-    /// The hash of each changed file's content at the previous scan.
-    pub(super) old_blobs: BTreeMap<String, BlobId>,
-    /// Set if git read its ignore rules before the last removal.
-    removal_times: Option<RemovalTimes>,
-    records: HashMap<String, DirectoryRecord>,
-    skipped: Vec<(String, String)>,
-    /// Whether the scan covered every changed file.
-    is_complete: bool,
-    /// Whether it also covered the unchanged files.
-    is_exhaustive: bool,
-    /// `None` in a new database.
-    pub(super) old_git: Option<GitState>,
-    pub(super) new_git: GitState,
-    /// The files that have been unsettled since git ran, and the repository before that.
-    unsettled_git: (BTreeSet<String>, GitState),
-}
-
-impl DiskState {
-    /// Returns whether a file was created or removed.
-    pub fn has_tree_changes(&self) -> bool {
-        !self.created_paths.is_empty() || self.changes.iter().any(|change| change.content.is_none())
-    }
-}
 
 impl DiskChange {
     fn is_tree_change(&self) -> bool {
@@ -118,12 +82,26 @@ impl DiskChange {
 }
 
 impl Capture {
-    /// Fills the index with the files that git checked out from `commit`.
-    pub fn seed_index(&self, commit: Option<&str>, entries: &[(&str, IndexEntry)]) -> Result<()> {
+    /// Fills the index with the files that git checked out from `commit`. Those that are equal in the
+    /// directory's `previous` thread keep their fingerprints, so that no scan reads them again.
+    pub fn seed_index(
+        &self,
+        commit: Option<&str>,
+        entries: &[(&str, IndexEntry)],
+        previous: Option<&Capture>,
+    ) -> Result<()> {
         let mut index = IndexEditor::new(&self.database);
-        entries
-            .iter()
-            .try_for_each(|(path, entry)| index.insert_entry(path, *entry))?;
+        let mut previous_index = previous.map(|previous| IndexEditor::new(&previous.database));
+        for &(path, mut entry) in entries {
+            if let Some(previous_index) = &mut previous_index
+                && let Some(known) = previous_index
+                    .get_entry(path)?
+                    .filter(|known| known.has_same_content(&entry))
+            {
+                (entry.fingerprint, entry.disk_digest) = (known.fingerprint, known.disk_digest);
+            }
+            index.insert_entry(path, entry)?;
+        }
         self.database.run_transaction(|| {
             self.database
                 .set_value(GIT_STATE_KEY, &GitState::from_commit(commit))?;
@@ -165,6 +143,8 @@ impl Capture {
         scope: &Scope,
         written_paths: Option<&[String]>,
     ) -> Result<DiskState> {
+        // A later scan would lose the cause of a call's edits, and a command needs them at once.
+        let is_urgent = written_paths.is_some() || matches!(scope, Scope::All);
         let written_paths = written_paths.unwrap_or_default();
         let preexisting_paths = self.list_preexisting_paths()?;
         if written_paths
@@ -178,9 +158,7 @@ impl Capture {
             })?;
         }
         let old_git: Option<GitState> = self.database.get_value(GIT_STATE_KEY)?;
-        let listing_time_ms = self
-            .get_checkout()
-            .and_then(Repository::get_listing_time_ms);
+        let access_times = self.get_checkout().and_then(Repository::read_access_times);
         let known_git = old_git.clone().unwrap_or_default();
         let mut new_git = self.refresh_git_state(&known_git)?;
         let mut is_complete = !matches!(scope, Scope::Paths(_)) || new_git != known_git;
@@ -201,6 +179,9 @@ impl Capture {
                 &self.database.read_directories(&scope)?,
                 &exclusions,
             )?;
+            if scan.has_concurrent_rename && attempt_count <= MAX_SCAN_ATTEMPT_COUNT {
+                continue;
+            }
             let creations = scan
                 .changes
                 .iter()
@@ -221,13 +202,13 @@ impl Capture {
                     MIN_TREE_CHANGE_AGE_MS.saturating_sub(age_ms),
                 ));
             }
-            let removal_times = listing_time_ms.and_then(|listing_time_ms| {
-                Some(RemovalTimes {
-                    listing_time_ms,
-                    delay_ms: scan.rename_time_ms.checked_sub(listing_time_ms)?,
-                })
+            let removal_times = access_times.and_then(|times| {
+                Some((
+                    times,
+                    self.find_removal_time(&scan, times.listing_time_ms, written_paths)?,
+                ))
             });
-            let state = self.select_changes(scan, &rules, written_paths)?;
+            let state = self.select_changes(scan, &rules, written_paths, is_urgent)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
             let latest_git = self.refresh_git_state(&new_git)?;
             if latest_git == new_git || attempt_count > MAX_SCAN_ATTEMPT_COUNT {
@@ -246,6 +227,31 @@ impl Capture {
         unreachable!("the last attempt returns")
     }
 
+    /// Returns `None` unless the removals of `scan` may be those of a `git clean` at `listing_time_ms`.
+    fn find_removal_time(
+        &self,
+        scan: &Scan,
+        listing_time_ms: u64,
+        written_paths: &[String],
+    ) -> Option<RemovalTime> {
+        let (removals, writes): (Vec<_>, Vec<_>) = scan
+            .changes
+            .iter()
+            .partition(|change| change.file.is_none());
+        let repository = self.get_checkout()?;
+        let is_possible = listing_time_ms <= scan.rename_time_ms
+            && removals
+                .iter()
+                .any(|change| !written_paths.contains(&change.path));
+        is_possible.then(|| RemovalTime {
+            latest_ms: scan.rename_time_ms,
+            is_exact: !writes.iter().any(|change| {
+                change.old_entry.is_none()
+                    || repository.is_created_after(&change.path, listing_time_ms)
+            }),
+        })
+    }
+
     /// Returns a scope that has `scope` and every changed file.
     fn widen_scope(&self, scope: &Scope) -> Result<Scope> {
         if !matches!(scope, Scope::All)
@@ -261,67 +267,83 @@ impl Capture {
         Ok(Scope::All)
     }
 
-    /// Lists the new files that may be the temporary copy of an ignored file, which a slow `sed -i`
-    /// has closed and not yet renamed.
-    fn list_recent_copies(&self, scan: &Scan) -> BTreeSet<String> {
-        let removals = scan.changes.iter().filter(|change| change.file.is_none());
-        let removed_digests =
-            BTreeSet::from_iter(removals.filter_map(|change| Some(change.old_entry?.disk_digest)));
-        let read_ignored_file = |path: &String| {
-            let path = self.layout.get_root().join(path);
-            path.metadata().ok().filter(|metadata| {
-                metadata.is_file() && metadata.len() <= MAX_COMPARED_FILE_BYTES
-            })?;
-            Some(FileContent {
-                mode: Default::default(),
-                bytes: std::fs::read(path).ok()?.into(),
+    /// Both halves of a move must be in one scan. If a file is being written, lists the paths that
+    /// may belong to one move with it, which then wait for a later scan. If `is_urgent`, only removals wait.
+    fn list_unsettled_moves(&self, scan: &Scan, is_urgent: bool) -> Result<BTreeSet<String>> {
+        let is_creation = |change: &DiskChange| change.old_entry.is_none();
+        if !scan.changes.iter().any(is_creation) {
+            return Ok(BTreeSet::new());
+        }
+        let (delay_counts, root) = (self.load_delay_counts()?, self.open_root()?);
+        let changes = scan
+            .changes
+            .iter()
+            .filter(|change| delay_counts.get(&change.path) != Some(&MAX_DELAY_COUNT));
+        if !changes.clone().any(is_creation)
+            || changes.clone().all(|change| change.is_settled(&root))
+        {
+            return Ok(BTreeSet::new());
+        }
+        if is_urgent
+            && changes
+                .clone()
+                .any(|change| is_creation(change) && change.is_settled(&root))
+        {
+            return Ok(BTreeSet::new());
+        }
+        let read_creation_time = |change: &DiskChange| {
+            self.layout
+                .get_root()
+                .join(&change.path)
+                .symlink_metadata()
+                .ok()?
+                .created()
+                .ok()
+        };
+        let min_time = changes
+            .clone()
+            .filter(|change| is_creation(change))
+            .filter_map(read_creation_time)
+            .min();
+        // A file that has taken the old path is newer than the moved one, unless that was saved since.
+        let is_new = |change| {
+            read_creation_time(change).is_none_or(|time| {
+                Some(time + Duration::from_millis(OPEN_FILE_IDLE_MS)) >= min_time
             })
         };
-        let mut ignored_files = HashMap::new();
-        let copies = scan.changes.iter().filter(|change| {
-            let (None, Some((content, metadata))) = (&change.old_entry, &change.file) else {
-                return false;
-            };
-            let (directory, name) = split_path(&change.path);
-            let siblings = scan
-                .ignored_paths
-                .iter()
-                .filter(|path| split_path(path).0 == directory);
-            // The output of sed may share no line with its input.
-            let has_sed_name = name
-                .strip_prefix("sed")
-                .is_some_and(|suffix| suffix.len() == 6);
-            // `mkstemp` ends a name with six letters and digits.
-            change
-                .path
-                .bytes()
-                .rev()
-                .take_while(u8::is_ascii_alphanumeric)
-                .count()
-                >= 6
-                && get_time_ms().abs_diff(metadata.get_change_time_ms()) < OPEN_FILE_IDLE_MS
-                && ignored_files
-                    .entry(directory)
-                    .or_insert_with(|| Vec::from_iter(siblings.filter_map(read_ignored_file)))
-                    .iter()
-                    .any(|ignored| has_sed_name || !is_unrelated(ignored, content))
-                // Both halves of a move must be in one scan, and its content is already recorded.
-                && !removed_digests.contains(&IndexEntry::new(content).disk_digest)
-        });
-        copies.map(|change| change.path.clone()).collect()
+        let changes =
+            changes.filter(|change| change.file.is_none() || (!is_urgent && is_new(change)));
+        Ok(changes.map(|change| change.path.clone()).collect())
     }
 
     /// Converts the changes of `scan` to their stored form. One that may not be recorded, or not
     /// yet, keeps its old index entry, so no checkout overwrites the file.
     fn select_changes(
         &self,
-        scan: Scan,
+        mut scan: Scan,
         rules: &FileRules,
         written_paths: &[String],
+        is_urgent: bool,
     ) -> Result<DiskState> {
-        let mut unsettled_paths = self.list_recent_copies(&scan);
-        unsettled_paths.retain(|path| !written_paths.contains(path));
+        let (mut unsettled_paths, mut refused_paths) = (
+            self.list_unsettled_moves(&scan, is_urgent)?,
+            BTreeSet::new(),
+        );
+        for copy in list_temporary_copies(self.layout.get_root(), &scan, written_paths) {
+            if copy.age_ms < OPEN_FILE_IDLE_MS {
+                unsettled_paths.insert(copy.path);
+            } else if copy.is_certain {
+                scan.skipped
+                    .push((copy.path.clone(), TEMPORARY_COPY_REASON.to_owned()));
+                refused_paths.insert(copy.path);
+            }
+        }
+        scan.changes
+            .retain(|change| !refused_paths.contains(&change.path));
         let mut index = IndexEditor::with_records(&self.database, scan.records);
+        refused_paths
+            .iter()
+            .try_for_each(|path| index.remove_entry(path))?;
         let mut state = DiskState {
             unsettled_paths,
             skipped: scan.skipped,
@@ -445,6 +467,9 @@ impl Capture {
             new_git: state.new_git.clone(),
             ..DiskState::default()
         };
+        settled.created_paths = (settled.changes.iter())
+            .filter_map(|change| state.created_paths.get(&change.path).cloned())
+            .collect();
         paths.retain(|path| !state.is_complete || state.unsettled_paths.contains(path));
         state.unsettled_git = match &state.old_git {
             Some(old) if paths.is_empty() && *old != state.new_git => {
@@ -465,6 +490,7 @@ impl Capture {
                 earlier.matches_commit &= later.matches_commit;
                 earlier.has_reset |= later.has_reset;
                 earlier.edited_paths.append(&mut later.edited_paths);
+                earlier.moved_paths.append(&mut later.moved_paths);
                 files.append(&mut later_files);
             }
             extracted = Some((earlier, files));
@@ -476,6 +502,14 @@ impl Capture {
         for file in extracted.iter().flat_map(|(_, files)| files) {
             state.old_blobs.remove(&file.path);
         }
+        if let Some(old) = state.old_git.as_ref().filter(|old| **old != state.new_git) {
+            let edits = self.list_unscanned_edits(repository, old, &state.new_git)?;
+            if !edits.is_empty() {
+                let (change, _) = extracted
+                    .get_or_insert_with(|| (GitChange::new(old, &state.new_git), Vec::new()));
+                change.unscanned_edits = edits;
+            }
+        }
         Ok(extracted)
     }
 
@@ -486,7 +520,7 @@ impl Capture {
             .iter()
             .filter(|change| change.content.is_none());
         let paths = Vec::from_iter(removals.map(|change| change.path.as_str()));
-        let Some(times) = state.removal_times.filter(|_| !paths.is_empty()) else {
+        let Some((times, removal)) = state.removal_times.filter(|_| !paths.is_empty()) else {
             return Ok(false);
         };
         let commands = self.database.list_running_commands()?;
@@ -502,29 +536,26 @@ impl Capture {
         if has_words(&["rm"]) {
             return Ok(false);
         }
-        let old_paths: HashMap<_, _> = state
-            .old_blobs
-            .iter()
-            .map(|(path, blob)| (*blob, path.as_str()))
-            .collect();
-        let creations = state
-            .changes
-            .iter()
-            .filter(|change| state.created_paths.contains(&change.path));
-        let moves = creations.map(|change| {
-            let old_path = old_paths.get(&IndexEntry::new(change.content.as_ref()?).blob)?;
-            Some((change.path.as_str(), *old_path))
-        });
-        // A creation with an unknown source may be the edited half of a move of a removed file.
-        moves.collect::<Option<_>>().map_or(Ok(false), |moves| {
-            repository.was_cleaned(&paths, &moves, times)
-        })
+        let is_new =
+            |path: &str| state.created_paths.contains(path) || state.unsettled_paths.contains(path);
+        repository.was_cleaned(&paths, is_new, times, removal)
     }
 
     /// Call this inside the database transaction that spools the changes of `state`.
     pub(super) fn save_index(&self, mut state: DiskState) -> Result<()> {
         if state.is_complete {
             self.database.set_value(GIT_STATE_KEY, &state.new_git)?;
+            let old_counts = self.load_delay_counts()?;
+            let counts = state.unsettled_paths.iter().map(|path| {
+                (
+                    path,
+                    old_counts
+                        .get(path)
+                        .map_or(1, |count| MAX_DELAY_COUNT.min(count + 1)),
+                )
+            });
+            self.database
+                .set_value(DELAY_COUNTS_KEY, &BTreeMap::from_iter(counts))?;
             self.get_checkout()
                 .into_iter()
                 .for_each(Repository::reset_listing_time);
@@ -541,6 +572,13 @@ impl Capture {
             self.database.set_value(SKIPPED_PATHS_KEY, &state.skipped)?;
         }
         IndexEditor::with_records(&self.database, state.records).save()
+    }
+
+    fn load_delay_counts(&self) -> Result<BTreeMap<String, u8>> {
+        Ok(self
+            .database
+            .get_value(DELAY_COUNTS_KEY)?
+            .unwrap_or_default())
     }
 
     fn list_requested_paths(&self) -> Result<BTreeSet<String>> {

@@ -6,6 +6,7 @@ use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
 
+use super::checksum::ENTRY_KEY;
 use super::database::Database;
 use super::event_files::EventId;
 use super::git_changes::GitChange;
@@ -14,9 +15,6 @@ use crate::disk::content::{FileChange, FileContent, decode_mode, encode_mode};
 use crate::error::{Error, Result};
 use crate::hooks::event::{EventKind, HookEvent, StatedEdit, ToolEffect};
 use crate::json::{decode_json, encode_json};
-
-/// The key in the checksum of an entry's observation and text.
-pub(super) const ENTRY_KEY: &str = "spool";
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -57,6 +55,14 @@ impl SpoolEntry {
             _ => None,
         }
     }
+}
+
+fn list_edit_texts(event: &mut HookEvent) -> impl Iterator<Item = &mut String> {
+    let edits = match &mut event.kind {
+        EventKind::ToolStart(call) | EventKind::ToolEnd(call) => &mut call.edits[..],
+        _ => &mut [],
+    };
+    (edits.iter_mut()).flat_map(|edit| edit.old_text.iter_mut().chain([&mut edit.new_text]))
 }
 
 impl Database {
@@ -222,6 +228,18 @@ impl Database {
         Ok(CallInput::default())
     }
 
+    /// Lists the text of each event, and the texts of the edits that it states.
+    pub fn list_event_texts(&self) -> Result<Vec<String>> {
+        let mut texts = Vec::new();
+        for entry in self.query_entries("1", [])? {
+            if let Observation::Hook(mut event) = entry.observation {
+                texts.push(self.read_text(entry.sequence)?);
+                texts.extend(list_edit_texts(&mut event).map(std::mem::take));
+            }
+        }
+        Ok(texts)
+    }
+
     /// Replaces `secret` by placeholders in each event, unless `is_dry_run`. Returns how many have it.
     pub fn redact_events(&self, secret: &str, is_dry_run: bool) -> Result<usize> {
         let placeholder = String::from_iter(secret.chars().map(|_| REDACTION_PLACEHOLDER));
@@ -232,15 +250,8 @@ impl Database {
                     continue;
                 };
                 let (sequence, mut text) = (entry.sequence, self.read_text(entry.sequence)?);
-                let mut texts = vec![&mut text];
-                if let EventKind::ToolStart(call) | EventKind::ToolEnd(call) = &mut event.kind {
-                    texts.extend(
-                        call.edits
-                            .iter_mut()
-                            .flat_map(|edit| edit.old_text.iter_mut().chain([&mut edit.new_text])),
-                    );
-                }
-                for text in texts.into_iter().filter(|text| text.contains(secret)) {
+                let texts = list_edit_texts(event).chain([&mut text]);
+                for text in texts.filter(|text| text.contains(secret)) {
                     *text = text.replace(secret, &placeholder);
                     nonces.insert(entry.nonce);
                 }

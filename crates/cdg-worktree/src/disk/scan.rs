@@ -17,10 +17,9 @@ use super::content::FileContent;
 use super::handle::{DirectoryHandle, Fingerprint, Metadata};
 use super::ignore_rules::{IgnoreRules, update_ignore_texts};
 use super::index::{DirectoryRecord, IndexEntry};
-use super::{is_reserved_name, join_path, list_ancestors};
+use super::{STATE_DIRECTORY_NAME, is_reserved_name, join_path, list_ancestors};
 use crate::clock::get_time_ms;
 use crate::error::{IoContext, Result};
-use crate::layout::STATE_DIRECTORY_NAME;
 
 /// About 1,500 files. Starting a thread for fewer costs a hook more than it saves.
 const INDEX_BYTES_PER_THREAD: usize = 100_000;
@@ -80,6 +79,8 @@ pub struct Scan {
     pub ignored_paths: Vec<String>,
     /// When a name last changed in a directory that was listed.
     pub rename_time_ms: u64,
+    /// Whether a name changed in a directory while it was read, so that half of a move may be missing.
+    pub has_concurrent_rename: bool,
 }
 
 /// What a scan leaves out when it finds a new name.
@@ -175,6 +176,14 @@ impl Scanner<'_> {
             directory.check_names(&mut record)?;
             let mut scan = self.scan.lock();
             scan.rename_time_ms = scan.rename_time_ms.max(metadata.get_change_time_ms());
+        }
+
+        if directory.is_modified
+            && handle
+                .get_metadata()
+                .is_ok_and(|later| later.get_fingerprint() != metadata.get_fingerprint())
+        {
+            self.scan.lock().has_concurrent_rename = true;
         }
 
         let scan_child = |name: &String| {

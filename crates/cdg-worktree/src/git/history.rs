@@ -62,6 +62,8 @@ pub struct Movement {
     pub to: String,
     /// `false` for commits, `true` for checkouts, pulls, merges, rebases and resets.
     pub writes_files: bool,
+    /// The commits that the movements created, oldest first.
+    pub new_commits: Vec<String>,
 }
 
 impl Repository {
@@ -149,20 +151,46 @@ impl Repository {
 
     /// Git replaces a file instead of writing into it, so it has not written one that is older than `state`.
     pub(crate) fn is_created_since(&self, path: &str, state: &GitState) -> bool {
+        self.is_created_after(path, state.time_ms)
+    }
+
+    /// Returns `true` if the file system does not record creation times.
+    pub(crate) fn is_created_after(&self, path: &str, time_ms: u64) -> bool {
         let creation_time = self
             .root
             .join(path)
             .symlink_metadata()
             .and_then(|metadata| metadata.created());
-        creation_time.ok().is_none_or(|time| {
-            time + TIMESTAMP_LAG >= UNIX_EPOCH + Duration::from_millis(state.time_ms)
-        })
+        creation_time
+            .ok()
+            .is_none_or(|time| time + TIMESTAMP_LAG >= UNIX_EPOCH + Duration::from_millis(time_ms))
     }
 
     /// Git holds `index.lock` while it writes files, and releasing it modifies the git directory.
     pub(crate) fn has_run_since_write(&self, path: &str) -> bool {
         get_modification_time(&self.root.join(path)) <= get_modification_time(&self.git_directory)
             || self.is_index_locked()
+    }
+
+    /// Returns whether git's index has the metadata of a write to `path` that followed `state`.
+    pub(crate) fn is_indexed_since(&self, path: &str, state: &GitState) -> bool {
+        let read_time_ms = || {
+            let output = self.query(&["ls-files", "--debug", "--", path]).ok()??;
+            let (seconds, nanoseconds) = output
+                .split_once("\n  ctime: ")?
+                .1
+                .lines()
+                .next()?
+                .split_once(':')?;
+            Some(seconds.parse::<u64>().ok()? * 1000 + nanoseconds.parse::<u64>().ok()? / 1_000_000)
+        };
+        state.time_ms > 0 && read_time_ms() >= Some(state.time_ms)
+    }
+
+    /// Returns the object that git's index has for `path`.
+    pub(crate) fn find_indexed_object(&self, path: &str) -> Option<String> {
+        self.query(&["rev-parse", "--quiet", "--verify", &format!(":0:{path}")])
+            .ok()?
     }
 
     /// Returns whether `object` was a loose object, as staged content is, before `path` was written.
@@ -193,10 +221,11 @@ impl Repository {
     }
 
     /// Lists the objects that each of `paths` has, before or after a change, in the latest commits
-    /// of all references and of `revisions`, newest first.
+    /// of all references and of `revisions`, other than `excluded_commits`, newest first.
     pub(crate) fn list_recent_objects(
         &self,
         revisions: &[&str],
+        excluded_commits: &[String],
         paths: &[&str],
     ) -> Result<HashMap<String, Vec<String>>> {
         let mut objects = HashMap::<_, Vec<_>>::new();
@@ -210,6 +239,17 @@ impl Repository {
             MAX_RECENT_COMMITS_OPTION,
         ];
         let commits = self.run(&[&arguments, revisions, &["--"]].concat(), b"")?;
+        let is_included = |line: &&[u8]| {
+            !excluded_commits
+                .iter()
+                .any(|commit| line.starts_with(commit.as_bytes()))
+        };
+        let commits = Vec::from_iter(
+            commits
+                .split_inclusive(|byte| *byte == b'\n')
+                .filter(is_included),
+        )
+        .concat();
         let mut arguments = vec![
             "diff-tree",
             "--stdin",
@@ -243,6 +283,15 @@ impl Repository {
     /// or `git stash apply` wrote.
     pub(crate) fn get_merge_tree(&self) -> Result<Option<String>> {
         self.query(&["rev-parse", "--quiet", "--verify", "AUTO_MERGE^{tree}"])
+    }
+
+    pub(crate) fn list_parents(&self, commit: &str) -> Result<Vec<String>> {
+        let output = self.query(&["rev-parse", &format!("{commit}^@")])?;
+        Ok(output
+            .iter()
+            .flat_map(|text| text.lines())
+            .map(str::to_owned)
+            .collect())
     }
 
     pub(crate) fn is_unmerged(&self, path: &str) -> Result<bool> {
@@ -316,7 +365,20 @@ fn parse_movements(reflog: &str, old: &GitState, new_head: &str) -> Vec<Movement
                 from: previous.map(str::to_owned),
                 to: commit.to_owned(),
                 writes_files,
+                new_commits: Vec::new(),
             }),
+        }
+        let (action, description) = subject.split_once(": ").unwrap_or(("checkout", ""));
+        let is_known = [
+            "checkout", "reset", "clone", "(start)", "(finish)", "(abort)",
+        ]
+        .iter()
+        .any(|name| action.ends_with(name));
+        if let Some(last) = movements
+            .last_mut()
+            .filter(|_| !is_known && !description.starts_with("Fast-forward"))
+        {
+            last.new_commits.push(commit.to_owned());
         }
         previous = Some(commit);
     }
@@ -327,11 +389,12 @@ fn parse_movements(reflog: &str, old: &GitState, new_head: &str) -> Vec<Movement
 mod tests {
     use super::*;
 
-    fn create_movement(from: &str, to: &str, writes_files: bool) -> Movement {
+    fn create_movement(from: &str, to: &str, writes_files: bool, new_commits: &[&str]) -> Movement {
         Movement {
             from: Some(from.to_owned()),
             to: to.to_owned(),
             writes_files,
+            new_commits: new_commits.iter().map(ToString::to_string).collect(),
         }
     }
 
@@ -341,14 +404,14 @@ mod tests {
             "e rebase (finish)\nd rebase (start)\nc commit: fix\nb pull: Fast-forward\na clone\n";
         let old = GitState::from_commit(Some("a"));
         let expected = [
-            create_movement("a", "b", true),
-            create_movement("b", "c", false),
-            create_movement("c", "e", true),
+            create_movement("a", "b", true, &[]),
+            create_movement("b", "c", false, &["c"]),
+            create_movement("c", "e", true, &[]),
         ];
         assert_eq!(parse_movements(reflog, &old, "e"), expected);
         assert_eq!(
             parse_movements("", &old, "e"),
-            [create_movement("a", "e", true)]
+            [create_movement("a", "e", true, &[])]
         );
     }
 
@@ -361,7 +424,7 @@ mod tests {
         assert_eq!(parse_movements("a reset\na clone", &old, "a"), []);
         assert_eq!(
             parse_movements("a reset\na reset\na clone", &old, "a"),
-            [create_movement("a", "a", true)]
+            [create_movement("a", "a", true, &[])]
         );
     }
 }

@@ -14,10 +14,10 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
-pub(crate) use clean::RemovalTimes;
+pub(crate) use clean::{AccessTimes, RemovalTime};
 pub(crate) use conversion::{ATTRIBUTES_FILE_NAME, Conversion, ConversionReport};
 pub(crate) use export::CommitBuilder;
-pub(crate) use history::{DETACHED_HEAD, GitState};
+pub(crate) use history::{DETACHED_HEAD, GitState, Movement};
 pub(crate) use objects::{TreeEntry, compute_object_id};
 pub(crate) use settings::Settings;
 
@@ -60,6 +60,10 @@ impl Repository {
             git_directory,
             ..Self::default()
         })
+    }
+
+    pub(crate) fn has_file(&self, path: &str) -> bool {
+        self.root.join(path).symlink_metadata().is_ok()
     }
 
     /// Applies the repository in `git_directory` to the files in `root`.

@@ -6,6 +6,7 @@
 mod index;
 mod matching;
 mod search;
+mod thread_names;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,27 +22,20 @@ pub use cdg_client::TracedSpan;
 pub(crate) use index::{FileVersion, LineEvent, OriginIndex, VersionId};
 pub(crate) use matching::Lines;
 pub(crate) use search::{LineStatus, Search};
+pub(crate) use thread_names::record_rename;
 
 use crate::capture::Capture;
 use crate::error::{Error, IoContext, Result};
+use crate::git_records::IMPORT_AUTHOR;
 use crate::layout::Layout;
 use crate::other_threads::OtherThreads;
-use crate::record::{IMPORT_AUTHOR, list_git_changes};
-use crate::worktree::Worktree;
 
+const INDEX_FILE_NAME: &str = "origins.sqlite";
 /// Bounds the recursion through imports that have not been traced before.
 const MAX_IMPORT_DEPTH: usize = 128;
 
 pub(crate) fn is_from_git(origin: &Origin) -> bool {
     *origin.author == *IMPORT_AUTHOR
-}
-
-/// Returns the commit of the last import or git change in `version`.
-pub fn find_last_commit(document: &mut Document, version: &[DeltaId]) -> Result<Option<Arc<str>>> {
-    let last_change = list_git_changes(document, version)?.pop();
-    Ok(last_change
-        .map(|(_, commit)| commit)
-        .or(document.get_import_commit(version)?))
 }
 
 fn try_extend_span(span: &mut TracedSpan, next: &TracedSpan) -> bool {
@@ -72,6 +66,7 @@ pub(crate) fn slice_spans(
             offset: new_start + start - range.start,
             length: end - start,
             origin,
+            ..*span
         })
     })
 }
@@ -101,7 +96,7 @@ impl OriginSources {
         mut run: impl FnMut(&mut OriginFinder<'_>) -> Result<T>,
     ) -> Result<T> {
         let layout = capture.get_layout();
-        let path = layout.get_repository_directory().join("origins.sqlite");
+        let path = layout.get_repository_directory().join(INDEX_FILE_NAME);
         let mut try_run = || {
             let mut sources = match cache.take() {
                 Some(sources) => sources,
@@ -142,24 +137,6 @@ fn is_index_damage(error: &Error) -> bool {
     }
 }
 
-impl Worktree {
-    /// Traces a range of a file, in Unicode scalar values. Without `length`, it runs to the end.
-    pub fn trace_text(
-        &mut self,
-        version: &[DeltaId],
-        path: &str,
-        offset: u64,
-        length: Option<u64>,
-    ) -> Result<Vec<TracedSpan>> {
-        OriginSources::use_finder(
-            &mut None,
-            &self.capture,
-            self.replica.get_document(),
-            |finder| finder.trace_text(&finder.thread.clone(), version, path, offset, length),
-        )
-    }
-}
-
 impl Layout {
     /// As [`Worktree::trace_text`], in the `document` of any of the repository's threads.
     pub fn trace_text(
@@ -174,7 +151,7 @@ impl Layout {
         let capture = Capture::open_empty(self.clone())?;
         OriginSources::use_finder(&mut None, &capture, document, |finder| {
             finder.thread.clone_from(&thread);
-            finder.trace_text(&thread, version, path, offset, length)
+            finder.trace_ordered_text(version, path, offset, length)
         })
     }
 }
@@ -214,18 +191,52 @@ impl OriginFinder<'_> {
         offset: u64,
         length: Option<u64>,
     ) -> Result<Vec<TracedSpan>> {
+        Ok(self
+            .trace_files(thread, version, &[path], offset, length)?
+            .remove(0))
+    }
+
+    /// As [`Self::trace_text`] for each of `paths`. It decodes each chunk once.
+    pub fn trace_files(
+        &mut self,
+        thread: &Arc<str>,
+        version: &[DeltaId],
+        paths: &[&str],
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Vec<Vec<TracedSpan>>> {
         let Some(document) = self.open_document(thread)? else {
-            return Ok(Vec::new());
+            return Ok(vec![Vec::new(); paths.len()]);
         };
-        let characters = document.list_characters(version, path, offset, length)?;
-        let file = document.map_file(version, path, |reader| Ok(reader.get_entry().file))?;
-        let spans = trace_stored_origins(document, file, &characters)?;
-        let imports = document.list_imports(version)?;
-        let import = (characters.iter().map(|span| span.character))
-            .rfind(|character| imports.iter().any(|(delta, _)| *delta == character.delta));
-        let Some(import) = import else {
-            return Ok(spans);
-        };
+        let mut files = Vec::new();
+        for path in paths {
+            let characters = document.list_characters(version, path, offset, length)?;
+            let file = document.map_file(version, path, |reader| Ok(reader.get_entry().file))?;
+            files.push((file, characters));
+        }
+        let files = Vec::from_iter(files.iter().map(|(file, spans)| (*file, &spans[..])));
+        let spans = trace_stored_origins(document, &files)?;
+        let (mut spans, imports) = (spans.into_iter(), document.list_imports(version)?);
+        let traced_files = files.into_iter().map(|(file, characters)| {
+            let spans = Vec::from_iter(spans.by_ref().take(characters.len()));
+            let import = (characters.iter().map(|span| span.character))
+                .rfind(|character| imports.iter().any(|(delta, _)| *delta == character.delta));
+            match import {
+                Some(import) => self.replace_imported_spans(thread, file, import, spans),
+                None => Ok(spans),
+            }
+        });
+        traced_files.collect()
+    }
+
+    /// Gives the imported text in `spans` the origins that it has in earlier threads.
+    fn replace_imported_spans(
+        &mut self,
+        thread: &str,
+        file: FileId,
+        import: CharacterId,
+        spans: Vec<TracedSpan>,
+    ) -> Result<Vec<TracedSpan>> {
         let earlier = self.trace_import(thread, file, import)?;
         let mut traced = Vec::new();
         for span in spans {
@@ -244,6 +255,31 @@ impl OriginFinder<'_> {
             traced.extend(slice_spans(own, offset..span.offset + span.length, offset));
         }
         Ok(traced)
+    }
+
+    /// As [`Self::trace_text`] in the current thread, with [`TracedSpan::foreign_order`].
+    pub(crate) fn trace_ordered_text(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<Vec<TracedSpan>> {
+        let thread = self.thread.clone();
+        let mut spans = self.trace_text(&thread, version, path, offset, length)?;
+        let mut foreign_spans =
+            Vec::from_iter(spans.iter_mut().filter(|span| *span.get_thread() != thread));
+        foreign_spans.sort_by_key(|span| (span.get_thread().clone(), span.origin.character.delta));
+        for span in foreign_spans {
+            let delta = span.origin.character.delta;
+            if let Some(document) = self.open_document(span.get_thread())?
+                && let Some(depth) = document.get_graph().get_depth(delta)
+            {
+                span.foreign_order =
+                    Some((document.get_run_structure(delta)?.time_ms / 1000, depth));
+            }
+        }
+        Ok(spans)
     }
 
     /// Lists the spans that earlier threads wrote in the imported text that has `character`.
@@ -271,6 +307,7 @@ impl OriginFinder<'_> {
             self.import_depth += 1;
             let result = self.find_origins(Search {
                 path: &position.path,
+                earlier_paths: &[],
                 old: &Lines::new(""),
                 new,
                 statuses: vec![LineStatus::CheckedOut; new.lines.len()],

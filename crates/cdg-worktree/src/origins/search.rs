@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
+use std::sync::Arc;
 
 use cdg_delta::Certainty;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -38,6 +39,8 @@ pub enum LineStatus {
 
 pub struct Search<'a> {
     pub path: &'a str,
+    /// The other paths that the file has had.
+    pub earlier_paths: &'a [Arc<str>],
     pub old: &'a Lines<'a>,
     pub new: &'a Lines<'a>,
     /// One for each line of `new`.
@@ -49,7 +52,7 @@ pub struct Search<'a> {
     pub end: VersionId,
 }
 
-struct Source {
+struct OriginCandidate {
     version: FileVersion,
     /// The lines of the new text that equal one of its indexed lines.
     seeds: Vec<usize>,
@@ -73,7 +76,7 @@ impl OriginFinder<'_> {
         lines: &Lines<'_>,
         indexes: impl Iterator<Item = usize>,
         end: VersionId,
-    ) -> Result<BTreeMap<VersionId, Source>> {
+    ) -> Result<BTreeMap<VersionId, OriginCandidate>> {
         let mut sources = BTreeMap::new();
         for (hash, index) in lines.sample_hashes(indexes, MAX_QUERIED_LINE_COUNT) {
             let mut is_latest = true;
@@ -99,12 +102,12 @@ impl OriginFinder<'_> {
 
     fn add_source<'a>(
         &self,
-        sources: &'a mut BTreeMap<VersionId, Source>,
+        sources: &'a mut BTreeMap<VersionId, OriginCandidate>,
         id: VersionId,
-    ) -> Result<&'a mut Source> {
+    ) -> Result<&'a mut OriginCandidate> {
         Ok(match sources.entry(id) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(Source {
+            Entry::Vacant(entry) => entry.insert(OriginCandidate {
                 version: self.index.read_version(id)?,
                 seeds: Vec::new(),
                 latest_seeds: FxHashSet::default(),
@@ -125,7 +128,7 @@ impl OriginFinder<'_> {
             .list_sources("", lines, indexes, VersionId::MAX)?
             .into_values()
             .rev();
-        let pastes = sources.filter_map(|Source { version, seeds, .. }| {
+        let pastes = sources.filter_map(|OriginCandidate { version, seeds, .. }| {
             let lines = seeds.iter().map(|index| lines.lines[*index]);
             let is_paste = version.event == LineEvent::Inserted
                 && version.is_recent(&self.thread, time_ms)
@@ -191,7 +194,7 @@ impl OriginFinder<'_> {
                     ..
                 } = &source.version;
                 let latest_text = match search.changed_texts.get(path.as_str()) {
-                    Some(text) if path != search.path => (*text).to_owned(),
+                    Some(text) if !search.is_same_file(&source.version) => (*text).to_owned(),
                     _ => self.read_later_text(id, path, search.end)?,
                 };
                 let runs = search.match_source(&source, &lines, &latest_text, &self.thread);
@@ -211,6 +214,10 @@ impl Search<'_> {
         self.statuses[index] != LineStatus::Settled
     }
 
+    fn is_same_file(&self, source: &FileVersion) -> bool {
+        source.path == self.path || self.earlier_paths.iter().any(|path| **path == source.path)
+    }
+
     fn measure_lines(&self, indexes: impl Iterator<Item = usize>) -> usize {
         indexes
             .map(|index| measure_line(self.new.lines[index]))
@@ -226,7 +233,7 @@ impl Search<'_> {
             }
             // A merge can reorder the lines that git took out of the file.
             (LineEvent::Shelved, LineStatus::Changed | LineStatus::CheckedOut)
-                if is_recent && source.path == self.path =>
+                if is_recent && self.is_same_file(source) =>
             {
                 MIN_MOVED_SIZE
             }
@@ -240,7 +247,7 @@ impl Search<'_> {
     }
 
     /// Spares reading most sources that cannot match.
-    fn may_match(&self, source: &Source, thread: &str) -> bool {
+    fn may_match(&self, source: &OriginCandidate, thread: &str) -> bool {
         let mut seeds = source
             .seeds
             .iter()
@@ -248,7 +255,7 @@ impl Search<'_> {
             .filter(|index| self.is_open(*index));
         let size = self.measure_lines(seeds.clone());
         seeds.any(|index| {
-            (source.version.path == self.path && self.statuses[index] != LineStatus::Explained)
+            (self.is_same_file(&source.version) && self.statuses[index] != LineStatus::Explained)
                 || size >= self.get_min_moved_size(&source.version, index, thread)
         })
     }
@@ -256,13 +263,13 @@ impl Search<'_> {
     /// Settles and returns the lines that `source`, whose text is `lines`, explains.
     fn match_source(
         &mut self,
-        source: &Source,
+        source: &OriginCandidate,
         lines: &Lines<'_>,
         latest_text: &str,
         thread: &str,
     ) -> Vec<(LineRun, Certainty)> {
         let mut runs = Vec::new();
-        if source.version.path == self.path {
+        if self.is_same_file(&source.version) {
             for run in self.find_restored_lines(source, lines) {
                 self.statuses[run.get_targets()].fill(LineStatus::Settled);
                 runs.push(run);
@@ -303,7 +310,7 @@ impl Search<'_> {
     }
 
     /// Lists the lines of an earlier version of this file that are back between the same neighbors.
-    fn find_restored_lines(&self, source: &Source, lines: &Lines<'_>) -> Vec<LineRun> {
+    fn find_restored_lines(&self, source: &OriginCandidate, lines: &Lines<'_>) -> Vec<LineRun> {
         let is_equal = lines.text == self.new.text;
         if is_equal
             && self

@@ -7,23 +7,24 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::sync::Arc;
 
-use cdg_client::{Document, Transaction};
+use cdg_client::Transaction;
 use cdg_core::{HistoryFilter, MAIN_BRANCH};
-use cdg_delta::{GitRecord, Operation};
+use cdg_delta::{Certainty, GitRecord, Operation};
 use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
-use super::{Cause, IMPORT_AUTHOR, Origin, Recorder, read_content};
+use super::duplicates::reconcile_changes;
+use super::{Cause, Origin, Recorder, read_content};
 use crate::capture::git_changes::GitChange;
 use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
+use crate::git_records::{IMPORT_AUTHOR, find_first_import, list_git_changes};
 use crate::lineage::{is_intermediate, measure_distance};
-
-const MAX_SEPARATE_TIP_COUNT: usize = 8;
+use crate::renames::match_renames;
+use crate::state_files::generate_id;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BranchState {
@@ -100,6 +101,11 @@ impl BranchState {
         self.deferred.is_some() || self.pinned_version.is_some()
     }
 
+    /// Returns whether checkouts write nothing, because the git branch has no branch in the thread yet.
+    pub fn is_checkout_suspended(&self) -> bool {
+        self.deferred.is_some()
+    }
+
     /// Lists the files that git has changed, and whose change no branch has yet.
     pub fn list_deferred_paths(&self) -> impl Iterator<Item = &String> {
         self.deferred
@@ -129,40 +135,14 @@ pub fn append_import_message(transaction: &mut Transaction<'_>, commit: &str) ->
     Cause::begin_system_change(transaction, IMPORT_AUTHOR, &text)
 }
 
-/// Writes `record`, which precedes the changes that it describes.
+/// Writes `record`, which precedes the changes that it describes. Returns their cause.
 pub(super) fn begin_git_change(
     transaction: &mut Transaction<'_>,
     record: &GitRecord,
-) -> Result<DeltaId> {
+) -> Result<Cause> {
     let message = append_import_message(transaction, &record.commit)?;
-    Ok(transaction.add_git_record(record.clone(), Some(message))?)
-}
-
-/// Returns the import that starts the thread with all files of a commit, and that commit.
-pub fn find_first_import(
-    document: &mut Document,
-    version: &[DeltaId],
-) -> Result<Option<(DeltaId, String)>> {
-    let first = document.list_imports(version)?.into_iter().next();
-    Ok(first.map(|(delta, commit)| (delta, commit.to_string())))
-}
-
-/// Lists the changes that git made in `version`, each with its commit, ancestors first. In format 1
-/// they are imports without files.
-pub fn list_git_changes(
-    document: &mut Document,
-    version: &[DeltaId],
-) -> Result<Vec<(DeltaId, Arc<str>)>> {
-    let mut changes = document.list_imports(version)?;
-    let first_commit = changes.first().map(|(_, commit)| commit.clone());
-    changes.retain(|(_, commit)| Some(commit) != first_commit.as_ref());
-    for (delta, record) in document.list_git_records(version)? {
-        // A record that is its own cause only names the git branch.
-        if document.get_run_structure(delta)?.cause != delta {
-            changes.push((delta, record.commit.clone()));
-        }
-    }
-    Ok(changes)
+    transaction.add_git_record(record.clone(), Some(message))?;
+    Ok(Cause::new(message, Certainty::Exact, IMPORT_AUTHOR))
 }
 
 impl Recorder<'_> {
@@ -205,6 +185,19 @@ impl Recorder<'_> {
             .get_document()
             .get_graph()
             .reduce_frontier(&tips)
+    }
+
+    /// Returns the union of the directory's base and `versions`, without duplicates.
+    fn merge_bases<'a>(
+        &mut self,
+        versions: impl IntoIterator<Item = &'a Frontier>,
+    ) -> Result<Frontier> {
+        let (base, tips) = (self.state.base.clone(), self.join_versions(versions));
+        let union = self.join_versions([&base, &tips]);
+        if union == base || self.restrict_to_branch(union.clone())? != union {
+            return Ok(union);
+        }
+        reconcile_changes(self.replica, &base, &tips)
     }
 
     fn is_owner(&self) -> bool {
@@ -262,7 +255,7 @@ impl Recorder<'_> {
             .chain(state.displaced_bases.values());
         let (branch, version) = (
             self.find_free_name(name),
-            self.join_versions(bases.chain([&state.base, version])),
+            self.merge_bases(bases.chain([version]))?,
         );
         let marker = self.replica.create_branch(&branch, Some(&version), None)?;
         if version == state.base {
@@ -343,35 +336,48 @@ impl Recorder<'_> {
         change: &GitChange,
         files: &mut Files,
     ) -> Result<()> {
-        if change.edited_paths.is_empty() {
+        if change.edited_paths.is_empty() && change.moved_paths.is_empty() {
             return Ok(());
         }
         let deferred_paths = BTreeSet::from_iter(self.state.branches.list_deferred_paths());
-        for FileChange { path, content } in self
-            .capture
-            .get_database()
-            .read_changes(entry.sequence + 1)?
-        {
-            let (Some(Some(source)), Some(saved)) = (files.get(&path), &content) else {
-                continue;
-            };
+        let (mut removed, mut created) = (Vec::new(), Vec::new());
+        let changes = (self.capture.get_database()).read_changes(entry.sequence + 1)?;
+        let contents = Files::from_iter(changes.into_iter().map(|file| (file.path, file.content)));
+        for (path, content) in contents.clone() {
+            let new_path = change.moved_paths.get(&path);
+            let saved = contents.get(new_path.unwrap_or(&path));
             let recorded = read_content(
                 self.replica.get_document(),
                 self.state.get_base(&path),
                 &path,
             )?;
+            let (Some(Some(source)), Some(Some(saved))) = (files.get(&path), saved) else {
+                match (recorded, content) {
+                    (Some(old), None) => removed.push((path, old)),
+                    (None, Some(new)) => created.push((path, new)),
+                    _ => {}
+                }
+                continue;
+            };
             let is_written = match change.has_reset {
                 true => {
                     deferred_paths.contains(&path)
                         || measure_distance(Some(source), saved)
                             < measure_distance(recorded.as_ref(), saved)
                 }
-                false => {
-                    recorded.is_some_and(|recorded| is_intermediate([&recorded, source, saved]))
-                }
+                false => match recorded {
+                    Some(recorded) => is_intermediate([&recorded, source, saved]),
+                    // Git restores a file that a remote change has moved or removed.
+                    None => !self.load_older_bases(&path)?.is_empty(),
+                },
             };
-            if !is_written && change.edited_paths.contains(&path) {
+            if !is_written && (new_path.is_some() || change.edited_paths.contains(&path)) {
                 files.remove(&path);
+            }
+        }
+        for (index, _) in match_renames(&Vec::from_iter(&removed), &Vec::from_iter(&created)) {
+            if files.get(&removed[index].0) == Some(&None) {
+                files.remove(&removed[index].0);
             }
         }
         Ok(())
@@ -392,7 +398,6 @@ impl Recorder<'_> {
             });
             (branches.departure, branches.pinned_version) = (None, None);
         }
-        self.state.clear_older_bases();
     }
 
     /// Continues `left`, and adds to `files` where the disk may differ from it, such
@@ -466,10 +471,11 @@ impl Recorder<'_> {
                 &path,
             )? != content
             {
-                self.state.older_bases.remove(&path);
                 changes.push(FileChange { path, content });
             }
         }
+        self.index_older_bases(&changes)?;
+        self.remove_older_bases(changes.iter().map(|change| &change.path))?;
         if !changes.is_empty() && !self.is_owner() {
             self.leave_branch(&Frontier::default(), true)?;
         }
@@ -480,6 +486,9 @@ impl Recorder<'_> {
 
     /// Returns the version that the disk should show, or `None` if it follows no branch.
     pub(super) fn prepare_target(&mut self) -> Result<Option<Frontier>> {
+        if std::mem::take(&mut self.state.is_source_name_shared) {
+            self.update_state(|state| state.source_name = Some(generate_id()))?;
+        }
         if self.state.branches.deferred.is_some() {
             if self.replica.get_document().get_redaction_count() == self.state.redaction_count {
                 return Ok(None);
@@ -512,42 +521,20 @@ impl Recorder<'_> {
         let bases = path_bases
             .map(|base| self.restrict_to_branch(base))
             .collect::<Result<Vec<_>>>()?;
-        let local_version = self.join_versions(bases.iter().chain([&base]));
+        let local_version = self.merge_bases(&bases)?;
         let Some(pinned_version) = self.state.branches.pinned_version.clone() else {
-            return self.reconcile_changes(&head, &local_version).map(Some);
+            return reconcile_changes(self.replica, &local_version, &head).map(Some);
         };
         let version = self.join_versions([&pinned_version, &local_version]);
         if version == pinned_version || version == local_version {
             return Ok(Some(version));
         }
         self.create_deferred_branch()?;
-        self.reconcile_changes(&version, &local_version)?;
         Ok(Some(self.replica.get_head()?))
     }
 
-    /// Deletes from `version` the second copy of a change that two directories made. The one that
-    /// uploaded it later may have left the branch, so a few received tips are merged one at a time.
-    fn reconcile_changes(
-        &mut self,
-        version: &Frontier,
-        local_version: &Frontier,
-    ) -> Result<Frontier> {
-        let mut merged = local_version.clone();
-        for tips in version.chunks(if version.len() <= MAX_SEPARATE_TIP_COUNT {
-            1
-        } else {
-            version.len()
-        }) {
-            let union = self.join_versions([&merged, &tips.iter().copied().collect()]);
-            (_, merged) = self.replica.write_at(Some(&union), |transaction| {
-                transaction.reconcile_changes(&merged)
-            })?;
-        }
-        Ok(merged)
-    }
-
     /// If another directory's git has changed this branch, returns the version before that.
-    fn find_foreign_git_change(&mut self, head: &Frontier) -> Result<Option<Frontier>> {
+    pub(super) fn find_foreign_git_change(&mut self, head: &Frontier) -> Result<Option<Frontier>> {
         let known = self.join_versions([
             &self.state.base.clone(),
             &self.state.branches.accepted.clone(),
@@ -597,7 +584,6 @@ impl Recorder<'_> {
             let base = self.state.get_base(&path).clone();
             self.state.path_bases.insert(path, base);
         }
-        self.state.clear_older_bases();
         let branches = &mut self.state.branches;
         (
             branches.deferred,

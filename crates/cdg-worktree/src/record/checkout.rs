@@ -13,7 +13,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_client::Document;
-use cdg_core::Unit;
 use cdg_delta::FileMode;
 use cdg_graph::Frontier;
 use rayon::prelude::*;
@@ -40,8 +39,10 @@ use crate::layout::LockKind;
 const RESULT_KEY: &str = "checkout";
 /// Bounds the file contents in memory.
 const MAX_BATCH_BYTES: usize = 256 << 20;
-/// The files that are merged and read together.
-const PARALLEL_READ_COUNT: usize = 256;
+/// The files that are read together. Edited ones share chunks, so each group may decode all of those.
+const MAX_GROUP_FILE_COUNT: usize = 16_384;
+/// Of those, the files whose content is a blob, which may be large.
+const MAX_GROUP_BLOB_COUNT: usize = 256;
 /// For more files than this, one sync of the file system is faster than one for each file.
 const MAX_FSYNC_COUNT: usize = 1000;
 
@@ -202,9 +203,13 @@ impl Recorder<'_> {
             report.conflicted_paths =
                 self.list_conflicted_paths(&checkout.target, &report.updated_paths)?;
         }
-        self.note_older_bases(&report.updated_paths, &checkout.target, is_requested);
+        if is_requested {
+            // The resolution of a conflict may take one side, as a stale save does.
+            self.remove_older_bases(&report.conflicted_paths)?;
+        }
         self.adopt_checkout_result()?;
         self.collect_displaced_files(BatchFilter::Expired)?;
+        self.remove_unneeded_digests()?;
         Ok(report)
     }
 
@@ -269,22 +274,10 @@ impl Recorder<'_> {
         version: &Frontier,
         paths: &[String],
     ) -> Result<Vec<String>> {
-        let (document, mut conflicted_paths) = (self.replica.get_document(), Vec::new());
-        for path in paths {
-            if document.find_file(version, path)?.is_none() {
-                continue;
-            }
-            let has_conflict =
-                match document.list_conflicts(version, Some(path), Some(1), Unit::Scalar) {
-                    // Concurrent keystrokes conflict until their times arrive and show live typing.
-                    Err(cdg_core::Error::MissingTranscript(_)) => true,
-                    conflicts => !conflicts?.is_empty(),
-                };
-            if has_conflict {
-                conflicted_paths.push(path.clone());
-            }
-        }
-        Ok(conflicted_paths)
+        let selected = BTreeSet::from_iter(paths.iter().map(String::as_str));
+        let document = self.replica.get_document();
+        let paths = document.list_conflicted_paths(version, |path| selected.contains(path))?;
+        Ok(paths.iter().map(ToString::to_string).collect())
     }
 
     /// Lists the files that must keep their base, because of an open call or a spooled change.
@@ -405,10 +398,7 @@ impl Recorder<'_> {
         let (document, target) = (self.replica.get_document(), &progress.checkout.target);
         let (mut writes, mut byte_count) = (Vec::new(), 0);
         while byte_count < MAX_BATCH_BYTES && !paths.is_empty() {
-            let group = paths
-                .split_off(..paths.len().min(PARALLEL_READ_COUNT))
-                .unwrap_or_default();
-            for (path, content) in read_contents(document, target, group)? {
+            for (path, content) in read_next_contents(document, target, paths)? {
                 let mut write = FileWrite::new(path, progress.index.get_entry(path)?, content);
                 let is_current = write
                     .expected
@@ -502,7 +492,11 @@ impl Recorder<'_> {
                 .collect(),
             swaps: files.iter().map(|file| file.swap.clone()).collect(),
         });
-        self.save_journal(&progress.journal)?;
+        self.capture.get_database().run_transaction(|| {
+            let mut replaced = files.iter().filter(|file| file.swap.old_digest.is_some());
+            replaced.try_for_each(|file| self.add_older_base(&file.swap.path))?;
+            self.save_journal(&progress.journal)
+        })?;
 
         let results: Vec<_> = files.par_iter().map(StagedFile::install).collect();
         let batch = progress.journal.last_mut().expect("pushed above");
@@ -557,14 +551,17 @@ impl Recorder<'_> {
     }
 }
 
-/// Reads those of `paths` that are files in `version`.
-fn read_contents<'a>(
+/// Consumes a group of `paths`, and reads those of them that are files in `version`.
+fn read_next_contents<'a>(
     document: &mut Document,
     version: &Frontier,
-    paths: &[&'a String],
+    paths: &mut &[&'a String],
 ) -> Result<Vec<(&'a str, FileContent)>> {
     let (mut contents, mut edited_paths, mut modes) = (Vec::new(), Vec::new(), Vec::new());
-    for &path in paths {
+    while edited_paths.len() < MAX_GROUP_FILE_COUNT
+        && contents.len() < MAX_GROUP_BLOB_COUNT
+        && let Some(&path) = paths.split_off_first()
+    {
         match document.find_file(version, path)? {
             Some(entry) if entry.blob.or(entry.imported_blob).is_none() => {
                 edited_paths.push(path.as_str());

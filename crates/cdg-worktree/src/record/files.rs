@@ -10,12 +10,13 @@ use cdg_delta::Origin;
 use cdg_graph::DeltaId;
 
 use super::Cause;
-use super::renames::match_renames;
 use crate::diff::{Replacement, convert_to_splices, diff_text};
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::is_within_path;
+use crate::editor::{Change, list_keystrokes};
 use crate::error::Result;
-use crate::lineage::is_unrelated;
+use crate::lineage::is_replaced;
+use crate::renames::match_renames;
 
 /// Shorter content, such as a version number, equals that of another file by coincidence.
 const MIN_REPLACED_FILE_BYTES: usize = 20;
@@ -43,6 +44,7 @@ impl From<Replacement> for Hunk {
 }
 
 /// One file before and after a change, as `(path, content)`. At least one side is present.
+#[derive(Default)]
 pub struct FileUpdate {
     pub old: Option<(String, FileContent)>,
     pub new: Option<(String, FileContent)>,
@@ -52,6 +54,8 @@ pub struct FileUpdate {
     pub cause: Option<Cause>,
     /// `None` stands for a plain diff.
     pub hunks: Option<Vec<Hunk>>,
+    /// What an editor has reported. It replaces `hunks`, unless one of those has an origin.
+    pub typed_changes: Option<Vec<Change>>,
 }
 
 impl FileUpdate {
@@ -70,6 +74,7 @@ impl FileUpdate {
             was_blob: entry.is_some_and(|entry| entry.blob.is_some()),
             cause: None,
             hunks: None,
+            typed_changes: None,
         })
     }
 
@@ -142,7 +147,7 @@ pub fn plan_updates(
             && old
                 .as_ref()
                 .zip(new.as_ref())
-                .is_none_or(|(old, new)| is_unrelated(&old.1, &new.1))
+                .is_none_or(|(old, new)| is_replaced(&old.1, &new.1))
         {
             let is_movable = |file: &&(String, FileContent)| {
                 old.is_none() || new.is_none() || file.1.bytes.len() >= MIN_REPLACED_FILE_BYTES
@@ -159,6 +164,7 @@ pub fn plan_updates(
         was_blob: std::mem::take(&mut update.was_blob),
         cause: None,
         hunks: None,
+        typed_changes: None,
     };
     let moved_files = Vec::from_iter(
         pairs
@@ -295,6 +301,14 @@ fn write_hunks(
     update: &FileUpdate,
 ) -> cdg_core::Result<()> {
     let ((old, new), hunks) = (update.get_texts(), update.get_hunks());
+    if let Some(changes) = &update.typed_changes
+        && hunks.iter().all(|hunk| hunk.origin.is_none())
+    {
+        let splices = list_keystrokes(old, new, changes);
+        return transaction
+            .edit_file(path, &splices, Unit::Scalar)
+            .map(drop);
+    }
     let splices = convert_to_splices(old, new, hunks.iter().map(|hunk| hunk.change.clone()));
     let mut remaining_splices = &splices[..];
     let shares_run = |left: &Hunk, right: &Hunk| {

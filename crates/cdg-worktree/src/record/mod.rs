@@ -11,25 +11,26 @@ mod bases;
 mod branches;
 mod cause;
 mod checkout;
+mod duplicates;
 mod files;
 mod journal;
 mod origins;
 mod redactions;
-mod renames;
 mod sessions;
+mod stale_saves;
 pub mod state;
+mod unscanned_edits;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 
 use cdg_client::{Replica, Transaction};
 use cdg_delta::{BlobId, GitRecord};
 use cdg_graph::Frontier;
 
+pub use crate::git_records::{find_first_import, list_git_changes};
 pub use bases::find_start_version;
-pub use branches::{
-    BranchStatus, Departure, append_import_message, find_first_import, list_git_changes,
-};
+pub use branches::{BranchStatus, Departure, append_import_message};
 pub use cause::Cause;
 pub use checkout::{BlockedFile, CheckoutReport};
 pub use files::{FileUpdate, list_suffixed_paths, read_content, write_updates};
@@ -48,10 +49,6 @@ use crate::origins::OriginSources;
 use attribution::Attribution;
 use origins::ChangeGroup;
 use state::RecorderState;
-
-pub const IMPORT_AUTHOR: &str = "git";
-const REDACTED_TEXT_REASON: &str = "it was edited while it held redacted text; \
-    move it out of the directory, sync, and repeat the edit";
 
 /// How long a spool entry may wait for information that would improve its link.
 #[derive(Clone, Copy)]
@@ -89,6 +86,8 @@ pub struct Recorder<'a> {
     author: &'a str,
     state: RecorderState,
     origin_sources: Option<OriginSources>,
+    /// The paths whose older bases are obsolete once the recorded changes are durable.
+    saved_paths: BTreeSet<String>,
     _lock: File,
 }
 
@@ -104,17 +103,22 @@ impl<'a> Recorder<'a> {
             author,
             state,
             origin_sources: None,
+            saved_paths: BTreeSet::new(),
             _lock: lock,
         };
         recorder.select_branch()?;
-        recorder.recover_older_bases()?;
         recorder.adopt_checkout_result()?;
         recorder.recover_checkout()?;
+        recorder.mask_spooled_events()?;
         Ok(recorder)
     }
 
     pub fn get_state(&self) -> &RecorderState {
         &self.state
+    }
+
+    fn get_source_name(&self) -> &str {
+        (self.state.source_name.as_deref()).unwrap_or(self.capture.get_layout().get_id())
     }
 
     /// Records spool entries in order, up to the first that must wait. Returns the changed paths.
@@ -157,6 +161,8 @@ impl<'a> Recorder<'a> {
         if last.is_some() {
             self.replica.get_store().flush()?;
         }
+        self.remove_older_bases(&self.saved_paths)?;
+        self.saved_paths.clear();
         let retained_nonces = self.state.sessions.list_retained_nonces();
         database.remove_entries(last.map_or(0, |entry| entry.sequence), &retained_nonces)?;
         paths.sort_unstable();
@@ -174,7 +180,10 @@ impl<'a> Recorder<'a> {
         let age_ms = get_time_ms().abs_diff(entry.time_ms);
         match &entry.observation {
             Observation::Hook(event) => self.record_event(entry, event, later)?,
-            Observation::Git(change) => self.record_git_change(entry, change)?,
+            Observation::Git(change) => {
+                self.note_unscanned_edits(entry, &change.unscanned_edits, later)?;
+                self.record_git_change(entry, change)?
+            }
             Observation::Changes {
                 precedes_hook,
                 old_blobs,
@@ -191,7 +200,7 @@ impl<'a> Recorder<'a> {
                 let attribution = self.prepare_attribution(entry, *precedes_hook, later)?;
                 let changes = self.capture.get_database().read_changes(entry.sequence)?;
                 let mut old_blobs = old_blobs.clone();
-                for path in self.select_bases(&changes)? {
+                for path in self.select_bases(&changes, &attribution)? {
                     old_blobs.remove(path);
                 }
                 self.record_changes(
@@ -216,6 +225,17 @@ impl<'a> Recorder<'a> {
             let path_base = self.state.path_bases.get(&change.path).cloned();
             groups.entry(path_base).or_default().push(change);
         }
+        // Text may have moved from a later group to an earlier one.
+        for (path_base, changes) in groups.iter().skip(1) {
+            let base = self.restrict_to_branch(path_base.clone().unwrap_or_default())?;
+            let updates = files::plan_updates(self.replica.get_document(), &base, changes)?;
+            let group = ChangeGroup {
+                base: &base,
+                time_ms,
+                is_checkout: matches!(origin, Origin::Git(_)),
+            };
+            self.index_removals(&group, &updates)?;
+        }
         for (path_base, changes) in groups {
             let (kind, base) = match path_base {
                 Some(base) => (BaseKind::Paths, self.restrict_to_branch(base)?),
@@ -235,25 +255,18 @@ impl<'a> Recorder<'a> {
         origin: &Origin<'_>,
     ) -> Result<Vec<FileUpdate>> {
         let document = self.replica.get_document();
-        // A file that a checkout has not updated can be older than any redaction.
-        let applied_count = match kind {
-            BaseKind::Directory => self.state.redaction_count,
-            BaseKind::Paths | BaseKind::Displaced(_) => 0,
-        };
-        if document.get_redaction_count() == applied_count {
+        let redaction_count = document.get_redaction_count();
+        if redaction_count == 0 {
             return files::plan_updates(document, base, changes);
         }
+        // A file that a checkout has not updated can be older than any redaction.
+        let is_base_current =
+            matches!(kind, BaseKind::Directory) && redaction_count == self.state.redaction_count;
         let old_blobs = match origin {
             Origin::Disk(_, old_blobs) => old_blobs,
             Origin::Git(_) => &BTreeMap::new(),
         };
-        let (masked, refused_paths) =
-            redactions::mask_redacted_text(document, base, changes, old_blobs)?;
-        self.report_refusals(&Vec::from_iter(
-            refused_paths
-                .into_iter()
-                .map(|path| (path, REDACTED_TEXT_REASON)),
-        ))?;
+        let masked = self.mask_redacted_text(base, is_base_current, changes, old_blobs)?;
         files::plan_updates(self.replica.get_document(), base, &masked)
     }
 
@@ -278,6 +291,8 @@ impl<'a> Recorder<'a> {
                 time_ms,
                 &mut updates,
             );
+        } else {
+            self.assign_unscanned_causes(&mut updates)?;
         }
         let group = ChangeGroup {
             base: &base,
@@ -292,7 +307,10 @@ impl<'a> Recorder<'a> {
             self.replica
                 .write_batch_at(Some(&base), time_ms, |transaction, batch| {
                     if let Origin::Git(record) = origin {
-                        branches::begin_git_change(transaction, record)?;
+                        let cause = branches::begin_git_change(transaction, record)?;
+                        updates
+                            .iter_mut()
+                            .for_each(|update| update.cause = Some(cause.clone()));
                     }
                     let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
                     let version = transaction.get_version();

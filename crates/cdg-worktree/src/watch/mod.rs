@@ -44,6 +44,8 @@ pub enum WatchEvent<'a> {
     /// The host had an unrelated thread with the requested name.
     Renamed(&'a LocalThread),
     Connected(&'a LocalThread),
+    /// The bytes of message text that the store still lacks, at most once a second and finally 0.
+    TranscriptProgress(&'a LocalThread, u64),
     /// Local recording continues, and the watcher retries.
     Failed(&'a str),
 }
@@ -76,6 +78,9 @@ pub fn watch_repository(
             layout.acquire_lock(LockKind::Watch)?
         }
     };
+    if let Err(error) = layout.collect_blobs() {
+        report(WatchEvent::Failed(&error.format_chain()));
+    }
     let mut watcher = RepositoryWatcher {
         layout,
         server: ServerConfig::find(servers)?,

@@ -18,8 +18,8 @@ mod up;
 
 use std::process::ExitCode;
 
-/// The total size of the large buffers whose memory a node reuses without page faults.
-const NODE_BUFFER_POOL_BYTES: usize = 96 << 20;
+/// The total size of the freed large buffers that a node keeps for reuse.
+const NODE_BUFFER_POOL_BYTES: usize = 64 << 20;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,6 +37,9 @@ pub enum Command {
     /// Maintain the project index for the node that started this process
     #[command(hide = true)]
     ServeIndex,
+    /// Search threads for secrets for the node that started this process
+    #[command(hide = true)]
+    ServeScan,
     /// Create, inspect and change a cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -71,11 +74,12 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo(arguments) => demo::run_demo(arguments),
         Command::Threads(arguments) => threads::run_threads_command(arguments),
         Command::Serve(arguments) => {
-            crate::ALLOCATOR.set_pool_limit(NODE_BUFFER_POOL_BYTES);
+            crate::ALLOCATOR.enable_pool(NODE_BUFFER_POOL_BYTES);
             return serve::run_node(arguments);
         }
         Command::ServeViewer => cdg_server::run_viewer_worker().map_err(Into::into),
         Command::ServeIndex => cdg_server::run_index_worker().map_err(Into::into),
+        Command::ServeScan => cdg_server::redaction::run_scan_worker().map_err(Into::into),
         Command::Search(arguments) => search::run_search(arguments),
         Command::Token(arguments) => token::run_token_command(arguments),
         Command::Backup(arguments) => backup::run_backup(arguments),

@@ -1,6 +1,6 @@
 //! `cdg blame`: from a character, a line or a file to the messages that caused it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::Arc;
 
@@ -11,34 +11,17 @@ use cdg_core::{BlameSpan, Unit};
 use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
 use cdg_web::Link;
-use cdg_worktree::{OtherThreads, PendingInputs, TracedSpan, Worktree};
+use cdg_worktree::{OtherThreads, PendingInputs, TracedSpan, Worktree, read_with_transcripts};
 use serde::Serialize;
 use serde_json::json;
 
-use super::arguments::{Line, LinkArguments, Location, list_lines};
+use super::arguments::{BlameArguments, Line, Location, list_lines};
 use super::git_blame::{
     ImportTracer, IndexedMessages, is_from_git, list_message_chain, run_clone_blame,
 };
 use super::git_history::GitCheckout;
 use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
-use super::output::{FormatArguments, Printer, Style, escape_controls, format_time, truncate_text};
-
-#[derive(clap::Args)]
-pub struct BlameArguments {
-    /// Lines and columns count from 1. A line without a column means its newest character
-    #[arg(value_name = "FILE[:LINE[:COLUMN]]")]
-    pub location: String,
-    /// Blame this version instead of the file on disk
-    #[arg(short, long)]
-    pub revision: Option<String>,
-    /// The project whose threads wrote the committed text [default: that of the thread, of `cdg enable`, or the name of the remote]
-    #[arg(long, env = "CDG_PROJECT")]
-    pub project: Option<String>,
-    #[command(flatten)]
-    pub links: LinkArguments,
-    #[command(flatten)]
-    pub format: FormatArguments,
-}
+use super::output::{Printer, Style, escape_controls, format_time, truncate_text};
 
 /// Why a delta was written. Only the first three fields are known if its thread is not on this disk.
 #[derive(Serialize)]
@@ -229,6 +212,17 @@ impl Threads {
             .map(|replica| replica.get_document()))
     }
 
+    /// Returns one of `spans` for each message, in an order in which loading them decodes few chunks.
+    fn select_message_spans<'a>(
+        &mut self,
+        spans: impl Iterator<Item = &'a TracedSpan>,
+    ) -> Vec<&'a TracedSpan> {
+        let spans: HashMap<_, _> = spans.map(|span| (span.origin.message, span)).collect();
+        let mut messages = Vec::from_iter(spans.keys().copied());
+        self.worktree.get_document().sort_for_reading(&mut messages);
+        messages.iter().map(|message| spans[message]).collect()
+    }
+
     fn list_indexed_messages(&self, span: &TracedSpan) -> Vec<MessageView> {
         list_message_chain(
             &self.indexed_messages,
@@ -266,7 +260,7 @@ fn load_cause(
     delta: DeltaId,
     message: DeltaId,
 ) -> Result<CauseView> {
-    let header = document.get_run_header(delta)?;
+    let header = read_with_transcripts(document, |document| document.get_run_header(delta))?;
     let mut candidates = Vec::new();
     for candidate in header
         .attribution
@@ -409,10 +403,11 @@ fn print_file_blame(
             (json!(path), json!(version), json!(lines));
         return format.print_result(&result, |_| Ok(()));
     }
-    let causes = numbered_spans
-        .iter()
-        .map(|span| threads.load_origin(span))
-        .collect::<Result<Vec<_>>>()?;
+    let mut causes = BTreeMap::new();
+    for span in threads.select_message_spans(numbered_spans.into_iter()) {
+        causes.insert(numbers[&span.origin.message], threads.load_origin(span)?);
+    }
+    let causes = Vec::from_iter(causes.into_values());
     let labels = Vec::from_iter(lines.iter().map(|line| {
         let number = numbers[&line.message];
         let label = format!("[{number}] {}", causes[number - 1].authorship);
@@ -453,12 +448,7 @@ fn describe_spans(
 ) -> Result<serde_json::Value> {
     let inputs = threads.inputs.clone();
     let (mut views, mut descriptions) = (HashMap::new(), Vec::new());
-    for span @ TracedSpan {
-        offset,
-        length,
-        origin,
-    } in spans
-    {
+    for span @ TracedSpan { origin, .. } in threads.select_message_spans(spans.iter()) {
         if !views.contains_key(&origin.message)
             && let Some(document) = threads.open_document(span.get_thread())?
         {
@@ -473,6 +463,14 @@ fn describe_spans(
                     .map(|view| (view.message, view)),
             );
         }
+    }
+    for TracedSpan {
+        offset,
+        length,
+        origin,
+        ..
+    } in spans
+    {
         descriptions.push(json!({
             "offset": offset, "length": length,
             "thread": origin.thread, "message": origin.message, "certainty": origin.certainty,

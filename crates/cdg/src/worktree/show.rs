@@ -4,7 +4,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use cdg_client::Document;
-use cdg_core::Unit;
 use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
 use cdg_web::Link;
@@ -15,7 +14,7 @@ use serde_json::json;
 use super::arguments::{LinkArguments, PathFilter, resolve_revision};
 use super::messages::MessageView;
 use super::output::{FormatArguments, Style};
-use super::patch::{FilePatch, build_patches};
+use super::patch::{FilePatch, PatchBuilder};
 
 #[derive(clap::Args)]
 pub struct ShowArguments {
@@ -106,9 +105,9 @@ fn list_edits(document: &mut Document, message: DeltaId) -> Result<Vec<Edit>> {
             prefixes: Vec::new(),
         },
     );
-    let mut edits = Vec::new();
-    for edit in document.list_message_edits(&all_deltas, message, Unit::Scalar)? {
-        let files = build_patches(document, &edit.from, &edit.to, &filter)?;
+    let (mut edits, mut builder) = (Vec::new(), PatchBuilder::default());
+    for edit in document.list_message_edit_versions(&all_deltas, message)? {
+        let files = builder.build_patches(document, &edit.from, &edit.to, &filter)?;
         edits.push(Edit {
             message: edit.message,
             certainty: edit.certainty,

@@ -1,5 +1,6 @@
 //! `cdg status`.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -39,13 +40,16 @@ struct Status {
     /// The last imported git commit.
     commit: Option<Arc<str>>,
     delta_count: u64,
+    pending_transcript_bytes: u64,
     /// In all threads of the repository.
     unacknowledged_count: u64,
     /// The other threads of which the host may lack deltas.
     unsynced_threads: Vec<String>,
     watching: bool,
     unmerged_branches: Vec<Arc<str>>,
-    conflicted_paths: Vec<String>,
+    conflicted_paths: BTreeSet<Arc<str>>,
+    /// Files whose conflicts depend on a pending transcript.
+    unchecked_paths: BTreeSet<Arc<str>>,
     pending_paths: Vec<String>,
     /// Untracked files that predate the thread.
     unrecorded_paths: Vec<String>,
@@ -77,15 +81,8 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
     };
     let layout = worktree.get_layout().clone();
     let version = worktree.get_recorded_head()?;
-    let conflicted_paths = worktree.list_conflicted_paths()?;
-    let document = worktree.get_document();
-    let mut unmerged_branches = Vec::new();
-    for branch in document.list_branches() {
-        let head = document.get_head(&branch)?;
-        if !document.contains_version(&version, &head)? {
-            unmerged_branches.push(branch);
-        }
-    }
+    let paths = worktree.get_document().check_paths(&version, |_| true)?;
+    let unmerged_branches = worktree.get_document().list_unmerged_branches(&version)?;
     let commit = worktree.find_last_commit(&version)?;
     let unsynced = LocalThread::list_unsynced(layout.get_repository_directory())?;
     let unsynced_names = unsynced
@@ -100,6 +97,7 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
         store: layout.get_store_directory().display().to_string(),
         commit,
         delta_count: counts.delta_count,
+        pending_transcript_bytes: counts.pending_transcript_bytes,
         unacknowledged_count: unsynced
             .iter()
             .map(|thread| thread.unacknowledged_count)
@@ -109,7 +107,8 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
             .collect(),
         watching: layout.is_watched()?,
         unmerged_branches,
-        conflicted_paths,
+        conflicted_paths: paths.conflicted,
+        unchecked_paths: paths.unchecked,
         pending_paths: worktree.list_spooled_paths()?,
         unrecorded_paths: worktree.list_preexisting_paths()?,
         outdated_paths: worktree.list_outdated_paths()?,
@@ -150,8 +149,18 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
     printer.print_line(match status.unacknowledged_count {
         0 if status.unsynced_threads.is_empty() => format!("{saved} saved, all acknowledged"),
         0 => format!("{saved} saved"),
-        count => format!("{saved} saved, {count} not acknowledged (use `cdg sync`)"),
+        count if status.unsynced_threads.is_empty() => {
+            format!("{saved} saved, {count} not acknowledged (use `cdg sync`)")
+        }
+        count => {
+            format!("{saved} saved; in all threads, {count} not acknowledged (use `cdg sync`)")
+        }
     })?;
+    if status.pending_transcript_bytes > 0 {
+        printer.print_line(super::sync::format_pending_transcripts(
+            status.pending_transcript_bytes,
+        ))?;
+    }
     printer.print_line(format!(
         "`cdg watch` is {}",
         if status.watching {
@@ -175,6 +184,11 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
         printer,
         "Conflicts (use `cdg conflicts`)",
         status.conflicted_paths.iter(),
+    )?;
+    print_section(
+        printer,
+        "Files whose conflicts are unknown until the messages arrive (use `cdg sync`)",
+        status.unchecked_paths.iter(),
     )?;
     print_section(
         printer,

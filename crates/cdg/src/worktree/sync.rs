@@ -14,6 +14,8 @@ use serde_json::json;
 use super::output::{FormatArguments, Printer, Style, escape_controls, format_count};
 
 const DEFAULT_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(30));
+/// How long a sync waits for a file that is open for writing.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -50,6 +52,7 @@ type SyncResult = Result<SyncReport, SyncError>;
 
 /// One sync of a store, in progress.
 pub struct Transfer {
+    store: Store,
     driver: SyncDriver,
     files: Receiver<SyncResult>,
     complete: Receiver<SyncResult>,
@@ -75,6 +78,7 @@ impl TransferArguments {
             receiver
         });
         Ok(Transfer {
+            store: store.clone(),
             driver,
             files,
             complete,
@@ -104,14 +108,18 @@ impl Transfer {
                 result => return Ok(result.expect("the driver answers every sync")?),
             }
             let status = self.driver.get_status();
+            let pending_bytes = self.store.get_counts()?.pending_transcript_bytes;
+            let suffix = (pending_bytes > 0)
+                .then(|| format!("; {}", format_pending_transcripts(pending_bytes)));
             progress.set_message(match status.last_error.filter(|_| !status.is_connected) {
                 Some(error) => format!("Retrying: {}", escape_controls(&error.to_string())),
                 None => format!(
-                    "Uploaded {} ({}), downloaded {} ({})",
+                    "Uploaded {} ({}), downloaded {} ({}){}",
                     format_count(status.uploaded_count, "delta"),
                     HumanBytes(status.bytes_sent),
                     format_count(status.downloaded_count, "delta"),
                     HumanBytes(status.bytes_received),
+                    suffix.unwrap_or_default(),
                 ),
             });
             progress.tick();
@@ -130,7 +138,12 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
         // The second sync reports a failure, after the changes are saved.
         worktree.sync_thread(sync_store).ok();
     }
-    worktree.record_changes()?;
+    for path in worktree.record_after_writes(WRITE_TIMEOUT)? {
+        eprintln!(
+            "warning: {} is still being written; a later sync will send it",
+            escape_controls(path)
+        );
+    }
     for layout in worktree.list_other_worktrees()? {
         let root = layout.get_root().to_owned();
         if let Err(error) =
@@ -151,6 +164,10 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
     let mut checkout = worktree.update_files()?;
     let context = "cannot sync; all changes are saved locally";
     let mut report = result.context(context)?;
+    for thread in worktree.get_layout().list_threads()? {
+        // Its new name may add a delta to other threads. Its own sync reports a failure.
+        thread.claim_name(|store| sync_store(store).map(drop)).ok();
+    }
     if worktree.get_store().get_counts()?.unacknowledged_count > 0 {
         // Updating the files has saved deltas, such as the deletion of a duplicate change.
         let second = worktree.sync_thread(sync_store).context(context)?;
@@ -204,6 +221,14 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
         Ok(())
     })?;
     worktree.save_snapshots()?;
+    let layout = worktree.get_layout().clone();
+    drop(worktree);
+    if let Err(error) = layout.collect_blobs() {
+        eprintln!(
+            "warning: cannot delete unused blobs: {}",
+            escape_controls(&error.format_chain())
+        );
+    }
     let failure_count = previous_threads
         .iter()
         .filter(|thread| thread.error.is_some() && !thread.is_deleted)
@@ -259,6 +284,16 @@ fn sync_previous_threads(
         }
     }
     Ok(threads)
+}
+
+pub fn format_pending_transcripts(byte_count: u64) -> String {
+    match byte_count {
+        0 => "all messages have arrived".to_owned(),
+        _ => format!(
+            "{} of messages have not arrived yet",
+            HumanBytes(byte_count)
+        ),
+    }
 }
 
 pub fn format_rename_notice(thread: &LocalThread) -> Option<String> {

@@ -6,8 +6,10 @@ mod commands;
 mod hook_faults;
 mod origins;
 
+mod duplicates;
 mod editing;
 mod editors;
+mod files_first;
 mod fixture;
 mod forks;
 mod git_imports;

@@ -7,7 +7,8 @@ use crate::fixture::{BINARY, Checkout, TAX_SOURCE, THREAD};
 use crate::syncing::start_host;
 
 /// Each runs in a checkout that has an uncommitted edit and a new file from the thread.
-const GIT_COMMANDS: [&str; 19] = [
+const GIT_COMMANDS: [&str; 20] = [
+    "git restore tax.py; sleep 0.02; touch tax.py",
     "git commit -qam edit; git checkout -q origin/main -- tax.py",
     "git stash -q; echo later >> tax.py",
     "git restore tax.py; echo later >> tax.py",
@@ -29,7 +30,7 @@ const GIT_COMMANDS: [&str; 19] = [
     "git commit -qam edit; ! git rebase -q origin/conflicting",
 ];
 
-fn create_origin() -> (Cluster, Checkout) {
+pub fn create_origin() -> (Cluster, Checkout) {
     let cluster = Cluster::start(BINARY, 1).unwrap();
     let mut origin = Checkout::create_repository();
     origin.endpoint = Some(cluster.get_endpoint());
@@ -42,7 +43,7 @@ fn create_origin() -> (Cluster, Checkout) {
 }
 
 /// Returns an owner with uncommitted work, and a guest that has received it.
-fn create_pair(origin: &Checkout, name: &str) -> [Checkout; 2] {
+pub fn create_pair(origin: &Checkout, name: &str) -> [Checkout; 2] {
     let [owner, guest] =
         ["owner", "guest"].map(|role| origin.clone_repository(&format!("{role}-{name}"), ""));
     owner.run_cdg(&format!("init --thread shop/{name}"));
@@ -53,11 +54,11 @@ fn create_pair(origin: &Checkout, name: &str) -> [Checkout; 2] {
     [owner, guest]
 }
 
-fn read_files(checkout: &Checkout) -> String {
+pub fn read_files(checkout: &Checkout) -> String {
     checkout.run_shell("grep '' *.*")
 }
 
-fn sync_all(checkouts: &[Checkout]) {
+pub fn sync_all(checkouts: &[Checkout]) {
     checkouts
         .iter()
         .chain(checkouts)
@@ -500,8 +501,15 @@ fn a_change_that_two_departed_guests_made_reaches_the_owner_once() {
 #[test]
 fn a_rename_does_not_hide_that_git_restored_the_file() {
     let (_cluster, origin) = create_origin();
+    origin.run_shell("git switch -qc adding; seq 9 > added.txt; git add .; git commit -qm add; git switch -q main");
     for (index, script) in [
         "git restore tax.py; mv tax.py old.py",
+        "git restore tax.py; mv tax.py old.py; echo later >> old.py",
+        "git restore tax.py; mv tax.py old.py; echo later >> old.py; echo 'import old' > tax.py",
+        "git stash -q; git mv tax.py old.py; echo later >> old.py",
+        "git merge -q origin/adding; mv added.txt old.txt",
+        "git merge -q origin/adding; git mv added.txt old.txt; echo later >> old.txt; git commit -qam move",
+        "git merge -q origin/topic; echo later >> notes.txt; mv notes.txt old.txt",
         "git restore tax.py; mv tax.py old.py; echo 'import old' > tax.py",
         "git checkout -q origin/topic -- notes.txt; mv notes.txt old.txt",
     ]
@@ -512,8 +520,31 @@ fn a_rename_does_not_hide_that_git_restored_the_file() {
         checkouts[1].run_shell(script);
         let expected = checkouts.each_ref().map(read_files);
         sync_all(&checkouts);
-        assert_eq!(checkouts.each_ref().map(read_files), expected);
+        assert_eq!(checkouts.each_ref().map(read_files), expected, "{script}");
     }
+}
+
+#[test]
+fn a_move_with_an_edit_is_shared_although_git_has_run() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[1].run_shell("git mv tax.py old.py; echo later >> old.py; git commit -qam move");
+    let expected = read_files(&checkouts[1]);
+    sync_all(&checkouts);
+    assert_eq!(read_files(&checkouts[0]), expected);
+}
+
+#[test]
+fn a_stale_save_follows_a_remote_rename_although_git_has_run() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[0].rename_file("tax.py", "moved.py");
+    sync_all(&checkouts);
+    let expected = checkouts[0].read_file("moved.py") + "later\n";
+    checkouts[1].write_file("tax.py", format!("{TAX_SOURCE}later\n"));
+    checkouts[1].run_git("add new.py");
+    sync_all(&checkouts);
+    assert_eq!(checkouts[0].read_file("moved.py"), expected);
 }
 
 #[test]
@@ -529,4 +560,191 @@ fn a_file_that_is_open_at_the_first_scan_after_git_wrote_it_stays_gits() {
     assert_eq!(checkouts[0].read_file("notes.txt"), "first\n");
     assert_eq!(checkouts[1].get_blame("notes.txt:2:1")["author"], "git");
     checkouts[1].assert_unexplained("notes.txt:3:1");
+}
+
+#[test]
+fn git_clean_is_told_from_a_removal_whatever_follows_it() {
+    let (_cluster, origin) = create_origin();
+    // The delay separates the file system's timestamps.
+    for (index, (script, expected)) in [
+        ("git clean -qf; echo other > other.py", "new.py tax.py"),
+        (
+            "git clean -qf new.py; sleep 1.1; echo other > other.py",
+            "new.py tax.py",
+        ),
+        (
+            "git status; git clean -qf; git status; echo other > other.py",
+            "new.py tax.py",
+        ),
+        (
+            "git status; sleep 0.02; git clean -qf new.py",
+            "new.py tax.py",
+        ),
+        ("git clean -qf new.py; git status", "new.py tax.py"),
+        ("git status; sleep 0.02; rm new.py", "tax.py"),
+        (
+            "git clean -n; mv new.py moved.py; echo 1 >> moved.py",
+            "moved.py tax.py",
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let checkouts = create_pair(&origin, &index.to_string());
+        checkouts[1].write_file("second.txt", "text\n");
+        sync_all(&checkouts);
+        checkouts[1].run_shell(script);
+        sync_all(&checkouts);
+        assert_eq!(
+            checkouts[0].run_shell("echo *.py").trim(),
+            expected,
+            "{script}"
+        );
+    }
+}
+
+#[test]
+fn a_commit_does_not_hide_that_git_wrote_an_edited_file() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[1].run_shell("git checkout -q origin/topic -- notes.txt; sed -i '1i zero' notes.txt; git commit -qam edit");
+    sync_all(&checkouts);
+    assert_eq!(checkouts[0].read_file("notes.txt"), "first\n");
+}
+
+#[test]
+fn an_edit_that_git_saves_before_any_scan_keeps_its_cause() {
+    let (_cluster, origin) = create_origin();
+    for (index, (path, saving_command, restoring_command)) in [
+        ("notes.txt", "git stash -q", "git stash pop -q"),
+        ("added.txt", "git stash -qu", "git stash pop -q"),
+        ("notes.txt", "git stash -q; git stash pop -q", ":"),
+        (
+            "notes.txt",
+            "git commit -qam edit; git switch -q topic",
+            "git switch -q main",
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let [person, agent] = create_pair(&origin, &index.to_string());
+        let script = format!("echo unscanned >> {path}; {saving_command}");
+        person.run_shell(&script);
+        agent.start_agent("claude").run_shell("t1", &script);
+        for (checkout, author) in [(person, "joelle"), (agent, "claude")] {
+            checkout.run_cdg("status");
+            checkout.run_shell(restoring_command);
+            let line_number = checkout.read_file(path).lines().count();
+            assert_eq!(
+                checkout.get_blame(&format!("{path}:{line_number}:1"))["author"],
+                author,
+                "{script}"
+            );
+            assert_eq!(checkout.get_blame("notes.txt:1:1")["author"], "git");
+        }
+    }
+}
+
+#[test]
+fn an_edit_does_not_hide_that_git_restored_a_file_after_a_remote_rename() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[0].rename_file("tax.py", "moved.py");
+    sync_all(&checkouts);
+    checkouts[1].run_shell("git restore tax.py; echo later >> tax.py");
+    let expected = checkouts.each_ref().map(read_files);
+    sync_all(&checkouts);
+    assert_eq!(checkouts.each_ref().map(read_files), expected);
+}
+
+#[test]
+fn a_git_switch_after_a_stale_save_leaves_no_file_outdated() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[0].append_text("notes.txt", "remote\n");
+    sync_all(&checkouts);
+    checkouts[1].write_file("notes.txt", "local\nfirst\n");
+    assert_eq!(
+        checkouts[1].run_json("status")["outdated_paths"],
+        json!(["notes.txt"])
+    );
+    checkouts[1].run_git("switch -q --detach");
+    sync_all(&checkouts);
+    assert_eq!(checkouts[1].run_json("status")["outdated_paths"], json!([]));
+    assert!(
+        checkouts[1]
+            .run_cdg("show HEAD:notes.txt")
+            .starts_with("local\n")
+    );
+}
+
+#[test]
+fn a_remote_edit_that_git_restores_after_a_remote_change_keeps_its_cause() {
+    let (_cluster, origin) = create_origin();
+    for (index, script) in ["mv tax.py moved.py", "rm tax.py", "sed -i /LIMIT/d tax.py"]
+        .iter()
+        .enumerate()
+    {
+        let checkouts = create_pair(&origin, &index.to_string());
+        checkouts[1]
+            .start_agent("claude")
+            .run_edit("t1", "tax.py", "RATE", "LIMIT = 1\nRATE");
+        sync_all(&checkouts);
+        checkouts[0].commit_all();
+        checkouts[1].run_shell(script);
+        sync_all(&checkouts);
+        checkouts[0].run_git("restore tax.py");
+        assert_eq!(
+            checkouts[0].list_causes("tax.py:1:1"),
+            ["tool: Edit"],
+            "{script}"
+        );
+    }
+}
+
+#[test]
+fn an_edit_does_not_hide_that_git_restored_a_file_after_a_local_rename() {
+    let (_cluster, origin) = create_origin();
+    for is_open_during_scan in [false, true] {
+        let checkouts = create_pair(&origin, &is_open_during_scan.to_string());
+        checkouts[0].rename_file("tax.py", "moved.py");
+        sync_all(&checkouts);
+        checkouts[0].run_git("checkout origin/main -- tax.py");
+        if is_open_during_scan {
+            let _file = std::fs::File::create(checkouts[0].root.join("tax.py")).unwrap();
+            checkouts[0].run_cdg("status");
+        }
+        checkouts[0].write_file("tax.py", format!("{TAX_SOURCE}later\n"));
+        let expected = checkouts.each_ref().map(read_files);
+        sync_all(&checkouts);
+        assert_eq!(checkouts.each_ref().map(read_files), expected);
+    }
+}
+
+#[test]
+fn a_copy_with_an_unrecorded_rename_does_not_receive_the_owners_git_change() {
+    let (_cluster, origin) = create_origin();
+    let [owner, _] = create_pair(&origin, "tax");
+    owner.run_shell("mv notes.txt moved.txt; cp -a . ../copy");
+    owner.run_cdg("sync");
+    owner.run_git("restore tax.py");
+    let checkouts = [owner.clone(), owner.get_sibling("copy")];
+    let expected = checkouts.each_ref().map(read_files);
+    sync_all(&checkouts);
+    assert_eq!(checkouts.each_ref().map(read_files), expected);
+}
+
+#[test]
+fn a_remote_edit_follows_a_move_although_the_old_path_keeps_a_line() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[0].run_shell("seq -f 'line number %g' 20 > list.txt");
+    sync_all(&checkouts);
+    checkouts[0].run_shell("sed -i 10d list.txt");
+    checkouts[1].run_shell("mv list.txt moved.txt; head -1 moved.txt > list.txt");
+    let expected = checkouts[0].read_file("list.txt");
+    sync_all(&checkouts);
+    assert_eq!(checkouts[0].read_file("moved.txt"), expected);
+    assert_eq!(checkouts[0].read_file("list.txt"), "line number 1\n");
 }

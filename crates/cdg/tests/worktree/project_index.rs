@@ -1,6 +1,9 @@
 //! Search, and blame in git clones, through the project index of a real cluster.
 
-use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, search_files, wait_until};
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, post_json, search_files, wait_until};
 use serde_json::{Value, json};
 
 use crate::fixture::{BINARY, Checkout, TAX_SOURCE};
@@ -102,6 +105,9 @@ fn a_plain_clone_finds_the_prompt_through_a_squash_later_edits_and_a_rename() {
         );
     }
     assert_not_recorded(&upstream, "tax.py:5:1");
+    upstream.write_file("untracked.py", RETRY_SOURCE);
+    assert_not_recorded(&upstream, "untracked.py:1");
+    upstream.run_shell("rm untracked.py");
 
     upstream.replace_text("tax.py", "= 3", "= 10");
     assert_not_recorded(&upstream, "tax.py:2:21");
@@ -177,6 +183,79 @@ fn a_merge_that_changes_the_file_is_inferred_and_equal_threads_are_candidates() 
 }
 
 #[test]
+fn uncommitted_lines_of_the_merged_thread_do_not_link_its_commit_to_a_similar_thread() {
+    let (_cluster, upstream) = start_project(1);
+    let committed = format!("{RETRY_SOURCE}n = 1\n");
+    run_task(
+        &upstream,
+        "shop/decoy",
+        "decoy",
+        &committed.replace('1', "2"),
+    );
+    // The commit has more than two thirds of what `short` wrote, and less of what `long` wrote.
+    for (thread, line_count) in [("shop/short", 2), ("shop/long", 20)] {
+        let text = committed.clone() + &"print(request)\n".repeat(line_count);
+        run_task(&upstream, thread, "add retry", &text);
+    }
+    upstream.write_file("tax.py", format!("{committed}{TAX_SOURCE}"));
+    upstream.commit_all();
+    wait_until_indexed(&upstream);
+    let assert_candidates = |expected: [&str; 2]| {
+        let blame = upstream.get_blame("tax.py:1:5");
+        assert_eq!(blame["messages"], json!([]), "{blame}");
+        assert_eq!(list_values(&blame["candidates"], "thread"), expected);
+    };
+    assert_candidates(["shop/decoy", "shop/short"]);
+    assert_prompt(&upstream, "tax.py:5:5", "add retry", "inferred");
+
+    upstream.run_cdg("threads delete shop/short --yes");
+    assert_candidates(["shop/decoy", "shop/long"]);
+    assert_not_recorded(&upstream, "tax.py:5:5");
+}
+
+#[test]
+fn old_text_that_only_one_of_two_equal_threads_rewrote_is_not_linked() {
+    let (_cluster, upstream) = start_project(1);
+    let first_line = TAX_SOURCE.lines().next().unwrap();
+    let text = format!("{RETRY_SOURCE}async ");
+    let task = run_task(&upstream, "shop/retry", "add retry", &text);
+    let decoy = upstream.clone_repository("decoy", "--quiet");
+    decoy.replace_text("tax.py", first_line, "PLACEHOLDER");
+    decoy.commit_all();
+    decoy.run_cdg("init --thread shop/decoy");
+    let agent = decoy.start_agent("claude");
+    agent.submit_prompt("decoy");
+    agent.run_edit(
+        "t1",
+        "tax.py",
+        "PLACEHOLDER",
+        &format!("{text}{first_line}"),
+    );
+    decoy.run_cdg("sync");
+    squash_task(&upstream, &task);
+    wait_until_indexed(&upstream);
+    let blame = upstream.get_blame("tax.py:5:1");
+    assert_eq!(
+        list_values(&blame["candidates"], "thread"),
+        ["shop/decoy", "shop/retry"]
+    );
+    assert_not_recorded(&upstream, "tax.py:5:7");
+}
+
+#[test]
+fn a_repeated_line_does_not_link_reformatted_text_to_a_similar_thread() {
+    let (_cluster, upstream) = start_project(1);
+    let text = "# ---\n# Retries\n# ---\n\nmax_attempt_count=3\n";
+    let task = run_task(&upstream, "shop/retry", "add retry", text);
+    run_task(&upstream, "shop/decoy", "decoy", &format!("#{text}"));
+    squash_task(&upstream, &task);
+    upstream.write_file("tax.py", text.replace('=', " = "));
+    upstream.commit_all();
+    wait_until_indexed(&upstream);
+    assert_prompt(&upstream, "tax.py:5:1", "add retry", "inferred");
+}
+
+#[test]
 fn unrecorded_text_is_not_linked_to_a_similar_or_a_later_thread() {
     let (_cluster, upstream) = start_project(1);
     run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
@@ -208,6 +287,166 @@ fn a_similar_thread_that_pulls_the_commit_is_no_candidate() {
     decoy.run_cdg("sync");
     wait_until_indexed(&upstream);
     assert_prompt(&upstream, "tax.py:1:5", "add retry", "exact");
+}
+
+#[test]
+fn a_line_from_another_thread_has_the_cause_of_its_newest_character() {
+    let (_cluster, upstream) = start_project(1);
+    let task = run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    // Each command has another random actor.
+    for (old, new) in [
+        ("def retry", "def resend"),
+        ("= 3", "= limit"),
+        ("return send", "return post"),
+    ] {
+        task.replace_text("tax.py", old, new);
+        task.run_cdg("sync");
+    }
+    task.commit_all();
+    squash_task(&upstream, &task);
+    wait_until_indexed(&upstream);
+    let list_messages = |checkout: &Checkout| {
+        list_values(&checkout.get_blame("tax.py")["lines"], "message")[..4].to_vec()
+    };
+    let expected = list_messages(&task);
+    for (checkout, thread) in [(&task, "shop/local"), (&upstream, "shop/remote")] {
+        checkout.run_cdg(&format!("init --thread {thread}"));
+        assert_eq!(list_messages(checkout), expected, "{thread}");
+    }
+}
+
+#[test]
+fn unrecorded_text_that_a_later_thread_restores_has_the_cause_of_that_edit() {
+    let (_cluster, upstream) = start_project(1);
+    upstream.write_file("tax.py", format!("{RETRY_SOURCE}END = 1\n"));
+    upstream.commit_all();
+    let task = upstream.clone_repository("task", "--quiet");
+    let texts = [&format!("{RETRY_SOURCE}END"), "END"];
+    for (index, prompt) in ["remove", "restore"].into_iter().enumerate() {
+        task.run_cdg(&format!("init --thread shop/{prompt}"));
+        let agent = task.start_agent("claude");
+        agent.submit_prompt(prompt);
+        agent.run_edit(prompt, "tax.py", texts[index], texts[1 - index]);
+        task.run_cdg("sync");
+        task.commit_all();
+    }
+    wait_until_indexed(&upstream);
+    assert_prompt(
+        &task.clone_repository("reader", "--quiet"),
+        "tax.py:2:5",
+        "restore",
+        "exact",
+    );
+}
+
+#[test]
+fn the_viewer_of_a_node_traces_text_from_a_later_pull() {
+    let (cluster, upstream) = start_project(1);
+    let reader = upstream.clone_repository("reader", "--quiet");
+    reader.run_cdg("init --thread shop/reader");
+    let task = run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    let agent = task.start_agent("claude");
+    agent.submit_prompt("raise the rate");
+    agent.run_edit("t2", "tax.py", "7", "9");
+    task.run_cdg("sync");
+    task.commit_all();
+    squash_task(&upstream, &task);
+    reader.run_git("pull --quiet");
+    reader.run_cdg("sync");
+    wait_until_indexed(&upstream);
+    let (text, version) = (
+        reader.read_file("tax.py"),
+        reader.open_replica().get_head().unwrap(),
+    );
+    for (pattern, prompt) in [("attempt_count", "add retry"), ("9", "raise the rate")] {
+        let query = json!({
+            "thread": "shop/reader", "method": "trace_range", "version": version,
+            "path": "tax.py", "offset": text.find(pattern), "length": 1,
+        });
+        let address = cluster.get_node(0).http_address;
+        let response = post_json(
+            &address,
+            "/api/query",
+            &cluster.get_endpoint().token,
+            &query,
+        )
+        .unwrap();
+        assert!(response.body.contains(prompt), "{}", response.body);
+    }
+}
+
+#[test]
+fn the_index_follows_origins_into_a_thread_that_took_a_free_name() {
+    let (_cluster, upstream) = start_project(1);
+    run_task(&upstream, "shop/retry", "unrelated", "# unrelated\n");
+    let task = upstream.clone_repository("task", "--quiet");
+    task.run_git("commit -q --allow-empty -m unrelated");
+    task.run_cdg("init --thread shop/retry");
+    let agent = task.start_agent("claude");
+    agent.submit_prompt("add retry");
+    agent.run_edit(
+        "t1",
+        "tax.py",
+        "RATE = 7",
+        &format!("{RETRY_SOURCE}RATE = 7"),
+    );
+    task.run_cdg("init --thread shop/next");
+    task.replace_text("tax.py", "7", "9");
+    let name = task.run_json("sync")["previous_threads"][0]["thread"].take();
+    assert_ne!(name, "shop/retry");
+    task.commit_all();
+    squash_task(&upstream, &task);
+    wait_until_indexed(&upstream);
+    assert_prompt(&upstream, "tax.py:2:5", "add retry", "exact");
+    assert_eq!(upstream.get_blame("tax.py:2:5")["thread"], name);
+}
+
+#[test]
+fn the_local_viewer_searches_the_project_of_the_environment() {
+    let (_cluster, upstream) = start_project(1);
+    squash_task(
+        &upstream,
+        &run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE),
+    );
+    wait_until_indexed(&upstream);
+    upstream.run_cdg("init --thread review");
+    let query = json!({
+        "thread": "review", "method": "trace_range", "version": upstream.open_replica().get_head().unwrap(),
+        "path": "tax.py", "offset": 4, "length": 1,
+    });
+    let mut command = upstream.create_command(BINARY, "web --port=0");
+    let (mut viewer, mut url) = (
+        command.stdout(Stdio::piped()).spawn().unwrap(),
+        String::new(),
+    );
+    BufReader::new(viewer.stdout.as_mut().unwrap())
+        .read_line(&mut url)
+        .unwrap();
+    let parts = Vec::from_iter(url.split(['/', '#', '&', '\n']));
+    let token = parts.iter().find_map(|part| part.strip_prefix("token="));
+    let response = post_json(parts[2], "/api/query", token.unwrap_or_default(), &query);
+    viewer.kill().unwrap();
+    viewer.wait().unwrap();
+    assert!(response.unwrap().body.contains("add retry"));
+}
+
+#[test]
+fn a_thread_that_cannot_be_indexed_has_a_metric_until_it_is_deleted() {
+    let (cluster, upstream) = start_project(1);
+    wait_until_indexed(&upstream);
+    // The worker leaves this file after the thread has crashed it twice.
+    let attempt = format!("index/attempts/{}", cdg_index::hash_content("shop/retry"));
+    std::fs::write(cluster.get_node(0).data_dir.join(attempt), [0; 2]).unwrap();
+    run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    let wait_for_count = |count| {
+        let names = ["cdg_index_pending_threads", "cdg_index_failed_threads"];
+        let probe =
+            || (names.map(|name| cluster.get_metric(0, name)) == [Some(count); 2]).then_some(());
+        wait_until("the metrics have the count", DEFAULT_TIMEOUT, probe).unwrap();
+    };
+    wait_for_count(1);
+    upstream.run_cdg("threads delete shop/retry --yes");
+    wait_for_count(0);
 }
 
 #[test]

@@ -155,6 +155,21 @@ fn adopting_another_cluster_moves_every_thread() {
 }
 
 #[test]
+fn a_new_thread_refuses_another_cluster_than_that_of_its_repository() {
+    let (_cluster, mut checkout) = start_host();
+    checkout.run_cdg("sync");
+    checkout.run_cdg("init --thread shop/second");
+    let other_cluster = Cluster::start(BINARY, 1).unwrap();
+    checkout.endpoint = Some(other_cluster.get_endpoint());
+    assert!(checkout.run_failing("sync").contains("--adopt-cluster"));
+    assert!(!checkout.run_cdg("threads").contains("shop/"));
+    checkout.run_cdg("sync --adopt-cluster");
+    checkout.run_cdg("init --thread shop/third");
+    checkout.run_cdg("sync");
+    assert_eq!(checkout.run_cdg("threads").matches("shop/").count(), 3);
+}
+
+#[test]
 fn a_clone_that_could_not_reach_the_host_can_be_repeated() {
     let (cluster, checkout) = start_host();
     checkout.run_cdg("sync");
@@ -179,4 +194,29 @@ impl Checkout {
         };
         wait_until("all threads to be acknowledged", DEFAULT_TIMEOUT, probe).unwrap();
     }
+}
+
+#[test]
+fn pruning_a_thread_deletes_the_blobs_that_no_other_thread_uses() {
+    let (_cluster, checkout) = start_host();
+    checkout.run_shell(
+        "head -c 3000000 /dev/urandom > large.bin; head -c 9000 /dev/urandom > kept.bin",
+    );
+    checkout.run_cdg("sync");
+    checkout.remove_file("large.bin");
+    checkout.run_cdg("init --thread shop/next");
+    let measure_blobs = || {
+        checkout
+            .run_shell("du -sb .git/cdg/blobs | cut -f1")
+            .trim()
+            .parse::<u64>()
+            .unwrap()
+    };
+    let old_size = measure_blobs();
+    checkout.run_cdg("sync --prune");
+    assert!(measure_blobs() + 2_000_000 < old_size);
+    assert_eq!(checkout.run_cdg("show HEAD:tax.py"), TAX_SOURCE);
+    checkout.run_shell(&format!(
+        "{BINARY} fork ../fork; cmp kept.bin ../fork/kept.bin"
+    ));
 }

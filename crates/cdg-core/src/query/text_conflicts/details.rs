@@ -5,8 +5,8 @@ use std::sync::Arc;
 use cdg_graph::DeltaId;
 use serde::Serialize;
 
-use super::replacements::{Replacement, apply_replacements, list_replacements};
-use crate::query::lines::Lines;
+use super::line_breaks::LineBreaks;
+use super::side_texts::read_ancestor_texts;
 use crate::query::merge_sides::intersect_clocks;
 use crate::{Conflict, Document, Result, Source, Unit};
 
@@ -33,21 +33,6 @@ pub struct ConflictSide {
     pub text: Option<String>,
 }
 
-/// Returns the number that the line at `offset` has after `replacements`.
-fn find_line_number(lines: &Lines<'_>, offset: u32, replacements: &[Replacement]) -> usize {
-    let mut line = lines.find_line(offset) + 1;
-    for Replacement { range, text } in replacements
-        .iter()
-        .take_while(|replacement| replacement.range.start < offset)
-    {
-        line -= lines.find_line(range.end.min(offset)) - lines.find_line(range.start);
-        if range.end < offset {
-            line += text.matches('\n').count();
-        }
-    }
-    line
-}
-
 impl<S: Source> Document<S> {
     /// Describes `conflict`, which was listed at `version` in `unit`.
     pub fn describe_conflict(
@@ -56,53 +41,92 @@ impl<S: Source> Document<S> {
         conflict: &Conflict,
         unit: Unit,
     ) -> Result<ConflictDetail> {
-        let (mut sides, mut clocks) = (Vec::new(), Vec::new());
-        for &delta in conflict.deltas.iter() {
+        Ok(self
+            .describe_conflicts(version, std::slice::from_ref(conflict), unit)?
+            .remove(0))
+    }
+
+    /// As [`Self::describe_conflict`]. Consecutive conflicts of one file share the counting of its lines.
+    pub fn describe_conflicts(
+        &mut self,
+        version: &[DeltaId],
+        conflicts: &[Conflict],
+        unit: Unit,
+    ) -> Result<Vec<ConflictDetail>> {
+        let mut ids = Vec::from_iter(
+            conflicts
+                .iter()
+                .flat_map(|conflict| conflict.deltas.iter().copied()),
+        );
+        self.sort_for_reading(&mut ids);
+        let mut sides = rustc_hash::FxHashMap::default();
+        for delta in ids {
             let header = self.get_run_structure(delta)?;
-            clocks.push(self.get_clock(&[delta])?);
-            sides.push(ConflictSide {
+            let side = ConflictSide {
                 delta,
                 message: self.index.get_cause(delta),
                 author: header.author,
                 branch: header.branch,
                 line: None,
                 text: None,
+            };
+            sides.insert(delta, side);
+        }
+        let mut details = Vec::new();
+        let is_same_text = |left: &Conflict, right: &Conflict| {
+            (&left.path, left.offset.is_some()) == (&right.path, right.offset.is_some())
+        };
+        for group in conflicts.chunk_by(is_same_text) {
+            let group_details = Vec::from_iter(group.iter().map(|conflict| ConflictDetail {
+                sides: conflict.deltas.iter().map(|id| sides[id].clone()).collect(),
+                ..ConflictDetail::default()
+            }));
+            details.extend(match group[0].offset {
+                Some(_) => self.add_conflict_texts(version, group, &group_details, unit)?,
+                None => group_details,
             });
         }
-        let Some((offset, length)) = conflict.offset.zip(conflict.length) else {
-            return Ok(ConflictDetail {
-                sides,
-                ..ConflictDetail::default()
+        Ok(details)
+    }
+
+    /// Returns `details` with the lines and the texts of `overlaps`, which are in one file.
+    fn add_conflict_texts(
+        &mut self,
+        version: &[DeltaId],
+        overlaps: &[Conflict],
+        details: &[ConflictDetail],
+        unit: Unit,
+    ) -> Result<Vec<ConflictDetail>> {
+        let mut ancestor_lists = Vec::new();
+        for overlap in overlaps {
+            let clocks = overlap.deltas.iter().map(|&id| self.get_clock(&[id]));
+            let mut clocks = clocks.collect::<Result<Vec<_>>>()?;
+            clocks.insert(0, intersect_clocks(&mut self.index.graph, &clocks)?);
+            ancestor_lists.push(clocks);
+        }
+        let (clock, state) = self.open_text_file(version, &overlaps[0].path)?;
+        self.map_weave(&state, &[clock], |index, weave, offsets| {
+            let (graph, mut details) = (&index.graph, details.to_vec());
+            let offsets = offsets.get_map(weave, graph, clock, unit)?;
+            let ranges = overlaps.iter().map(|overlap| {
+                offsets.convert_to_scalars(overlap.offset.unwrap_or(0), overlap.length.unwrap_or(0))
             });
-        };
-        let base = intersect_clocks(&mut self.index.graph, &clocks)?;
-        let (clock, state) = self.open_text_file(version, &conflict.path)?;
-        self.map_weave(
-            &state,
-            &[&clocks[..], &[clock]].concat(),
-            |index, weave, offsets| {
-                let graph = &index.graph;
-                let range = offsets
-                    .get_map(weave, graph, clock, unit)?
-                    .convert_to_scalars(offset, length)?;
-                let text = weave.read_text(graph, clock)?;
-                let (lines, mut sides) = (Lines::new(&text), sides.clone());
-                for (side, &side_clock) in sides.iter_mut().zip(&clocks) {
-                    let replacements = list_replacements(weave, graph, clock, side_clock)?;
-                    side.line = Some(find_line_number(&lines, range.start, &replacements));
-                    side.text = Some(apply_replacements(&lines, &range, &replacements));
+            let ranges = ranges.collect::<Result<Vec<_>>>()?;
+            let end = ranges.iter().map(|range| range.start).max().unwrap_or(0);
+            let line_breaks = LineBreaks::read(weave, graph, clock, end)?;
+            for ((detail, range), ancestors) in details.iter_mut().zip(ranges).zip(&ancestor_lists)
+            {
+                let mut texts =
+                    read_ancestor_texts(weave, graph, clock, range.clone(), ancestors)?.into_iter();
+                detail.base = texts.next();
+                for (side, &side_clock) in detail.sides.iter_mut().zip(&ancestors[1..]) {
+                    side.line = Some(line_breaks.count_before(graph, side_clock, range.start) + 1);
+                    side.text = texts.next();
                 }
-                Ok(ConflictDetail {
-                    line: Some(lines.find_line(range.start) + 1),
-                    base: Some(apply_replacements(
-                        &lines,
-                        &range,
-                        &list_replacements(weave, graph, clock, base)?,
-                    )),
-                    merged: Some(lines.get_text(range).to_owned()),
-                    sides,
-                })
-            },
-        )
+                detail.line = Some(line_breaks.count_before(graph, clock, range.start) + 1);
+                detail.merged = Some(weave.read_range(graph, clock, range)?);
+            }
+            Ok(details)
+        })
     }
 }

@@ -49,6 +49,8 @@ pub(super) struct Effect {
     /// The edits. An ID may repeat. Deleting text that the other version never had is no edit.
     pub ids: Vec<DeltaId>,
     pub has_insertions: bool,
+    /// Whether an edit is known to have several characters.
+    pub has_long_edit: bool,
     /// The positions of the deleted characters, as sorted, maximal ranges.
     pub deletions: Vec<Range<u32>>,
 }
@@ -82,6 +84,7 @@ impl Effect {
                     continue;
                 }
                 effect.ids.push(id);
+                effect.has_long_edit |= span.step == 0 && length > 1;
                 let start = span.positions.start + index;
                 match span.deleted {
                     Some(_) => effect.deletions.push(start..start + part_length),
@@ -96,10 +99,12 @@ impl Effect {
 
 pub(super) struct EditMap {
     spans: Vec<EditSpan>,
+    /// The index of the first span of each slot, up to the last slot that has one.
+    slot_starts: Vec<usize>,
 }
 
 impl EditMap {
-    /// `lines` is the text of `weave` at `clock`.
+    /// `lines` is a part of the text of `weave` at `clock`.
     pub fn build(
         weave: &mut Weave,
         graph: &Graph,
@@ -113,7 +118,8 @@ impl EditMap {
             }
             line
         };
-        weave.visit_fragments(graph, clock, |fragment| {
+        let range = lines.get_range(&(0..lines.get_count()));
+        weave.visit_range_fragments(graph, clock, range, |fragment| {
             let (offset, span) = (fragment.offset, fragment.span);
             for deleter in fragment.deleters {
                 let line = advance_to(offset);
@@ -146,14 +152,17 @@ impl EditMap {
             }
             position += span.length;
         })?;
-        Ok(Self { spans })
+        let mut slot_starts = Vec::new();
+        for (index, span) in spans.iter().enumerate() {
+            slot_starts.resize(slot_starts.len().max(span.slot + 1), index);
+        }
+        Ok(Self { spans, slot_starts })
     }
 
     fn list_slots(&self, slots: RangeInclusive<usize>) -> &[EditSpan] {
-        let spans = &self.spans[self
-            .spans
-            .partition_point(|span| span.slot < *slots.start())..];
-        &spans[..spans.partition_point(|span| span.slot <= *slots.end())]
+        let get_start =
+            |slot: usize| (self.slot_starts.get(slot).copied()).unwrap_or(self.spans.len());
+        &self.spans[get_start(*slots.start())..get_start(slots.end() + 1)]
     }
 
     pub fn list_line_edits(&self, line: usize) -> &[EditSpan] {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use cdg_delta::{BlobId, ManifestEntry, decode_manifest_part};
 use rustc_hash::FxHashMap;
 
-pub use self::download::BlobDownload;
+pub use self::download::{BlobDownload, download_blob};
 pub use self::redaction_check::RedactionCheck;
 pub use self::upload::BlobUpload;
 use super::socket::{Socket, Transport};
@@ -90,7 +90,7 @@ impl BlobPipeline {
 
     pub fn get_error(&self) -> Option<SyncError> {
         let (_, reason) = self.failure.as_ref()?;
-        Some(SyncError::Unavailable(reason.to_string()))
+        Some(SyncError::Unavailable(reason.to_string().into()))
     }
 
     pub fn get_deadline_ms(&self, now_ms: u64) -> Option<u64> {
@@ -110,8 +110,8 @@ impl BlobPipeline {
             let results = match response.map_err(SyncError::from) {
                 Ok(Response::Blobs(results)) if results.len() == operations.len() => results,
                 Ok(_) => return Err(create_result_error()),
-                Err(SyncError::Unavailable(reason)) => {
-                    vec![BlobResult::Unavailable(reason.into()); operations.len()]
+                Err(SyncError::Unavailable(cause)) => {
+                    vec![BlobResult::Unavailable(cause.to_string().into()); operations.len()]
                 }
                 Err(error) => return Err(error),
             };
@@ -128,6 +128,7 @@ impl BlobPipeline {
                     Purpose::RedactionCheck => transfers.redaction_check.handle_result(
                         store,
                         transfers.download,
+                        operation,
                         result,
                     )?,
                     Purpose::Download => {
@@ -137,6 +138,7 @@ impl BlobPipeline {
                 }
             }
         }
+        (transfers.redaction_check).note_replacements(transfers.download);
         transfers.download.find_missing(store)
     }
 

@@ -8,11 +8,11 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Operation, RunHeader};
+use cdg_delta::{BlobId, RunHeader};
 use rustc_hash::FxHashMap;
 
 use super::{create_result_error, read_manifest_part};
-use crate::client::{ReplicaStore, SyncError};
+use crate::client::{Cause, ReplicaStore, SyncError};
 use crate::wire::blobs::count_pieces;
 use crate::wire::{BlobKind, BlobOperation, BlobReceipt, BlobRedaction, BlobResult};
 
@@ -53,6 +53,7 @@ enum Step {
 pub struct BlobUpload {
     /// Whether the cluster has had the blobs before, so that one that nobody holds is no error.
     pub is_restoring: bool,
+    pub is_paused: bool,
     blobs: FxHashMap<(BlobKind, BlobId), BlobState>,
     steps: VecDeque<Step>,
     /// These start when all of `steps` are answered.
@@ -64,13 +65,7 @@ pub struct BlobUpload {
 
 impl BlobUpload {
     pub fn add_header(&mut self, header: &RunHeader) {
-        if let Operation::Redact {
-            blobs, blob_ranges, ..
-        } = &header.operation
-        {
-            self.add_redactions(blobs.iter().copied().map(BlobRedaction::new_erasure));
-            self.add_redactions(BlobRedaction::from_ranges(blob_ranges));
-        }
+        self.add_redactions(BlobRedaction::from_header(header));
         let kind = BlobKind::from_header(header);
         for &id in header.list_blobs() {
             let is_probably_new =
@@ -132,7 +127,7 @@ impl BlobUpload {
                 };
                 mem::swap(&mut self.steps, later_steps);
             }
-            let Some(step) = self.steps.pop_front() else {
+            let Some(step) = self.steps.pop_front_if(|_| !self.is_paused) else {
                 return Ok(None);
             };
             if let Some(operation) = self.run_step(store, step)? {
@@ -194,9 +189,7 @@ impl BlobUpload {
             }
             (None, _) if self.is_restoring => return Ok(None),
             (None, _) => {
-                return Err(SyncError::Corrupt(format!(
-                    "a saved delta names blob {id}, which neither the store nor the cluster has"
-                )));
+                return Err(SyncError::Corrupt(Cause::LostBlob { blob: id }));
             }
         };
         // The cluster can accept or compare redacted content only when it has all of its ranges.
@@ -247,9 +240,10 @@ impl BlobUpload {
                 }
             }
             BlobResult::Missing { .. } if state.attempt_count == MAX_ATTEMPT_COUNT => {
-                return Err(SyncError::Unavailable(format!(
-                    "the cluster has rejected {MAX_ATTEMPT_COUNT} uploads of blob {id}"
-                )));
+                return Err(SyncError::Unavailable(Cause::RejectedBlob {
+                    blob: id,
+                    attempt_count: MAX_ATTEMPT_COUNT,
+                }));
             }
             BlobResult::Missing { stored_piece_count } => {
                 state.attempt_count += 1;

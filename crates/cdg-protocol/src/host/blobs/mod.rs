@@ -3,6 +3,7 @@
 //! each other leader. It answers when all have ended, with a result for each operation, so an
 //! unavailable shard fails only its own.
 
+mod erasures;
 mod expiry;
 mod format1;
 mod storage;
@@ -14,12 +15,14 @@ use std::sync::Arc;
 use cdg_delta::BlobId;
 use rustc_hash::FxHashMap;
 
+use self::erasures::Erasures;
+pub(super) use self::erasures::check_stored_erasures;
 use self::expiry::UnfinishedBlobs;
 use self::format1::Migration;
 use self::storage::BlobScope;
 pub use self::storage::is_blob_erasure_key;
-use super::jobs::JobClass;
-use super::shards::Completion;
+use super::completion::Completion;
+use super::jobs::{JobClass, get_request_queue};
 use super::{ConnectionId, Host, HostOutput};
 use crate::store::{ShardReader, WriteBatch};
 use crate::wire::blobs::{collect_batch, get_blob_shard_key};
@@ -39,6 +42,7 @@ enum Requester {
     },
     Migration,
     Expiry,
+    Erasure(u64),
 }
 
 struct PendingRequest {
@@ -88,6 +92,7 @@ pub(super) struct BlobService {
     tasks: BTreeMap<u64, Task>,
     last_id: u64,
     migration: Migration,
+    erasures: Erasures,
     last_scan_ms: u64,
 }
 
@@ -341,6 +346,10 @@ impl Host {
     fn run_blob_task(&mut self, shard: ShardId, id: u64) {
         let task = self.blobs.tasks.get_mut(&id).expect("the task is pending");
         let (operations, project) = (mem::take(&mut task.operations), task.project.clone());
+        let queue = match self.blobs.requests[&task.request].requester {
+            Requester::Client { connection, .. } => Some(get_request_queue(connection)),
+            _ => None,
+        };
         let class = if task.access == Access::Read {
             JobClass::Read
         } else {
@@ -359,7 +368,7 @@ impl Host {
         let run = move |reader: &mut dyn ShardReader| {
             Ok::<_, Refusal>(scope?.execute_operations(reader, operations)?)
         };
-        self.spawn_job(shard, None, class, run, move |host, outcome| {
+        self.spawn_job(shard, queue, class, run, move |host, outcome| {
             let admission = if is_upload {
                 host.check_bulk_capacity()
             } else {
@@ -382,7 +391,7 @@ impl Host {
         });
     }
 
-    fn propose_migration_batch(&mut self, shard: ShardId, batch: WriteBatch) {
+    fn propose_maintenance_batch(&mut self, shard: ShardId, batch: WriteBatch) {
         let request = self.blobs.add_request(Requester::Migration, 0);
         let id = self.blobs.add_task(Task {
             request,
@@ -427,6 +436,7 @@ impl Host {
             }
             Requester::Migration => self.handle_migration_results(&request.results),
             Requester::Expiry => {}
+            Requester::Erasure(id) => self.handle_erasure_results(id, &request.results),
         }
     }
 
@@ -437,6 +447,7 @@ impl Host {
     pub(super) fn run_blob_maintenance(&mut self) {
         self.continue_blob_migration();
         self.expire_unfinished_blobs();
+        self.retry_erasures();
     }
 
     /// Ends the tasks of a shard that this node no longer leads.

@@ -2,7 +2,7 @@
 //! doubled, garbled, leaked or linked to a wrong message.
 //!
 //! `CDG_FIRST_SEED`, `CDG_SEED_COUNT` and `CDG_THREAD_COUNT` select other seeds. A seed fixes the
-//! actions, but not the timing of watchers and kills.
+//! actions, but not the timing of watchers and kills. `CDG_KEEP_FAILURES` keeps the checkouts of failed seeds.
 
 mod editing;
 mod git_commands;
@@ -64,6 +64,7 @@ struct Workflow {
     expectations: Vec<Expectation>,
     /// Git's first write separates the checkouts, so some seeds postpone it.
     is_git_enabled: bool,
+    may_git_have_written: bool,
     log: Vec<String>,
 }
 
@@ -110,6 +111,7 @@ impl Workflow {
             upstream,
             checkouts,
             is_git_enabled: false,
+            may_git_have_written: false,
             log: Vec::new(),
         }
     }
@@ -130,11 +132,29 @@ impl Workflow {
             .clone()
             .chain(indexes.clone())
             .for_each(|index| self.check_sync(index));
+        self.log_step(0, "convergence check");
+        ledger::check_convergence(&self.checkouts);
         for index in indexes {
             self.log_step(index, "final check");
             self.ledger.check_history(&self.checkouts[index]);
         }
         ledger::check_secrets(&self.checkouts[0]);
+        self.check_main_branch();
+    }
+
+    /// Checks that all checkouts and a new clone are equal on `main`.
+    fn check_main_branch(&mut self) {
+        self.log_step(0, "all switch to main");
+        let thread = self.checkouts[0].run_json("status")["thread"].take();
+        self.upstream
+            .run_cdg(&format!("clone {} ../reader", thread.as_str().unwrap()));
+        self.checkouts.push(self.upstream.get_sibling("reader"));
+        for command in ["switch main", "sync", "sync"] {
+            self.checkouts
+                .iter()
+                .for_each(|checkout| drop(checkout.run_cdg(command)));
+        }
+        ledger::check_convergence(&self.checkouts);
     }
 
     fn log_step(&mut self, index: usize, description: impl std::fmt::Display) {
@@ -144,7 +164,11 @@ impl Workflow {
     fn check_sync(&mut self, index: usize) {
         self.network.set_state(LinkState::Connected);
         self.log_step(index, "sync");
-        self.checkouts[index].run_cdg("sync");
+        let result = self.checkouts[index].run_json("sync");
+        assert!(
+            self.may_git_have_written || result["branch"] == "main",
+            "left the branch without a git command: {result}"
+        );
         self.check_files(index);
     }
 
@@ -188,9 +212,6 @@ impl Workflow {
             self.checkouts[index].run_shell(&format!("cp -a . ../{name}"));
             self.checkouts
                 .push(self.checkouts[index].get_sibling(&name));
-            self.ledger
-                .copied_lines
-                .extend(self.expectations[index].unsynced_lines.clone());
             self.expectations.push(self.expectations[index].clone());
         }
     }
@@ -230,6 +251,13 @@ fn run_seed(endpoint: &Endpoint, seed: u64) -> Result<(), String> {
     let mut workflow = Workflow::start(endpoint, seed);
     catch_unwind(AssertUnwindSafe(|| workflow.run_steps())).map_err(|panic| {
         let reason = panic.downcast_ref::<String>().cloned().unwrap_or_default();
+        if std::env::var_os("CDG_KEEP_FAILURES").is_some() {
+            workflow.log_step(
+                0,
+                format!("kept in {}", workflow.checkouts[0].root.display()),
+            );
+            std::mem::forget(workflow.upstream.clone());
+        }
         format!("{reason}\n  {}", workflow.log.join("\n  "))
     })
 }

@@ -1,0 +1,381 @@
+//! Finds the lines of one file at which concurrent edits conflict.
+//!
+//! Edits that a three-way check has compared conflict only in the regions of its record. Any other
+//! concurrent edits conflict if they are on the same line or on adjacent lines.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cdg_delta::ConflictRecord;
+use cdg_graph::{ActorId, Clock, DeltaId, Frontier, Graph};
+use rustc_hash::FxHashMap;
+
+use super::edit_map::{EditMap, EditSpan, Effect};
+use crate::query::lines::Lines;
+use crate::query::merge_sides::{MergeSides, has_common_descendant};
+
+/// The most time between concurrent keystrokes of people who see each other's edits.
+const MAX_LIVE_INTERVAL_MS: u64 = 5000;
+/// The most deltas of one such person that the other has not received.
+const MAX_LIVE_LAG: u32 = 256;
+
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub(in crate::query) struct Overlap {
+    pub range: Range<u32>,
+    /// The causally maximal conflicting deltas.
+    pub sides: Frontier,
+}
+
+struct Region {
+    lines: Range<usize>,
+    sides: Vec<DeltaId>,
+}
+
+/// The branch and the time in milliseconds of deltas that may be live typing, or `None` for a delta
+/// that is not a splice of a single character.
+pub(super) type Keystrokes = FxHashMap<DeltaId, Option<(Arc<str>, u64)>>;
+
+pub(super) struct CheckedMerge {
+    pub id: DeltaId,
+    pub record: Arc<ConflictRecord>,
+    pub sides: MergeSides,
+}
+
+pub(super) struct OverlapFinder<'a> {
+    pub graph: &'a Graph,
+    pub lines: &'a Lines<'a>,
+    /// Otherwise `lines` is only the start of the file, and its empty last line stands for the rest.
+    pub is_complete: bool,
+    pub edits: &'a EditMap,
+    pub resolutions: &'a [DeltaId],
+    pub merges: &'a [CheckedMerge],
+    /// For an actor, each merge in which only the source has some of its deltas.
+    pub merges_by_actor: FxHashMap<ActorId, Vec<MergeSides>>,
+    pub keystrokes: &'a Keystrokes,
+    /// The deltas that `keystrokes` lacks. Unless there are none, the result is invalid.
+    pub missing_keystrokes: &'a mut Vec<DeltaId>,
+}
+
+fn reduce_edits(graph: &Graph, mut ids: Vec<DeltaId>) -> Frontier {
+    ids.sort_unstable_by(|first, second| second.cmp(first));
+    ids.dedup_by_key(|id| id.actor);
+    graph.reduce_frontier(&ids)
+}
+
+fn list_latest_ids(spans: &[EditSpan]) -> Vec<DeltaId> {
+    spans.iter().map(EditSpan::get_latest_id).collect()
+}
+
+fn join_regions(graph: &Graph, mut regions: Vec<Region>) -> Vec<Region> {
+    regions.sort_by_key(|region| region.lines.start);
+    regions.dedup_by(|next, region| {
+        let is_touching = next.lines.start <= region.lines.end;
+        if is_touching {
+            region.lines.end = region.lines.end.max(next.lines.end);
+            region.sides.append(&mut next.sides);
+        }
+        is_touching
+    });
+    for region in &mut regions {
+        region.sides = reduce_edits(graph, std::mem::take(&mut region.sides)).to_vec();
+    }
+    regions
+}
+
+fn compute_effects(graph: &Graph, spans: &[EditSpan], sides: MergeSides) -> [Effect; 2] {
+    [(sides.target, sides.source), (sides.source, sides.target)]
+        .map(|(clock, other_clock)| Effect::compute(graph, spans, clock, other_clock))
+}
+
+/// Returns the latest edits of both `effects`. A side without any is represented by its version.
+pub(super) fn list_merge_edits(
+    graph: &Graph,
+    effects: [Effect; 2],
+    versions: &[Frontier; 2],
+) -> Frontier {
+    let list_ids = |(effect, version): (Effect, &Frontier)| {
+        if effect.ids.is_empty() {
+            version.to_vec()
+        } else {
+            effect.ids
+        }
+    };
+    reduce_edits(
+        graph,
+        effects
+            .into_iter()
+            .zip(versions)
+            .flat_map(list_ids)
+            .collect(),
+    )
+}
+
+/// Returns the effects of both `sides` on a region of a three-way check. A line diff may align a change
+/// elsewhere than its splices, so `region` is widened until it has edits of both. Also returns its end.
+pub(super) fn find_nearest_effects(
+    graph: &Graph,
+    edits: &EditMap,
+    lines: &Lines<'_>,
+    region: &Range<usize>,
+    sides: MergeSides,
+) -> ([Effect; 2], usize) {
+    let mut margin = 0;
+    loop {
+        let spans = edits.list_edits(&(region.start.saturating_sub(margin)..region.end + margin));
+        let effects = compute_effects(graph, spans, sides);
+        if margin > lines.get_count() || effects.iter().all(|effect| !effect.ids.is_empty()) {
+            return (effects, region.end + margin);
+        }
+        margin = 2 * margin + 1;
+    }
+}
+
+impl OverlapFinder<'_> {
+    /// Lists the overlaps that the rest of the file cannot change. `recorded_regions` are those of the
+    /// unresolved `merges`.
+    pub fn find_overlaps(
+        &mut self,
+        recorded_regions: &[(&CheckedMerge, Range<u32>)],
+    ) -> Vec<Overlap> {
+        let (mut regions, mut undecided_line) = self.find_unchecked_regions();
+        regions.append(&mut self.find_recorded_regions(recorded_regions, &mut undecided_line));
+        let convert_region = |region: Region| Overlap {
+            range: self.lines.get_range(&region.lines),
+            sides: region.sides.into_iter().collect(),
+        };
+        join_regions(self.graph, regions)
+            .into_iter()
+            .take_while(|region| region.lines.end < undecided_line)
+            .map(convert_region)
+            .collect()
+    }
+
+    /// Also returns the first line that a region of the rest of the file may reach.
+    fn find_unchecked_regions(&mut self) -> (Vec<Region>, usize) {
+        let (mut regions, line_count) = (Vec::new(), self.lines.get_count());
+        let gap_count = if self.is_complete {
+            line_count + 1
+        } else {
+            line_count - 1
+        };
+        for line in 0..gap_count {
+            let spans = self.edits.list_edits(&(line..line));
+            if spans.len() > 1 {
+                let tips = reduce_edits(self.graph, list_latest_ids(spans));
+                if self.has_conflicting_pair(spans, &tips) {
+                    regions.push(Region {
+                        lines: line..line,
+                        sides: tips.to_vec(),
+                    });
+                }
+            }
+        }
+        let mut min_line = 0;
+        for index in 0..regions.len() {
+            let max_line = regions
+                .get(index + 1)
+                .map_or(self.lines.get_count(), |next| next.lines.start);
+            let Region { lines, sides } = &mut regions[index];
+            let clocks = sides
+                .iter()
+                .filter_map(|&side| self.graph.get_delta_clock(side));
+            let sides = &Vec::from_iter(clocks);
+            while lines.start > min_line && self.is_changed_by_some(lines.start - 1, sides) {
+                lines.start -= 1;
+            }
+            while lines.end < max_line && self.is_changed_by_some(lines.end, sides) {
+                lines.end += 1;
+            }
+            min_line = lines.end;
+        }
+        let mut regions = join_regions(self.graph, regions);
+        let undecided_line = match self.is_complete {
+            true => usize::MAX,
+            false => regions.pop().map_or(0, |region| region.lines.start),
+        };
+        regions.retain_mut(|region| {
+            let edits = reduce_edits(
+                self.graph,
+                list_latest_ids(self.edits.list_edits(&region.lines)),
+            );
+            let is_cleared = has_common_descendant(self.graph, &region.sides, &edits);
+            region.sides.extend(edits.iter());
+            !is_cleared
+        });
+        (regions, undecided_line)
+    }
+
+    /// Returns whether `line` has an edit that some of `sides` descend from, but not all.
+    fn is_changed_by_some(&self, line: usize, sides: &[Clock]) -> bool {
+        self.edits.list_line_edits(line).iter().any(|span| {
+            let (start, end) = (
+                span.get_earliest_id().sequence,
+                span.get_latest_id().sequence + 1,
+            );
+            let mut counts = sides.iter().map(|&clock| {
+                self.graph
+                    .get_included_count(clock, span.first_id.actor)
+                    .clamp(start, end)
+            });
+            let first_count = counts.next();
+            counts.any(|count| Some(count) != first_count)
+        })
+    }
+
+    /// Returns whether two of `tips`, the causally maximal edits of `spans`, conflict.
+    fn has_conflicting_pair(&mut self, spans: &[EditSpan], tips: &[DeltaId]) -> bool {
+        let graph = self.graph;
+        if tips.len() < 2 || has_common_descendant(graph, tips, self.resolutions) {
+            return false;
+        }
+        // Of tips that made equal deletions, only the first is compared with the others.
+        let mut distinct_tips = Vec::new();
+        'tips: for &tip in tips {
+            for &other in &distinct_tips {
+                if has_common_descendant(graph, &[tip, other], self.resolutions)
+                    || self.is_checked(tip, other)
+                    || self.is_checked(other, tip)
+                {
+                    continue;
+                }
+                let [target, source] = [tip, other]
+                    .map(|id| graph.get_delta_clock(id).expect("the edit was ingested"));
+                let sides = MergeSides { target, source };
+                let effects = compute_effects(graph, spans, sides);
+                let [first, second] = &effects;
+                if !first.has_insertions
+                    && !second.has_insertions
+                    && first.deletions == second.deletions
+                {
+                    continue 'tips;
+                }
+                if !self.is_redundant(tip, first, second)
+                    && !self.is_redundant(other, second, first)
+                    && !self.is_live_typing(&effects, sides)
+                {
+                    return true;
+                }
+            }
+            distinct_tips.push(tip);
+        }
+        false
+    }
+
+    /// Returns whether `effect`, which ends with `tip`, is empty or only deletes duplicates that
+    /// `other` deletes too.
+    fn is_redundant(&self, tip: DeltaId, effect: &Effect, other: &Effect) -> bool {
+        let is_shared = |range: &Range<u32>| {
+            other
+                .deletions
+                .iter()
+                .any(|other| other.start <= range.start && range.end <= other.end)
+        };
+        let has_tip = |merge: &CheckedMerge| {
+            self.graph.is_ancestor(tip, merge.id) && merge.sides.joins_deltas(self.graph, &[tip])
+        };
+        effect.ids.is_empty()
+            || (!effect.has_insertions
+                && effect.deletions.iter().all(is_shared)
+                && self.merges.iter().any(has_tip))
+    }
+
+    /// Returns whether a three-way check merged a source with `source_edit` into a target with `target_edit`.
+    fn is_checked(&mut self, source_edit: DeltaId, target_edit: DeltaId) -> bool {
+        let (graph, actor) = (self.graph, source_edit.actor);
+        let has_new_deltas = |sides: &MergeSides| {
+            graph.get_included_count(sides.source, actor)
+                > graph.get_included_count(sides.target, actor)
+        };
+        let list_merges = || {
+            self.merges
+                .iter()
+                .map(|merge| merge.sides)
+                .filter(has_new_deltas)
+                .collect()
+        };
+        self.merges_by_actor
+            .entry(actor)
+            .or_insert_with(list_merges)
+            .iter()
+            .any(|sides| {
+                graph.includes(sides.source, source_edit)
+                    && graph.includes(sides.target, target_edit)
+                    && sides.joins_deltas(graph, &[source_edit, target_edit])
+            })
+    }
+
+    /// Returns whether `effects` are nearly simultaneous keystrokes on one branch that delete no
+    /// character twice.
+    fn is_live_typing(&mut self, effects: &[Effect; 2], sides: MergeSides) -> bool {
+        let [first, second] = effects;
+        let has_small_lag = |effect: &Effect, other_clock| {
+            effect.ids.iter().all(|id| {
+                id.sequence - self.graph.get_included_count(other_clock, id.actor) < MAX_LIVE_LAG
+            })
+        };
+        let is_shared = |range: &Range<u32>| {
+            second
+                .deletions
+                .iter()
+                .any(|other| other.start < range.end && range.start < other.end)
+        };
+        if first.has_long_edit
+            || second.has_long_edit
+            || !has_small_lag(first, sides.source)
+            || !has_small_lag(second, sides.target)
+            || first.deletions.iter().any(is_shared)
+        {
+            return false;
+        }
+        let (mut branch, mut min_time_ms, mut max_time_ms) = (None, u64::MAX, 0);
+        let ids = first.ids.iter().chain(&second.ids);
+        for id in ids.clone() {
+            match self.keystrokes.get(id) {
+                Some(&Some((ref name, time_ms))) if *branch.get_or_insert(name) == name => {
+                    (min_time_ms, max_time_ms) =
+                        (min_time_ms.min(time_ms), max_time_ms.max(time_ms))
+                }
+                Some(_) => return false,
+                None => {
+                    self.missing_keystrokes.extend(ids);
+                    return false;
+                }
+            }
+        }
+        branch.is_some() && max_time_ms - min_time_ms <= MAX_LIVE_INTERVAL_MS
+    }
+
+    /// Lowers `undecided_line` to the start of each region that depends on the rest of the file.
+    fn find_recorded_regions(
+        &mut self,
+        recorded_regions: &[(&CheckedMerge, Range<u32>)],
+        undecided_line: &mut usize,
+    ) -> Vec<Region> {
+        let (graph, mut regions) = (self.graph, Vec::new());
+        for (merge, range) in recorded_regions {
+            let lines = self.lines.find_lines(range);
+            if lines.start >= *undecided_line {
+                continue;
+            }
+            let spans = self.edits.list_edits(&lines);
+            let (effects, end_line) =
+                find_nearest_effects(graph, self.edits, self.lines, &lines, merge.sides);
+            if !self.is_complete && end_line + 1 >= self.lines.get_count() {
+                *undecided_line = lines.start;
+                continue;
+            }
+            if self.is_live_typing(&effects, merge.sides) {
+                continue;
+            }
+            let sides = list_merge_edits(graph, effects, &merge.record.sides).to_vec();
+            // The deletions of duplicates precede the record, and clear nothing.
+            let mut later_edits = list_latest_ids(spans);
+            later_edits.retain(|&id| !graph.is_ancestor(id, merge.id));
+            later_edits.extend(self.resolutions);
+            if !sides.is_empty() && !has_common_descendant(graph, &sides, &later_edits) {
+                regions.push(Region { lines, sides });
+            }
+        }
+        regions
+    }
+}

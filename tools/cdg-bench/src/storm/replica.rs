@@ -1,0 +1,132 @@
+//! One replica process of the storm.
+//!
+//! It receives the storm's description, and answers three times: when its store is open; with a
+//! `Sample`, after it receives the start time and rejoins; and with its state hash and its peak
+//! memory, after it receives `null`.
+
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::client::{LibraryClient, RpcClient, Status, StormClient};
+use super::input::Description;
+use super::watch_client::WatchClient;
+use crate::digest::compute_hash;
+use crate::report::{print_json_line, to_milliseconds};
+use crate::system;
+use crate::worker::Parent;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A store, or with --watch a working directory
+    directory: PathBuf,
+    index: usize,
+    /// Drive `rpc` of this cdg program instead of the library
+    #[arg(long)]
+    rpc: Option<PathBuf>,
+    /// Run `watch` of this cdg program instead
+    #[arg(long)]
+    watch: Option<PathBuf>,
+}
+
+/// Times count from the common start time, so they include any delay in scheduling the process.
+#[derive(Serialize, Deserialize)]
+pub struct Sample {
+    /// The replica's own deltas are acknowledged.
+    pub acknowledged_ms: f64,
+    /// Every delta is in the local store, perhaps without its transcript.
+    pub downloaded_ms: f64,
+    /// Every file has been read at the final version.
+    pub read_ms: f64,
+    /// An edit to the busiest file has been saved and read back.
+    pub edited_ms: f64,
+    /// The message behind another replica's character has been read.
+    pub ready_ms: f64,
+    /// Every transcript is in the local store too, and that is fsynced.
+    pub rejoin_ms: f64,
+    pub ready_cpu_ms: Option<f64>,
+    pub cpu_ms: Option<f64>,
+    pub bytes_sent: Option<u64>,
+    pub bytes_received: Option<u64>,
+    pub peak_memory_mib: Option<f64>,
+}
+
+pub fn run_worker(arguments: &Arguments) -> Result<()> {
+    let parent = Parent::connect();
+    let expected: Description = parent.read_value()?;
+    let mut client: Box<dyn StormClient> = match (&arguments.rpc, &arguments.watch) {
+        (Some(program), _) => Box::new(RpcClient::start(program, &arguments.directory)?),
+        (_, Some(program)) => Box::new(WatchClient::open(program, &arguments.directory)?),
+        _ => Box::new(LibraryClient::open(&arguments.directory)?),
+    };
+    let pid = client.get_pid();
+    print_json_line(&())?;
+
+    let start: SystemTime = parent.read_value()?;
+    std::thread::sleep(start.duration_since(SystemTime::now()).unwrap_or_default());
+    let get_elapsed_ms = || to_milliseconds(start.elapsed().unwrap_or_default());
+    let start_cpu_s = system::get_process_cpu_seconds(pid);
+    let get_cpu_ms = || Some(1e3 * (system::get_process_cpu_seconds(pid)? - start_cpu_s?));
+    let mut acknowledged_ms = None;
+    let mut wait_until = |client: &mut dyn StormClient, is_done: &dyn Fn(&Status) -> bool| loop {
+        let status = client.get_status()?;
+        if status.unacknowledged_count == 0 {
+            acknowledged_ms.get_or_insert_with(get_elapsed_ms);
+        }
+        if is_done(&status) && acknowledged_ms.is_some() {
+            return anyhow::Ok(get_elapsed_ms());
+        }
+        client.wait_for_change()?;
+    };
+
+    client.connect()?;
+    // An edit of a ready replica follows all the storm's deltas in the log, so it cannot make up
+    // for a missing one.
+    let delta_count = expected.history.deltas + expected.unsynced.deltas;
+    let downloaded_ms = wait_until(&mut *client, &|status| status.delta_count >= delta_count)?;
+    let version = client.verify_files(&expected)?;
+    let read_ms = get_elapsed_ms();
+    client.verify_edit(
+        &format!("ready-{}", arguments.index),
+        &expected.busiest_path,
+    )?;
+    let edited_ms = get_elapsed_ms();
+    if let Some(probe) = expected.select_probe(arguments.index) {
+        let text = client.read_cause(&version, &expected.busiest_path, probe.offset)?;
+        ensure!(
+            compute_hash(&text) == probe.message_hash,
+            "offset {} of {} leads to a wrong message",
+            probe.offset,
+            expected.busiest_path
+        );
+    }
+    let (ready_ms, ready_cpu_ms) = (get_elapsed_ms(), get_cpu_ms());
+    wait_until(&mut *client, &|status| status.pending_transcript_bytes == 0)?;
+    client.flush_store()?;
+    let (rejoin_ms, cpu_ms) = (get_elapsed_ms(), get_cpu_ms());
+    let (bytes_sent, bytes_received) = client.get_traffic().unzip();
+    print_json_line(&Sample {
+        acknowledged_ms: client
+            .get_acknowledged_ms()?
+            .or(acknowledged_ms)
+            .unwrap_or(rejoin_ms),
+        downloaded_ms,
+        read_ms,
+        edited_ms,
+        ready_ms,
+        rejoin_ms,
+        ready_cpu_ms,
+        cpu_ms,
+        bytes_sent,
+        bytes_received,
+        peak_memory_mib: system::get_peak_memory_mib(pid),
+    })?;
+
+    parent.read_value::<()>()?;
+    print_json_line(&(
+        client.compute_state_hash(&version)?,
+        system::get_peak_memory_mib(pid),
+    ))
+}

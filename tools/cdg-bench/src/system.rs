@@ -1,0 +1,77 @@
+//! Resource readings from the operating system. Those from `/proc` are `None` outside Linux.
+
+use std::num::NonZero;
+
+pub fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+pub fn get_load_average() -> Option<f64> {
+    let text = std::fs::read_to_string("/proc/loadavg").ok()?;
+    text.split_whitespace().next()?.parse().ok()
+}
+
+/// Returns the peak resident set size. `getrusage` would include the parent's size before `exec`.
+pub fn get_peak_memory_mib(pid: u32) -> Option<f64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let value = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:"))?;
+    let kibibytes: f64 = value.split_whitespace().next()?.parse().ok()?;
+    Some((kibibytes / 1024.0).round())
+}
+
+/// Returns the user and system CPU time of this process.
+pub fn get_cpu_time_ms() -> f64 {
+    read_clock_ms(libc::CLOCK_PROCESS_CPUTIME_ID)
+}
+
+/// Returns the user and system CPU time of a running process, or 0 outside Linux.
+pub fn get_process_cpu_ms(_pid: u32) -> f64 {
+    #[cfg(target_os = "linux")]
+    {
+        let mut clock = 0;
+        // SAFETY: `clock` is writable for the duration of the call.
+        if unsafe { libc::clock_getcpuclockid(_pid as libc::pid_t, &mut clock) } == 0 {
+            return read_clock_ms(clock);
+        }
+    }
+    0.0
+}
+
+fn read_clock_ms(clock: libc::clockid_t) -> f64 {
+    let mut time = libc::timespec {
+        tv_sec: 0,
+        tv_nsec: 0,
+    };
+    // SAFETY: `time` is a valid, writable timespec for the duration of the call.
+    unsafe { libc::clock_gettime(clock, &mut time) };
+    time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
+}
+
+pub fn get_process_cpu_seconds(pid: u32) -> Option<f64> {
+    const TICKS_PER_SECOND: f64 = 100.0;
+    let text = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // `utime` and `stime` are the 12th and 13th fields after the parenthesized program name.
+    let fields = text.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    Some(fields.flat_map(str::parse::<f64>).sum::<f64>() / TICKS_PER_SECOND)
+}
+
+pub fn get_descriptor_count(pid: u32) -> Option<usize> {
+    Some(std::fs::read_dir(format!("/proc/{pid}/fd")).ok()?.count())
+}
+
+/// Raises the soft limit to the hard limit. On failure, opening a socket reports the limit later.
+pub fn raise_descriptor_limit() {
+    let mut limit = libc::rlimit {
+        rlim_cur: 0,
+        rlim_max: 0,
+    };
+    // SAFETY: `limit` is a valid, writable rlimit for the duration of both calls.
+    unsafe {
+        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
+            limit.rlim_cur = limit.rlim_max;
+            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
+        }
+    }
+}
