@@ -113,4 +113,5 @@ On 8c5af2f, 7 of the 2,000 seeds from 900000 failed.
 | 900025 | Doubled | A copied checkout received a file that git restored in the original, beside the same file under its new name. It repeats. |
 | 900985 | Lost | After `git stash -u && git stash pop`, a guest left the shared branch between the two halves of a move. The line is on its disk and its own branch. It repeats. |
 | 900306, 901054 | Doubled | Each passed when run alone. Not diagnosed. |
-| 901411; 901589; 901851 | Doubled; lost; not linked | Not diagnosed. |
+| 901589 | Lost | A checkout was copied between a `git clean` and its next scan. The copy stayed on the shared branch, and the owner's files were removed. Probably the copy lacked the access times. It repeats. |
+| 901411; 901851 | Doubled; not linked | Both repeat. Not diagnosed. |
