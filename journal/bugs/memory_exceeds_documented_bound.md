@@ -1,0 +1,8 @@
+# Memory grows beyond its documented bound
+- Status: open
+- Scripts: none
+- Finder: a model that read the project's documents and test records
+- Symptom: Under long load, the memory of nodes, index workers and live replicas grows beyond its documented bound.
+- Cause: Each save that is a merge adds 26 to 37 bytes outside a replica's budget. The growth of nodes and workers is not diagnosed.
+- Fix: none yet.
+- Test: none.

@@ -1,0 +1,8 @@
+# Moved text is reported as deleted
+- Status: open
+- Scripts: none
+- Finder: a model that tested the viewer in a browser
+- Symptom: A selection or comment says "deleted" after its text is moved, stashed and popped, or restored.
+- Cause: They probably follow character identities, and not origins as blame does.
+- Fix: none yet.
+- Test: none.

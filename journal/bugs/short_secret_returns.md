@@ -1,0 +1,8 @@
+# A redacted text under 8 bytes stays in a later upload (known bug 9, X18)
+- Status: open
+- Scripts: `short_secret_returns`
+- Finder: a model that tested the documented limits
+- Symptom: A redacted text under 8 bytes stays in a later upload.
+- Cause: Such a text gets no fingerprint. No fix has confirmed this.
+- Fix: none yet.
+- Test: `tests/scenarios/general/short_secret_returns.py`, an expected failure
