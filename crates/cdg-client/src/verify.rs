@@ -77,7 +77,9 @@ fn verify_caches(store: &Store) -> Result<VerifyReport, Error> {
         snapshot_count: snapshots.len(),
         damaged_snapshot_count,
     };
-    replay.save_snapshots()?;
+    if let Err(error) = replay.save_snapshots() {
+        tracing::warn!(%error, "failed to save snapshots");
+    }
     Ok(report)
 }
 

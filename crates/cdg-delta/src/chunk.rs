@@ -94,6 +94,12 @@ impl Chunk {
         Self::from_encoded(output)
     }
 
+    /// As [`Self::encode`], for a chunk that replaces stored ones. Fails unless every decoder accepts it.
+    pub fn encode_verified(runs: &[Run]) -> Result<Self, DecodeError> {
+        let chunk = Self::from_bytes(Self::encode(runs).bytes)?;
+        chunk.decode_runs().map(|_| chunk)
+    }
+
     fn from_encoded(bytes: Vec<u8>) -> Self {
         Self::parse(bytes.into_boxed_slice().into()).expect("the encoder writes valid framing")
     }
@@ -124,6 +130,13 @@ impl Chunk {
     /// Verifies the checksums, the framing and the declared sizes of a whole chunk, or of a files
     /// part alone. It decompresses nothing.
     pub fn from_bytes(bytes: Bytes) -> Result<Self, DecodeError> {
+        let chunk = Self::from_stored_bytes(bytes)?;
+        check_limit("run count", chunk.get_run_count(), MAX_CHUNK_RUN_COUNT).map(|()| chunk)
+    }
+
+    /// As [`Self::from_bytes`], for a chunk of a local store. It may exceed [`MAX_CHUNK_RUN_COUNT`],
+    /// because releases 0.2 and 0.3 joined chunks without that limit.
+    pub fn from_stored_bytes(bytes: Bytes) -> Result<Self, DecodeError> {
         check_limit("chunk size in bytes", bytes.len(), MAX_CHUNK_BYTES)?;
         let chunk = Self::parse(bytes)?;
         let files_end = chunk.files_end as usize;
@@ -137,7 +150,6 @@ impl Chunk {
                 ));
             }
         }
-        check_limit("run count", chunk.get_run_count(), MAX_CHUNK_RUN_COUNT)?;
         check_limit(
             "decompressed chunk size in bytes",
             chunk.get_decoded_bytes(),
@@ -192,6 +204,11 @@ impl Chunk {
 
     pub fn get_run_count(&self) -> usize {
         self.run_count as usize
+    }
+
+    /// Returns the run count that bounds the decompressed sizes of the per-run columns.
+    fn get_max_run_count(&self) -> usize {
+        self.get_run_count().max(MAX_CHUNK_RUN_COUNT)
     }
 
     /// Returns the decompressed size of both parts, whether or not the transcript is present.
@@ -311,10 +328,8 @@ impl Chunk {
             true => Ok(Default::default()),
             false => reader.read_compressed(max_bytes),
         };
-        let (codes, counts) = (
-            read_column(MAX_CHUNK_RUN_COUNT)?,
-            read_column(5 * MAX_CHUNK_RUN_COUNT)?,
-        );
+        let max_run_count = self.get_max_run_count();
+        let (codes, counts) = (read_column(max_run_count)?, read_column(5 * max_run_count)?);
         SeriesTable::decode(
             &headers,
             GroupDecoder::new(&codes, &counts),
@@ -371,7 +386,7 @@ impl Chunk {
         const SIZE_MISMATCH: DecodeError =
             DecodeError::Invalid("run sizes do not match the chunk's columns");
         let mut reader = Reader::new(&self.bytes[self.sizes_start as usize..]);
-        let sizes = reader.read_compressed(15 * MAX_CHUNK_RUN_COUNT)?;
+        let sizes = reader.read_compressed(15 * self.get_max_run_count())?;
         let mut read_column = || reader.read_compressed(MAX_CHUNK_BYTES).map(Vec::from);
         let (tags, operands) = (read_column()?, read_column()?);
         let text = String::from_utf8(read_column()?)

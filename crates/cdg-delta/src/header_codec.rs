@@ -19,8 +19,8 @@ use smallvec::SmallVec;
 
 use crate::binary::{Reader, write_bytes, write_optional_str, write_signed, write_varint};
 use crate::limits::{
-    MAX_CANDIDATE_COUNT, MAX_CHUNK_RUN_COUNT, MAX_PARENT_COUNT, MAX_REDACTED_RANGE_COUNT,
-    MAX_REFERENCE_COUNT, check_limit,
+    MAX_CANDIDATE_COUNT, MAX_PARENT_COUNT, MAX_REDACTED_RANGE_COUNT, MAX_REFERENCE_COUNT,
+    check_limit,
 };
 use crate::message_group::{GroupDecoder, GroupEncoder, GroupEnd};
 use crate::run::validate_delta_count;
@@ -772,7 +772,6 @@ impl SeriesTable {
         mut groups: GroupDecoder<'_>,
         run_count: usize,
     ) -> Result<Self, DecodeError> {
-        check_limit("run count", run_count, MAX_CHUNK_RUN_COUNT)?;
         let mut decoder = HeaderDecoder::default();
         let message_count = groups.get_message_count();
         let capacity = (run_count.saturating_sub(2 * message_count)).min(headers.len());

@@ -21,6 +21,11 @@ pub(crate) fn get_decoded_bytes(run: &Run) -> usize {
     size_of::<Run>() + run.body.get_byte_count() + run.header.get_delta_count() as usize
 }
 
+/// Returns whether `run` is too long to have been joined, so that no replica divides it.
+pub(crate) fn is_indivisible(run: &Run) -> bool {
+    run.header.get_delta_count() as usize > MAX_JOINED_RUN_BYTES
+}
+
 /// Returns the deltas of `run` with sequence numbers in `start..end`, if it has any.
 ///
 /// A few bytes can encode billions of deltas, and slicing takes memory for each. So a run that is
@@ -37,7 +42,7 @@ pub(crate) fn slice_run(run: &Run, start: u32, end: u32) -> Result<Option<Run>, 
     let sequences = part.start..part.end;
     Ok(Some(if part == whole {
         run.clone()
-    } else if whole.get_delta_count() > MAX_JOINED_RUN_BYTES as u64 {
+    } else if is_indivisible(run) {
         return Err(DecodeError::Invalid("a range divides a single save"));
     } else if run.body.get_byte_count() == 0 {
         // Message text from a chunk without its transcript.

@@ -6,6 +6,7 @@ mod replica;
 mod web;
 mod worktree;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
@@ -49,6 +50,15 @@ fn exit_if_output_closed(failure: &str) {
     }
 }
 
+fn report_error(error: &anyhow::Error) {
+    let message = format!("{error:#}");
+    exit_if_output_closed(&message);
+    // If stderr is on a full disk, the exit status alone reports the failure.
+    if let Err(error) = writeln!(std::io::stderr(), "error: {message}") {
+        exit_if_output_closed(&error.to_string());
+    }
+}
+
 fn main() -> ExitCode {
     // `print!` panics when its write fails.
     let report_panic = std::panic::take_hook();
@@ -69,9 +79,7 @@ fn main() -> ExitCode {
         }
     };
     result.unwrap_or_else(|error| {
-        let message = format!("{error:#}");
-        exit_if_output_closed(&message);
-        eprintln!("error: {message}");
+        report_error(&error);
         ExitCode::FAILURE
     })
 }

@@ -154,7 +154,8 @@ impl Replica {
             self.refresh()?;
             if let Some(result) = find_result(&store)? {
                 // The earlier attempt may not have reached its fsync.
-                return self.try_save(&[], Batch::default(), false).map(|_| result);
+                store.commit(Batch::default())?;
+                return Ok(result);
             }
             let mut batch = Batch::default();
             let mut transaction = self.begin_transaction(parents, get_time_ms())?;

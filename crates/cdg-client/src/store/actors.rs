@@ -101,6 +101,10 @@ impl ActorTable {
         })
     }
 
+    pub fn is_acknowledged(&self, range: &SequenceRange) -> bool {
+        range.end <= self.get_state(range.actor).acknowledged_length
+    }
+
     pub fn list_acknowledged_lengths(&self) -> Vec<(ActorId, u32)> {
         let lengths = (self.rows.iter()).map(|row| (row.actor, row.state.acknowledged_length));
         lengths.filter(|&(_, length)| length > 0).collect()

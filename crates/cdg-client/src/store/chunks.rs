@@ -122,7 +122,7 @@ impl ChunkEntry {
             }
             _ => files.read_payload(&self.files_part)?,
         };
-        Chunk::from_bytes(bytes).map_err(|error| report_corrupt_chunk(self, error))
+        Chunk::from_stored_bytes(bytes).map_err(|error| report_corrupt_chunk(self, error))
     }
 
     /// As [`Self::read_chunk`], and applies the `redactions` of the state that has this entry.

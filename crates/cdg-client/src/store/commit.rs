@@ -141,6 +141,11 @@ impl<'a> PreparedBatch<'a> {
             let appended = match result {
                 Ok(Some(appended)) => appended,
                 Ok(None) => continue,
+                Err(error) if error.may_follow_commit() => {
+                    // If no commit refers to the file, the next seal removes it.
+                    payloads.writer.mark_referenced();
+                    return Err(error);
+                }
                 Err(error) => {
                     self.payloads = Some(payloads);
                     return Err(error);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::disk::{Disk, DiskFile, OpenMode, ignore_not_found};
+use super::disk::{Disk, DiskFile, LinkState, OpenMode, ignore_not_found};
 use super::error::{IoContext, Result, StoreError};
 
 pub(super) const DATA_DIRECTORY: &str = "data";
@@ -184,7 +184,12 @@ impl DataFiles {
     }
 
     /// Durably zeroes every byte that is in a file of `extents` but in none of them.
-    pub fn erase_gaps(&self, extents: Vec<Extent>) -> Result<()> {
+    /// A file that a hard-linked copy of the store shares is replaced by one from `create_writer`.
+    pub fn erase_gaps<'a>(
+        &self,
+        extents: Vec<Extent>,
+        create_writer: impl Fn() -> DataWriter<'a>,
+    ) -> Result<()> {
         let mut ranges = BTreeMap::<_, Vec<_>>::new();
         for extent in extents {
             let range = extent.offset..extent.offset + u64::from(extent.length);
@@ -192,11 +197,51 @@ impl DataFiles {
         }
         for (id, ranges) in ranges {
             let path = self.get_path(id);
-            let file = self.disk.open(&path, OpenMode::Write);
-            ignore_not_found(file.and_then(|file| erase_file_gaps(&*file, ranges)))
-                .add_context("erase unused bytes of", &path)?;
+            let file = ignore_not_found(self.disk.open(&path, OpenMode::Write));
+            let Some(file) = file.add_context("open", &path)? else {
+                continue;
+            };
+            let gaps = list_gaps(ranges, file.get_length().add_context("stat", &path)?);
+            if gaps.is_empty() {
+                continue;
+            }
+            match file.get_link_state(&path).add_context("stat", &path)? {
+                LinkState::Exclusive => {
+                    erase_ranges(&*file, &gaps).add_context("erase unused bytes of", &path)?
+                }
+                LinkState::Shared => self.replace_file(&*file, &path, &gaps, create_writer())?,
+                // Another erasure has replaced the file.
+                LinkState::Unlinked => return Err(StoreError::ConcurrentRedaction),
+            }
         }
         self.sync_directory()
+    }
+
+    /// Makes `path` name a copy of `file` that has zeros in `gaps`.
+    fn replace_file(
+        &self,
+        file: &dyn DiskFile,
+        path: &Path,
+        gaps: &[Range<u64>],
+        mut writer: DataWriter,
+    ) -> Result<()> {
+        let length = file.get_length().add_context("stat", path)?;
+        let (mut buffer, mut offset) = (vec![0; BUFFER_BYTES], 0);
+        for gap in gaps.iter().chain([&(length..length)]) {
+            for (start, byte_count) in list_blocks(offset..gap.start) {
+                (file.read_at(&mut buffer[..byte_count], start)).add_context("read", path)?;
+                writer.write_bytes(&buffer[..byte_count])?;
+            }
+            for (_, byte_count) in list_blocks(gap.clone()) {
+                writer.write_bytes(&[0; BUFFER_BYTES][..byte_count])?;
+            }
+            offset = gap.end;
+        }
+        writer.sync()?;
+        let (id, _) = writer.file.as_ref().expect("a gap is not empty");
+        let result = ignore_not_found(self.disk.rename(&self.get_path(*id), path));
+        // The erasure for a later redaction removes the copy.
+        (result.add_context("replace", path)?).ok_or(StoreError::ConcurrentRedaction)
     }
 
     fn sync_directory(&self) -> Result<()> {
@@ -205,20 +250,30 @@ impl DataFiles {
     }
 }
 
-fn erase_file_gaps(file: &dyn DiskFile, mut ranges: Vec<Range<u64>>) -> io::Result<()> {
-    let length = file.get_length()?;
+/// Lists, in order, the non-empty ranges below `length` that are outside all `ranges`.
+fn list_gaps(mut ranges: Vec<Range<u64>>, length: u64) -> Vec<Range<u64>> {
     ranges.sort_unstable_by_key(|range| range.start);
     ranges.push(length..length);
-    let (mut offset, mut has_gap) = (0, false);
+    let (mut offset, mut gaps) = (0, Vec::new());
     for range in ranges {
-        for start in (offset..range.start).step_by(BUFFER_BYTES) {
-            let byte_count = (range.start - start).min(BUFFER_BYTES as u64);
-            file.write_at(&[0; BUFFER_BYTES][..byte_count as usize], start)?;
-            has_gap = true;
-        }
+        gaps.extend((offset < range.start).then_some(offset..range.start));
         offset = offset.max(range.end);
     }
-    if has_gap { file.sync() } else { Ok(()) }
+    gaps
+}
+
+/// Divides `range` into offsets and lengths of at most [`BUFFER_BYTES`].
+fn list_blocks(range: Range<u64>) -> impl Iterator<Item = (u64, usize)> {
+    let end = range.end;
+    (range.step_by(BUFFER_BYTES))
+        .map(move |start| (start, (end - start).min(BUFFER_BYTES as u64) as usize))
+}
+
+fn erase_ranges(file: &dyn DiskFile, ranges: &[Range<u64>]) -> io::Result<()> {
+    for (start, byte_count) in ranges.iter().cloned().flat_map(list_blocks) {
+        file.write_at(&[0; BUFFER_BYTES][..byte_count], start)?;
+    }
+    file.sync()
 }
 
 /// Writes one data file, which it creates for the first payload. Dropping it removes the file, unless

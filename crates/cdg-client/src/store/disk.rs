@@ -6,7 +6,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Seek, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,11 +20,23 @@ pub(super) enum OpenMode {
     CreateNew,
 }
 
+/// How a path relates to an open file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LinkState {
+    /// The path is the file's only name.
+    Exclusive,
+    /// The file has a further name, as after `cp -al`.
+    Shared,
+    /// The path names another file, or none.
+    Unlinked,
+}
+
 pub(super) trait Disk: Send + Sync {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn DiskFile>>;
     fn list_names(&self, directory: &Path) -> io::Result<Vec<String>>;
     /// Gives `source` a second name. Fails if `target` exists.
     fn link(&self, source: &Path, target: &Path) -> io::Result<()>;
+    fn rename(&self, source: &Path, target: &Path) -> io::Result<()>;
     /// Succeeds if `path` does not exist.
     fn remove(&self, path: &Path) -> io::Result<()>;
     fn sync_directory(&self, directory: &Path) -> io::Result<()>;
@@ -34,6 +46,7 @@ pub(super) trait Disk: Send + Sync {
 
 pub(super) trait DiskFile: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
+    fn get_link_state(&self, path: &Path) -> io::Result<LinkState>;
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// As [`Self::write_at`], for bytes that are not read soon.
@@ -77,6 +90,10 @@ impl Disk for SystemDisk {
         fs::hard_link(source, target)
     }
 
+    fn rename(&self, source: &Path, target: &Path) -> io::Result<()> {
+        fs::rename(source, target)
+    }
+
     fn remove(&self, path: &Path) -> io::Result<()> {
         ignore_not_found(fs::remove_file(path)).map(drop)
     }
@@ -97,6 +114,17 @@ impl Disk for SystemDisk {
 impl DiskFile for File {
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
+    }
+
+    fn get_link_state(&self, path: &Path) -> io::Result<LinkState> {
+        let open = self.metadata()?;
+        let named = ignore_not_found(path.metadata())?
+            .filter(|named| (named.dev(), named.ino()) == (open.dev(), open.ino()));
+        Ok(match named {
+            Some(named) if named.nlink() > 1 => LinkState::Shared,
+            Some(_) => LinkState::Exclusive,
+            None => LinkState::Unlinked,
+        })
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
@@ -156,9 +184,15 @@ pub(super) fn is_read_only_error(error: &io::Error) -> bool {
 
 /// Returns whether `path` still names the open `file`.
 pub(super) fn is_linked_at(file: &File, path: &Path) -> bool {
-    use std::os::unix::fs::MetadataExt;
+    (file.get_link_state(path)).is_ok_and(|state| state != LinkState::Unlinked)
+}
 
-    matches!((file.metadata(), path.metadata()), (Ok(open), Ok(named)) if open.ino() == named.ino())
+/// Removes the cache file at `path` if a write to it would also change a hard-linked copy.
+pub(super) fn remove_if_shared(path: &Path) -> io::Result<()> {
+    match ignore_not_found(path.metadata())? {
+        Some(metadata) if metadata.nlink() > 1 => SystemDisk.remove(path),
+        _ => Ok(()),
+    }
 }
 
 /// Creates the absolute `directory` and its missing ancestors, and syncs each new directory entry.

@@ -62,18 +62,21 @@ impl Store {
     fn erase_unused_bytes(&self) -> Result<()> {
         let (log, files) = (&self.shared.log, &self.shared.files);
         self.remove_unused_files()?;
-        let extents = log.retry_read(|| {
+        log.retry_read(|| {
             let state = self.lock_state()?;
             let mut extents: Vec<_> = state.list_direct_extents().collect();
             let tables = state.items.tables.clone();
+            let redaction_count = state.redactions.get_count();
             drop(state);
             for table in tables {
                 extents.extend(table.list_extents(files)?);
             }
-            Ok(extents)
+            log.flush_all_commits()?;
+            let count_redactions = || Ok(log.lock_state()?.redactions.get_count());
+            files.erase_gaps(extents, || {
+                files.create_writer(redaction_count, count_redactions)
+            })
         })?;
-        log.flush_all_commits()?;
-        files.erase_gaps(extents)?;
         let directory = self.get_directory();
         (self.shared.disk.sync_directory(directory)).add_context("sync", directory)
     }

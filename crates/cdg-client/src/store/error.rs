@@ -10,6 +10,8 @@ use rusqlite::ErrorCode;
 
 pub(super) type Result<T, E = StoreError> = std::result::Result<T, E>;
 
+pub(super) const APPEND_OPERATION: &str = "append to";
+
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("there is no store in {0}")]
@@ -42,6 +44,8 @@ pub enum StoreError {
     Outdated,
     #[error("a write error lost commits that this process had read; reopen the store")]
     Poisoned,
+    #[error("the store in {0} was deleted, moved or replaced while it was open; reopen it")]
+    Unlinked(PathBuf),
     #[error("the store is read-only")]
     ReadOnly,
     #[error("a redaction arrived during the write")]
@@ -72,10 +76,18 @@ impl StoreError {
             Self::Corrupt { .. } => ErrorKind::Corrupt,
             Self::UnsupportedFormat(_)
             | Self::Poisoned
+            | Self::Unlinked(_)
             | Self::ReadOnly
             | Self::Database(_)
             | Self::Io { .. } => ErrorKind::Storage,
         }
+    }
+
+    /// Returns whether the commit that failed with this error may be in the log nevertheless.
+    pub(super) fn may_follow_commit(&self) -> bool {
+        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { operation: APPEND_OPERATION, cause, .. }
+            if !matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge))
     }
 
     pub(super) fn new_corrupt(object: impl ToString, reason: impl ToString) -> Self {

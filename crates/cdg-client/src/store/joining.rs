@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
-use cdg_delta::limits::TARGET_CHUNK_BYTES;
+use cdg_delta::limits::{MAX_CHUNK_RUN_COUNT, TARGET_CHUNK_BYTES};
 use cdg_delta::{Chunk, DecodeError, Run, join_runs};
 use rustc_hash::FxHashMap;
 
 use super::chunks::{ChunkEntry, ChunkRanges};
-use super::ranges::SequenceRange;
+use super::data_files::DataFiles;
+use super::error::Result;
+use super::ranges::{SequenceRange, count_deltas};
 
 /// Adjacent chunks that become one.
 struct Group {
@@ -29,13 +31,40 @@ impl Group {
     }
 }
 
-/// Divides the indexes of `entries` into the groups to join, by their decoded sizes.
-pub(super) fn group_chunks<'a>(
-    entries: impl Iterator<Item = &'a ChunkEntry>,
+/// Divides the indexes of `entries` into the groups to join. Each fits the limits of one chunk.
+pub(super) fn group_chunks(
+    files: &DataFiles,
+    entries: &[&ChunkEntry],
+    is_fragment: impl Fn(&ChunkEntry) -> bool,
+) -> Result<Vec<Range<usize>>> {
+    let mut groups = Vec::new();
+    for mut indexes in group_by_size(entries, is_fragment) {
+        let ranges = entries[indexes.clone()]
+            .iter()
+            .flat_map(|entry| &entry.ranges);
+        // Each run has a delta, so most groups need no read.
+        if indexes.len() > 1 && count_deltas(ranges.copied()) > MAX_CHUNK_RUN_COUNT as u64 {
+            let mut total_run_count = 0;
+            for index in indexes.clone() {
+                let run_count = entries[index].read_chunk(files, false)?.get_run_count();
+                total_run_count += run_count;
+                if total_run_count > MAX_CHUNK_RUN_COUNT && index > indexes.start {
+                    groups.push(indexes.start..index);
+                    (indexes.start, total_run_count) = (index, run_count);
+                }
+            }
+        }
+        groups.push(indexes);
+    }
+    Ok(groups)
+}
+
+fn group_by_size(
+    entries: &[&ChunkEntry],
     is_fragment: impl Fn(&ChunkEntry) -> bool,
 ) -> Vec<Range<usize>> {
     let mut groups: Vec<Group> = Vec::new();
-    for (index, entry) in entries.enumerate() {
+    for (index, entry) in entries.iter().enumerate() {
         let mut group = Group {
             indexes: index..index + 1,
             weighted_bytes: entry.weighted_bytes as usize,
@@ -78,6 +107,6 @@ pub(super) fn join_chunks(chunks: &[Chunk]) -> Result<ChunkEntry, DecodeError> {
     ranges.sort_unstable();
     ranges.dedup_by(|next, range| range.try_extend(*next));
     ranges.shrink_to_fit();
-    let chunk = Chunk::encode(&runs);
+    let chunk = Chunk::encode_verified(&runs)?;
     Ok(ChunkEntry::new(&chunk, ranges, Box::default()))
 }

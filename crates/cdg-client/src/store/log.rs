@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
-use super::disk::Disk;
+use super::disk::{Disk, LinkState};
 use super::error::{IoContext, Result, StoreError};
 use super::log_file::{LogFile, create_log_file, find_last_generation, remove_old_log_files};
 use super::state::{Edit, State};
@@ -58,7 +58,7 @@ impl Log {
                 .ok()
                 .filter(|file| file.lock_shared().is_ok()),
             file: Mutex::new(LogFile::open_last(&*disk, directory)?),
-            watermark: Watermark::open(&*disk, directory),
+            watermark: Watermark::open(disk.clone(), directory),
             disk,
             directory: directory.to_owned(),
             seal_interval_bytes,
@@ -130,6 +130,39 @@ impl Log {
     /// returns `None`. `build` runs again whenever another process commits first.
     pub fn commit(
         &self,
+        build: impl FnMut(&State, u64) -> Result<Option<Vec<Edit>>>,
+    ) -> Result<Option<Appended>> {
+        self.ensure_exclusive_file()?;
+        self.append_commit(build)
+    }
+
+    /// Ensures that the next commit reaches the store in `directory`, and no hard-linked copy of it.
+    fn ensure_exclusive_file(&self) -> Result<()> {
+        let read_link_state = || -> Result<_> {
+            let file = self.lock_file()?;
+            Ok((file.generation, file.get_link_state()?))
+        };
+        let (generation, link_state) = read_link_state()?;
+        if link_state == LinkState::Exclusive || self.is_read_only() {
+            return Ok(());
+        }
+        // A seal removes the name of the old generation, and gives the new one a temporary second name.
+        if link_state == LinkState::Shared {
+            self.start_next_generation()?;
+        }
+        if read_link_state()? != (generation, link_state) {
+            return Ok(());
+        }
+        if link_state == LinkState::Unlinked {
+            return Err(StoreError::Unlinked(self.directory.clone()));
+        }
+        // A fence alone changes no state, and each copy then creates its own next generation.
+        self.append_commit(|_, current| Ok((current == generation).then(|| vec![Edit::Fence])))?;
+        self.start_next_generation()
+    }
+
+    fn append_commit(
+        &self,
         mut build: impl FnMut(&State, u64) -> Result<Option<Vec<Edit>>>,
     ) -> Result<Option<Appended>> {
         loop {
@@ -139,7 +172,7 @@ impl Log {
             };
             let collision_count = file.collision_count;
             let interval_count = file.count_seal_intervals(self.seal_interval_bytes);
-            if edits.is_empty() || file.try_append_commit(edits)? {
+            if edits.is_empty() || file.try_append_commit(edits, || self.watermark.read_number())? {
                 (self.required_number).fetch_max(file.get_last_number(), Ordering::SeqCst);
                 let is_seal_due =
                     file.count_seal_intervals(self.seal_interval_bytes) > interval_count;
@@ -208,6 +241,18 @@ impl Log {
     /// Makes the commits of this handle durable, and so all earlier ones.
     pub fn flush(&self) -> Result<()> {
         self.flush_to(self.required_number.load(Ordering::SeqCst))
+    }
+
+    /// Makes the unacknowledged deltas of all processes durable.
+    pub fn flush_saves(&self) -> Result<()> {
+        let file = self.lock_file()?;
+        let number = if file.is_read_only {
+            0
+        } else {
+            file.last_save_number
+        };
+        drop(file);
+        self.flush_to(number)
     }
 
     pub fn flush_all_commits(&self) -> Result<()> {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 
-use super::disk::{Disk, DiskFile, OpenMode, ignore_not_found, is_read_only_error};
-use super::error::{IoContext, Result, StoreError};
+use super::disk::{Disk, DiskFile, LinkState, OpenMode, ignore_not_found, is_read_only_error};
+use super::error::{APPEND_OPERATION, IoContext, Result, StoreError};
 use super::record::{CommitId, FILE_HEADER_BYTES, Record, Salt};
 use super::state::{Edit, State, decode_edits, encode_edits};
 
@@ -31,6 +31,8 @@ pub(super) struct LogFile {
     pub unverified_number: u64,
     /// The number of the last commit that stored deltas or transcripts.
     pub last_chunk_number: u64,
+    /// The number of the last commit that stored unacknowledged deltas.
+    pub last_save_number: u64,
     /// The number of records in a row that landed after another handle's.
     pub collision_count: u32,
     salt: Salt,
@@ -144,6 +146,7 @@ impl LogFile {
             state: State::default(),
             unverified_number: 0,
             last_chunk_number: 0,
+            last_save_number: 0,
             collision_count: 0,
             salt: Salt::decode_file_header(header)?,
             base_number: 0,
@@ -167,6 +170,10 @@ impl LogFile {
 
     pub fn get_last_number(&self) -> u64 {
         self.base_number + self.commits.len() as u64 - 1
+    }
+
+    pub fn get_link_state(&self) -> Result<LinkState> {
+        (self.file.get_link_state(&self.path)).add_context("stat", &self.path)
     }
 
     /// Returns how often the commits after the base have filled `min_interval_bytes`. A large base
@@ -234,18 +241,40 @@ impl LogFile {
         end_offset: u64,
     ) -> Result<()> {
         self.last_commit_end_offset = end_offset;
+        let mut new_entries = Vec::new();
         for edit in edits {
+            if let Edit::AddChunk(entry) = &edit {
+                new_entries.push(entry.clone());
+            }
             if matches!(edit, Edit::AddChunk(_) | Edit::ReplaceChunks(_)) {
                 self.last_chunk_number = commit.0.number;
             }
             self.state.apply_edit(edit)?;
+        }
+        let mut new_ranges = new_entries.iter().flat_map(|entry| &entry.ranges);
+        if !new_ranges.all(|range| self.state.actors.is_acknowledged(range)) {
+            self.last_save_number = commit.0.number;
         }
         self.commits.push(commit);
         Ok(())
     }
 
     /// Appends and applies a commit. Returns false if another handle has appended since the last read.
-    pub fn try_append_commit(&mut self, edits: Vec<Edit>) -> Result<bool> {
+    ///
+    /// The record includes any copies that its flush needs, so a full disk refuses the commit and
+    /// not that flush.
+    pub fn try_append_commit(
+        &mut self,
+        edits: Vec<Edit>,
+        read_durable_number: impl FnOnce() -> u64,
+    ) -> Result<bool> {
+        if self.unverified_number > 0 {
+            let durable_number = read_durable_number().min(self.get_last_number());
+            if self.unverified_number > durable_number {
+                return self.try_append_on_new_page(durable_number, Some(edits));
+            }
+            self.unverified_number = 0;
+        }
         self.try_append_record(self.get_last_number(), 0, Some(edits))
     }
 
@@ -253,14 +282,22 @@ impl LogFile {
     /// the old pages as clean, so no later fsync would write them. Returns false as
     /// [`Self::try_append_commit`] does.
     pub fn try_append_copies(&mut self, durable_number: u64) -> Result<bool> {
-        let durable_number = durable_number.max(self.base_number);
-        if durable_number == self.get_last_number() {
+        if durable_number.max(self.base_number) == self.get_last_number() {
             return Ok(true);
         }
-        let padding_bytes = self.length.next_multiple_of(PAGE_BYTES) - self.length;
         // With a commit at its end, the watermark can vouch for the record.
         let edits = (!self.state.is_fenced).then(|| vec![Edit::Barrier]);
-        let is_appended = self.try_append_record(durable_number, padding_bytes, edits)?;
+        self.try_append_on_new_page(durable_number, edits)
+    }
+
+    fn try_append_on_new_page(
+        &mut self,
+        durable_number: u64,
+        edits: Option<Vec<Edit>>,
+    ) -> Result<bool> {
+        let previous_number = durable_number.max(self.base_number);
+        let padding_bytes = self.length.next_multiple_of(PAGE_BYTES) - self.length;
+        let is_appended = self.try_append_record(previous_number, padding_bytes, edits)?;
         if is_appended {
             self.unverified_number = 0;
         }
@@ -284,7 +321,7 @@ impl LogFile {
         if self.file.get_length().add_context("stat", &self.path)? != self.length {
             return Ok(false);
         }
-        let end_offset = (self.file.append(&bytes)).add_context("append to", &self.path)?;
+        let end_offset = (self.file.append(&bytes)).add_context(APPEND_OPERATION, &self.path)?;
         if end_offset != self.length + bytes.len() as u64 {
             self.collision_count += 1;
             return Ok(false);

@@ -27,6 +27,8 @@ mod duplicates;
 mod erased_digests;
 mod erasure;
 mod error;
+#[cfg(test)]
+mod failed_appends;
 mod format1;
 mod items;
 mod joining;

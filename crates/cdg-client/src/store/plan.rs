@@ -228,11 +228,11 @@ impl ChunkPlan {
     fn join_fragments(&mut self, store: &Store) -> Result<()> {
         let is_fragment = |entry: &ChunkEntry| entry.weighted_bytes < MAX_FRAGMENT_BYTES;
         let entries = std::mem::take(&mut self.new_entries);
-        for indexes in group_chunks(entries.iter(), is_fragment) {
+        let files = &store.shared.files;
+        for indexes in group_chunks(files, &Vec::from_iter(&entries), is_fragment)? {
             self.new_entries.push(match &entries[indexes] {
                 [entry] => entry.clone(),
                 group => {
-                    let files = &store.shared.files;
                     let chunks = group.iter().map(|entry| entry.read_chunk(files, true));
                     join_chunks(&chunks.collect::<Result<Vec<_>>>()?)
                         .map_err(StoreError::InvalidChunk)?

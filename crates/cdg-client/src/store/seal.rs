@@ -12,7 +12,7 @@ use cdg_delta::BlobId;
 use super::Store;
 use super::chunks::{ChunkEntry, report_corrupt_chunk};
 use super::data_files::{DataFileId, DataWriter, Extent, Payload};
-use super::error::Result;
+use super::error::{Result, StoreError};
 use super::items::{Item, ItemTable, TableBuilder, visit_items};
 use super::joining::{group_chunks, join_chunks};
 use super::redactions::Redactions;
@@ -71,7 +71,7 @@ impl Store {
         let replacements = self.rewrite_chunks(input, chunk_writer)?;
         let item_edit = self.rewrite_items(input, table_writer, blob_writer)?;
         writers.iter_mut().try_for_each(DataWriter::sync)?;
-        let appended = log.commit(|state, generation| {
+        let result = log.commit(|state, generation| {
             if (generation, state.redactions.get_count()) != (input.generation, redaction_count) {
                 return Ok(None);
             }
@@ -84,11 +84,11 @@ impl Store {
             edits.extend(item_edit.clone());
             edits.extend([Edit::MarkRewritten, Edit::Fence]);
             Ok(Some(edits))
-        })?;
-        if appended.is_some() {
+        });
+        if (result.as_ref()).map_or_else(StoreError::may_follow_commit, Option::is_some) {
             writers.into_iter().for_each(DataWriter::mark_referenced);
         }
-        Ok(appended.is_some())
+        Ok(result?.is_some())
     }
 
     fn rewrite_chunks(
@@ -108,7 +108,8 @@ impl Store {
             entry.read_redacted_chunk(&self.shared.files, &input.redactions, true)
         };
         let mut replacements = Vec::new();
-        for indexes in group_chunks(input.chunks.iter().map(Arc::as_ref), is_fragment) {
+        let entries = Vec::from_iter(input.chunks.iter().map(Arc::as_ref));
+        for indexes in group_chunks(&self.shared.files, &entries, is_fragment)? {
             let mut entry = match &input.chunks[indexes.clone()] {
                 [entry] if is_redacted(entry) => entry.replace_chunk(&read_chunk(entry)?),
                 [entry] if entry.has_inline_payload() => ChunkEntry::clone(entry),

@@ -28,7 +28,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::Store;
-use super::disk::{Disk, DiskFile, SystemDisk, ignore_not_found, is_linked_at};
+use super::disk::{Disk, DiskFile, SystemDisk, ignore_not_found, is_linked_at, remove_if_shared};
 use super::error::{IoContext, Result};
 
 const MAGIC: [u8; 8] = *b"cdgs\x02\0\0\0";
@@ -236,6 +236,7 @@ impl Store {
     /// Opens and locks the file at `path`, unless another process is writing it or the store holds more
     /// than `redaction_count` redactions. The erasure for any later redaction removes the file.
     fn lock_snapshot_file(&self, path: &Path, redaction_count: usize) -> Result<Option<File>> {
+        remove_if_shared(path).add_context("remove", path)?;
         let mut options = File::options();
         let file = options.write(true).create(true).truncate(false).open(path);
         let file = file.add_context("open", path)?;

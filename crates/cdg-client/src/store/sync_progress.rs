@@ -1,7 +1,10 @@
 //! The store as the durable state of the sync state machine.
 //!
-//! Nothing here is fsynced. A power loss can only drop the latest commits as a whole, cursor
+//! Progress is not fsynced. A power loss can only drop the latest commits as a whole, cursor
 //! included, and the next sync then repeats them.
+//!
+//! A save is fsynced before it is uploaded. Otherwise the host could return its deltas after a power
+//! loss, without the request ID or the metadata that keeps the writer from saving them again.
 
 use bytes::Bytes;
 use cdg_core::ErrorKind;
@@ -12,6 +15,7 @@ use cdg_protocol::{ClusterId, DeltaRange, RunSummary, UploaderRecord};
 
 use super::chunks::report_corrupt_chunk;
 use super::commit::PreparedBatch;
+use super::disk::remove_if_shared;
 use super::outline::ChunkOutline;
 use super::{Batch, LeaseKind, Store, StoreError, Upload};
 
@@ -117,6 +121,9 @@ impl ReplicaStore for Store {
         max_bytes: usize,
     ) -> Result<Vec<Payload>> {
         let chunks = self.read_unsent_chunks(get_sent_length, max_bytes)?;
+        if !chunks.is_empty() {
+            self.shared.log.flush_saves()?;
+        }
         Ok(chunks.into_iter().map(Payload::Chunk).collect())
     }
 
@@ -124,7 +131,11 @@ impl ReplicaStore for Store {
         &mut self,
         get_sent_length: &dyn Fn(ActorId) -> u32,
     ) -> Result<Vec<Run>> {
-        Ok(self.read_unsent_redactions(get_sent_length)?)
+        let runs = self.read_unsent_redactions(get_sent_length)?;
+        if !runs.is_empty() {
+            self.shared.log.flush_saves()?;
+        }
+        Ok(runs)
     }
 
     fn read_payload(&mut self, id: DeltaId) -> Result<Option<Payload>> {
@@ -214,7 +225,9 @@ impl ReplicaStore for Store {
 
     fn replace_partial_download(&mut self, bytes: Option<&[u8]>) {
         let path = self.get_directory().join(PARTIAL_DOWNLOAD_FILE);
-        if bytes.is_none_or(|bytes| std::fs::write(&path, bytes).is_err()) {
+        let write_file =
+            |bytes| remove_if_shared(&path).and_then(|()| std::fs::write(&path, bytes));
+        if bytes.is_none_or(|bytes| write_file(bytes).is_err()) {
             std::fs::remove_file(path).ok();
         }
     }

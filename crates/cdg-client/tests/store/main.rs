@@ -3,10 +3,13 @@
 mod commits;
 mod damage;
 mod erasure;
+mod links;
 mod migration;
+mod run_limit;
 mod sharing;
 mod snapshots;
 mod transcripts;
+mod upload_durability;
 
 use std::collections::HashMap;
 use std::fs;

@@ -1,17 +1,22 @@
 //! One large download for all the processes that share a store.
 //!
 //! A session needs the store's lease only while more items are on their way, so live edits and small
-//! syncs never touch it. Without the lease it pauses, and follows the store's progress.
+//! syncs never touch it. Without the lease it pauses, and follows the store's progress. A holder whose
+//! transfer has stalled lets the lease expire, because another process may reach another node.
 
 use super::ReplicaStore;
+use super::socket::Transport;
 
 const RENEWAL_INTERVAL_MS: u64 = 250;
 const POLL_INTERVAL_MS: u64 = 20;
+const STALL_TIMEOUT_MS: u64 = 3000;
 
 #[derive(Default)]
 pub struct LeaseState {
     /// Whether the last attempt got the lease, and the time of the next attempt.
     attempt: Option<(bool, u64)>,
+    /// The time at which the session last became the holder.
+    acquired_ms: u64,
     /// Whether another process may have stored what the session has not received.
     pub is_store_ahead: bool,
 }
@@ -24,11 +29,13 @@ impl LeaseState {
     /// Acquires, renews or releases the lease, and returns whether the session may download.
     pub fn update(
         &mut self,
-        now_ms: u64,
+        transport: &Transport,
         store: &mut dyn ReplicaStore,
         is_downloading: bool,
         has_uncommitted: bool,
     ) -> bool {
+        let now_ms = transport.now_ms;
+        let is_stalled = now_ms >= self.acquired_ms.max(transport.progress_ms) + STALL_TIMEOUT_MS;
         match self.attempt {
             None if !is_downloading => {}
             Some((true, _)) if !is_downloading && !has_uncommitted => {
@@ -36,6 +43,9 @@ impl LeaseState {
                 self.attempt = None;
             }
             Some((_, next_ms)) if now_ms < next_ms => {}
+            Some((true, _)) if is_stalled => {
+                self.attempt = Some((true, now_ms + RENEWAL_INTERVAL_MS));
+            }
             previous => {
                 let is_held = store.acquire_download_lease();
                 let interval_ms = if is_held {
@@ -43,7 +53,9 @@ impl LeaseState {
                 } else {
                     POLL_INTERVAL_MS
                 };
-                self.is_store_ahead |= !matches!(previous, Some((true, _)));
+                if !matches!(previous, Some((true, _))) {
+                    (self.is_store_ahead, self.acquired_ms) = (true, now_ms);
+                }
                 self.attempt = Some((is_held, now_ms + interval_ms));
             }
         }

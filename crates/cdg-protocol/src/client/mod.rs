@@ -464,9 +464,11 @@ impl SyncClient {
             return Ok(());
         };
         if is_active {
-            session
-                .redaction_check
-                .start_if_due(self.transport.now_ms, store)?;
+            session.redaction_check.start_if_due(
+                self.transport.now_ms,
+                self.requests.get_last_id(),
+                store,
+            )?;
             if session.relocation_deadline_ms.is_none() {
                 session.send_uploads(self.transport.now_ms, store)?;
             }

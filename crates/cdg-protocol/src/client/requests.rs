@@ -53,6 +53,8 @@ pub struct SessionProgress<'a> {
     pub uploader: &'a Uploader,
     pub transcripts: &'a TranscriptFetcher,
     pub is_reconciled: bool,
+    /// The store has applied the project's blob redactions from before the requests up to this one.
+    pub checked_request_id: u64,
 }
 
 struct SyncRequest {
@@ -117,6 +119,10 @@ pub struct SyncRequests {
 impl SyncRequests {
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty()
+    }
+
+    pub fn get_last_id(&self) -> u64 {
+        self.last_id
     }
 
     pub fn get_round_count(&self) -> u64 {
@@ -281,8 +287,10 @@ impl SyncRequests {
             let barrier_offset = request.barrier_offset.unwrap_or(u64::MAX);
             let is_uploaded =
                 unacknowledged.is_empty() || (uploader.is_read_only() && uploader.is_idle());
-            let is_ready =
-                is_uploaded && barrier_offset <= stored.downloaded.offset && session.is_reconciled;
+            let is_ready = is_uploaded
+                && barrier_offset <= stored.downloaded.offset
+                && session.is_reconciled
+                && request.id <= session.checked_request_id;
             if is_ready {
                 request.ready_ms.get_or_insert(now_ms);
             }

@@ -102,14 +102,13 @@ impl Session {
     }
 
     /// Returns whether the cluster has the blobs and the text that it had lost and this store holds,
-    /// and the store knows who restored them, and the project's erased blobs.
+    /// and the store knows who restored them.
     pub fn is_reconciled(&self) -> bool {
         let stored = &self.inbox.stored;
         (stored.blob_loss_count == stored.blob_recovery_count || self.inbox.blobs.is_finished())
             && self.new_timeline.is_none()
             && !self.uploader.has_fills()
             && !self.inbox.has_uploaders()
-            && !self.redaction_check.is_running()
     }
 
     pub fn has_pending_transcripts(&self) -> bool {
@@ -126,10 +125,10 @@ impl Session {
         is_files_first: bool,
     ) -> Result<(), SyncError> {
         let (now_ms, was_paused) = (transport.now_ms, self.delivery == Delivery::Paused);
-        let is_downloading = self.inbox.expects_items() || self.is_fetching();
+        let is_downloading = self.is_open && (self.inbox.expects_items() || self.is_fetching());
         let may_download =
             self.lease
-                .update(now_ms, store, is_downloading, self.inbox.has_downloads());
+                .update(transport, store, is_downloading, self.inbox.has_downloads());
         let has_skipped = self.is_open
             && std::mem::take(&mut self.lease.is_store_ahead)
             && self.inbox.merge_stored_state(store)?;
@@ -477,6 +476,7 @@ impl Session {
             uploader: &self.uploader,
             transcripts: &self.transcripts,
             is_reconciled: self.is_reconciled(),
+            checked_request_id: self.redaction_check.get_checked_request_id(),
         }
     }
 

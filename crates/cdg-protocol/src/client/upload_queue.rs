@@ -8,13 +8,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cdg_delta::limits::MAX_CHUNK_RUN_COUNT;
 use cdg_delta::{BlobId, Chunk, DecodeError, Run, join_runs};
 use cdg_graph::ActorId;
 use rustc_hash::FxHashMap;
 
 use super::blobs::BlobUpload;
 use super::{Payload, ReplicaStore, StoreError};
-use crate::slicing::{RunCollector, get_decoded_bytes, partition_runs};
+use crate::slicing::{RunCollector, get_decoded_bytes, is_indivisible, partition_runs};
 use crate::wire::{BlobKind, ClientFrame, RunDigest, Upload, Uploaders, is_live_size, list_blobs};
 use crate::{DeltaRange, DeltaRanges, RunSummary, UploaderRecord};
 
@@ -105,6 +106,23 @@ fn get_length(lengths: &FxHashMap<ActorId, u32>, actor: ActorId) -> u32 {
     lengths.get(&actor).copied().unwrap_or(0)
 }
 
+/// Returns the deltas of `runs` from `get_start` of their actor on. A download acknowledges a run only
+/// up to its first redacted delta, so an indivisible one is sent whole.
+fn select_unsent_runs(
+    runs: Vec<Run>,
+    get_start: impl Fn(ActorId) -> u32,
+) -> Result<Vec<Run>, DecodeError> {
+    let run_starts: FxHashMap<_, _> = (runs.iter())
+        .filter(|run| is_indivisible(run))
+        .map(|run| DeltaRange::from(&run.header))
+        .filter(|range| (range.start..range.end).contains(&get_start(range.actor)))
+        .map(|range| (range.actor, range.start))
+        .collect();
+    let get_run_start =
+        |actor| (run_starts.get(&actor).copied()).unwrap_or_else(|| get_start(actor));
+    Ok(partition_runs(runs, get_run_start)?.1)
+}
+
 impl UploadQueue {
     /// Queues the next unsent saves and adds their blobs to `blobs`. Returns false if there are none.
     pub fn read_saves(
@@ -164,7 +182,7 @@ impl UploadQueue {
                 self.queue_upload(store, blobs, Upload::Chunk(chunk.clone()), summary)?;
                 continue;
             }
-            let (_, runs) = partition_runs(payload.into_runs()?, get_start)?;
+            let runs = select_unsent_runs(payload.into_runs()?, get_start)?;
             runs.iter()
                 .for_each(|run| self.mark_sent((&run.header).into()));
             loose_runs.extend(runs);
@@ -188,7 +206,7 @@ impl UploadQueue {
         if !chunk.has_transcript() {
             return RunSummary::from_chunk(chunk).map(Some);
         }
-        if chunk.get_decoded_bytes() < min_bytes {
+        if chunk.get_decoded_bytes() < min_bytes || chunk.get_run_count() > MAX_CHUNK_RUN_COUNT {
             return Ok(None);
         }
         let headers = chunk.decode_structure()?;

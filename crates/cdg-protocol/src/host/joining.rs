@@ -128,7 +128,7 @@ fn join_entries(
         let runs = join_runs(runs);
         let summary = RunSummary::from_runs(&runs)?;
         let (chunk, ranges) = (
-            StoredChunk::with_summary(&Chunk::encode(&runs), &summary),
+            StoredChunk::with_summary(&Chunk::encode_verified(&runs)?, &summary),
             summary.ranges,
         );
         let records = entries

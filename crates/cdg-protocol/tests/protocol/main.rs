@@ -8,6 +8,7 @@ mod flow_control;
 mod harness;
 mod joining;
 mod migration;
+mod overlapping_syncs;
 mod pieces;
 mod random;
 mod restore;

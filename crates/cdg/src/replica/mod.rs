@@ -27,6 +27,8 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         .with_env_filter(filter)
         .with_writer(std::io::stderr)
         .with_ansi(false)
+        // Reporting a failed write to stderr would panic.
+        .log_internal_errors(false)
         .init();
     match command {
         Command::Rpc(arguments) => rpc::run_command(arguments),

@@ -84,7 +84,7 @@ fn killing_processes_that_share_a_store_loses_nothing_saved() {
 }
 
 #[cfg(target_os = "linux")]
-fn limit_file_size(replica: &RpcProcess, byte_count: u64) {
+pub fn limit_file_size(replica: &RpcProcess, byte_count: u64) {
     let (pid, limits) = (
         replica.get_pid().cast_signed(),
         (byte_count, rlimit::INFINITY),

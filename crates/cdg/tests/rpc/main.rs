@@ -8,6 +8,9 @@ mod files_first;
 mod formats;
 mod framing;
 #[cfg(target_os = "linux")]
+mod full_disk;
+mod large_saves;
+#[cfg(target_os = "linux")]
 mod memory;
 mod methods;
 mod migration;

@@ -13,7 +13,7 @@ use rand::prelude::*;
 
 use super::file_system::{FileSystem, Inode};
 use crate::store::data_files::DATA_DIRECTORY;
-use crate::store::disk::{Disk, DiskFile, OpenMode};
+use crate::store::disk::{Disk, DiskFile, LinkState, OpenMode};
 
 /// More steps than this mean that a process waits for a paused one.
 const MAX_STEP_COUNT: usize = 50_000;
@@ -237,6 +237,13 @@ impl Disk for Process {
         Ok(())
     }
 
+    fn rename(&self, source: &Path, target: &Path) -> io::Result<()> {
+        let names = &mut self.take_step()?.file_system.names;
+        let inode = names.remove(source).ok_or(ErrorKind::NotFound)?;
+        names.insert(target.to_owned(), inode);
+        Ok(())
+    }
+
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.take_step()?.file_system.names.remove(path);
         Ok(())
@@ -289,6 +296,17 @@ impl DiskFile for Descriptor {
         let length = state.file_system.inodes[self.inode].cached.len() as u64;
         self.known_length.store(length, Relaxed);
         Ok(length)
+    }
+
+    fn get_link_state(&self, path: &Path) -> io::Result<LinkState> {
+        let names = &self.process.take_step()?.file_system.names;
+        Ok(
+            match names.values().filter(|&&inode| inode == self.inode).count() {
+                _ if names.get(path) != Some(&self.inode) => LinkState::Unlinked,
+                1 => LinkState::Exclusive,
+                _ => LinkState::Shared,
+            },
+        )
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {

@@ -21,6 +21,8 @@ const CHECK_INTERVAL_MS: u64 = 60_000;
 pub struct RedactionCheck {
     shard_key: u32,
     due_ms: u64,
+    /// The last requests that preceded the previous check and the latest one.
+    request_ids: [u64; 2],
     is_listing: bool,
     /// The cursor of the page that must be requested.
     next: Option<Bytes>,
@@ -38,6 +40,7 @@ impl RedactionCheck {
         Self {
             shard_key: get_thread_shard(thread, u32::MAX),
             due_ms: 0,
+            request_ids: [0; 2],
             is_listing: false,
             next: None,
             unchecked_blobs: Vec::new(),
@@ -51,7 +54,17 @@ impl RedactionCheck {
         self.due_ms = 0;
     }
 
-    pub fn is_running(&self) -> bool {
+    /// Returns the last request that a finished check has followed.
+    pub fn get_checked_request_id(&self) -> u64 {
+        let [previous_id, latest_id] = self.request_ids;
+        if self.is_running() {
+            previous_id
+        } else {
+            latest_id
+        }
+    }
+
+    fn is_running(&self) -> bool {
         self.is_listing || self.pending_check_count > 0 || !self.replaced_blobs.is_empty()
     }
 
@@ -62,9 +75,11 @@ impl RedactionCheck {
     pub fn start_if_due(
         &mut self,
         now_ms: u64,
+        last_request_id: u64,
         store: &mut dyn ReplicaStore,
     ) -> Result<(), SyncError> {
         if !self.is_running() && self.due_ms <= now_ms {
+            self.request_ids = [self.request_ids[1], last_request_id];
             (self.due_ms, self.is_listing) = (now_ms + CHECK_INTERVAL_MS, store.has_blobs()?);
             self.next = self.is_listing.then(Bytes::new);
         }

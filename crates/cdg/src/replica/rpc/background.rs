@@ -16,7 +16,7 @@ pub fn run_background_loop(
     session: &FairMutex<Session>,
     events: Receiver<Event>,
     maintenance: &mut Maintenance,
-) -> anyhow::Result<()> {
+) {
     let mut has_input_ended = false;
     let mut delay = SUBSCRIPTION_POLL_INTERVAL;
     let mut finished_syncs = Vec::new();
@@ -36,7 +36,7 @@ pub fn run_background_loop(
                 }
                 Event::StoreChanged => {}
                 Event::InputEnded => has_input_ended = true,
-                Event::Aborted => return Ok(()),
+                Event::Aborted => return,
             }
         }
         let is_ready = |sync: &mut FinishedSync| {
@@ -48,9 +48,13 @@ pub fn run_background_loop(
         for sync in finished_syncs.extract_if(.., is_ready) {
             session.finish_sync(sync);
         }
-        session.flush()?;
+        if let Err(error) = session.flush() {
+            // The main thread may be waiting for input, while the caller waits for a response.
+            crate::report_error(&error);
+            std::process::exit(1);
+        }
         if has_input_ended && session.pending_sync_count == 0 {
-            return Ok(());
+            return;
         }
         let idle_time = session.get_idle_time();
         let Session {

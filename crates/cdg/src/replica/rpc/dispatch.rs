@@ -81,13 +81,14 @@ impl Session {
     ) -> Result<JsonObject> {
         let branch_parameter = get_branch_parameter(method);
         let request = parameters.get_write_request(method, branch_parameter)?;
-        self.has_unflushed_write = true;
-        self.use_branch(parameters, branch_parameter, |replica| {
+        let result = self.use_branch(parameters, branch_parameter, |replica| {
             write(&mut WriteCall {
                 replica,
                 parameters,
                 request,
             })
-        })
+        });
+        self.has_unflushed_write |= result.is_ok();
+        result
     }
 }

@@ -68,10 +68,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     ));
     let mut maintenance = Maintenance::default();
     let result = std::thread::scope(|scope| {
-        let background =
-            scope.spawn(|| run_background_loop(&session, event_receiver, &mut maintenance));
+        scope.spawn(|| run_background_loop(&session, event_receiver, &mut maintenance));
         let result = serve_requests(&session);
-        // The receiver is gone only if the background loop has failed, which `join` reports.
+        // The receiver is gone only if the background loop has panicked, which the scope reports.
         events
             .send(if result.is_ok() {
                 Event::InputEnded
@@ -79,7 +78,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 Event::Aborted
             })
             .ok();
-        result.and(background.join().expect("the background thread panicked"))
+        result
     });
     let mut session = session.into_inner();
     let unacknowledged_count = session.wait_for_acknowledgements()?;
@@ -89,9 +88,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         tracing::warn!(%error, "failed to save snapshots");
     }
     if unacknowledged_count > 0 {
-        eprintln!(
-            "error: {unacknowledged_count} saved deltas are not acknowledged; sync the store again"
-        );
+        crate::report_error(&anyhow::anyhow!(
+            "{unacknowledged_count} saved deltas are not acknowledged; sync the store again"
+        ));
         return Ok(ExitCode::from(UNACKNOWLEDGED_EXIT_STATUS));
     }
     Ok(ExitCode::SUCCESS)

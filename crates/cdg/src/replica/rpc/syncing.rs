@@ -81,7 +81,10 @@ impl Session {
         self.last_activity_time = Instant::now();
         let result = result.map_err(RpcError::from).and_then(|report| {
             // The response also covers earlier downloads, by live sync or by other processes.
-            self.has_unflushed_write |= self.replica.get_store().extend_flush_to_all_runs()?;
+            let store = self.replica.get_store();
+            if store.extend_flush_to_all_runs()? {
+                store.flush()?;
+            }
             Ok(JsonObject::default()
                 .with("uploaded_count", report.uploaded_count)
                 .with("downloaded_count", report.downloaded_count)
