@@ -310,35 +310,37 @@ impl Recorder<'_> {
                 self.state.path_bases.insert(from.clone(), base);
                 paths.push(from);
             }
-            if let Some(base) = self.state.path_bases.get(from).cloned() {
+            if let Some(base) = self.state.path_bases.get(from).cloned()
+                && (self.replica.get_document())
+                    .find_file(self.state.get_base(to), to)?
+                    .is_none()
+            {
                 self.state.path_bases.entry(to.clone()).or_insert(base);
             }
         }
         Ok(paths)
     }
 
-    /// Lists the old and the new path of each moved file that may not show the directory's base.
+    /// Lists the old and the new path of each moved file, if any file may not show the directory's base.
     fn find_moves<'c>(&mut self, changes: &'c [FileChange]) -> Result<Vec<[&'c String; 2]>> {
-        let mut sources = Vec::new();
-        for change in changes.iter().filter(|_| changes.len() > 1) {
-            let has_own_base = self.state.unverified_paths.contains(&change.path)
-                || self.state.path_bases.contains_key(&change.path)
-                || !self.load_older_bases(&change.path)?.is_empty();
-            sources.extend(has_own_base.then_some(change));
+        let mut has_own_base = false;
+        for FileChange { path, .. } in changes.iter().filter(|_| changes.len() > 1) {
+            has_own_base = has_own_base
+                || self.state.unverified_paths.contains(path)
+                || self.state.path_bases.contains_key(path)
+                || !self.load_older_bases(path)?.is_empty();
         }
         let (state, document) = (&self.state, self.replica.get_document());
         let (mut removed, mut created) = ((Vec::new(), Vec::new()), (Vec::new(), Vec::new()));
-        for FileChange { path, content } in sources {
+        for FileChange { path, content } in changes.iter().filter(|_| has_own_base) {
             let old = read_content(document, state.get_base(path), path)?;
-            let old = old.filter(|old| content.as_ref().is_none_or(|new| is_replaced(old, new)));
-            removed.extend(old.map(|old| (path, (path.clone(), old))));
-        }
-        for FileChange { path, content } in changes.iter().filter(|_| !removed.0.is_empty()) {
-            // The thread may already have a move to an unverified path.
-            if !state.unverified_paths.contains(path)
-                && document.find_file(state.get_base(path), path)?.is_none()
-            {
-                created.extend(content.clone().map(|new| (path, (path.clone(), new))));
+            let pair = old.as_ref().zip(content.as_ref());
+            if pair.is_none_or(|(old, new)| old.bytes != new.bytes && is_replaced(old, new)) {
+                removed.extend(old.map(|old| (path, (path.clone(), old))));
+                // The thread may already have a move to an unverified path.
+                if !state.unverified_paths.contains(path) {
+                    created.extend(content.clone().map(|new| (path, (path.clone(), new))));
+                }
             }
         }
         let pairs = match_renames(&Vec::from_iter(&removed.1), &Vec::from_iter(&created.1));

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, mpsc};
 
@@ -15,6 +15,19 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_cdg");
 pub const THREAD: &str = "shop/tax";
 pub const TAX_SOURCE: &str =
     "RATE = 7\n\ndef add_tax(price):\n    return price * (100 + RATE) / 100\n";
+
+/// As [`fs::write`], but returns only when no process has the descriptor. A child that another test
+/// thread is starting holds a copy until its `exec`, and cdg does not record a file that is open for writing.
+pub fn save_file(path: &Path, content: impl AsRef<[u8]>) -> std::io::Result<()> {
+    let mut writer = fs::File::create(path)?;
+    let reader = fs::File::open(path);
+    writer.write_all(content.as_ref())?;
+    // The lock lasts until the last copy of the descriptor is closed.
+    writer.lock()?;
+    drop(writer);
+    // A watcher may have moved the file.
+    reader.map_or(Ok(()), |reader| reader.lock_shared())
+}
 
 /// A directory inside a temporary home directory.
 #[derive(Clone)]
@@ -153,7 +166,7 @@ impl Checkout {
     pub fn write_file(&self, path: &str, content: impl AsRef<[u8]>) {
         let path = self.root.join(path);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(path, content).unwrap();
+        save_file(&path, content).unwrap();
     }
 
     #[track_caller]

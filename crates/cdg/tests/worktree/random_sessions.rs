@@ -8,7 +8,7 @@ use std::path::Path;
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use crate::fixture::{BINARY, Checkout};
+use crate::fixture::{BINARY, Checkout, save_file};
 
 const BRANCHES: [&str; 3] = ["main", "first", "second"];
 const PATHS: [&str; 6] = ["a", "b", "a/b", "a/c", "b/c/d", "e"];
@@ -52,13 +52,13 @@ fn change_random_file(root: &Path, random: &mut StdRng) -> std::io::Result<()> {
         existing.map(|(path, bytes)| (root.join(path), bytes)),
         random.random_range(0..10),
     ) {
-        (Some((path, bytes)), 0..=2) => fs::write(path, [&bytes, line.as_bytes()].concat()),
-        (Some((path, _)), 3) => fs::write(path, [0xff, random.random()]),
+        (Some((path, bytes)), 0..=2) => save_file(&path, [&bytes, line.as_bytes()].concat()),
+        (Some((path, _)), 3) => save_file(&path, [0xff, random.random()]),
         (Some((path, _)), 4 | 5) => fs::remove_file(path),
         (Some((path, _)), 6 | 7) => {
             fs::create_dir_all(target.parent().unwrap()).and_then(|()| fs::rename(path, target))
         }
-        _ => fs::create_dir_all(target.parent().unwrap()).and_then(|()| fs::write(target, line)),
+        _ => fs::create_dir_all(target.parent().unwrap()).and_then(|()| save_file(&target, line)),
     }
 }
 

@@ -188,3 +188,22 @@ fn a_stale_save_that_moves_the_line_of_an_earlier_remote_change_keeps_the_later_
         },
     );
 }
+
+#[test]
+fn a_file_that_is_moved_over_a_merged_file_is_not_a_stale_save() {
+    for text in [
+        "short\n",
+        "a line that is long enough to identify its file\n",
+    ] {
+        let checkout = Checkout::create_thread();
+        checkout.write_file("other", text);
+        checkout.write_file("target", "first\n");
+        checkout
+            .create_fork("fork")
+            .run_shell("echo merged >> target");
+        checkout.run_cdg("merge fork");
+        checkout.rename_file("other", "target");
+        assert_eq!(checkout.run_cdg("show HEAD:target"), text);
+        checkout.run_failing("show HEAD:other");
+    }
+}
