@@ -84,6 +84,31 @@ pub fn is_stale_save(contents: [&FileContent; 3]) -> bool {
     }
 }
 
+/// Returns whether `saved` lacks a line that `later` has inserted into `base`, or keeps one that it has
+/// deleted. Recording `saved` as an edit of `later` would undo that change.
+pub fn undoes_change(contents: [Option<&FileContent>; 3]) -> bool {
+    let texts = contents.map(|content| content.map(decode_text).unwrap_or_default());
+    let counts = count_lines(texts.each_ref().map(|text| &**text));
+    let [base, later, saved] = texts.each_ref().map(|text| split_lines(text));
+    let [absent_base_indexes, absent_later_indexes] = [&base, &later].map(|lines| {
+        FxHashSet::from_iter(
+            diff_lines(lines, &saved)
+                .into_iter()
+                .flat_map(|hunk| hunk.old),
+        )
+    });
+    // Each diff may align repeated lines differently, so their counts must agree.
+    diff_lines(&base, &later).into_iter().any(|mut hunk| {
+        hunk.new.any(|index| {
+            let count @ [_, later_count, saved_count] = counts[later[index]];
+            absent_later_indexes.contains(&index) && (saved_count < later_count || count == [1; 3])
+        }) || hunk.old.any(|index| {
+            let [_, later_count, saved_count] = counts[base[index]];
+            !absent_base_indexes.contains(&index) && saved_count > later_count
+        })
+    })
+}
+
 /// Returns whether the lines that both have are at most a tenth of the shorter content.
 pub fn is_unrelated(old: &FileContent, new: &FileContent) -> bool {
     10 * measure_shared_lines(old, new) <= new.bytes.len().min(old.bytes.len())
@@ -118,8 +143,7 @@ fn split_lines(text: &str) -> Vec<&str> {
     text.split_inclusive('\n').collect()
 }
 
-/// Returns whether some line occurs more often, or less often, in the last of `texts` than in both others.
-pub fn has_own_line_count(texts: [&str; 3]) -> bool {
+fn count_lines(texts: [&str; 3]) -> FxHashMap<&str, [usize; 3]> {
     let mut counts = FxHashMap::<&str, [usize; 3]>::default();
     for (index, text) in texts.into_iter().enumerate() {
         for line in split_lines(text) {
@@ -127,6 +151,11 @@ pub fn has_own_line_count(texts: [&str; 3]) -> bool {
         }
     }
     counts
+}
+
+/// Returns whether some line occurs more often, or less often, in the last of `texts` than in both others.
+pub fn has_own_line_count(texts: [&str; 3]) -> bool {
+    count_lines(texts)
         .into_values()
         .any(|[first, second, last]| last < first.min(second) || last > first.max(second))
 }

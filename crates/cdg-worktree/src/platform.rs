@@ -68,3 +68,25 @@ pub fn create_fifo(path: &Path) -> io::Result<()> {
 pub fn create_fifo(_path: &Path) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
+
+/// Lists the IDs of the other processes that have `root`, or a directory inside it, open for reading.
+/// Only Linux has `/proc`, and only root sees the descriptors of other users.
+pub fn list_directory_readers(root: &Path) -> Vec<u32> {
+    use std::os::unix::fs::PermissionsExt;
+
+    let list_entries = |path: &Path| std::fs::read_dir(path).into_iter().flatten().flatten();
+    let is_reader = |descriptor: std::fs::DirEntry| {
+        let link = descriptor.path();
+        link.read_link().is_ok_and(|target| target.starts_with(root))
+            && link.is_dir()
+            // The link of an `O_PATH` descriptor, such as a sandbox keeps, has no permissions.
+            && (descriptor.metadata()).is_ok_and(|link| link.permissions().mode() & 0o400 != 0)
+    };
+    list_entries(Path::new("/proc"))
+        .filter_map(|process| {
+            let id = process.file_name().to_str()?.parse().ok()?;
+            (id != std::process::id() && list_entries(&process.path().join("fd")).any(is_reader))
+                .then_some(id)
+        })
+        .collect()
+}

@@ -1,15 +1,15 @@
 //! Creates working directories: from a git commit, from a host, or as a fork of another.
 //!
-//! A directory becomes visible to other commands only at its last step, so a failed or
-//! interrupted `init` or `clone` can be run again, and then continues.
+//! A directory becomes visible to other commands only when its state is durable. A failed or
+//! interrupted `init`, `clone` or `fork` can be run again, and then continues.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use cdg_client::sync::{SyncError, SyncReport};
-use cdg_client::{Batch, Store};
+use cdg_client::{Batch, Document, Store};
 use cdg_core::MAIN_BRANCH;
-use cdg_delta::{GitRecord, ManifestEntry};
+use cdg_delta::{GitRecord, ManifestEntry, Operation};
 use cdg_graph::Frontier;
 use rayon::prelude::*;
 
@@ -19,10 +19,11 @@ use crate::disk::index::IndexEntry;
 use crate::disk::{STATE_DIRECTORY_NAME, is_recordable_path};
 use crate::error::{Error, IoContext, Result};
 use crate::git::{DETACHED_HEAD, Repository, TreeEntry};
+use crate::json::write_json_file;
 use crate::layout::{Directory, Layout, acquire_setup_lock, resolve_path};
 use crate::record::{CheckoutReport, append_import_message};
 use crate::state_files::generate_id;
-use crate::threads::LocalThread;
+use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
 use crate::worktree::{Worktree, parse_thread_name};
 
 /// The files that one `git cat-file` process reads and one store commit saves.
@@ -88,7 +89,7 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
         }
     }
     worktree.open_recorder()?.verify_index()?;
-    worktree.get_layout().activate()?;
+    worktree.activate()?;
     previous.iter_mut().try_for_each(Worktree::drop_index)?;
     drop(lock);
     let changed_count = worktree.record_changes()?.len();
@@ -103,8 +104,8 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     ))
 }
 
-/// Returns the repository's thread `name` if `directory` was on it, or if it starts from `commit`.
-/// Otherwise starts one.
+/// Returns the repository's thread `name` if `directory` was on it, if it starts from `commit`, or if an
+/// interrupted `init` left it empty. Otherwise starts one.
 fn select_thread(directory: &Directory, name: &str, commit: Option<&str>) -> Result<LocalThread> {
     let threads = LocalThread::list_all(&directory.repository_directory)?;
     let renamed = threads
@@ -117,11 +118,21 @@ fn select_thread(directory: &Directory, name: &str, commit: Option<&str>) -> Res
     {
         if directory.has_joined(thread)
             || (commit.is_some() && thread.read_first_commit()?.as_deref() == commit)
+            || is_unused_thread(thread)?
         {
             return Ok(thread.clone());
         }
     }
     LocalThread::start(&directory.repository_directory, name)
+}
+
+fn is_unused_thread(thread: &LocalThread) -> Result<bool> {
+    let layouts = Layout::list_all(&thread.repository_directory)?;
+    Ok(thread.get_directory().join(UNCLAIMED_FILE_NAME).exists()
+        && layouts
+            .iter()
+            .all(|listed| listed.layout.get_local_thread() != thread)
+        && thread.open_store()?.get_counts()?.delta_count == 0)
 }
 
 /// Returns the number of imported files.
@@ -198,7 +209,7 @@ fn seed_checkout(
 
 /// Makes `root` a working directory of an existing thread. `root` is absent, empty, or a git
 /// checkout of the commit that the thread starts from. `download` fills the store. If it fails,
-/// the store keeps what it has received.
+/// the store keeps what it has received. The call can be repeated until [`Worktree::finish_setup`].
 pub fn clone_thread(
     root: &Path,
     thread: &str,
@@ -208,6 +219,14 @@ pub fn clone_thread(
     parse_thread_name(thread)?;
     let root = resolve_path(root)?;
     let repository = Repository::open(&root);
+    if let Some(layout) = Layout::load(&root)?
+        && layout.get_thread() == thread
+        && is_unfinished(&layout, branch)
+    {
+        let mut worktree = Worktree::open(layout)?;
+        worktree.sync_thread(download)?;
+        return activate_worktree(worktree);
+    }
     check_unused_directory(&root, repository.is_some())?;
     let is_new_directory = !root.exists();
     let directory = Directory::prepare(&root)?;
@@ -236,6 +255,7 @@ pub fn clone_thread(
     result?;
     let mut worktree =
         Worktree::from_store(directory.join_thread(local_thread, branch, None)?, store)?;
+    begin_setup(worktree.get_layout())?;
     match &repository {
         Some(repository) => join_at_commit(&mut worktree, repository, branch)?,
         None => worktree
@@ -253,26 +273,98 @@ pub fn fork_worktree(
     version: &Frontier,
 ) -> Result<(Worktree, CheckoutReport)> {
     let root = resolve_path(root)?;
-    check_unused_directory(&root, false)?;
-    let (parent_layout, parent_branch) =
-        (parent.get_layout().clone(), parent.get_branch().to_owned());
-    parent.replica.create_branch(branch, Some(version), None)?;
-    parent.replica.switch_branch(&parent_branch)?;
-    let directory = Directory::new(&root, parent_layout.get_repository_directory());
-    let layout = directory.join_thread(parent_layout.get_local_thread().clone(), branch, None)?;
+    let (thread, parent_branch) = (
+        parent.get_layout().get_local_thread().clone(),
+        parent.get_branch().to_owned(),
+    );
+    let unfinished = find_unfinished_fork(&root, &thread, branch);
+    let (is_repeated, is_new_directory) = (unfinished.is_some(), !root.exists());
+    let layout = match unfinished {
+        Some(layout) => layout,
+        None => {
+            check_unused_directory(&root, false)?;
+            Directory::new(&root, &thread.repository_directory).join_thread(thread, branch, None)?
+        }
+    };
+    begin_setup(&layout)?;
     let mut worktree = Worktree::from_store(layout, parent.get_store().clone())?;
-    worktree.capture.inherit_ignore_rules(&parent.capture)?;
-    worktree
-        .capture
-        .inherit_preexisting_paths(&parent.capture)?;
-    worktree
-        .open_recorder()?
-        .join_branch(branch, Frontier::default(), true)?;
-    activate_worktree(worktree)
+    if !worktree.load_state()?.has_joined() {
+        worktree.capture.inherit_ignore_rules(&parent.capture)?;
+        worktree
+            .capture
+            .inherit_preexisting_paths(&parent.capture)?;
+        if !(is_repeated && is_unused_branch(parent.get_document(), branch))
+            && let Err(error) = parent.replica.create_branch(branch, Some(version), None)
+        {
+            // The first error is the one to report.
+            fs::remove_dir_all(root.join(STATE_DIRECTORY_NAME)).ok();
+            fs::remove_dir_all(worktree.get_layout().get_state_directory()).ok();
+            if is_new_directory {
+                fs::remove_dir(&root).ok();
+            }
+            return Err(error.into());
+        }
+        parent.replica.switch_branch(&parent_branch)?;
+        worktree
+            .open_recorder()?
+            .join_branch(branch, Frontier::default(), true)?;
+    }
+    let (worktree, report) = activate_worktree(worktree)?;
+    worktree.finish_setup()?;
+    Ok((worktree, report))
+}
+
+/// Returns the state that an interrupted fork of `branch` has left in `root`.
+fn find_unfinished_fork(root: &Path, thread: &LocalThread, branch: &str) -> Option<Layout> {
+    // The check that `root` is unused reports these errors.
+    let directory = Directory::find(root).ok()??;
+    let path = directory
+        .get_state_directory()
+        .join("threads")
+        .join(thread.get_key());
+    directory
+        .load_layout(&path)
+        .ok()?
+        .filter(|layout| layout.get_local_thread() == thread && is_unfinished(layout, branch))
+}
+
+/// Returns whether `branch` is known to have only its fork marker.
+fn is_unused_branch(document: &mut Document, branch: &str) -> bool {
+    let Ok(head) = document.get_head(branch) else {
+        return false;
+    };
+    matches!(head[..], [delta] if document.get_run_structure(delta).is_ok_and(|header| header.operation == Operation::Fork))
+}
+
+/// This file exists while the `clone` or `fork` that creates the directory has not succeeded.
+fn get_setup_marker_path(layout: &Layout) -> PathBuf {
+    layout.get_thread_directory().join("unfinished.json")
+}
+
+fn begin_setup(layout: &Layout) -> Result<()> {
+    write_json_file(&get_setup_marker_path(layout), &true)
+}
+
+fn is_unfinished(layout: &Layout, branch: &str) -> bool {
+    layout.get_first_branch() == branch && get_setup_marker_path(layout).exists()
+}
+
+impl Worktree {
+    /// Notes that the command that created this directory has succeeded, so that repeating it is an error.
+    pub fn finish_setup(&self) -> Result<()> {
+        let path = get_setup_marker_path(self.get_layout());
+        fs::remove_file(&path).add_context("remove", &path)
+    }
+
+    /// Without the recorder's state, a later command would have to guess the branch and the base.
+    fn activate(&self) -> Result<()> {
+        self.get_store().flush()?;
+        self.get_layout().activate()
+    }
 }
 
 fn activate_worktree(mut worktree: Worktree) -> Result<(Worktree, CheckoutReport)> {
-    worktree.get_layout().activate()?;
+    worktree.activate()?;
     worktree.is_checkout_requested = true;
     let report = worktree.update_files()?;
     // Stores the fingerprints of the new files, so that the first hook need not read them.

@@ -17,6 +17,8 @@ pub struct DiskState {
     pub unsettled_paths: BTreeSet<String>,
     /// Files and directories whose text stays out of the thread, and that may have changed.
     pub ignored_paths: Vec<String>,
+    /// The files that were read or found absent.
+    pub(super) inspected_paths: Vec<String>,
     pub(super) created_paths: HashSet<String>,
     /// The files that have their recorded bytes on disk, and only a new stored form.
     pub(super) reconverted_paths: HashSet<String>,
@@ -38,6 +40,17 @@ pub struct DiskState {
 }
 
 impl DiskState {
+    pub fn get_creation_count(&self) -> usize {
+        self.created_paths.len()
+    }
+
+    /// Returns whether git has changed its index or `HEAD` since the previous scan.
+    pub fn has_git_activity(&self) -> bool {
+        self.old_git
+            .as_ref()
+            .is_some_and(|old| *old != self.new_git)
+    }
+
     /// Returns whether a file was created or removed.
     pub fn has_tree_changes(&self) -> bool {
         !self.created_paths.is_empty() || self.changes.iter().any(|change| change.content.is_none())

@@ -28,6 +28,7 @@ use serde::Serialize;
 
 use crate::clock::get_time_ms;
 use crate::diff::mentions_name;
+use crate::disk::durability::sync_files;
 use crate::disk::handle::DirectoryHandle;
 use crate::disk::scan::Scope;
 use crate::disk::{list_ancestors, split_path};
@@ -162,6 +163,9 @@ impl Capture {
             .filter(|change| change.content.is_none());
         let removed_paths = Vec::from_iter(removals.map(|change| change.path.clone()));
         let git_change = self.extract_git_change(&mut state)?;
+        (state.inspected_paths).retain(|path| !state.unsettled_paths.contains(path));
+        sync_files(&self.open_root()?, &state.inspected_paths)
+            .add_context("sync the changed files in", self.layout.get_root())?;
         database.run_transaction(|| {
             database.append_unspooled_events()?;
             database.add_ignored_paths(&state.ignored_paths)?;

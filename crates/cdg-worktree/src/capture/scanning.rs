@@ -340,12 +340,15 @@ impl Capture {
         }
         scan.changes
             .retain(|change| !refused_paths.contains(&change.path));
+        // Every scan finds the files outside a sparse checkout absent.
+        (scan.inspected_paths).retain(|path| !rules.hidden_paths.contains(path));
         let mut index = IndexEditor::with_records(&self.database, scan.records);
         refused_paths
             .iter()
             .try_for_each(|path| index.remove_entry(path))?;
         let mut state = DiskState {
             unsettled_paths,
+            inspected_paths: scan.inspected_paths,
             skipped: scan.skipped,
             ignored_paths: scan.ignored_paths,
             ..DiskState::default()

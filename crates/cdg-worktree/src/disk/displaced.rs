@@ -126,17 +126,19 @@ impl DisplacedFiles {
             Ok(None) => return DisplacedState::Unmodified,
             // In this order, a writer is either still open or has already changed the content.
             Ok(Some(directory)) if !directory.is_open_for_writing(&name) => {
-                read_child(&directory, &name).ok()
+                read_child(&directory, &name).ok().zip(Some(directory))
             }
             _ => None,
         };
-        let Some(content) = content else {
+        let Some((content, directory)) = content else {
             return DisplacedState::Unavailable;
         };
         if [swap.old_digest, swap.new_digest].contains(&Some(compute_content_digest(&content))) {
             DisplacedState::Unmodified
-        } else {
+        } else if directory.sync_file(&name).is_ok() {
             DisplacedState::Modified(content)
+        } else {
+            DisplacedState::Unavailable
         }
     }
 

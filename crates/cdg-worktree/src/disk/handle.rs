@@ -144,6 +144,21 @@ impl DirectoryHandle {
             .is_ok_and(platform::is_open_for_writing)
     }
 
+    /// Makes the content of the file `name` durable. A symlink or an absent file has none.
+    pub fn sync_file(&self, name: &str) -> io::Result<()> {
+        match self.open_file(name) {
+            Err(error)
+                if matches!(
+                    Errno::from_io_error(&error),
+                    Some(Errno::NOENT | Errno::LOOP)
+                ) =>
+            {
+                Ok(())
+            }
+            result => result?.sync_all(),
+        }
+    }
+
     pub fn sync_names(&self) -> io::Result<()> {
         self.0.sync_all()
     }

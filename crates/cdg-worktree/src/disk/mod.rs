@@ -6,6 +6,7 @@
 mod aliases;
 pub mod content;
 pub mod displaced;
+pub mod durability;
 pub mod handle;
 pub mod ignore_rules;
 pub mod index;

@@ -71,6 +71,8 @@ pub struct DiskChange {
 pub struct Scan {
     /// Sorted by path.
     pub changes: Vec<DiskChange>,
+    /// The files that were read or found absent, whether or not their content has changed.
+    pub inspected_paths: Vec<String>,
     /// The records that differ from the stored ones.
     pub records: HashMap<String, DirectoryRecord>,
     /// `(path, reason)` for each file that could not be recorded.
@@ -237,7 +239,9 @@ impl Scanner<'_> {
         let is_loaded = large_file
             .map(|(content, _)| std::mem::take(&mut content.bytes))
             .is_none();
-        self.scan.lock().changes.push(DiskChange {
+        let mut scan = self.scan.lock();
+        scan.inspected_paths.push(path.clone());
+        scan.changes.push(DiskChange {
             path,
             old_entry,
             file,
@@ -302,8 +306,10 @@ impl DirectoryScanner<'_> {
             is_forced: entry.is_forced,
             ..IndexEntry::new(&content)
         };
-        if entry.disk_digest != current.disk_digest {
-            let path = join_path(self.path, name);
+        let path = join_path(self.path, name);
+        if entry.disk_digest == current.disk_digest {
+            self.scanner.scan.lock().inspected_paths.push(path);
+        } else {
             if !entry.is_forced && self.rules.is_ignored(&path, false) {
                 return Err(io::Error::other(
                     "it is modified, but matches an ignore rule; `cdg add` records it",

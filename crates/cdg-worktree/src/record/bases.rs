@@ -13,19 +13,16 @@ use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
 use super::attribution::Attribution;
-use super::duplicates::SourceKeys;
 use super::{Recorder, Timeouts, find_first_import, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::index::IndexEntry;
 use crate::disk::{STATE_DIRECTORY_NAME, is_recordable_path, join_path};
 use crate::error::{Error, IoContext, Result};
-use crate::lineage::{has_own_line_count, is_replaced, measure_distance};
+use crate::lineage::is_replaced;
 use crate::renames::match_renames;
 
 const CHECKPOINT_KEY: &str = "checkpoint";
-/// How many of a file's latest versions are compared with the disk of a copy.
-const MAX_CANDIDATE_COUNT: usize = 200;
 
 /// What the capture database knows of the store, so that either can be found to be a copy.
 #[derive(Serialize, Deserialize)]
@@ -100,6 +97,7 @@ impl Recorder<'_> {
         );
         self.state.base = find_start_version(self.replica.get_document(), &branch, &head)?;
         self.state.path_bases.clear();
+        self.state.copied_version = Some(self.state.base.clone());
         Ok(true)
     }
 
@@ -150,6 +148,7 @@ impl Recorder<'_> {
         if is_copy {
             self.state.branches.owned.clear();
             self.state.is_source_name_shared = true;
+            self.state.copied_version = Some(self.state.base.clone());
         }
         let head = self.replica.get_head()?;
         let paths = self.list_outdated_paths(&head)?;
@@ -163,11 +162,8 @@ impl Recorder<'_> {
         let layout = self.capture.get_layout();
         let document = self.replica.get_document();
         let branch = checkpoint.map_or(layout.get_first_branch(), |checkpoint| &checkpoint.branch);
-        let branch = if document.get_head(branch).is_ok() {
-            branch
-        } else {
-            MAIN_BRANCH
-        };
+        let missing_branch = Some(branch).filter(|branch| document.get_head(branch).is_err());
+        let branch = missing_branch.map_or(branch, |_| MAIN_BRANCH);
         let head = document.get_head(branch)?;
         if head.is_empty() && checkpoint.is_some_and(|checkpoint| !checkpoint.version.is_empty()) {
             return Err(Error::EmptyStore(layout.get_thread().to_owned()));
@@ -176,11 +172,13 @@ impl Recorder<'_> {
             self.state.source_name = layout.get_original_id().map(str::to_owned);
             self.state.is_source_name_shared = self.state.source_name.is_some();
             let import = find_first_import(document, &head)?;
-            return self.join_branch(
-                branch,
-                import.into_iter().map(|(delta, _)| delta).collect(),
-                false,
-            );
+            let base = Frontier::from_iter(import.into_iter().map(|(delta, _)| delta));
+            self.state.copied_version = Some(base.clone());
+            return match missing_branch {
+                // The files of another branch are not edits of `main`.
+                Some(name) => self.start_branch(name, base),
+                None => self.join_branch(branch, base, false),
+            };
         }
         // Format 1 does not say who created a branch. The first checkout whose git changes it keeps it.
         self.join_branch(branch, self.state.base.clone(), true)
@@ -285,12 +283,19 @@ impl Recorder<'_> {
             }
             let base = match content {
                 _ if is_moved => None,
-                Some(content) if self.state.unverified_paths.contains(path) => {
-                    self.find_closest_version(path, content)?
+                _ if self.state.unverified_paths.contains(path) => {
+                    let later = match content {
+                        Some(content) => self.find_closest_version(path, content)?,
+                        // The thread may already have this removal or move.
+                        None => self.find_version_without(path)?,
+                    };
+                    match later {
+                        None => self.find_copied_base(path, path, content.as_ref())?,
+                        later => later,
+                    }
                 }
-                // The thread may already have this removal or move.
-                None if self.state.unverified_paths.contains(path) => {
-                    self.find_version_without(path)?
+                _ if let Some(base) = self.find_copied_base(path, path, content.as_ref())? => {
+                    Some(base)
                 }
                 Some(content) => self.find_stale_base(path, content, attribution)?,
                 None => None,
@@ -302,11 +307,15 @@ impl Recorder<'_> {
         }
         // Both halves of a move must have one base.
         for [from, to] in moves {
-            if self.state.unverified_paths.contains(from)
-                && let Ok(index) = changes.binary_search_by_key(&to, |change| &change.path)
-                && let Some(content) = &changes[index].content
-                && let Some(base) = self.find_closest_version(from, content)?
-            {
+            let index = changes.binary_search_by_key(&to, |change| &change.path);
+            let base = match index.ok().and_then(|index| changes[index].content.as_ref()) {
+                Some(content) if self.state.unverified_paths.contains(from) => {
+                    self.find_closest_version(from, content)?
+                }
+                Some(content) => self.find_copied_base(from, to, Some(content))?,
+                None => None,
+            };
+            if let Some(base) = base {
                 self.state.path_bases.insert(from.clone(), base);
                 paths.push(from);
             }
@@ -326,6 +335,7 @@ impl Recorder<'_> {
         let mut has_own_base = false;
         for FileChange { path, .. } in changes.iter().filter(|_| changes.len() > 1) {
             has_own_base = has_own_base
+                || self.state.copied_version.is_some()
                 || self.state.unverified_paths.contains(path)
                 || self.state.path_bases.contains_key(path)
                 || !self.load_older_bases(path)?.is_empty();
@@ -348,55 +358,5 @@ impl Recorder<'_> {
             .into_iter()
             .map(|(from, to)| [removed.0[from], created.0[to]])
             .collect())
-    }
-
-    /// Returns the version after the file's base whose content is closest to `saved`, if any is closer.
-    fn find_closest_version(
-        &mut self,
-        path: &str,
-        saved: &FileContent,
-    ) -> Result<Option<Frontier>> {
-        let (head, base) = (self.replica.get_head()?, self.state.get_base(path).clone());
-        let document = self.replica.get_document();
-        let Some(file) = document
-            .find_file(&head, path)?
-            .or(document.find_file(&base, path)?)
-        else {
-            return Ok(None);
-        };
-        let mut deltas = document.list_history(&head, HistoryFilter::File(file.file))?;
-        deltas.retain(|delta| !document.contains_version(&base, &[*delta]).unwrap_or(true));
-        let mut closest = (
-            measure_distance(read_content(document, &base, path)?.as_ref(), saved),
-            None,
-        );
-        for delta in deltas.into_iter().rev().take(MAX_CANDIDATE_COUNT) {
-            let version = self.join_versions([&base, &delta.into()]);
-            let content = read_content(self.replica.get_document(), &version, path)?;
-            let size = measure_distance(content.as_ref(), saved);
-            if size < closest.0 {
-                closest = (size, content.map(|content| (delta, version, content)));
-            }
-        }
-        let Some((delta, version, content)) = closest.1 else {
-            return Ok(None);
-        };
-        // The original may have recorded the pending edits together with later ones, which this
-        // directory has not deleted. Recording the pending edits again only gives duplicates.
-        let (name, document) = (self.get_source_name().into(), self.replica.get_document());
-        if SourceKeys::default()
-            .list_keys(document, delta)
-            .is_ok_and(|keys| keys.contains(&name))
-        {
-            let parents = document.get_run_structure(delta)?.parents;
-            let earlier = self.join_versions([&base, &parents]);
-            let earlier_content = read_content(self.replica.get_document(), &earlier, path)?;
-            let texts = [earlier_content.as_ref(), Some(saved), Some(&content)]
-                .map(|content| content.and_then(FileContent::as_text).unwrap_or_default());
-            if has_own_line_count(texts) {
-                return Ok(Some(earlier));
-            }
-        }
-        Ok(Some(version))
     }
 }

@@ -486,6 +486,7 @@ impl Recorder<'_> {
 
     /// Returns the version that the disk should show, or `None` if it follows no branch.
     pub(super) fn prepare_target(&mut self) -> Result<Option<Frontier>> {
+        self.finish_copy()?;
         if std::mem::take(&mut self.state.is_source_name_shared) {
             self.update_state(|state| state.source_name = Some(generate_id()))?;
         }

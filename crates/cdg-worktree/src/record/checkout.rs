@@ -26,6 +26,7 @@ use crate::capture::markers::MarkedFile;
 use crate::clock::get_time_ms;
 use crate::disk::content::FileContent;
 
+use crate::disk::durability::MAX_FSYNC_COUNT;
 use crate::disk::handle::DirectoryHandle;
 
 use crate::capture::spool::Observation;
@@ -43,8 +44,6 @@ const MAX_BATCH_BYTES: usize = 256 << 20;
 const MAX_GROUP_FILE_COUNT: usize = 16_384;
 /// Of those, the files whose content is a blob, which may be large.
 const MAX_GROUP_BLOB_COUNT: usize = 256;
-/// For more files than this, one sync of the file system is faster than one for each file.
-const MAX_FSYNC_COUNT: usize = 1000;
 
 /// A file that a checkout left as it was.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ mod bases;
 mod branches;
 mod cause;
 mod checkout;
+mod copies;
 mod duplicates;
 mod files;
 mod journal;

@@ -30,6 +30,8 @@ pub struct RecorderState {
     pub is_source_name_shared: bool,
     /// The files of a copied or rolled-back directory that may show a version after `base`.
     pub unverified_paths: BTreeSet<String>,
+    /// The base that was assumed for a copied or restored directory, until all its files are scanned.
+    pub copied_version: Option<Frontier>,
     /// The version of each displaced file that has a recorded edit, by the ID of its swap.
     pub displaced_bases: BTreeMap<u64, Frontier>,
     /// Set from before a checkout writes its first file until its result is saved.

@@ -7,7 +7,8 @@ use cdg_client::sync::{ServerConfig, SyncDriver};
 
 use super::connection::sync_store;
 use super::notifier::Notifier;
-use super::{FailureFilter, RETRY_DELAY, Reporter, WatchEvent};
+use super::removals::RemovalTracker;
+use super::{FailureFilter, RETRY_DELAY, Reporter, SETTLE_DELAY, WatchEvent};
 use crate::capture::disk_state::DiskState;
 use crate::clock::get_time_ms;
 use crate::disk::scan::Scope;
@@ -20,9 +21,6 @@ use crate::worktree::Worktree;
 /// A scan starts when notifications pause for this long, or are `MAX_DEBOUNCE_DELAY` old.
 const DEBOUNCE_DELAY: Duration = Duration::from_millis(20);
 const MAX_DEBOUNCE_DELAY: Duration = Duration::from_millis(500);
-/// How long a file must stay absent, empty or new before that is recorded. Editors pass through
-/// such states while they save.
-const SETTLE_DELAY: Duration = Duration::from_secs(1);
 /// How long a scan waits for a git command to finish.
 const GIT_TIMEOUT: Duration = Duration::from_secs(30);
 const RESCAN_INTERVAL: Duration = Duration::from_secs(10);
@@ -53,6 +51,7 @@ pub struct DirectoryWatcher {
 
     /// When a scan first found the unsettled state that is still not recorded.
     unsettled_since: Option<Instant>,
+    removals: RemovalTracker,
     /// The store's delta count when the disk last matched the head.
     checked_out_delta_count: Option<u64>,
     /// The driver's count at the last tick.
@@ -97,6 +96,7 @@ impl DirectoryWatcher {
             next_full_scan_time: Instant::now(),
             watched_sequence: 0,
             unsettled_since: None,
+            removals: RemovalTracker::default(),
             checked_out_delta_count: None,
             downloaded_count: 0,
             pending_download: None,
@@ -178,11 +178,15 @@ impl DirectoryWatcher {
             Scope::Paths(_) if self.unsettled_since.is_none() => scope,
             _ => Scope::Changed,
         };
-        let repository = self.repository.as_ref();
+        let (repository, root) = (
+            self.repository.as_ref(),
+            self.get_layout().get_root().to_owned(),
+        );
         let mut has_unsettled_paths = false;
         let is_kept = self.worktree.capture.observe_disk(&scope, |scan| {
             has_unsettled_paths = !scan.unsettled_paths.is_empty();
-            unsettled_duration >= get_required_delay(scan, repository)
+            !self.removals.is_removal_running(&root, scan)
+                && unsettled_duration >= get_required_delay(scan, repository)
         })?;
         self.unsettled_since = (!is_kept).then(|| now - unsettled_duration);
         if is_full_scan {

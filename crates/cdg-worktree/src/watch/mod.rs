@@ -7,6 +7,7 @@ mod directory;
 #[cfg(target_os = "linux")]
 mod inotify;
 mod notifier;
+mod removals;
 
 use std::collections::HashMap;
 
@@ -29,6 +30,9 @@ const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const THREAD_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// Bounds the connections for such stores.
 const MAX_UPLOAD_COUNT: usize = 8;
+/// How long a file must stay absent, empty or new before that is recorded. Editors pass through
+/// such states while they save.
+const SETTLE_DELAY: Duration = Duration::from_secs(1);
 /// The pause after a failed step.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 

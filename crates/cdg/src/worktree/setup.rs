@@ -142,7 +142,8 @@ pub fn run_clone(arguments: CloneArguments) -> Result<()> {
             .context("the files are cloned, but not all messages; `cdg sync` continues")?;
     }
     print_new_worktree("Cloned", &mut worktree, &report, arguments.format)?;
-    Ok(worktree.save_snapshots()?)
+    worktree.save_snapshots()?;
+    Ok(worktree.finish_setup()?)
 }
 
 pub fn run_fork(arguments: ForkArguments) -> Result<()> {

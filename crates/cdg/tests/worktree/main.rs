@@ -14,6 +14,7 @@ mod fixture;
 mod forks;
 mod git_imports;
 mod git_rules;
+mod guessed_bases;
 mod hooks;
 mod interrupted_checkouts;
 mod markers;
