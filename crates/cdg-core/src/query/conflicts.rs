@@ -11,14 +11,14 @@ use serde::Serialize;
 use super::file_index::FileIndex;
 use super::merge_sides::{MergeSides, has_common_descendant};
 use super::text_conflicts::{FileCheck, FileOverlaps, Overlap};
-use crate::index::{FileRecord, Index, Register};
+use crate::index::{FileRecord, Index, Register, RunKind};
 use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::unit::OffsetMap;
 use crate::{Document, Error, FileEntry, Result, Source, Unit};
 
-const OVERLAP_INDEX_NAME: &str = "overlaps-2";
+const OVERLAP_INDEX_NAME: &str = "overlaps-3";
 /// Whether each file has an overlap. It is far smaller than the overlaps themselves.
-const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-1";
+const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-2";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -48,6 +48,9 @@ pub struct Conflict {
     /// The causally maximal conflicting deltas.
     #[serde(skip)]
     pub deltas: Frontier,
+    /// For each of `deltas`, the edit whose message and author stand for that side.
+    #[serde(skip)]
+    pub edits: Vec<DeltaId>,
 }
 
 /// The result of [`Document::check_paths`]. All other paths have no conflict.
@@ -84,13 +87,15 @@ impl ConflictFinder<'_> {
         let mut messages = Vec::from_iter(sides.iter().map(|&side| self.index.get_cause(side)));
         messages.sort_unstable();
         messages.dedup();
+        let deltas = self.index.graph.reduce_frontier(sides);
         Conflict {
             kind,
             path: path.clone(),
             messages,
             offset: None,
             length: None,
-            deltas: self.index.graph.reduce_frontier(sides),
+            edits: deltas.to_vec(),
+            deltas,
         }
     }
 
@@ -104,7 +109,9 @@ impl ConflictFinder<'_> {
         Conflict {
             offset,
             length,
-            ..self.create_conflict(ConflictKind::Overlap, &state.entry.path, &overlap.sides)
+            deltas: overlap.sides.clone(),
+            edits: overlap.edits.clone(),
+            ..self.create_conflict(ConflictKind::Overlap, &state.entry.path, &overlap.edits)
         }
     }
 
@@ -176,13 +183,25 @@ impl ConflictFinder<'_> {
         Some(writes)
     }
 
+    /// Returns whether `change` is a splice that a three-way check of the file wrote.
+    fn is_merge_splice(self, file: &FileRecord, change: DeltaId) -> bool {
+        let (graph, run) = (&self.index.graph, self.index.runs.find_record(change));
+        run.is_some_and(|run| run.kind == RunKind::Splices)
+            && file.conflict_records.iter().any(|(id, record)| {
+                let mut tips = record.sides.iter().flat_map(|side| side.iter());
+                graph.is_ancestor(change, *id) && !tips.any(|&tip| graph.is_ancestor(change, tip))
+            })
+    }
+
     fn find_edit_remove(self, record: &FileRecord) -> Option<Vec<DeltaId>> {
         let list_changes = || self.index.list_file_changes(record, self.clock);
         let sides =
             self.find_concurrent_changes(self.list_write_ids(&record.removals), list_changes())?;
         let latest_sides = self.index.graph.reduce_frontier(&sides);
-        let is_cleared = list_changes()
-            .any(|change| has_common_descendant(&self.index.graph, &latest_sides, &[change]));
+        let is_cleared = list_changes().any(|change| {
+            has_common_descendant(&self.index.graph, &latest_sides, &[change])
+                && !self.is_merge_splice(record, change)
+        });
         (!is_cleared).then_some(sides)
     }
 

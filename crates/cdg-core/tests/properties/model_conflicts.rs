@@ -22,6 +22,25 @@ impl Version<'_> {
         sides.iter().all(|&side| self.model.is_ancestor(side, id))
     }
 
+    pub fn is_merge_splice(&self, file: &File, id: DeltaId) -> bool {
+        let precedes = |tip: &DeltaId| self.model.is_ancestor(id, *tip);
+        is_splice(&self.model.deltas[&id].header.operation)
+            && self
+                .deltas
+                .iter()
+                .any(|delta| match &delta.header.operation {
+                    Operation::MarkConflict {
+                        file: marked,
+                        record,
+                    } => {
+                        *marked == file.id
+                            && precedes(&delta.id)
+                            && !record.sides.iter().any(|side| side.iter().any(precedes))
+                    }
+                    _ => false,
+                })
+    }
+
     pub fn is_resolved(&self, file: &File, sides: &[DeltaId]) -> bool {
         let resolutions = self.list_file_deltas(file.id, |operation| {
             matches!(operation, Operation::Resolve { .. })
@@ -45,6 +64,7 @@ impl Version<'_> {
             offset: None,
             length: None,
             deltas: self.model.list_maximal(sides),
+            edits: self.model.list_maximal(sides).to_vec(),
         }
     }
 
@@ -69,9 +89,9 @@ impl Version<'_> {
             .list_maximal(&self.list_file_deltas(file.id, is_removal));
         let edit_remove = self.find_concurrent_changes(&removals, changes.clone());
         let edit_remove = edit_remove.filter(|sides| {
-            !changes
-                .iter()
-                .any(|&change| self.descends_from_all(change, sides))
+            !changes.iter().any(|&change| {
+                self.descends_from_all(change, sides) && !self.is_merge_splice(file, change)
+            })
         });
         let blob_writes = self.list_writes(file.id, get_written_blob);
         let blob_write_ids: Vec<_> = blob_writes.iter().map(|write| write.0).collect();
@@ -129,10 +149,12 @@ impl Version<'_> {
             conflicts.extend(
                 self.list_overlaps(file)
                     .iter()
-                    .map(|(range, sides)| Conflict {
+                    .map(|((range, sides), edits)| Conflict {
+                        deltas: self.model.list_maximal(sides),
+                        edits: edits.clone(),
                         offset: Some(range.start as u64),
                         length: Some(range.len() as u64),
-                        ..self.create_conflict(ConflictKind::Overlap, path, sides)
+                        ..self.create_conflict(ConflictKind::Overlap, path, edits)
                     }),
             );
         }

@@ -99,11 +99,41 @@ impl Text<'_> {
         })
     }
 
-    fn deletes_duplicate(&self, id: DeltaId) -> bool {
-        self.records.iter().any(|(record_id, record)| {
-            self.is_in_version(id, &[*record_id])
-                && !record.sides.iter().any(|side| self.is_in_version(id, side))
-        })
+    /// Returns the latest edits of `line`, if it is mixed.
+    fn list_mixed_edits(&self, line: usize, sides: &[DeltaId]) -> Vec<DeltaId> {
+        let is_in_line = |edit: &&Edit| edit.slot == 2 * line + 1;
+        let ids = list_ids(&Vec::from_iter(self.edits.iter().filter(is_in_line)));
+        let mut tips = self.version.model.list_maximal(&ids).to_vec();
+        let sides = self.version.model.list_maximal(sides);
+        tips.retain(|&tip| sides.iter().any(|&side| !self.is_in_version(tip, &[side])));
+        let is_mixed = tips.iter().skip(1).any(|&other| {
+            let effects = self.list_effects(&(line..line + 1), [&tips[..1], &[other]]);
+            let [first, second] = effects.map(|edits| {
+                BTreeSet::from_iter(
+                    edits
+                        .into_iter()
+                        .filter(is_in_line)
+                        .map(|edit| edit.deleted),
+                )
+            });
+            (first.contains(&None) || !first.is_subset(&second))
+                && (second.contains(&None) || !second.is_subset(&first))
+        });
+        if is_mixed { tips } else { Vec::new() }
+    }
+
+    fn is_corrected(&self, lines: &Range<usize>, sides: &[DeltaId]) -> bool {
+        let mut corrections = self.list_edits(lines);
+        corrections.retain(|edit| {
+            self.version.descends_from_all(edit.id, sides)
+                && !self.version.is_merge_splice(self.file, edit.id)
+        });
+        !corrections.is_empty()
+            && lines.clone().all(|line| {
+                let mut mixed_edits = self.list_mixed_edits(line, sides).into_iter();
+                !mixed_edits.any(|id| self.is_in_version(id, sides))
+                    || corrections.iter().any(|edit| edit.slot / 2 == line)
+            })
     }
 
     fn has_conflict(&self, line: usize, tips: &[DeltaId]) -> bool {
@@ -126,7 +156,7 @@ impl Text<'_> {
                     effect.is_empty()
                         || (!effect.contains(&None)
                             && effect.is_subset(other)
-                            && self.deletes_duplicate(id))
+                            && self.version.is_merge_splice(self.file, id))
                 };
                 if !is_redundant(tip, &first, &second)
                     && !is_redundant(other, &second, &first)
@@ -191,12 +221,7 @@ impl Text<'_> {
             ));
         }
         let mut regions = self.join_regions(regions);
-        regions.retain(|(lines, sides)| {
-            !self
-                .list_edits(lines)
-                .iter()
-                .any(|edit| self.version.descends_from_all(edit.id, sides))
-        });
+        regions.retain(|(lines, sides)| !self.is_corrected(lines, sides));
         for (lines, sides) in &mut regions {
             sides.extend(list_ids(&self.list_edits(lines)));
         }
@@ -219,37 +244,40 @@ impl Text<'_> {
                 .count()
         };
         let lines = count_lines(start + 1) - 1..count_lines(end);
-        let list_effects = |margin: usize| {
-            self.list_effects(
-                &(lines.start.saturating_sub(margin)..lines.end + margin),
-                [&record.sides[0], &record.sides[1]],
-            )
+        let widen_lines = |margin: usize| lines.start.saturating_sub(margin)..lines.end + margin;
+        let list_effects =
+            |margin| self.list_effects(&widen_lines(margin), [&record.sides[0], &record.sides[1]]);
+        let margin = ((0..16).map(|exponent| (1 << exponent) - 1))
+            .find(|&margin| !list_effects(margin).iter().any(Vec::is_empty))
+            .unwrap_or(self.starts.len());
+        let effects = list_effects(margin);
+        let list_side_ids = |side: usize| {
+            let edits = self.list_edits(&widen_lines(margin)).into_iter();
+            let ids = edits.flat_map(|edit| [Some(edit.id), edit.deleted.and_then(|(_, id)| id)]);
+            Vec::from_iter(ids.flatten().filter(|&id| {
+                self.is_in_version(id, &record.sides[side])
+                    && !self.is_in_version(id, &record.sides[1 - side])
+            }))
         };
-        let mut candidates = (0..16).map(|exponent| list_effects((1 << exponent) - 1));
-        let effects = candidates
-            .find(|effects| !effects.iter().any(Vec::is_empty))
-            .unwrap_or_else(|| list_effects(self.starts.len()));
         let sides = [0, 1]
             .map(|side| {
                 if effects[side].is_empty() {
                     record.sides[side].to_vec()
                 } else {
-                    list_ids(&effects[side])
+                    list_side_ids(side)
                 }
             })
             .concat();
-        let is_correction = |edit: &&Edit| {
-            !self.is_in_version(edit.id, &[id]) && self.version.descends_from_all(edit.id, &sides)
-        };
         let is_cleared = self.is_live_typing(&effects)
             || self.version.is_resolved(self.file, &sides)
-            || self.list_edits(&lines).iter().any(is_correction);
+            || self.is_corrected(&lines, &sides);
         (!is_cleared).then_some((lines, sides))
     }
 }
 
 impl Version<'_> {
-    pub fn list_overlaps(&self, file: &File) -> Vec<Region> {
+    /// Also returns the edit that stands for each side.
+    pub fn list_overlaps(&self, file: &File) -> Vec<(Region, Vec<DeltaId>)> {
         let (mut starts, mut edits, mut offset) = (vec![0], Vec::new(), 0);
         for (index, character) in file.characters.iter().enumerate() {
             let line = starts.len() - 1;
@@ -301,7 +329,17 @@ impl Version<'_> {
         }
         let regions = text.join_regions(regions).into_iter();
         regions
-            .map(|(lines, sides)| (text.starts[lines.start]..text.starts[lines.end], sides))
+            .map(|(lines, sides)| {
+                let range = text.starts[lines.start]..text.starts[lines.end];
+                let ids =
+                    Vec::from_iter(lines.flat_map(|line| text.list_mixed_edits(line, &sides)));
+                let edits = Vec::from_iter(sides.iter().map(|&side| {
+                    let own = (ids.iter().copied()).filter(|&id| self.model.is_ancestor(id, side));
+                    own.max_by_key(|&id| self.model.get_order_key(id))
+                        .unwrap_or(side)
+                }));
+                ((range, sides), edits)
+            })
             .collect()
     }
 }

@@ -25,6 +25,7 @@ pub struct ConflictDetail {
 pub struct ConflictSide {
     /// The side's last conflicting delta.
     pub delta: DeltaId,
+    /// The cause of its last edit of a line that another side changed too, or else of `delta`.
     pub message: DeltaId,
     pub author: Arc<str>,
     pub branch: Arc<str>,
@@ -56,7 +57,7 @@ impl<S: Source> Document<S> {
         let mut ids = Vec::from_iter(
             conflicts
                 .iter()
-                .flat_map(|conflict| conflict.deltas.iter().copied()),
+                .flat_map(|conflict| conflict.edits.iter().copied()),
         );
         self.sort_for_reading(&mut ids);
         let mut sides = rustc_hash::FxHashMap::default();
@@ -77,9 +78,16 @@ impl<S: Source> Document<S> {
             (&left.path, left.offset.is_some()) == (&right.path, right.offset.is_some())
         };
         for group in conflicts.chunk_by(is_same_text) {
-            let group_details = Vec::from_iter(group.iter().map(|conflict| ConflictDetail {
-                sides: conflict.deltas.iter().map(|id| sides[id].clone()).collect(),
-                ..ConflictDetail::default()
+            let group_details = Vec::from_iter(group.iter().map(|conflict| {
+                ConflictDetail {
+                    sides: (conflict.deltas.iter().zip(&conflict.edits))
+                        .map(|(&delta, edit)| ConflictSide {
+                            delta,
+                            ..sides[edit].clone()
+                        })
+                        .collect(),
+                    ..ConflictDetail::default()
+                }
             }));
             details.extend(match group[0].offset {
                 Some(_) => self.add_conflict_texts(version, group, &group_details, unit)?,

@@ -1,9 +1,8 @@
 //! Finds the second copy of a change that both sides of a merge made.
 //!
-//! Replicas may delete duplicates concurrently, each knowing other copies. So the copy that stays
-//! follows one partial order: a change that deleted more of the old text precedes one that deleted
-//! only a part of that, and of changes with equal deletions the one with the lowest inserting delta
-//! comes first. No replica deletes the first copy.
+//! Replicas may delete duplicates concurrently, each knowing other edits. So the copy that stays is
+//! chosen for each character, by the order of the text, which is equal on every replica and depends on
+//! no other edit. A character is deleted only if its copy precedes it, so no replica deletes the first.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,6 +11,7 @@ use cdg_graph::{DeltaId, Graph};
 
 use super::excerpts::Replacement;
 use crate::Result;
+use crate::query::join_ranges;
 use crate::query::lines::Lines;
 
 /// In repetitive text, equal changes can be recorded at different lines. Up to this many groups of
@@ -71,7 +71,7 @@ fn group_differences(merged: &Lines<'_>, differences: &[Difference]) -> Vec<Grou
 pub(super) type Insertions = BTreeMap<DeltaId, Vec<Range<u32>>>;
 
 /// Two sides that insert different text at one position may have begun with the same lines, as a
-/// directory and its copy do. Returns the sorted ranges of one side's copies of those.
+/// directory and its copy do. Returns the sorted ranges of the second copies of those.
 /// With `has_deletion`, the positions may have differed, so copies must also have equal causal depths.
 fn find_first_duplicates(
     merged: &Lines<'_>,
@@ -116,11 +116,59 @@ fn find_first_duplicates(
             pairs.push(pair);
         }
     }
-    let find_lowest_delta = |side: usize| pairs.iter().map(|pair| pair[side].0).min();
-    let deleted_side = usize::from(find_lowest_delta(0) < find_lowest_delta(1));
-    let mut ranges = Vec::from_iter(pairs.iter().flat_map(|pair| pair[deleted_side].1.clone()));
+    let second_copies = pairs.iter().map(|[(_, left), (_, right)]| {
+        std::cmp::max_by_key(&left[0], &right[0], |range| range.start).clone()
+    });
+    let mut ranges = Vec::from_iter(second_copies);
     ranges.sort_by_key(|range| range.start);
     ranges
+}
+
+/// Lists, for each character that `side` has instead of `range`, its offset in the merged text.
+fn list_side_offsets(
+    range: Range<u32>,
+    differences: &[Difference],
+    side: usize,
+) -> impl Iterator<Item = Option<u32>> {
+    let differences = (differences.iter()).filter(move |difference| difference.side == side);
+    let gaps = differences.map(|difference| (difference.range.clone(), difference.delete_count));
+    let mut start = range.start;
+    gaps.chain([(range.end..range.end, 0)])
+        .flat_map(move |(gap, delete_count)| {
+            let visible = std::mem::replace(&mut start, gap.end)..gap.start;
+            (visible.map(Some)).chain(std::iter::repeat_n(None, delete_count as usize))
+        })
+}
+
+/// Both sides have one text instead of `range`. Returns the sorted ranges of the second copies of its
+/// characters, or `None` if deleting them does not give that text.
+fn find_second_copies(range: Range<u32>, differences: &[Difference]) -> Option<Vec<Range<u32>>> {
+    let [left, right] = [0, 1].map(|side| list_side_offsets(range.clone(), differences, side));
+    let (mut first_copies, mut last_kept) = (Vec::<Range<u32>>::new(), None);
+    for (left, right) in left.zip(right) {
+        let kept = left.into_iter().chain(right).min();
+        if kept <= std::mem::replace(&mut last_kept, kept) {
+            return None;
+        }
+        match (first_copies.last_mut(), kept?) {
+            (Some(last), offset) if last.end == offset => last.end += 1,
+            (_, offset) => first_copies.push(offset..offset + 1),
+        }
+    }
+    let starts = std::iter::once(range.start).chain(first_copies.iter().map(|kept| kept.end));
+    let ends = first_copies
+        .iter()
+        .map(|kept| kept.start)
+        .chain([range.end]);
+    let gaps = starts.zip(ends).map(|(start, end)| start..end);
+    let gaps = Vec::from_iter(gaps.filter(|gap| !gap.is_empty()));
+    let mut insertions = Vec::from_iter(differences.iter().map(|other| other.range.clone()));
+    join_ranges(&mut insertions);
+    let is_inserted = |gap: &Range<u32>| {
+        let next = insertions.get(insertions.partition_point(|other| other.end < gap.end));
+        next.is_some_and(|insertion| insertion.start <= gap.start)
+    };
+    gaps.iter().all(is_inserted).then_some(gaps)
 }
 
 /// Lists the sorted ranges to delete from `merged`. `replacements` turn it into each of `sides`.
@@ -163,23 +211,8 @@ pub(super) fn find_duplicates(
         if let Some(last_index) = last_index {
             let window = &differences
                 [first.difference_indexes.start..remaining[last_index].difference_indexes.end];
-            let mut lowest_deltas = [Vec::new(), Vec::new()];
-            let mut is_complete = [true; 2];
-            for difference in window {
-                is_complete[difference.side] &= difference.delete_count == 0;
-                lowest_deltas[1 - difference.side].extend(
-                    list_insertions(difference.range.clone())?
-                        .into_keys()
-                        .next(),
-                );
-            }
-            let kept_side = (0..2)
-                .filter(|&side| is_complete[side])
-                .min_by_key(|&side| lowest_deltas[side].iter().min());
-            let copies = window.iter().filter(|difference| {
-                Some(difference.side) == kept_side && !difference.range.is_empty()
-            });
-            duplicates.extend(copies.map(|difference| difference.range.clone()));
+            let range = merged.get_range(&(first.lines.start..remaining[last_index].lines.end));
+            duplicates.extend(find_second_copies(range, window).unwrap_or_default());
         } else {
             let group = &differences[first.difference_indexes.clone()];
             for adjacent in group

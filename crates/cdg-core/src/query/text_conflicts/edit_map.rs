@@ -48,6 +48,9 @@ impl EditSpan {
 pub(super) struct Effect {
     /// The edits. An ID may repeat. Deleting text that the other version never had is no edit.
     pub ids: Vec<DeltaId>,
+    /// The last insertions and deletions of deleted text. Unlike `ids`, they cover the deletion of the
+    /// version's own text, and its insertions that were deleted as duplicates.
+    pub hidden_ids: Vec<DeltaId>,
     pub has_insertions: bool,
     /// Whether an edit is known to have several characters.
     pub has_long_edit: bool,
@@ -56,10 +59,35 @@ pub(super) struct Effect {
 }
 
 impl Effect {
+    /// Returns whether it only deletes characters that `other` deletes too.
+    pub fn is_part_of(&self, other: &Self) -> bool {
+        let is_shared = |range: &Range<u32>| {
+            (other.deletions.iter())
+                .any(|other| other.start <= range.start && range.end <= other.end)
+        };
+        !self.has_insertions && self.deletions.iter().all(is_shared)
+    }
+
     /// Returns the effect of those of `spans` that are in `clock` but not in `other_clock`.
     pub fn compute(graph: &Graph, spans: &[EditSpan], clock: Clock, other_clock: Clock) -> Self {
         let mut effect = Self::default();
+        let find_last_exclusive = |earliest: DeltaId, latest: DeltaId| {
+            let count = graph.get_included_count(clock, latest.actor);
+            let id = DeltaId::new(latest.actor, latest.sequence.min(count.checked_sub(1)?));
+            (earliest <= id && !graph.includes(other_clock, id)).then_some(id)
+        };
         for span in spans {
+            if let Some(deleted) = span.deleted {
+                let last_index = (deleted.length - 1) * u32::from(deleted.is_typed);
+                let insertion = || {
+                    let origin = deleted.origin?;
+                    find_last_exclusive(origin, origin.advance_by(last_index))
+                };
+                let deletion = find_last_exclusive(span.get_earliest_id(), span.get_latest_id());
+                effect
+                    .hidden_ids
+                    .extend(deletion.into_iter().chain(insertion()));
+            }
             if !graph.includes(clock, span.get_earliest_id())
                 || graph.includes(other_clock, span.get_latest_id())
             {
@@ -163,6 +191,11 @@ impl EditMap {
         let get_start =
             |slot: usize| (self.slot_starts.get(slot).copied()).unwrap_or(self.spans.len());
         &self.spans[get_start(*slots.start())..get_start(slots.end() + 1)]
+    }
+
+    /// Lists the edits of `line`, with the deletions at its start.
+    pub fn list_line_and_gap_edits(&self, line: usize) -> &[EditSpan] {
+        self.list_slots(2 * line..=2 * line + 1)
     }
 
     pub fn list_line_edits(&self, line: usize) -> &[EditSpan] {

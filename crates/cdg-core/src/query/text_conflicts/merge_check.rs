@@ -15,7 +15,7 @@ use super::excerpts::{
     select_replacements,
 };
 use super::overlap_finder::{Overlap, find_nearest_effects, list_merge_edits};
-use super::three_way::find_conflicting_lines;
+use super::three_way::{SharedLine, find_mismatches};
 use crate::query::join_ranges;
 use crate::query::lines::Lines;
 use crate::query::merge_sides::{MergeSides, intersect_clocks};
@@ -204,13 +204,25 @@ impl FileChecker<'_> {
             text: String::new(),
         }));
         let text = apply_replacements(lines, &window, &deletions);
-        let regions = find_conflicting_lines(&base, [&target, &source], &text);
-        if !regions.is_empty() {
+        let mismatches = find_mismatches(&base, [&target, &source], &text, || {
+            let [target_replacements, source_replacements] = side_replacements;
+            list_shared_lines(
+                lines,
+                [
+                    (&text, &deletions),
+                    (&target, target_replacements),
+                    (&source, source_replacements),
+                ],
+            )
+        });
+        if !mismatches.is_empty() {
             let edits = EditMap::build(self.weave, graph, self.clock, lines)?;
             let result_lines = Lines::with_start(&text, window.start);
-            for region in regions {
-                let Range { start, end } = result_lines.get_range(&region);
-                let range = restore_offset(start, &deletions)..restore_offset(end, &deletions);
+            for mismatch in mismatches {
+                let Range { start, end } = result_lines.get_range(&mismatch.lines);
+                // The duplicates at both ends belong to the range.
+                let range =
+                    restore_offset(start, &deletions)..restore_offset(end + 1, &deletions) - 1;
                 let (effects, _) = find_nearest_effects(
                     graph,
                     &edits,
@@ -222,7 +234,9 @@ impl FileChecker<'_> {
                 check
                     .regions
                     .push(start - *deleted_count..end - *deleted_count);
-                check.overlaps.push(Overlap { range, sides });
+                check
+                    .overlaps
+                    .push(Overlap::new(graph, &edits, lines, range, sides));
             }
         }
         *deleted_count += duplicates
@@ -248,6 +262,37 @@ impl FileChecker<'_> {
         insertions.values_mut().for_each(join_ranges);
         Ok(insertions)
     }
+}
+
+/// Lists those of `lines` that are unchanged, whole lines in all `versions`: the text without duplicates,
+/// the target and the source. Each has the replacements that turn `lines` into it.
+fn list_shared_lines(lines: &Lines<'_>, versions: [(&str, &[Replacement]); 3]) -> Vec<SharedLine> {
+    let [merged, target, source] = versions.map(|(text, replacements)| {
+        let version_lines = Lines::with_start(text, lines.get_start(0));
+        let (mut replacements, mut shift) = (replacements.iter().peekable(), 0u32);
+        (0..lines.get_count()).map(move |line| {
+            let Range { start, end } = lines.get_range(&(line..line + 1));
+            while let Some(earlier) = replacements.next_if(|next| next.range.end <= start) {
+                shift = shift
+                    .wrapping_add(earlier.text.chars().count() as u32)
+                    .wrapping_sub(earlier.range.len() as u32);
+            }
+            if start == end || (replacements.peek()).is_some_and(|next| next.range.start < end) {
+                return None;
+            }
+            let range = start.wrapping_add(shift)..end.wrapping_add(shift);
+            let index = version_lines.find_line(range.start);
+            (version_lines.get_range(&(index..index + 1)) == range).then_some(index)
+        })
+    });
+    let indexes = merged.zip(target.zip(source));
+    let shared_lines = indexes.filter_map(|(merged, (target, source))| {
+        Some(SharedLine {
+            merged: merged?,
+            sides: [target?, source?],
+        })
+    });
+    shared_lines.collect()
 }
 
 /// Lists the offsets after the line breaks of `excerpt` that the base has too.

@@ -24,6 +24,55 @@ pub(in crate::query) struct Overlap {
     pub range: Range<u32>,
     /// The causally maximal conflicting deltas.
     pub sides: Frontier,
+    /// For each of `sides`, its last edit of a mixed line, or else itself.
+    pub edits: Vec<DeltaId>,
+}
+
+impl Overlap {
+    pub(super) fn new(
+        graph: &Graph,
+        edits: &EditMap,
+        lines: &Lines<'_>,
+        range: Range<u32>,
+        sides: Frontier,
+    ) -> Self {
+        let mixed_lines = list_mixed_lines(graph, edits, lines.find_lines(&range), &sides);
+        let mut ids = Vec::from_iter(mixed_lines.flat_map(|(_, tips)| tips.to_vec()));
+        ids.sort_by_cached_key(|&id| (graph.get_depth(id), id));
+        let find_edit = |&side: &DeltaId| {
+            let key = (graph.get_depth(side), side);
+            let earlier = &ids[..ids.partition_point(|&id| (graph.get_depth(id), id) <= key)];
+            *(earlier.iter().rfind(|&&id| graph.is_ancestor(id, side))).unwrap_or(&side)
+        };
+        let edits = sides.iter().map(find_edit).collect();
+        Self {
+            range,
+            sides,
+            edits,
+        }
+    }
+}
+
+/// Lists those of `lines` that combine different edits of several `sides`, each with the latest of them.
+fn list_mixed_lines(
+    graph: &Graph,
+    edits: &EditMap,
+    lines: Range<usize>,
+    sides: &[DeltaId],
+) -> impl Iterator<Item = (usize, Frontier)> {
+    let get_clock = |id: &DeltaId| graph.get_delta_clock(*id).expect("the edit was ingested");
+    lines.filter_map(move |line| {
+        let spans = Some(edits.list_line_edits(line)).filter(|spans| spans.len() > 1)?;
+        let tips = reduce_edits(graph, list_latest_ids(spans));
+        let is_common = |tip: DeltaId| sides.iter().all(|&side| graph.is_ancestor(tip, side));
+        let tips = Frontier::from_iter(tips.iter().copied().filter(|&tip| !is_common(tip)));
+        let target = get_clock(tips.first()?);
+        let is_mixed = tips[1..].iter().map(get_clock).any(|source| {
+            let [first, second] = compute_effects(graph, spans, MergeSides { target, source });
+            !first.is_part_of(&second) && !second.is_part_of(&first)
+        });
+        is_mixed.then_some((line, tips))
+    })
 }
 
 struct Region {
@@ -97,7 +146,7 @@ pub(super) fn list_merge_edits(
         if effect.ids.is_empty() {
             version.to_vec()
         } else {
-            effect.ids
+            [effect.ids, effect.hidden_ids].concat()
         }
     };
     reduce_edits(
@@ -139,9 +188,12 @@ impl OverlapFinder<'_> {
     ) -> Vec<Overlap> {
         let (mut regions, mut undecided_line) = self.find_unchecked_regions();
         regions.append(&mut self.find_recorded_regions(recorded_regions, &mut undecided_line));
-        let convert_region = |region: Region| Overlap {
-            range: self.lines.get_range(&region.lines),
-            sides: region.sides.into_iter().collect(),
+        let convert_region = |region: Region| {
+            let (range, sides) = (
+                self.lines.get_range(&region.lines),
+                region.sides.into_iter(),
+            );
+            Overlap::new(self.graph, self.edits, self.lines, range, sides.collect())
         };
         join_regions(self.graph, regions)
             .into_iter()
@@ -198,11 +250,34 @@ impl OverlapFinder<'_> {
                 self.graph,
                 list_latest_ids(self.edits.list_edits(&region.lines)),
             );
-            let is_cleared = has_common_descendant(self.graph, &region.sides, &edits);
+            let is_cleared = self.is_corrected(&region.sides, &region.lines);
             region.sides.extend(edits.iter());
             !is_cleared
         });
         (regions, undecided_line)
+    }
+
+    /// Returns whether a three-way check wrote the edit `id`.
+    fn is_merge_edit(&self, id: DeltaId) -> bool {
+        self.merges.iter().any(|merge| {
+            self.graph.is_ancestor(id, merge.id) && merge.sides.joins_deltas(self.graph, &[id])
+        })
+    }
+
+    /// Returns whether one of `spans` descends from all `sides`. The edits of a merge correct nothing.
+    fn has_correction(&self, sides: &[DeltaId], spans: &[EditSpan]) -> bool {
+        (spans.iter().map(EditSpan::get_latest_id))
+            .any(|id| has_common_descendant(self.graph, sides, &[id]) && !self.is_merge_edit(id))
+    }
+
+    /// Returns whether `lines`, and each mixed one of them, have a correction.
+    fn is_corrected(&self, sides: &[DeltaId], lines: &Range<usize>) -> bool {
+        self.has_correction(sides, self.edits.list_edits(lines))
+            && list_mixed_lines(self.graph, self.edits, lines.clone(), sides).all(|(line, tips)| {
+                let is_later = |&tip: &DeltaId| !has_common_descendant(self.graph, &[tip], sides);
+                tips.iter().all(is_later)
+                    || self.has_correction(sides, self.edits.list_line_and_gap_edits(line))
+            })
     }
 
     /// Returns whether `line` has an edit that some of `sides` descend from, but not all.
@@ -264,19 +339,7 @@ impl OverlapFinder<'_> {
     /// Returns whether `effect`, which ends with `tip`, is empty or only deletes duplicates that
     /// `other` deletes too.
     fn is_redundant(&self, tip: DeltaId, effect: &Effect, other: &Effect) -> bool {
-        let is_shared = |range: &Range<u32>| {
-            other
-                .deletions
-                .iter()
-                .any(|other| other.start <= range.start && range.end <= other.end)
-        };
-        let has_tip = |merge: &CheckedMerge| {
-            self.graph.is_ancestor(tip, merge.id) && merge.sides.joins_deltas(self.graph, &[tip])
-        };
-        effect.ids.is_empty()
-            || (!effect.has_insertions
-                && effect.deletions.iter().all(is_shared)
-                && self.merges.iter().any(has_tip))
+        effect.ids.is_empty() || (effect.is_part_of(other) && self.is_merge_edit(tip))
     }
 
     /// Returns whether a three-way check merged a source with `source_edit` into a target with `target_edit`.
@@ -357,7 +420,6 @@ impl OverlapFinder<'_> {
             if lines.start >= *undecided_line {
                 continue;
             }
-            let spans = self.edits.list_edits(&lines);
             let (effects, end_line) =
                 find_nearest_effects(graph, self.edits, self.lines, &lines, merge.sides);
             if !self.is_complete && end_line + 1 >= self.lines.get_count() {
@@ -368,11 +430,10 @@ impl OverlapFinder<'_> {
                 continue;
             }
             let sides = list_merge_edits(graph, effects, &merge.record.sides).to_vec();
-            // The deletions of duplicates precede the record, and clear nothing.
-            let mut later_edits = list_latest_ids(spans);
-            later_edits.retain(|&id| !graph.is_ancestor(id, merge.id));
-            later_edits.extend(self.resolutions);
-            if !sides.is_empty() && !has_common_descendant(graph, &sides, &later_edits) {
+            if !sides.is_empty()
+                && !has_common_descendant(graph, &sides, self.resolutions)
+                && !self.is_corrected(&sides, &lines)
+            {
                 regions.push(Region { lines, sides });
             }
         }

@@ -6,16 +6,18 @@ use imara_diff::{Algorithm, Diff, InternedInput};
 
 /// Histogram diff, which git merges with, is quadratic at worst. Myers diff bounds its cost.
 const MAX_HISTOGRAM_LINE_COUNT: usize = 20_000;
-/// Stands for a conflict in the three-way result. It equals no line, because it has two breaks.
-const CONFLICT_LINE: &str = "\n\n";
 
 /// Corresponding ranges of line indexes.
-struct Hunk {
-    old: Range<usize>,
-    new: Range<usize>,
+pub(in crate::query) struct Hunk {
+    pub old: Range<usize>,
+    pub new: Range<usize>,
 }
 
-fn diff_lines(old: &[&str], new: &[&str]) -> Vec<Hunk> {
+pub(in crate::query) fn split_lines(text: &str) -> Vec<&str> {
+    text.split_inclusive('\n').collect()
+}
+
+pub(in crate::query) fn diff_lines(old: &[&str], new: &[&str]) -> Vec<Hunk> {
     let mut input = InternedInput::default();
     input.update_before(old.iter().copied());
     input.update_after(new.iter().copied());
@@ -38,15 +40,30 @@ fn diff_lines(old: &[&str], new: &[&str]) -> Vec<Hunk> {
         .collect()
 }
 
-/// Applies the changes of both `sides` to `base`. Different changes that touch become [`CONFLICT_LINE`].
-fn merge_lines<'a>(base: &[&'a str], sides: [&[&'a str]; 2]) -> Vec<&'a str> {
+/// Corresponding lines of a base and two sides. Changes that touch are in one chunk.
+pub(in crate::query) struct Chunk {
+    pub sides: [Range<usize>; 2],
+    pub is_changed: [bool; 2],
+    /// Whether the sides have the same lines.
+    pub is_equal: bool,
+}
+
+impl Chunk {
+    /// Returns the side whose lines the merge has, or `None` for a conflict.
+    pub fn select_side(&self) -> Option<usize> {
+        match self.is_changed {
+            [true, true] if !self.is_equal => None,
+            [false, true] => Some(1),
+            _ => Some(0),
+        }
+    }
+}
+
+/// Divides all lines of `base` and `sides` into chunks.
+pub(in crate::query) fn list_chunks(base: &[&str], sides: [&[&str]; 2]) -> Vec<Chunk> {
     let mut hunks = sides.map(|side| diff_lines(base, side).into_iter().peekable());
-    let (mut merged, mut base_end, mut side_ends) = (Vec::new(), 0, [0; 2]);
-    while let Some(start) = hunks
-        .iter_mut()
-        .filter_map(|hunks| Some(hunks.peek()?.old.start))
-        .min()
-    {
+    let (mut chunks, mut start, mut side_ends) = (Vec::new(), 0, [0; 2]);
+    loop {
         let (mut end, mut last_hunks) = (start, [None, None]);
         while let Some((side, hunk)) =
             (0..2).find_map(|side| Some((side, hunks[side].next_if(|hunk| hunk.old.start <= end)?)))
@@ -54,40 +71,87 @@ fn merge_lines<'a>(base: &[&'a str], sides: [&[&'a str]; 2]) -> Vec<&'a str> {
             end = end.max(hunk.old.end);
             last_hunks[side] = Some(hunk);
         }
-        let [first, second] = [0, 1].map(|side| {
-            let side_start = side_ends[side] + (start - base_end);
-            side_ends[side] = match &last_hunks[side] {
+        let is_changed = last_hunks.each_ref().map(Option::is_some);
+        if is_changed == [false; 2] {
+            let starts = (hunks.iter_mut()).filter_map(|hunks| Some(hunks.peek()?.old.start));
+            end = starts.min().unwrap_or(base.len());
+            if end == start {
+                return chunks;
+            }
+        }
+        let ranges = [0, 1].map(|side| {
+            let side_end = match &last_hunks[side] {
                 Some(hunk) => hunk.new.end + (end - hunk.old.end),
-                None => side_start + (end - start),
+                None => side_ends[side] + (end - start),
             };
-            &sides[side][side_start..side_ends[side]]
+            std::mem::replace(&mut side_ends[side], side_end)..side_end
         });
-        merged.extend(&base[base_end..start]);
-        merged.extend(match &last_hunks {
-            [None, _] => second,
-            [_, Some(_)] if first != second => &[CONFLICT_LINE],
-            _ => first,
+        start = end;
+        chunks.push(Chunk {
+            is_equal: sides[0][ranges[0].clone()] == sides[1][ranges[1].clone()],
+            sides: ranges,
+            is_changed,
         });
-        base_end = end;
     }
-    merged.extend(&base[base_end..]);
-    merged
 }
 
-/// Lists the ranges of lines of `merged` at which the three-way merge conflicts or differs from it.
-pub(super) fn find_conflicting_lines(
+/// A line whose characters the merged text and both sides share, with its index in each.
+pub(super) struct SharedLine {
+    pub merged: usize,
+    pub sides: [usize; 2],
+}
+
+/// Lines of a merged text at which the three-way merge conflicts or differs from it.
+pub(in crate::query) struct Mismatch {
+    pub lines: Range<usize>,
+}
+
+/// Compares `merged` with the three-way merge. Each mismatch extends to the nearest `shared_lines` that
+/// the three-way merge matches too, so it holds all of each side's text between them.
+pub(super) fn find_mismatches(
     base: &str,
     sides: [&str; 2],
     merged: &str,
-) -> Vec<Range<usize>> {
-    let [base, first, second, merged] =
-        [base, sides[0], sides[1], merged].map(|text| Vec::from_iter(text.split_inclusive('\n')));
-    let expected = merge_lines(&base, [&first, &second]);
-    if expected == merged {
+    list_shared_lines: impl FnOnce() -> Vec<SharedLine>,
+) -> Vec<Mismatch> {
+    let (base, sides, merged) = (
+        split_lines(base),
+        sides.map(split_lines),
+        split_lines(merged),
+    );
+    // For each line of the first side, the equal line of the second, and its index in `expected`.
+    let (mut expected, mut matches) = (Vec::new(), vec![None; sides[0].len()]);
+    for chunk in list_chunks(&base, [&sides[0], &sides[1]]) {
+        let Some(side) = chunk.select_side() else {
+            expected.push(None);
+            continue;
+        };
+        for (index, line) in chunk.sides[side].clone().enumerate() {
+            if chunk.is_equal {
+                let [first, second] = chunk.sides.each_ref().map(|range| range.start + index);
+                matches[first] = Some((second, expected.len()));
+            }
+            expected.push(Some((side, line)));
+        }
+    }
+    let is_equal = |expected: &[Option<(usize, usize)>], merged: &[&str]| {
+        let texts = (expected.iter()).map(|line| line.map(|(side, line)| sides[side][line]));
+        texts.eq(merged.iter().copied().map(Some))
+    };
+    if is_equal(&expected, &merged) {
         return Vec::new();
     }
-    diff_lines(&expected, &merged)
-        .into_iter()
-        .map(|hunk| hunk.new)
-        .collect()
+    let boundaries = list_shared_lines().into_iter().filter_map(|line| {
+        let (second, index) = matches[line.sides[0]]?;
+        (second == line.sides[1]).then_some((index, line.merged))
+    });
+    let (mut mismatches, mut starts) = (Vec::new(), (0, 0));
+    for ends in boundaries.chain([(expected.len(), merged.len())]) {
+        let (expected, lines) = (&expected[starts.0..ends.0], starts.1..ends.1);
+        if !is_equal(expected, &merged[lines.clone()]) {
+            mismatches.push(Mismatch { lines });
+        }
+        starts = (ends.0 + 1, ends.1 + 1);
+    }
+    mismatches
 }

@@ -205,12 +205,12 @@ fn select_deletions(
             && range.end - range.start == end - start
             && !has_later_prefix()
         {
-            intact_copies.insert(delta, range);
+            intact_copies.insert(range.start, range);
         } else {
             is_edited |= parts.iter().any(|part| part.is_visible());
         }
     }
-    // As in the engine, the copy with the lowest delta stays.
+    // As in the engine, the first copy in the text stays.
     let kept_count = usize::from(!is_edited && is_inserted == is_visible);
     intact_copies.into_values().skip(kept_count).collect()
 }

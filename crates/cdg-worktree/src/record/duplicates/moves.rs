@@ -6,6 +6,7 @@
 //!
 //! Of concurrent moves, the one with the greatest [`Rank`] wins. A deletion wins over a move that one
 //! save made, but not over a later paste: the deletion may be the first half of such a paste.
+//! Of moves to one position the first in the text wins, because the engine may delete the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -47,6 +48,7 @@ pub fn find_duplicates(
     for copies in group_copies(document, file)? {
         let mut class = CopyClass {
             document,
+            file,
             copies: &copies,
             insertions,
         };
@@ -123,6 +125,7 @@ fn is_one_save(document: &mut Document, left: DeltaId, right: DeltaId) -> Result
 /// All copies of one range of text.
 struct CopyClass<'a> {
     document: &'a mut Document,
+    file: &'a MergedFile,
     copies: &'a [TextCopy<'a>],
     insertions: &'a DuplicateInsertions,
 }
@@ -134,12 +137,29 @@ impl<'a> CopyClass<'a> {
         copy.fragment.is_visible() && next.is_none_or(|range| copy.offset < range.start)
     }
 
+    /// Returns whether a concurrent, visible copy precedes `copy` with no unchanged text between them.
+    fn follows_copy(&self, copy: &TextCopy<'_>) -> bool {
+        let (graph, fragments) = (self.document.get_graph(), &self.file.fragments);
+        let find_index = |offset| fragments.partition_point(|fragment| fragment.offset < offset);
+        self.copies.iter().any(|other| {
+            other.offset < copy.offset
+                && self.is_visible(other)
+                && are_concurrent(graph, other.fragment.delta, copy.fragment.delta)
+                && !fragments[find_index(other.offset)..find_index(copy.offset)]
+                    .iter()
+                    .any(|fragment| fragment.is_visible() && fragment.is_inserted == [true; 2])
+        })
+    }
+
     fn is_redundant(&mut self, copy: &TextCopy<'a>) -> Result<bool> {
         let fragment = copy.fragment;
         let other_side = (0..2).find(|side| !fragment.is_inserted[*side]);
         let Some(other_side) = other_side.filter(|_| self.is_visible(copy)) else {
             return Ok(false);
         };
+        if self.follows_copy(copy) {
+            return Ok(true);
+        }
         for other in self.copies {
             if self.is_visible(other)
                 && are_concurrent(
@@ -148,6 +168,7 @@ impl<'a> CopyClass<'a> {
                     fragment.delta,
                 )
                 && self.compute_rank(other.fragment)? > self.compute_rank(fragment)?
+                && !self.follows_copy(other)
             {
                 return Ok(true);
             }

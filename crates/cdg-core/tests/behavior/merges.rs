@@ -1,0 +1,160 @@
+//! A merge deletes only what someone deleted, and each side of its conflicts has that side's text.
+
+use cdg_core::{Conflict, ConflictKind, Unit, Writer};
+use cdg_graph::ActorId;
+use rand::prelude::*;
+
+use crate::Fixture;
+
+type Splice<'a> = (u64, u64, &'a str);
+
+impl Fixture {
+    fn with_fork(text: &str) -> Self {
+        let mut fixture = Self::with_text(text);
+        fixture.create_branch("fork");
+        fixture
+    }
+
+    fn edit_branch(&mut self, branch: &str, splices: &[Splice<'_>]) {
+        self.writer.set_branch(branch);
+        for &splice in splices {
+            self.edit_head(splice);
+        }
+    }
+
+    fn merge_into(&mut self, target: &str, source: &str) -> Vec<Conflict> {
+        self.writer.set_branch(target);
+        let result = self.write(|writes| {
+            writes.merge_branch(source)?;
+            writes.list_merge_conflicts(None, Unit::Scalar)
+        });
+        result.unwrap()
+    }
+
+    fn list_conflicts(&mut self) -> Vec<Conflict> {
+        let head = self.get_head();
+        (self
+            .document
+            .list_conflicts(&head, None, None, Unit::Scalar))
+        .unwrap()
+    }
+
+    /// Returns the file `a`, with each conflict replaced by the side of `branch`.
+    fn read_with_side(&mut self, branch: &str) -> String {
+        let (head, mut text) = (self.get_head(), self.read_text("a"));
+        for conflict in self.list_conflicts().iter().rev() {
+            let detail = (self.document).describe_conflict(&head, conflict, Unit::Scalar);
+            let mut sides = detail.unwrap().sides.into_iter();
+            let side = sides.find(|side| &*side.branch == branch).unwrap();
+            let start = conflict.offset.unwrap() as usize;
+            let end = start + conflict.length.unwrap() as usize;
+            text.replace_range(start..end, &side.text.unwrap());
+        }
+        text
+    }
+}
+
+#[test]
+fn concurrent_merges_that_know_different_edits_keep_one_copy() {
+    for seed in 0..40 {
+        let mut actors = [10, 20, 30, 40];
+        actors.shuffle(&mut StdRng::seed_from_u64(seed));
+        let mut fixture = Fixture::with_fork("os\n\nmain\n");
+        let edits = [(3, 0, "re\n"), (6, 0, "sys\n")];
+        let edits = edits.map(|splice| [("main", splice), ("fork", splice)]);
+        let mut main_head = fixture.get_head();
+        for (index, (branch, splice)) in edits.concat().into_iter().enumerate() {
+            fixture.writer = Writer::new(ActorId(actors[index] << 32), "joelle", branch);
+            fixture.edit_head(splice);
+            if index == 2 {
+                fixture.create_branch("unmerged");
+                fixture.merge_into("main", "fork");
+                main_head = fixture.get_head();
+            }
+        }
+        fixture.merge_into("fork", "unmerged");
+        let union = [&main_head[..], &fixture.get_head()].concat();
+        let text = fixture.document.read_file(&union, "a").unwrap();
+        assert_eq!(text, "os\nre\nsys\n\nmain\n", "{actors:?}");
+    }
+}
+
+#[test]
+fn a_side_lacks_the_lines_that_its_branch_deleted() {
+    let mut fixture = Fixture::with_fork("start\nend\n");
+    fixture.edit_branch("fork", &[(6, 0, "index\ndrop\n"), (12, 5, "")]);
+    fixture.edit_branch("main", &[(6, 0, "column\n")]);
+    assert_eq!(fixture.merge_into("main", "fork"), fixture.list_conflicts());
+    assert_eq!(fixture.read_with_side("fork"), "start\nindex\nend\n");
+}
+
+#[test]
+fn keeping_a_side_of_the_only_conflict_gives_the_text_of_that_side() {
+    let format_function = |name: usize| format!("fn f{name:02}() {{\n    run{name:02}();\n}}\n\n");
+    let length = format_function(0).len() as u64;
+    for seed in 0..300 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut fixture = Fixture::with_fork(&String::from_iter((0..5).map(format_function)));
+        let offset = random.random_range(0..3) * length;
+        let texts = [("main", 10), ("fork", 20)].map(|(branch, name)| {
+            let names = name..name + random.random_range(1..3);
+            let text = String::from_iter(names.map(format_function));
+            fixture.edit_branch(
+                branch,
+                &[(offset, random.random_range(0..3) * length, &text)],
+            );
+            (branch, fixture.read_text("a"))
+        });
+        assert_eq!(fixture.merge_into("main", "fork"), fixture.list_conflicts());
+        for (branch, text) in texts {
+            assert_eq!(fixture.read_with_side(branch), text, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn deleting_a_duplicate_clears_no_edit_remove_conflict() {
+    let mut fixture = Fixture::with_fork("os\n\n\nstart\n");
+    fixture.edit_branch("fork", &[(0, 0, "# MIT\n")]);
+    fixture.write(|writes| writes.remove_file("a")).unwrap();
+    fixture.edit_branch("main", &[(11, 0, "stop\n"), (0, 0, "# MIT\n")]);
+    let conflicts = fixture.merge_into("main", "fork");
+    assert_eq!(conflicts[0].kind, ConflictKind::EditRemove);
+    assert_eq!(fixture.list_conflicts(), conflicts);
+}
+
+#[test]
+fn concurrent_merges_do_not_clear_the_conflicts_of_each_other() {
+    let mut fixture = Fixture::with_fork("a\nb\n");
+    fixture.edit_branch("fork", &[(2, 0, "same\n"), (7, 0, "y\n")]);
+    fixture.edit_branch("main", &[(2, 0, "same\n"), (7, 0, "x\n")]);
+    fixture.create_branch("other");
+    for branch in ["other", "main"] {
+        assert_eq!(fixture.merge_into(branch, "fork").len(), 1);
+    }
+    fixture.merge_into("main", "other");
+    assert_eq!(fixture.list_conflicts().len(), 1);
+    assert_eq!(fixture.read_with_side("fork"), "a\nsame\ny\nb\n");
+}
+
+#[test]
+fn a_mixed_line_names_its_own_edits_and_stays_a_conflict_until_it_is_edited() {
+    let mut fixture = Fixture::with_fork("RATE = 7\nUNIT = EUR\n");
+    let fork_message = fixture.edit_head((7, 1, "8"));
+    fixture.edit_head((16, 3, "USD"));
+    fixture.writer.set_branch("main");
+    let mut expected = [fork_message, fixture.edit_head((7, 1, "9"))];
+    expected.sort();
+    let (conflicts, head) = (fixture.merge_into("main", "fork"), fixture.get_head());
+    assert_eq!(conflicts, fixture.list_conflicts());
+    assert_eq!(conflicts[0].messages, expected);
+    let detail = (fixture.document).describe_conflict(&head, &conflicts[0], Unit::Scalar);
+    let sides = detail.unwrap().sides;
+    assert!(sides.iter().all(|side| expected.contains(&side.message)));
+    assert_eq!(fixture.read_with_side("fork"), "RATE = 8\nUNIT = USD\n");
+
+    fixture.edit_head((17, 3, "CHF"));
+    assert_eq!(fixture.list_conflicts().len(), 1);
+    fixture.edit_head((7, 1, ""));
+    assert_eq!(fixture.list_conflicts(), []);
+}
