@@ -206,7 +206,8 @@ impl Config {
         replication.restore_id = u64::from_le_bytes(self.restore_id.0);
         let mut config = NodeConfig::new(replication);
         config.host.receipt_keys = self.get_member_secrets().derive_receipt_keys();
-        config.host.start_unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        config.host.get_unix_ms =
+            Some(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         for (size_mib, size_bytes) in [
             (self.limits.backlog_mib, &mut config.host.max_pending_bytes),
             (

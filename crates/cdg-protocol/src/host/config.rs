@@ -7,8 +7,9 @@ pub struct HostConfig {
     pub shard_count: u32,
     /// The secret keys that authenticate blob receipts.
     pub receipt_keys: ReceiptKeys,
-    /// The Unix time at which the monotonic time of [`super::Host::handle_tick`] was 0.
-    pub start_unix_ms: u64,
+    /// Reads the Unix time, which may jump. Without it, that is the monotonic time of
+    /// [`super::Host::handle_tick`].
+    pub get_unix_ms: Option<fn() -> u64>,
     /// The size of the uncommitted writes at which uploads are refused with a retry delay. Bulk
     /// uploads are refused at three quarters of it, and one thread's uploads at half.
     pub max_pending_bytes: usize,
@@ -48,7 +49,7 @@ impl Default for HostConfig {
         Self {
             shard_count: 256,
             receipt_keys: ReceiptKeys::default(),
-            start_unix_ms: 0,
+            get_unix_ms: None,
             max_pending_bytes: 128 << 20,
             thread_cache_bytes: 128 << 20,
             entry_cache_bytes: 256 << 20,
@@ -73,7 +74,7 @@ impl HostConfig {
         Self {
             shard_count,
             receipt_keys: ReceiptKeys::default(),
-            start_unix_ms: 0,
+            get_unix_ms: None,
             max_pending_bytes: 8 << 10,
             thread_cache_bytes: 2 << 10,
             entry_cache_bytes: 8 << 10,

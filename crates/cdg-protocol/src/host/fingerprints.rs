@@ -62,6 +62,34 @@ impl Fingerprint {
         [&build_key(project, &[0])[..], &self.hash].concat()
     }
 
+    /// Returns the write that adds this fingerprint to `others`. Expired ones are deleted only at
+    /// the count limit, because `unix_ms` may come from a clock that is far ahead.
+    fn build_write(
+        &self,
+        project: &str,
+        mut others: Vec<Self>,
+        unix_ms: u64,
+    ) -> Result<WriteBatch, Refusal> {
+        let mut batch = WriteBatch::default();
+        let max_expiry_ms = if others.len() < MAX_FINGERPRINT_COUNT {
+            0
+        } else {
+            unix_ms
+        };
+        let is_replaced =
+            |other: &mut Self| other.expiry_ms <= max_expiry_ms || other.hash == self.hash;
+        for replaced in others.extract_if(.., is_replaced) {
+            batch.delete(replaced.build_key(project));
+        }
+        check_limit(
+            "fingerprint count of the project",
+            others.len() + usize::from(self.expiry_ms > 0),
+            MAX_FINGERPRINT_COUNT,
+        )?;
+        batch.put(self.build_key(project), self.encode());
+        Ok(batch)
+    }
+
     fn encode(&self) -> Vec<u8> {
         let mut output = vec![FORMAT_VERSION];
         for value in [
@@ -113,8 +141,19 @@ fn read_fingerprints(
 pub struct FingerprintSet {
     /// Sorted by prefix code.
     fingerprints: Vec<Fingerprint>,
-    /// Changes when a fingerprint is added or removed, but not when one is renewed or expires.
+    /// Changes when a fingerprint is added, is removed or expires, but not when it is renewed.
     pub(super) digest: TextHash,
+    /// The digest that the set had before any of its fingerprints expired.
+    pub(super) unexpired_digest: TextHash,
+}
+
+fn compute_digest(fingerprints: &[Fingerprint]) -> TextHash {
+    // The context invalidates the checkpoints of 0.3, which name texts that were not searched for.
+    let mut hasher = blake3::Hasher::new_derive_key("cdg searched fingerprints");
+    for fingerprint in fingerprints {
+        hasher.update(&fingerprint.hash);
+    }
+    hasher.finalize().as_bytes().as_chunks().0[0]
 }
 
 impl FingerprintSet {
@@ -128,18 +167,16 @@ impl FingerprintSet {
         project: &str,
         unix_ms: u64,
     ) -> Result<Self, ReadError> {
-        let (mut fingerprints, mut hasher) = (
-            read_fingerprints(reader, shard, project)?,
-            blake3::Hasher::new(),
-        );
-        for fingerprint in fingerprints.iter().filter(|stored| stored.expiry_ms > 0) {
-            hasher.update(&fingerprint.hash);
-        }
-        fingerprints.retain(|fingerprint| fingerprint.expiry_ms > unix_ms);
+        let mut fingerprints = read_fingerprints(reader, shard, project)?;
+        let [unexpired_digest, digest] = [0, unix_ms].map(|time_ms| {
+            fingerprints.retain(|fingerprint| fingerprint.expiry_ms > time_ms);
+            compute_digest(&fingerprints)
+        });
         fingerprints.sort_by_key(|fingerprint| fingerprint.prefix_code);
         Ok(Self {
             fingerprints,
-            digest: hasher.finalize().as_bytes().as_chunks().0[0],
+            digest,
+            unexpired_digest,
         })
     }
 
@@ -247,22 +284,11 @@ impl Host {
                 user,
                 is_ascii: text.is_ascii(),
             };
-            let (mut batch, mut others) = (
-                WriteBatch::default(),
+            fingerprint.build_write(
+                &project,
                 read_fingerprints(reader, shard, &project)?,
-            );
-            for replaced in others.extract_if(.., |other| {
-                other.expiry_ms <= unix_ms || other.hash == fingerprint.hash
-            }) {
-                batch.delete(replaced.build_key(&project));
-            }
-            check_limit(
-                "fingerprint count of the project",
-                others.len() + usize::from(is_active),
-                MAX_FINGERPRINT_COUNT,
-            )?;
-            batch.put(fingerprint.build_key(&project), fingerprint.encode());
-            Ok(batch)
+                unix_ms,
+            )
         }
     }
 }

@@ -213,7 +213,7 @@ impl Host {
     }
 
     fn get_unix_ms(&self) -> u64 {
-        self.config.start_unix_ms + self.now_ms
+        (self.config.get_unix_ms).map_or(self.now_ms, |get_unix_ms| get_unix_ms())
     }
 
     fn get_cluster(&self) -> Result<ClusterIdentity, Refusal> {

@@ -22,8 +22,8 @@ pub struct ScanState {
     pub has_gaps: bool,
 }
 
-fn encode_position(fingerprints: &FingerprintSet, delta_count: u64) -> Vec<u8> {
-    [&fingerprints.digest[..], &delta_count.to_le_bytes()].concat()
+fn encode_position(digest: &[u8], delta_count: u64) -> Vec<u8> {
+    [digest, &delta_count.to_le_bytes()].concat()
 }
 
 impl ScanState {
@@ -39,9 +39,13 @@ impl ScanState {
         };
         let fingerprints = FingerprintSet::read(reader, shard, thread.get_project(), unix_ms)?;
         let delta_count = find_last_number(reader, shard, thread, ThreadKey::Entry)?;
-        let position = encode_position(&fingerprints, delta_count.unwrap_or(0));
         let checkpoint = reader.get(shard, &ThreadKey::ScanCheckpoint.build(thread, 0))?;
-        let suffix = (checkpoint.as_deref()).and_then(|value| value.strip_prefix(&position[..]));
+        let suffix = [fingerprints.digest, fingerprints.unexpired_digest]
+            .iter()
+            .find_map(|digest| {
+                let position = encode_position(digest, delta_count.unwrap_or(0));
+                checkpoint.as_deref()?.strip_prefix(&position[..])
+            });
         Ok(Some(Self {
             fingerprints,
             is_scanned: suffix.is_some(),
@@ -57,7 +61,7 @@ impl ScanState {
         has_gaps: bool,
     ) -> WriteBatch {
         let (mut value, mut batch) = (
-            encode_position(&self.fingerprints, delta_count),
+            encode_position(&self.fingerprints.digest, delta_count),
             WriteBatch::default(),
         );
         value.push(has_gaps.into());

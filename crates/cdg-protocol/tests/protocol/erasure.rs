@@ -325,3 +325,40 @@ fn a_scan_checkpoint_holds_until_the_thread_or_the_fingerprints_change() {
     set_fingerprint(&mut world, "another-secret");
     assert!(!read_state(&mut world, 0).is_scanned);
 }
+
+#[test]
+fn fingerprints_follow_the_clock_and_a_renewal_after_the_expiry_needs_another_scan() {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    const DAY_MS: u64 = 24 * 3_600_000;
+    static UNIX_MS: AtomicU64 = AtomicU64::new(0);
+    let mut world = World::with_config(cdg_protocol::host::HostConfig {
+        get_unix_ms: Some(|| UNIX_MS.load(Relaxed)),
+        ..cdg_protocol::host::HostConfig::new_tiny(SHARD_COUNT)
+    });
+    let (author, thread) = (world.add_replica(), THREAD.parse().unwrap());
+    let shard = get_thread_shard(&thread, SHARD_COUNT);
+    world.save_run(author, Writer::new(1).write_message("text"));
+    world.sync_replica(author).unwrap();
+    let set_fingerprint = |world: &mut World, text: &str, day: u64| {
+        UNIX_MS.store(day * DAY_MS, Relaxed);
+        let request = Request::SetFingerprint {
+            shard,
+            project: "project".into(),
+            text: text.into(),
+            is_active: true,
+        };
+        world.send_request("admin:write", request).unwrap();
+        world.advance_time(100);
+        let state = ScanState::read(&mut world.nodes[0].shards, shard, &thread, day * DAY_MS);
+        state.unwrap().unwrap()
+    };
+    set_fingerprint(&mut world, "the-longest-secret", 0);
+    let state = set_fingerprint(&mut world, "second-secret", 100);
+    assert_eq!(state.fingerprints.get_max_text_bytes(), Some(13));
+    (world.nodes[0].shards).apply(shard, &state.build_checkpoint(&thread, 1, false));
+    assert!(!set_fingerprint(&mut world, "the-longest-secret", 100).is_scanned);
+
+    set_fingerprint(&mut world, "second-secret", 1000);
+    let state = set_fingerprint(&mut world, "second-secret", 101);
+    assert_eq!(state.fingerprints.get_max_text_bytes(), Some(18));
+}
