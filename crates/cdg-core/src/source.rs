@@ -1,7 +1,7 @@
 //! The storage interface of a [`crate::Document`].
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Chunk};
+use cdg_delta::{BlobId, BlobRange, Chunk};
 use cdg_graph::DeltaId;
 use cdg_text::{BlockSource, Snapshot};
 
@@ -26,6 +26,11 @@ pub trait Source {
     /// blobs, so the redaction need not be a delta of this thread.
     fn is_blob_erased(&mut self, _blob: BlobId) -> Result<bool, SourceError> {
         Ok(false)
+    }
+
+    /// Lists the redacted ranges of `blob`, including those that no delta of this thread names.
+    fn list_blob_ranges(&mut self, _blob: BlobId) -> Result<Vec<BlobRange>, SourceError> {
+        Ok(Vec::new())
     }
 
     /// Returns the blocks last written as `name`. A missing or damaged block causes a rebuild.

@@ -44,7 +44,9 @@ pub use keystroke_times::KeystrokeTimes;
 pub use manifest::{ManifestEntry, decode_manifest_part, encode_manifest};
 pub use message_group::GroupedMessage;
 pub use path::{PathError, validate_path};
-pub use redaction::{REDACTION_PLACEHOLDER, list_redacted_parts, redact_blob};
+pub use redaction::{
+    REDACTION_PLACEHOLDER, convert_to_byte_ranges, list_redacted_parts, redact_blob,
+};
 pub use run::{FileMode, MAIN_BRANCH, Operation, Role, Run, RunHeader};
 pub use series::{RunSeries, SeriesKind, SeriesTable};
 pub use stream::{StreamDecoder, StreamEncoder};

@@ -57,22 +57,27 @@ pub fn redact_blob(blob: BlobId, content: &[u8], ranges: &[BlobRange]) -> Option
     (output != content).then_some(output)
 }
 
-/// Lists the parts of `content` that the `ranges` of its blob erase. Ranges that only zero bytes
-/// separate, as in UTF-16, give one part.
-pub fn list_redacted_parts<'a>(content: &'a [u8], ranges: &[BlobRange]) -> Vec<&'a [u8]> {
+/// Converts the `ranges` of a blob to ranges of the bytes of its `content`.
+pub fn convert_to_byte_ranges(content: &[u8], ranges: &[BlobRange]) -> Vec<Range<usize>> {
     let scalar_starts = std::cell::LazyCell::new(|| {
         Vec::from_iter(
             (0..content.len() as u32).filter(|&index| content[index as usize] & 0xc0 != 0x80),
         )
     });
-    let mut byte_ranges = Vec::from_iter(ranges.iter().map(|range| {
+    Vec::from_iter(ranges.iter().map(|range| {
         let Range { start, end } = build_range(range.offset as usize, range.length);
         let [start, end] = [start, end].map(|offset| match range.is_text {
             true => (scalar_starts.get(offset)).map_or(content.len(), |&index| index as usize),
             false => offset.min(content.len()),
         });
         start..end
-    }));
+    }))
+}
+
+/// Lists the parts of `content` that the `ranges` of its blob erase. Ranges that only zero bytes
+/// separate, as in UTF-16, give one part.
+pub fn list_redacted_parts<'a>(content: &'a [u8], ranges: &[BlobRange]) -> Vec<&'a [u8]> {
+    let mut byte_ranges = convert_to_byte_ranges(content, ranges);
     byte_ranges.sort_unstable_by_key(|range| range.start);
     byte_ranges.dedup_by(|next, joined| {
         let gap = content.get(joined.end..next.start).unwrap_or_default();

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cdg_core::{BlockSource, Source, SourceError};
-use cdg_delta::{BlobId, Chunk};
+use cdg_delta::{BlobId, BlobRange, Chunk};
 use cdg_graph::DeltaId;
 
 use super::{Store, StoreError};
@@ -28,6 +28,10 @@ impl Source for Store {
 
     fn is_blob_erased(&mut self, blob: BlobId) -> Result<bool, SourceError> {
         Ok(self.is_blob_redacted(blob)?)
+    }
+
+    fn list_blob_ranges(&mut self, blob: BlobId) -> Result<Vec<BlobRange>, SourceError> {
+        Ok(Store::list_blob_ranges(self, blob)?)
     }
 
     fn open_snapshot(&mut self, name: &str) -> Option<Box<dyn BlockSource>> {

@@ -4,20 +4,16 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cdg_delta::{BlobId, Operation, REDACTION_PLACEHOLDER};
+use cdg_delta::{BlobId, Operation, convert_to_byte_ranges};
 use cdg_graph::{ActorId, DeltaId};
 
+use super::Occurrences;
 use super::blob_search::convert_to_scalars;
 use super::selection::Selection;
-use super::{Occurrences, clip_ranges};
 use crate::cache::ChunkPart;
-use crate::query::characters::visit_indexed_fragments;
 use crate::query::join_ranges;
 use crate::tree::FileState;
 use crate::{Document, Result, Source};
-
-/// In a blob that another thread redacted, fewer adjacent placeholders are taken for ordinary text.
-const MIN_FOREIGN_RANGE_LENGTH: usize = 4;
 
 fn get_shown_blob(state: &FileState) -> Option<BlobId> {
     state.entry.blob.or(state.base.map(|base| base.blob))
@@ -161,27 +157,9 @@ impl<S: Source> Document<S> {
         }
         erased.0.values_mut().for_each(join_ranges);
         self.map_weave(&state, &[clock], |index, weave, offsets| {
-            let mut ranges = Vec::new();
-            visit_indexed_fragments(weave, &index.graph, clock, |fragment, first_index| {
-                let span = fragment.span;
-                let last_origin = span.origin.map(|origin| {
-                    origin.advance_by(if span.is_typed { span.length - 1 } else { 0 })
-                });
-                let texts = erased.0.range((file, span.origin)..=(file, last_origin));
-                for ((_, splice), erased_ranges) in texts.filter(|_| fragment.deleters.is_empty()) {
-                    let offset = fragment.offset
-                        + splice
-                            .zip(span.origin)
-                            .map_or(0, |(splice, origin)| splice.sequence - origin.sequence);
-                    let clipped =
-                        clip_ranges(erased_ranges, first_index..first_index + span.length);
-                    ranges.extend(clipped.map(|range| offset + range.start..offset + range.end));
-                }
-            })?;
+            let spans = erased.list_visible_spans(weave, &index.graph, clock, file)?;
             let offsets = offsets.get_map(weave, &index.graph, clock, crate::Unit::Utf8)?;
-            let ranges = ranges
-                .into_iter()
-                .map(|range| offsets.convert_to_units(range));
+            let ranges = (spans.iter()).map(|span| offsets.convert_to_units(span.get_file_range()));
             Ok(ranges
                 .map(|(offset, length)| offset as usize..(offset + length) as usize)
                 .collect())
@@ -196,24 +174,18 @@ impl<S: Source> Document<S> {
         let Some(content) = self.loader.read_blob(&self.index, blob)? else {
             return Ok(Vec::from_iter(is_text.then_some(0..u32::MAX)));
         };
-        if let Some(known_ranges) = self.index.redactions.blob_ranges.get(&blob) {
-            let mut ranges = Vec::from_iter(
-                known_ranges
-                    .iter()
-                    .map(|range| range.offset..range.offset.saturating_add(range.length)),
-            );
-            join_ranges(&mut ranges);
-            return Ok(clip_ranges(&ranges, 0..content.len() as u32).collect());
-        }
-        if BlobId::compute(&content) == blob {
-            return Ok(Vec::new());
-        }
-        let mut ranges = Vec::from_iter(
-            memchr::memchr_iter(REDACTION_PLACEHOLDER as u8, &content)
-                .map(|index| index..index + 1),
+        let mut blob_ranges = self.loader.source.list_blob_ranges(blob)?;
+        blob_ranges.extend(
+            self.index
+                .redactions
+                .blob_ranges
+                .get(&blob)
+                .into_iter()
+                .flatten(),
         );
+        let mut ranges = convert_to_byte_ranges(&content, &blob_ranges);
+        ranges.retain(|range| !range.is_empty());
         join_ranges(&mut ranges);
-        ranges.retain(|range| range.len() >= MIN_FOREIGN_RANGE_LENGTH);
         Ok(match str::from_utf8(&content) {
             Ok(text) if is_text => convert_to_scalars(text, ranges).collect(),
             _ => ranges

@@ -5,6 +5,7 @@ mod encodings;
 mod erased;
 mod history;
 mod history_search;
+mod replacements;
 mod search;
 mod selection;
 mod traversal;
@@ -16,9 +17,11 @@ use std::sync::Arc;
 use cdg_delta::{BlobId, BlobRange, Run, TextRange};
 use cdg_graph::DeltaId;
 
+use self::replacements::SecretForms;
 use self::selection::Selection;
 pub use self::traversal::TextBounds;
 use crate::cache::ChunkPart;
+use crate::query::join_ranges;
 use crate::{Document, Error, Result, Source, Unit};
 
 /// Stored text and blobs to erase.
@@ -33,6 +36,26 @@ pub struct Redaction {
 impl Redaction {
     pub fn is_empty(&self) -> bool {
         self.ranges.is_empty() && self.blobs.is_empty() && self.blob_ranges.is_empty()
+    }
+
+    /// Removes the characters of `excluded_ranges` from `blob_ranges`.
+    pub fn exclude_blob_ranges(&mut self, excluded_ranges: &[BlobRange]) {
+        let get_offsets = |range: &BlobRange| range.offset..range.offset + range.length;
+        let mut excluded = BTreeMap::<_, Vec<_>>::new();
+        for range in excluded_ranges {
+            let ranges = excluded.entry((range.blob, range.is_text)).or_default();
+            ranges.push(get_offsets(range));
+        }
+        excluded.values_mut().for_each(join_ranges);
+        for range in std::mem::take(&mut self.blob_ranges) {
+            let excluded = excluded.entry((range.blob, range.is_text)).or_default();
+            let parts = subtract_ranges(&[get_offsets(&range)], excluded);
+            self.blob_ranges.extend(parts.iter().map(|part| BlobRange {
+                offset: part.start,
+                length: part.len() as u32,
+                ..range
+            }));
+        }
     }
 }
 
@@ -49,6 +72,9 @@ pub struct Occurrences {
     pub messages: BTreeSet<DeltaId>,
     /// The other threads from which some of the text was moved.
     pub origin_threads: BTreeSet<Arc<str>>,
+    /// The imported characters that `redaction` omits, because a replacement of the text has them.
+    /// The redactions of other threads with those blobs must omit them too.
+    pub reused_blob_ranges: Vec<BlobRange>,
     pub gaps: BTreeSet<SearchGap>,
     /// The blobs that the search has read, with or without a match.
     pub searched_blobs: SearchedBlobs,
@@ -67,6 +93,10 @@ pub enum SearchGap {
     MissingMessages(usize),
     #[error("the text is in the name {0:?}, and names cannot be erased")]
     Name(Arc<str>),
+    #[error(
+        "file {path:?} on branch {branch:?} has part of the text in the value that replaced it, so that part was kept; --path erases it"
+    )]
+    ReusedFragment { path: Arc<str>, branch: Arc<str> },
 }
 
 /// Lists the occurrences of `pattern` in `text`, in Unicode scalar values.
@@ -89,6 +119,21 @@ fn clip_ranges(ranges: &[Range<u32>], window: Range<u32>) -> impl Iterator<Item 
         .take_while(move |range| range.start < end)
         .map(move |range| range.start.max(start) - start..range.end.min(end) - start)
         .filter(|range| !range.is_empty())
+}
+
+/// Lists the parts of `ranges` outside the sorted, disjoint `excluded`.
+fn subtract_ranges(ranges: &[Range<u32>], excluded: &[Range<u32>]) -> Vec<Range<u32>> {
+    let mut parts = Vec::new();
+    for range in ranges {
+        let mut start = range.start;
+        for overlap in clip_ranges(excluded, range.clone()) {
+            parts.push(start..range.start + overlap.start);
+            start = range.start + overlap.end;
+        }
+        parts.push(start..range.end);
+    }
+    parts.retain(|part| !part.is_empty());
+    parts
 }
 
 impl<S: Source> Document<S> {
@@ -118,19 +163,27 @@ impl<S: Source> Document<S> {
         let state = self.tree.get_file(path)?;
         let mut occurrences = Occurrences::default();
         let Some(blob) = state.entry.blob else {
-            let selection = self.map_weave(&state, &[clock], |index, weave, offsets| {
+            let (selection, text) = self.map_weave(&state, &[clock], |index, weave, offsets| {
                 let offsets = offsets.get_map(weave, &index.graph, clock, Unit::Scalar)?;
+                let range = offsets.convert_to_scalars(offset, length)?;
                 let mut selection = Selection::default();
                 selection.add_visible_text(
                     weave,
                     &index.graph,
                     clock,
                     state.entry.file,
-                    &[offsets.convert_to_scalars(offset, length)?],
+                    std::slice::from_ref(&range),
                 )?;
-                Ok(selection)
+                let text = weave.read_text(&index.graph, clock)?;
+                let characters = text.chars().skip(range.start as usize).take(range.len());
+                Ok((selection, String::from_iter(characters)))
             })?;
-            self.resolve_selection(selection, &mut occurrences)?;
+            let is_head = self
+                .list_head_clocks()?
+                .iter()
+                .any(|(_, head)| *head == clock);
+            let secret = SecretForms::from_range(&text, is_head.then_some(clock));
+            self.resolve_selection(selection, &secret, &mut occurrences)?;
             return Ok(occurrences);
         };
         occurrences.paths.insert(state.entry.path);

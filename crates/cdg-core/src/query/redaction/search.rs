@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cdg_delta::Run;
 use cdg_graph::DeltaId;
 
+use super::replacements::SecretForms;
 use super::{Occurrences, Redaction, SearchGap, SearchedBlobs, clip_ranges, find_occurrences};
 use crate::{Document, Error, Result, Source};
 
@@ -33,7 +34,7 @@ impl<S: Source> Document<S> {
         self.search_messages(text, &mut occurrences)?;
         let mut selection = self.search_histories(text, &mut occurrences)?;
         self.search_blobs(text, skipped_blobs, &mut selection, &mut occurrences)?;
-        self.resolve_selection(selection, &mut occurrences)?;
+        self.resolve_selection(selection, &SecretForms::from_text(text), &mut occurrences)?;
         let names = self
             .list_names()
             .into_iter()

@@ -7,7 +7,8 @@ use cdg_delta::{BlobRange, FileId, TextRange};
 use cdg_graph::{Clock, DeltaId, Graph};
 use cdg_text::Weave;
 
-use super::{Occurrences, clip_ranges};
+use super::replacements::SecretForms;
+use super::{Occurrences, clip_ranges, subtract_ranges};
 use crate::query::characters::visit_indexed_fragments;
 use crate::query::join_ranges;
 use crate::{Document, Result, Source};
@@ -19,7 +20,50 @@ pub(super) type TextKey = (FileId, Option<DeltaId>);
 #[derive(Default)]
 pub(super) struct Selection(pub BTreeMap<TextKey, Vec<Range<u32>>>);
 
+/// Selected characters of one text that are adjacent in a version.
+pub(super) struct VisibleSpan {
+    pub key: TextKey,
+    /// Their indexes in that text.
+    pub range: Range<u32>,
+    file_offset: u32,
+}
+
+impl VisibleSpan {
+    pub fn get_file_range(&self) -> Range<u32> {
+        self.file_offset..self.file_offset + self.range.len() as u32
+    }
+}
+
 impl Selection {
+    /// Lists the selected characters of `file` at `clock`, in order. The ranges must be joined.
+    pub fn list_visible_spans(
+        &self,
+        weave: &mut Weave,
+        graph: &Graph,
+        clock: Clock,
+        file: FileId,
+    ) -> Result<Vec<VisibleSpan>> {
+        let mut spans = Vec::new();
+        visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
+            let span = fragment.span;
+            let last_origin = (span.origin)
+                .map(|origin| origin.advance_by(if span.is_typed { span.length - 1 } else { 0 }));
+            let texts = self.0.range((file, span.origin)..=(file, last_origin));
+            for (&key, ranges) in texts.filter(|_| fragment.deleters.is_empty()) {
+                let offset = fragment.offset
+                    + (key.1.zip(span.origin))
+                        .map_or(0, |(splice, origin)| splice.sequence - origin.sequence);
+                let parts = clip_ranges(ranges, first_index..first_index + span.length);
+                spans.extend(parts.map(|part| VisibleSpan {
+                    key,
+                    range: first_index + part.start..first_index + part.end,
+                    file_offset: offset + part.start,
+                }));
+            }
+        })?;
+        Ok(spans)
+    }
+
     pub fn add_range(&mut self, key: TextKey, range: Range<u32>) {
         self.0.entry(key).or_default().push(range);
     }
@@ -52,19 +96,36 @@ impl Selection {
 }
 
 impl<S: Source> Document<S> {
-    /// Adds `selection`, and the text that origins connect to it, to `occurrences`. Moves the file
-    /// tree to the version of all deltas.
+    /// Adds `selection`, and the text that origins connect to it, to `occurrences`, except what a
+    /// replacement of `secret` has reused. Moves the file tree to the version of all deltas.
     pub(super) fn resolve_selection(
         &mut self,
         mut selection: Selection,
+        secret: &SecretForms<'_>,
         occurrences: &mut Occurrences,
     ) -> Result<()> {
         selection.0.values_mut().for_each(join_ranges);
         self.follow_origins(&mut selection)?;
         self.check_out(&self.index.graph.get_frontier())?;
+        let mut reused = self.find_reused_characters(&selection, secret, &mut occurrences.gaps)?;
         for ((file, splice), ranges) in selection.0 {
+            let reused_ranges = reused.0.remove(&(file, splice)).unwrap_or_default();
+            let ranges = subtract_ranges(&ranges, &reused_ranges);
             let state = self.tree.find_last_state(file, &self.index);
             let base = state.as_ref().and_then(|state| state.base);
+            let build_blob_range = |range: Range<u32>| {
+                base.map(|base| BlobRange {
+                    blob: base.blob,
+                    is_text: true,
+                    offset: range.start,
+                    length: range.len() as u32,
+                })
+            };
+            (occurrences.reused_blob_ranges)
+                .extend(reused_ranges.into_iter().filter_map(build_blob_range));
+            if ranges.is_empty() {
+                continue;
+            }
             occurrences
                 .paths
                 .extend(state.map(|state| state.entry.path));
@@ -82,15 +143,12 @@ impl<S: Source> Document<S> {
                         offset,
                         length,
                     }),
-                    None => redaction.blob_ranges.extend(base.map(|base| BlobRange {
-                        blob: base.blob,
-                        is_text: true,
-                        offset,
-                        length,
-                    })),
+                    None => redaction.blob_ranges.extend(build_blob_range(range)),
                 }
             }
         }
+        // Files with equal content share a blob.
+        (occurrences.redaction).exclude_blob_ranges(&occurrences.reused_blob_ranges);
         occurrences.redaction.blob_ranges.sort_unstable();
         occurrences.redaction.blob_ranges.dedup();
         Ok(())

@@ -1,0 +1,158 @@
+//! Keeps the characters of a secret that its replacement has reused.
+//!
+//! An edit keeps the punctuation and the words that the old and the new value share. A redaction
+//! names characters by identity, so erasing those would also change the new value.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use cdg_delta::FileId;
+use cdg_graph::Clock;
+use rustc_hash::FxHashSet;
+
+use super::encodings::list_encodings;
+use super::selection::{Selection, VisibleSpan};
+use super::{SearchGap, clip_ranges, find_occurrences, subtract_ranges};
+use crate::query::join_ranges;
+use crate::{Document, Error, Result, Source};
+
+/// A shorter part of a secret is neither erased as a prefix nor reported.
+const MIN_FRAGMENT_LENGTH: usize = 8;
+
+/// The forms in which selected characters are still the secret.
+#[derive(Default)]
+pub(super) struct SecretForms<'a> {
+    text: &'a str,
+    /// The selected characters of `text` in each encoding.
+    encodings: BTreeSet<String>,
+    lines: BTreeSet<&'a str>,
+    /// The branch head in which the user has selected `text`.
+    selected_head: Option<Clock>,
+}
+
+impl<'a> SecretForms<'a> {
+    pub fn from_text(text: &'a str) -> Self {
+        let encodings = list_encodings(text).into_iter().flat_map(String::from_utf8);
+        Self {
+            text,
+            encodings: (encodings.map(|encoding| encoding.replace('\0', "")))
+                .filter(|encoding| !encoding.is_empty())
+                .collect(),
+            ..Self::default()
+        }
+    }
+
+    /// A range of a branch head may be a whole file, so each of its lines is a secret of its own.
+    pub fn from_range(text: &'a str, selected_head: Option<Clock>) -> Self {
+        let lines = text.split_inclusive('\n');
+        Self {
+            text,
+            encodings: BTreeSet::from([text.to_owned()]),
+            lines: lines.filter(|_| selected_head.is_some()).collect(),
+            selected_head,
+        }
+    }
+
+    /// Returns whether `fragment` is the secret up to the middle of a word, as while it is typed.
+    fn is_truncation(&self, fragment: &str, next_character: Option<&char>) -> bool {
+        fragment.chars().count() >= MIN_FRAGMENT_LENGTH
+            && fragment.ends_with(char::is_alphanumeric)
+            && next_character.is_none_or(|character| !character.is_alphanumeric())
+            && (self.text.strip_prefix(fragment))
+                .is_some_and(|suffix| suffix.starts_with(char::is_alphanumeric))
+    }
+
+    /// Lists the ranges of `text` that `spans` cover, and that are no longer the secret.
+    fn list_reused_ranges(&self, text: &[char], spans: &[VisibleSpan]) -> Vec<Range<u32>> {
+        let mut ranges = Vec::from_iter(spans.iter().map(VisibleSpan::get_file_range));
+        join_ranges(&mut ranges);
+        let fragments = Vec::from_iter(
+            (ranges.iter())
+                .map(|range| String::from_iter(&text[range.start as usize..range.end as usize])),
+        );
+        // Text that was only inserted into the secret does not replace it.
+        let joined_text = fragments.concat();
+        let mut matches = Vec::from_iter(
+            (self.encodings.iter()).flat_map(|encoding| find_occurrences(&joined_text, encoding)),
+        );
+        join_ranges(&mut matches);
+        let (mut secret_ranges, mut joined_offset) = (Vec::new(), 0);
+        for (range, fragment) in ranges.iter().zip(&fragments) {
+            let window = joined_offset..joined_offset + range.len() as u32;
+            joined_offset = window.end;
+            secret_ranges.extend(
+                clip_ranges(&matches, window)
+                    .map(|part| range.start + part.start..range.start + part.end),
+            );
+            if self.is_truncation(fragment, text.get(range.end as usize)) {
+                secret_ranges.push(range.clone());
+            }
+            let mut start = range.start;
+            for line in fragment.split_inclusive('\n') {
+                let end = start + line.chars().count() as u32;
+                secret_ranges.extend(self.lines.contains(line).then_some(start..end));
+                start = end;
+            }
+        }
+        join_ranges(&mut secret_ranges);
+        subtract_ranges(&ranges, &secret_ranges)
+    }
+}
+
+impl<S: Source> Document<S> {
+    pub(super) fn list_head_clocks(&mut self) -> Result<Vec<(Arc<str>, Clock)>> {
+        let mut heads = Vec::new();
+        for branch in self.list_branches() {
+            let head = self.get_head(&branch)?;
+            heads.push((branch, self.get_clock(&head)?));
+        }
+        Ok(heads)
+    }
+
+    /// Returns the characters of `selection` that a branch head shows outside the secret, and adds
+    /// the long fragments among them to `gaps`. The file tree must be at the version of all deltas.
+    pub(super) fn find_reused_characters(
+        &mut self,
+        selection: &Selection,
+        secret: &SecretForms<'_>,
+        gaps: &mut BTreeSet<SearchGap>,
+    ) -> Result<Selection> {
+        let mut heads = self.list_head_clocks()?;
+        let mut clocks = FxHashSet::from_iter(secret.selected_head);
+        heads.retain(|&(_, clock)| clocks.insert(clock));
+        let min_reported_length = MIN_FRAGMENT_LENGTH.min(secret.text.chars().count() / 2 + 1);
+        let files = BTreeSet::<FileId>::from_iter(selection.0.keys().map(|&(file, _)| file));
+        let (_, states) = self.list_edited_files(|_, record| files.contains(&record.id))?;
+        let mut reused = Selection::default();
+        for state in &states {
+            for &(ref branch, clock) in &heads {
+                let result = self.map_weave(state, &[clock], |index, weave, _| {
+                    let (graph, file) = (&index.graph, state.entry.file);
+                    let spans = selection.list_visible_spans(weave, graph, clock, file)?;
+                    let text = Vec::from_iter(weave.read_text(graph, clock)?.chars());
+                    Ok((secret.list_reused_ranges(&text, &spans), spans))
+                });
+                let (ranges, spans) = match result {
+                    // The search has reported this file as unreadable.
+                    Err(Error::MissingBlob(_) | Error::HistoryTooLong { .. }) => continue,
+                    result => result?,
+                };
+                if (ranges.iter()).any(|range| range.len() >= min_reported_length) {
+                    gaps.insert(SearchGap::ReusedFragment {
+                        path: state.entry.path.clone(),
+                        branch: branch.clone(),
+                    });
+                }
+                for span in spans {
+                    let start = span.range.start;
+                    for part in clip_ranges(&ranges, span.get_file_range()) {
+                        reused.add_range(span.key, start + part.start..start + part.end);
+                    }
+                }
+            }
+        }
+        reused.0.values_mut().for_each(join_ranges);
+        Ok(reused)
+    }
+}
