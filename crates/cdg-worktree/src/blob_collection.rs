@@ -1,4 +1,4 @@
-//! Garbage collection of the blob store that a repository's threads share.
+//! Garbage collection of the blob stores that a repository's threads share.
 //!
 //! An open store may rely on a shared blob that none of its deltas names yet. So the used blobs are
 //! copied to a new blob store, which replaces the old one only while no store is open, and only if
@@ -16,7 +16,7 @@ use crate::error::{IoContext, Result};
 use crate::layout::{Layout, acquire_setup_lock};
 use crate::platform::rename_with_flags;
 use crate::state_files::list_names;
-use crate::threads::{BLOB_DIRECTORY_NAME, LocalThread};
+use crate::threads::{LocalThread, list_blob_directories};
 
 const STAGING_DIRECTORY_NAME: &str = "blobs.new";
 
@@ -38,37 +38,46 @@ impl Layout {
         if request.is_none() || self.try_lock_stores()?.is_none() {
             return Ok(());
         }
+        for name in list_blob_directories(directory)? {
+            if !self.collect_blob_store(&name)? {
+                return Ok(());
+            }
+        }
+        fs::remove_file(&request_path).add_context("remove", &request_path)
+    }
+
+    /// Returns `false` if a store was used meanwhile, so that the blob store `name` is unchanged.
+    fn collect_blob_store(&self, name: &str) -> Result<bool> {
+        let directory = self.get_repository_directory();
         let staging_directory = directory.join(STAGING_DIRECTORY_NAME);
         if staging_directory.exists() {
             fs::remove_dir_all(&staging_directory).add_context("remove", &staging_directory)?;
         }
         let (fingerprints, mut ids) = (self.read_log_fingerprints()?, BTreeSet::new());
         for thread in self.list_threads()? {
-            ids.append(&mut thread.open_store()?.list_used_blobs()?);
+            let store = thread.open_store()?;
+            if store.get_blob_directory().ends_with(name) {
+                ids.append(&mut store.list_used_blobs()?);
+            }
         }
-        Store::open_existing(&directory.join(BLOB_DIRECTORY_NAME))?
-            .copy_blobs(&ids, &staging_directory)?;
+        Store::open_existing(&directory.join(name))?.copy_blobs(&ids, &staging_directory)?;
         let setup_lock = acquire_setup_lock(directory)?;
-        if let Some(_locks) = self.try_lock_stores()?
-            && self.read_log_fingerprints()? == fingerprints
-        {
+        let locks = self.try_lock_stores()?;
+        let is_unchanged = locks.is_some() && self.read_log_fingerprints()? == fingerprints;
+        if is_unchanged {
             let exchange = |parent: File| {
-                rename_with_flags(
-                    &parent,
-                    STAGING_DIRECTORY_NAME,
-                    BLOB_DIRECTORY_NAME,
-                    RenameFlags::EXCHANGE,
-                )?;
+                rename_with_flags(&parent, STAGING_DIRECTORY_NAME, name, RenameFlags::EXCHANGE)?;
                 parent.sync_all()
             };
             // A file system without an atomic exchange gets one attempt for each request.
-            fs::remove_file(&request_path).add_context("remove", &request_path)?;
             File::open(directory)
                 .and_then(exchange)
+                .inspect_err(|_| drop(fs::remove_file(self.get_collection_request_path())))
                 .add_context("install", &staging_directory)?;
         }
-        drop(setup_lock);
-        fs::remove_dir_all(&staging_directory).add_context("remove", &staging_directory)
+        drop((locks, setup_lock));
+        fs::remove_dir_all(&staging_directory).add_context("remove", &staging_directory)?;
+        Ok(is_unchanged)
     }
 
     fn list_store_directories(&self) -> Result<Vec<PathBuf>> {
@@ -77,7 +86,12 @@ impl Layout {
                 .iter()
                 .map(LocalThread::get_store_directory),
         );
-        directories.push(self.get_repository_directory().join(BLOB_DIRECTORY_NAME));
+        let directory = self.get_repository_directory();
+        directories.extend(
+            list_blob_directories(directory)?
+                .iter()
+                .map(|name| directory.join(name)),
+        );
         Ok(directories)
     }
 

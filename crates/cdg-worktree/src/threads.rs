@@ -2,6 +2,9 @@
 //!
 //! ```text
 //! host.json       the outcome of the last sync of any thread
+//! blobs/          the blobs of the threads of one project
+//! blobs.json      the name of that project
+//! blobs-HASH/     those of each other project, because a blob's redaction belongs to its project
 //! stores/KEY/
 //!   thread.json   its name
 //!   unclaimed     exists from `cdg init` until the host has confirmed that the name is free
@@ -15,14 +18,16 @@ use std::path::{Path, PathBuf};
 use cdg_client::sync::{SyncError, SyncReport};
 use cdg_client::{Replica, Store};
 use cdg_core::{HistoryFilter, MAIN_BRANCH};
+use cdg_delta::BlobId;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, IoContext, Result};
 use crate::json::{read_json_file, write_json_file};
 use crate::record::{find_first_import, list_git_changes};
-use crate::state_files::{create_private_directory, generate_id, list_names};
+use crate::state_files::{create_private_directory, generate_id, list_names, lock_file};
 
-pub(crate) const BLOB_DIRECTORY_NAME: &str = "blobs";
+const BLOB_DIRECTORY_NAME: &str = "blobs";
+const BLOB_PROJECT_FILE_NAME: &str = "blobs.json";
 const DESCRIPTION_FILE_NAME: &str = "thread.json";
 const HOST_FILE_NAME: &str = "host.json";
 const TIMELINE_FILE_NAME: &str = "timeline.json";
@@ -64,6 +69,16 @@ impl HostStatus {
 pub struct UnsyncedThread {
     pub thread: LocalThread,
     pub unacknowledged_count: u64,
+}
+
+/// Lists the names of the blob stores in `repository_directory`.
+pub(crate) fn list_blob_directories(repository_directory: &Path) -> Result<Vec<String>> {
+    let mut names = list_names(repository_directory)?;
+    names.retain(|name| {
+        name.split('-').next() == Some(BLOB_DIRECTORY_NAME)
+            && Store::exists(&repository_directory.join(name))
+    });
+    Ok(names)
 }
 
 impl LocalThread {
@@ -240,6 +255,11 @@ impl LocalThread {
         self.description.requested_name.as_deref()
     }
 
+    /// Returns whether the host has confirmed that the name belongs to this thread.
+    pub fn is_claimed(&self) -> bool {
+        !self.get_directory().join(UNCLAIMED_FILE_NAME).exists()
+    }
+
     pub(crate) fn is_second_start(&self) -> bool {
         self.description.is_second_start
     }
@@ -261,11 +281,47 @@ impl LocalThread {
     }
 
     pub(crate) fn open_store_at(&self, directory: &Path) -> Result<Store> {
-        Ok(Store::open_with_shared_blobs(
-            directory,
-            self.get_name(),
-            &self.repository_directory.join(BLOB_DIRECTORY_NAME),
-        )?)
+        let is_first_project = (self.find_blob_project(directory)?)
+            .is_none_or(|project| project == self.get_project());
+        let name = match is_first_project {
+            true => BLOB_DIRECTORY_NAME.to_owned(),
+            false => {
+                let hash = BlobId::compute(self.get_project().as_bytes()).to_string();
+                format!("{BLOB_DIRECTORY_NAME}-{hash:.32}")
+            }
+        };
+        let blob_directory = self.repository_directory.join(&name);
+        let store = Store::open_with_shared_blobs(directory, self.get_name(), &blob_directory)?;
+        if !store.has_cluster()? && !store.is_read_only() {
+            for other_name in list_blob_directories(&self.repository_directory)? {
+                if other_name != name {
+                    store.inherit_cluster(&self.repository_directory.join(other_name))?;
+                }
+            }
+        }
+        Ok(store)
+    }
+
+    fn get_project(&self) -> &str {
+        let name = self.get_name();
+        name.split_once('/').map_or(name, |(project, _)| project)
+    }
+
+    /// Returns the project that uses `blobs/`, and chooses it before `store_directory` is created.
+    /// It is empty if an earlier release has shared that directory between projects.
+    fn find_blob_project(&self, store_directory: &Path) -> Result<Option<String>> {
+        let path = self.repository_directory.join(BLOB_PROJECT_FILE_NAME);
+        if !path.exists() && !Store::exists(store_directory) {
+            let _lock = lock_file(&path.with_extension("lock"))?;
+            let mut threads = Self::list_all(&self.repository_directory)?;
+            threads.retain(|thread| Store::exists(&thread.get_store_directory()));
+            let project = threads.first().unwrap_or(self).get_project();
+            let is_shared = threads.iter().any(|thread| thread.get_project() != project);
+            if !path.exists() {
+                write_json_file(&path, &if is_shared { "" } else { project })?;
+            }
+        }
+        read_json_file(&path)
     }
 
     pub(crate) fn resolve_collision(&mut self, remote_store: Store) -> Result<()> {

@@ -16,6 +16,8 @@ use super::{Batch, Store};
 
 /// Holds the IDs of the blobs that were downloaded with redacted ranges.
 const UNVERIFIED_BLOBS_KEY: &str = "unverified_blobs";
+/// The metadata under this prefix names the cluster of a store.
+const SYNC_KEY_PREFIX: &str = "sync/";
 
 fn decode_unverified_blobs(state: &State) -> BTreeSet<BlobId> {
     let value = state.metadata.get(UNVERIFIED_BLOBS_KEY).into_iter();
@@ -88,6 +90,27 @@ impl Store {
     /// Returns the store that receives new blobs.
     fn get_blob_store(&self) -> &Store {
         self.shared.blob_store.as_ref().unwrap_or(self)
+    }
+
+    /// Returns the directory of the store that receives new blobs.
+    pub fn get_blob_directory(&self) -> &Path {
+        self.get_blob_store().get_directory()
+    }
+
+    /// Returns whether this store, or one that shares its blobs, has synced.
+    pub fn has_cluster(&self) -> Result<bool> {
+        self.holds_for_any_blob_store(|store| Ok(!store.list_metadata(SYNC_KEY_PREFIX)?.is_empty()))
+    }
+
+    /// Binds the unsynced threads of this blob store to the cluster of that in `blob_directory`.
+    pub fn inherit_cluster(&self, blob_directory: &Path) -> Result<()> {
+        for (key, value) in Self::open_existing(blob_directory)?.list_metadata(SYNC_KEY_PREFIX)? {
+            self.get_blob_store().commit_unsynced(Batch {
+                metadata: vec![(key, Some(value))],
+                ..Batch::default()
+            })?;
+        }
+        Ok(())
     }
 
     pub(super) fn read_unverified_blobs(&self) -> Result<BTreeSet<BlobId>> {
