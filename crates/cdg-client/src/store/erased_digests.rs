@@ -2,14 +2,16 @@
 //!
 //! Only a repository's stores have them. Each erasure adds one file to `erased/` in the shared blob
 //! store, and the last directory to be updated removes it, because a weak password could be guessed
-//! from its digest. The files are a cache: a missing or damaged one only makes masking less exact.
+//! from its digest. Only the digests of texts that git also holds are retained.
+//! The files are a cache: a missing or damaged one only makes masking less exact.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use cdg_delta::list_redacted_parts;
+use cdg_delta::{Run, TextRange, convert_to_byte_ranges, list_redacted_parts};
 use serde::{Deserialize, Serialize};
 
 use super::Store;
@@ -23,6 +25,12 @@ const MIN_TEXT_BYTES: usize = 4;
 const SAMPLE_BYTES: usize = 32;
 const MAX_SAMPLE_COUNT: usize = 16;
 const MAX_DIGEST_COUNT: usize = 1024;
+/// Erased ranges with at most this many bytes between them may be one secret, whose replacement has
+/// reused those bytes.
+const MAX_GAP_BYTES: usize = 8;
+const RETAINED_EXTENSION: &str = "retained";
+/// How often it is checked that git still holds the texts of retained digests.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(3600);
 
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ErasedDigest {
@@ -78,6 +86,56 @@ impl ErasedDigest {
     }
 }
 
+/// A blob, or the texts that one actor has inserted in a file, with the byte ranges to erase.
+#[derive(Default)]
+struct ErasedContent {
+    bytes: Vec<u8>,
+    ranges: Vec<Range<usize>>,
+}
+
+impl ErasedContent {
+    fn append_run(&mut self, run: &Run, ranges: &[TextRange]) {
+        let mut redacted = run.clone();
+        if !redacted.redact(ranges) {
+            return;
+        }
+        let (text, start) = (run.body.get_text(), self.bytes.len());
+        let pairs = text.char_indices().zip(redacted.body.get_text().chars());
+        for ((index, character), _) in pairs.filter(|((_, old), new)| old != new) {
+            (self.ranges).push(start + index..start + index + character.len_utf8());
+        }
+        self.bytes.extend(text.as_bytes());
+    }
+
+    /// Lists the texts that span several ranges. A secret may have been written in small pieces.
+    fn list_joined_texts(&mut self) -> Vec<&[u8]> {
+        let mut texts = Vec::new();
+        self.ranges.sort_unstable_by_key(|range| range.start);
+        for max_gap_bytes in [0, MAX_GAP_BYTES] {
+            self.ranges.dedup_by(|next, joined| {
+                let is_near = next.start <= joined.end + max_gap_bytes;
+                if is_near {
+                    joined.end = joined.end.max(next.end);
+                }
+                is_near
+            });
+            texts.extend(self.ranges.iter().map(|range| &self.bytes[range.clone()]));
+        }
+        texts
+    }
+}
+
+fn write_digests(directory: &Path, extension: &str, digests: &[ErasedDigest]) -> Result<()> {
+    if digests.is_empty() {
+        return Ok(());
+    }
+    let path = directory.join(format!("{:016x}", rand::random::<u64>()));
+    let path = path.with_extension(extension);
+    let bytes = postcard::to_allocvec(digests).expect("digests are serializable");
+    (fs::create_dir_all(directory).and_then(|()| fs::write(&path, bytes)))
+        .add_context("write", &path)
+}
+
 /// The digests that a repository had at one time.
 #[derive(Default)]
 pub struct ErasedDigests {
@@ -90,7 +148,23 @@ impl ErasedDigests {
         self.paths.is_empty()
     }
 
-    pub fn remove_files(self) -> Result<()> {
+    /// Returns whether some digest is new, or was last retained over `REVIEW_INTERVAL` ago.
+    pub fn needs_review(&self) -> bool {
+        self.paths.iter().any(|path| {
+            let time = path.metadata().and_then(|metadata| metadata.modified());
+            let age = time.ok().and_then(|time| time.elapsed().ok());
+            path.extension().is_none() || age.is_none_or(|age| age > REVIEW_INTERVAL)
+        })
+    }
+
+    /// Removes all digests but those of the texts that `contents` hold.
+    pub fn retain_matches(mut self, contents: &[impl AsRef<[u8]>]) -> Result<()> {
+        self.digests.retain(|digest| {
+            (contents.iter()).any(|content| digest.find_matches(content.as_ref()).next().is_some())
+        });
+        if let Some(directory) = self.paths.first().and_then(|path| path.parent()) {
+            write_digests(directory, RETAINED_EXTENSION, &self.digests)?;
+        }
         for path in &self.paths {
             ignore_not_found(fs::remove_file(path)).add_context("remove", path)?;
         }
@@ -133,6 +207,7 @@ impl Store {
         };
         self.shared.log.retry_read(|| {
             let entries = self.lock_state()?.chunks.clone();
+            let mut insertions = BTreeMap::<_, ErasedContent>::new();
             for entry in entries {
                 let ranges = (redactions.unapplied_ranges).find_ranges(entry.list_all_ranges());
                 if ranges.is_empty() {
@@ -146,8 +221,15 @@ impl Store {
                 for run in runs.map_err(|error| report_corrupt_chunk(&entry, error))? {
                     (run.list_redacted_texts(&ranges).iter())
                         .for_each(|text| add_text(text.as_bytes()));
+                    if let Some(file) = run.header.operation.get_file() {
+                        let content = insertions.entry((run.header.id.actor, file)).or_default();
+                        content.append_run(&run, &ranges);
+                    }
                 }
             }
+            (insertions.values_mut())
+                .flat_map(ErasedContent::list_joined_texts)
+                .for_each(&mut add_text);
             Ok(())
         })?;
         for (id, ranges) in
@@ -157,13 +239,15 @@ impl Store {
             list_redacted_parts(&content, ranges)
                 .into_iter()
                 .for_each(&mut add_text);
+            let mut content = ErasedContent {
+                ranges: convert_to_byte_ranges(&content, ranges),
+                bytes: content.into(),
+            };
+            content
+                .list_joined_texts()
+                .into_iter()
+                .for_each(&mut add_text);
         }
-        if digests.is_empty() {
-            return Ok(());
-        }
-        let path = directory.join(format!("{:016x}", rand::random::<u64>()));
-        let bytes = postcard::to_allocvec(&digests).expect("digests are serializable");
-        (fs::create_dir_all(&directory).and_then(|()| fs::write(&path, bytes)))
-            .add_context("write", &path)
+        write_digests(&directory, "", &Vec::from_iter(digests))
     }
 }

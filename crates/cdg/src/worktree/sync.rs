@@ -17,6 +17,8 @@ const DEFAULT_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(30
 /// How long a sync waits for a file that is open for writing.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// How many threads without new deltas are synced at a time.
+const MAX_CONCURRENT_SYNC_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 pub struct ServerArguments {
@@ -180,6 +182,12 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
     // A watcher may have written a conflict before this command.
     checkout.conflicted_paths = worktree.list_conflicted_paths()?;
     let previous_threads = sync_previous_threads(worktree.get_layout(), &arguments)?;
+    if let Err(error) = worktree.get_layout().erase_redacted_copies() {
+        eprintln!(
+            "warning: cannot check all threads for copies of redacted text: {}",
+            escape_controls(&error.format_chain())
+        );
+    }
     let (thread, branch) = (
         worktree.get_layout().get_local_thread().clone(),
         worktree.get_branch_status()?,
@@ -251,14 +259,14 @@ struct PreviousThread {
     is_deleted: bool,
 }
 
-/// Syncs the repository's other threads of which the host may lack deltas, and deletes idle ones.
+/// Syncs the repository's other threads, and deletes idle ones.
 fn sync_previous_threads(
     current: &Layout,
     arguments: &SyncArguments,
 ) -> Result<Vec<PreviousThread>> {
     let unsynced = LocalThread::list_unsynced(current.get_repository_directory())?;
 
-    let mut threads = Vec::new();
+    let (mut threads, mut unchanged_threads) = (Vec::new(), Vec::new());
     for thread in current
         .list_threads()?
         .iter()
@@ -281,9 +289,48 @@ fn sync_previous_threads(
                 ),
                 error: result.err().map(|error| error.format_chain()),
             });
+        } else {
+            unchanged_threads.push(thread.clone());
         }
     }
+    threads.extend(download_redactions(&unchanged_threads, arguments));
     Ok(threads)
+}
+
+/// Syncs `threads`, which have nothing to upload, and returns those that may lack a redaction.
+fn download_redactions(threads: &[LocalThread], arguments: &SyncArguments) -> Vec<PreviousThread> {
+    let sync_thread = |thread: &LocalThread| {
+        let result = (thread.open_store()).and_then(|store| arguments.sync_store(&store));
+        match result {
+            // The thread is deleted, or the token is for another project.
+            Ok(_)
+            | Err(cdg_worktree::Error::Sync(SyncError::NotFound(_) | SyncError::Unauthorized(_))) => {
+                None
+            }
+            Err(error) => Some(PreviousThread {
+                thread: thread.get_name().to_owned(),
+                pruned: false,
+                is_deleted: false,
+                error: Some(error.format_chain()),
+            }),
+        }
+    };
+    let mut failures = Vec::new();
+    for group in threads.chunks(MAX_CONCURRENT_SYNC_COUNT) {
+        std::thread::scope(|scope| {
+            let tasks = Vec::from_iter(
+                group
+                    .iter()
+                    .map(|thread| scope.spawn(|| sync_thread(thread))),
+            );
+            failures.extend(
+                tasks
+                    .into_iter()
+                    .filter_map(|task| task.join().expect("a sync does not panic")),
+            );
+        });
+    }
+    failures
 }
 
 pub fn format_pending_transcripts(byte_count: u64) -> String {

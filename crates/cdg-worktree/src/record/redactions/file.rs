@@ -151,17 +151,27 @@ impl RedactedFile {
     }
 
     /// Lists the ranges that an erased text of `length` characters identifies, because it can be all
-    /// of one, or a piece that is at least half of it. Each is its length, and the text's offset in it.
-    pub fn list_identified_ranges(&self, length: usize) -> BTreeSet<(usize, usize)> {
+    /// of one, or a piece that is at least half of it, or span several. Each is its length, and its
+    /// offset from the start of the text.
+    pub fn list_identified_ranges(&self, length: usize) -> BTreeSet<(usize, isize)> {
         let parts = self.ranges.iter().chain(&self.pieces);
         let ranges = parts
             .filter(|part| part.len() == length)
             .filter_map(|part| {
                 let index = (self.ranges).partition_point(|range| range.end <= part.start);
                 let range = self.ranges.get(index)?;
-                (range.len() <= 2 * length).then(|| (range.len(), part.start - range.start))
+                (range.len() <= 2 * length)
+                    .then(|| (range.len(), -((part.start - range.start) as isize)))
             });
-        ranges.collect()
+        let groups = self.ranges.iter().enumerate().filter_map(|(index, first)| {
+            let ranges = &self.ranges[index..];
+            let last_index = ranges.binary_search_by_key(&(first.start + length), |last| last.end);
+            Some(&ranges[..=last_index.ok()?])
+        });
+        let spanned_ranges = groups.flat_map(|group| {
+            (group.iter()).map(|range| (range.len(), (range.start - group[0].start) as isize))
+        });
+        ranges.chain(spanned_ranges).collect()
     }
 
     /// Returns the part of `changes` which, in place of all ranges, gives this file the hash

@@ -3,12 +3,14 @@
 //! The store no longer knows the text. `secrets` recovers it from the changed files, and `file`
 //! finds its position in them.
 
+mod copies;
 mod file;
 mod secrets;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cdg_client::Document;
+use bytes::Bytes;
+use cdg_client::{Document, Replica};
 use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
 use cdg_graph::DeltaId;
 
@@ -123,11 +125,13 @@ impl Recorder<'_> {
     }
 
     /// Removes the digests of erased texts, if no directory of the repository can still hold one.
+    /// Those of committed texts stay, because git can restore these at any time.
     pub(super) fn remove_unneeded_digests(&self) -> Result<()> {
         let digests = self.replica.get_store().read_erased_digests();
-        if digests.is_empty() {
+        if !digests.needs_review() {
             return Ok(());
         }
+        let mut layouts = Vec::new();
         for layout in Layout::list_active(self.capture.get_layout().get_repository_directory())? {
             let is_updated = || -> Result<bool> {
                 let store = layout.get_local_thread().open_store()?;
@@ -139,9 +143,36 @@ impl Recorder<'_> {
             if !is_updated().unwrap_or(true) {
                 return Ok(());
             }
+            layouts.push(layout);
         }
-        Ok(digests.remove_files()?)
+        match Result::<Vec<_>>::from_iter(layouts.iter().map(read_committed_files)) {
+            Ok(contents) => Ok(digests.retain_matches(&contents.concat())?),
+            // The digests stay until a later checkout can read those files.
+            Err(_) => Ok(()),
+        }
     }
+}
+
+/// Reads the redacted files of `layout` at `HEAD`, except redacted blobs, which need no digest.
+fn read_committed_files(layout: &Layout) -> Result<Vec<Bytes>> {
+    let mut contents = Vec::new();
+    if let Some(repository) = layout.open_repository()
+        && let Some(commit) = repository.resolve_commit("HEAD")?
+    {
+        let store = layout.get_local_thread().open_store()?;
+        let base = RecorderState::load(&store, layout)?.base;
+        let mut replica = Replica::from_store(store.clone(), "")?;
+        let paths = replica.get_document().list_redacted_paths(&base)?;
+        let paths = BTreeSet::from_iter(paths.iter().map(ToString::to_string));
+        for (_, content) in repository.read_paths(&commit, &paths)? {
+            if let Some(FileContent { bytes, .. }) = content
+                && store.list_blob_ranges(BlobId::compute(&bytes))?.is_empty()
+            {
+                contents.push(bytes);
+            }
+        }
+    }
+    Ok(contents)
 }
 
 /// Masks the long ones of `secrets` wherever they are, except on lines that the file had at `base`.

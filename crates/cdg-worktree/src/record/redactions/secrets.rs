@@ -3,7 +3,7 @@
 //! | Evidence | Exists |
 //! | --- | --- |
 //! | The original of a redacted blob | While git has it |
-//! | The digest of the text | Until every directory is updated, if one edit or message had half of it |
+//! | The digest of the text | Until every directory is updated and `HEAD` lacks it, if one actor wrote half of it in order |
 //! | The hash that the file last had on disk | Unless git or a stale editor wrote the file |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,7 +78,7 @@ impl Evidence<'_> {
                     secrets.extend(positions.iter().map(|&(content, byte_offset)| {
                         let is_text = file.is_text && str::from_utf8(content).is_ok();
                         let prefix = decode_content(&content[..byte_offset], is_text);
-                        let start = prefix.len().saturating_sub(offset);
+                        let start = prefix.len().saturating_add_signed(offset);
                         let characters = decode_content(content, is_text).into_iter();
                         Vec::from_iter(characters.skip(start).take(length))
                     }));
