@@ -1,8 +1,8 @@
 # `cdg redact --allow` ignores the saved login
-- Status: open
+- Status: fixed
 - Scripts: `allow_ignores_login`
-- Finder: a model that tested redaction and access control
-- Symptom: `cdg redact --allow` ignores the saved login.
-- Cause: The argument parser requires `--server` with `--allow`. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/secrets/allow_ignores_login.py`, an expected failure
+- Finder: a model that tested secrets
+- Symptom: The command exited with status 2 and asked for `--server`.
+- Cause: The argument parser required `--server`.
+- Fix: It requires only `--text`.
+- Test: `crates/cdg/tests/worktree/secrets/erasure.rs::allow_uses_the_saved_login`

@@ -1,5 +1,8 @@
 //! Ignored files and credentials stay out of the store.
 
+mod erasure;
+mod extent;
+
 use std::fs;
 
 use cdg_testkit::search_files;

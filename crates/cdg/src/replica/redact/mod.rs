@@ -1,7 +1,10 @@
 //! `cdg redact`.
 
+mod download;
+mod file_range;
 mod project;
 mod report;
+mod syncing;
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -9,16 +12,17 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cdg_client::sync::{ServerConfig, SyncTimeout};
+use cdg_client::sync::ServerConfig;
 use cdg_client::{Replica, Store, get_default_author};
-use cdg_core::{MAIN_BRANCH, Occurrences, Unit};
+use cdg_core::Occurrences;
 use cdg_delta::{BlobId, BlobRange};
-use cdg_graph::{DeltaId, Frontier};
+use cdg_graph::DeltaId;
 use cdg_protocol::ThreadName;
 use cdg_server::redaction::ThreadReport;
-use cdg_worktree::{Layout, LocalThread, Worktree, start_sync_driver};
+use cdg_worktree::{Layout, Worktree};
 
 use self::report::Report;
+use self::syncing::StoredThread;
 use super::StoreArgument;
 
 #[derive(clap::Args)]
@@ -35,8 +39,9 @@ pub struct Arguments {
     #[arg(long, requires = "path", value_delimiter = ',', value_name = "DELTAS")]
     version: Vec<DeltaId>,
     /// With --path: the branch whose file is read; the redaction takes effect on all branches
-    #[arg(long, default_value = MAIN_BRANCH)]
-    branch: String,
+    /// [default: that of the working directory, or main with --store]
+    #[arg(long)]
+    branch: Option<String>,
     #[command(flatten)]
     store: StoreArgument,
     /// Comma-separated host:port of any nodes. Without it, the next sync spreads the redaction
@@ -49,7 +54,7 @@ pub struct Arguments {
     #[arg(long, requires = "text")]
     thread_only: bool,
     /// With --text: erase nothing, and stop the cluster from erasing TEXT in later uploads
-    #[arg(long, requires_all = ["text", "server"], conflicts_with_all = ["thread_only", "dry_run", "json"])]
+    #[arg(long, requires = "text", conflicts_with_all = ["thread_only", "dry_run", "json"])]
     allow: bool,
     /// Report what would be erased, and erase nothing
     #[arg(long)]
@@ -77,10 +82,12 @@ struct Target {
 }
 
 struct Redactor<'a> {
-    arguments: &'a Arguments,
+    arguments: &'a mut Arguments,
     server: Option<ServerConfig>,
-    /// The ranges that earlier threads had in blobs, which later threads may share.
+    /// The ranges that the local threads had in blobs, which the cluster's threads may share.
     blob_ranges: BTreeSet<BlobRange>,
+    /// See [`Occurrences::reused_blob_ranges`].
+    reused_blob_ranges: Vec<BlobRange>,
     report: Report,
 }
 
@@ -90,17 +97,24 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
         arguments.target.text = Some(text.trim_end_matches(['\r', '\n']).to_owned());
     }
     let mut redactor = Redactor {
-        arguments: &arguments,
         server: ServerConfig::find(arguments.server.as_deref())?,
+        arguments: &mut arguments,
         blob_ranges: BTreeSet::new(),
+        reused_blob_ranges: Vec::new(),
         report: Report::default(),
     };
-    if let (true, Some(text)) = (arguments.allow, &arguments.target.text) {
-        let thread: ThreadName = arguments.store.open_store()?.0.get_thread().parse()?;
+    if let (true, Some(text)) = (redactor.arguments.allow, &redactor.arguments.target.text) {
+        let thread: ThreadName = redactor
+            .arguments
+            .store
+            .open_store()?
+            .0
+            .get_thread()
+            .parse()?;
         redactor.set_fingerprint(thread.get_project(), text)?;
         return Ok(ExitCode::SUCCESS);
     }
-    redactor.report.acknowledged = redactor.server.is_some() && !arguments.dry_run;
+    redactor.report.acknowledged = redactor.server.is_some() && !redactor.arguments.dry_run;
     redactor.redact_project()?;
 
     let (report, output) = (redactor.report, &mut std::io::stdout().lock());
@@ -126,29 +140,85 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
 
 impl Redactor<'_> {
     fn redact_project(&mut self) -> Result<()> {
-        let (mut store, layout) = self.arguments.store.open_store()?;
+        let (store, layout) = self.arguments.store.open_store()?;
         if let Some(layout) = &layout {
             self.visit_worktrees(layout, |worktree| {
                 Ok(worktree.record_changes().map(|_| Vec::new())?)
             })?;
             self.redact_running_calls(layout)?;
-            store = self.open_local_store(layout.get_local_thread())?;
         }
-        if let (Some(text), false) = (&self.arguments.target.text, self.arguments.thread_only) {
-            let thread = store.get_thread().parse()?;
-            let local_threads = project::list_local_threads(&thread, layout.as_ref())?;
-            self.print_threads(&thread, &local_threads);
-            self.report.version = self.redact_store(&store)?;
-            self.redact_other_threads(text, &thread, &local_threads);
-        } else {
-            self.report.version = self.redact_store(&store)?;
+        self.arguments.resolve_version(&store, layout.as_ref())?;
+        let name: ThreadName = store.get_thread().parse()?;
+        let project_text =
+            (self.arguments.target.text.clone()).filter(|_| !self.arguments.thread_only);
+        let local_thread = layout
+            .as_ref()
+            .map(|layout| layout.get_local_thread().clone());
+        let mut threads = vec![StoredThread::new(store, local_thread)];
+        if let (Some(_), Some(layout)) = (&project_text, &layout) {
+            threads.extend(self.open_other_threads(&name, layout)?);
         }
-        let Some(layout) =
-            layout.filter(|_| !self.arguments.dry_run && !self.report.threads.is_empty())
-        else {
-            return Ok(());
-        };
-        self.visit_worktrees(&layout, |worktree| {
+        self.download_threads(&mut threads);
+        if project_text.is_some() {
+            self.print_threads(name.get_project(), &threads);
+        }
+        let threads = self.redact_stored_threads(threads)?;
+        if let Some(layout) = layout.filter(|_| !self.arguments.dry_run)
+            && let Err(error) = self.update_worktrees(&layout)
+        {
+            (self.report.failures).push(format!("the files were not updated: {error:#}"));
+        }
+        if let Some(text) = project_text {
+            self.redact_remote_threads(&text, name.get_project(), &threads);
+        }
+        Ok(())
+    }
+
+    fn report_error<T>(&mut self, thread: &str, result: Result<T>) -> Option<T> {
+        let failures = &mut self.report.failures;
+        (result.map_err(|error| failures.push(format!("thread {thread:?}: {error:#}")))).ok()
+    }
+
+    /// Searches all `threads`, which share blobs, then erases in all, and only then uploads. The
+    /// first is the current thread. Returns those in which no step has failed.
+    fn redact_stored_threads(&mut self, threads: Vec<StoredThread>) -> Result<Vec<StoredThread>> {
+        let mut matches = Vec::new();
+        for (index, thread) in threads.into_iter().enumerate() {
+            let found = match self.locate_target(&thread.store) {
+                Err(error) if self.arguments.target.text.is_none() => return Err(error),
+                result => self.report_error(thread.store.get_thread(), result),
+            };
+            matches.extend(found.map(|found| (thread, index == 0, found)));
+        }
+        matches.retain_mut(|(thread, is_current, found)| {
+            let result = self.erase_occurrences(thread, *is_current, std::mem::take(found));
+            self.report_error(thread.store.get_thread(), result)
+                .is_some()
+        });
+        matches.retain_mut(|(thread, is_current, _)| {
+            let result = self.upload_redactions(thread, *is_current);
+            self.report_sync_failure(thread);
+            self.report_error(thread.store.get_thread(), result)
+                .is_some()
+        });
+        Ok(matches.into_iter().map(|(thread, ..)| thread).collect())
+    }
+
+    /// Syncs `thread`, and redacts the text in what that downloads.
+    fn upload_redactions(&mut self, thread: &mut StoredThread, is_current: bool) -> Result<()> {
+        if !self.arguments.dry_run
+            && self.sync_thread(thread)
+            && self.arguments.target.text.is_some()
+        {
+            let found = self.locate_target(&thread.store)?;
+            self.erase_occurrences(thread, is_current, found)?;
+            self.sync_thread(thread);
+        }
+        Ok(())
+    }
+
+    fn update_worktrees(&mut self, layout: &Layout) -> Result<()> {
+        self.visit_worktrees(layout, |worktree| {
             if worktree.get_document().get_redaction_count() == 0 {
                 return Ok(Vec::new());
             }
@@ -160,7 +230,8 @@ impl Redactor<'_> {
                 .iter()
                 .map(|file| format!("file {:?} was not updated: {}", file.path, file.reason))
                 .collect())
-        })
+        })?;
+        Ok(layout.erase_redacted_copies()?)
     }
 
     /// The input of a running call is in a spool, and not yet or not only in the store.
@@ -207,49 +278,36 @@ impl Redactor<'_> {
         Duration::from_millis(self.arguments.timeout_ms)
     }
 
-    fn sync_store(&self, store: &Store) -> cdg_worktree::Result<()> {
-        if let Some(server) = &self.server {
-            start_sync_driver(store, server)?.sync(SyncTimeout::Silence(self.get_timeout()))?;
+    fn erase_occurrences(
+        &mut self,
+        thread: &mut StoredThread,
+        is_current: bool,
+        mut found: Occurrences,
+    ) -> Result<()> {
+        let store = &thread.store;
+        found
+            .redaction
+            .exclude_blob_ranges(&self.reused_blob_ranges);
+        self.blob_ranges.extend(&found.redaction.blob_ranges);
+        let report = ThreadReport::new(store.get_thread(), &found);
+        if !self.arguments.dry_run && !found.redaction.is_empty() {
+            let mut replica = Replica::from_store(store.clone(), &get_default_author())?;
+            let version =
+                replica.write(|transaction| transaction.redact(found.redaction.clone()))?;
+            if is_current {
+                self.report.version = Some(version);
+            }
+            thread.has_blob_redaction |= report.blob_count > 0;
+        }
+        self.report.add_thread(report);
+        if !self.arguments.dry_run {
+            store.finish_erasure()?;
         }
         Ok(())
     }
 
-    fn open_local_store(&self, thread: &LocalThread) -> Result<Store> {
-        Ok(match self.server {
-            Some(_) => thread
-                .claim_name(|store| self.sync_store(store))?
-                .open_store()?,
-            None => thread.open_store()?,
-        })
-    }
-
-    /// Redacts the target in one thread. Returns the redaction deltas, if it wrote any.
-    fn redact_store(&mut self, store: &Store) -> Result<Option<Frontier>> {
-        self.sync_store(store).context(
-            "failed to download the latest deltas, so nothing was redacted in the thread",
-        )?;
+    fn locate_target(&mut self, store: &Store) -> Result<Occurrences> {
         let mut replica = Replica::from_store(store.clone(), &get_default_author())?;
-        let mut found = self.locate_target(&mut replica)?;
-        (replica.get_document()).add_shared_ranges(&self.blob_ranges, &mut found)?;
-        self.blob_ranges.extend(&found.redaction.blob_ranges);
-        self.report
-            .add_thread(ThreadReport::new(store.get_thread(), &found));
-        if self.arguments.dry_run || found.redaction.is_empty() {
-            return Ok(None);
-        }
-        let version = replica.write(|transaction| transaction.redact(found.redaction.clone()))?;
-        store.finish_erasure()?;
-        if let Err(error) = self.sync_store(store) {
-            self.report.acknowledged = false;
-            self.report.failures.push(format!(
-                "thread {:?}: the redaction was not uploaded: {error}",
-                store.get_thread()
-            ));
-        }
-        Ok(Some(version))
-    }
-
-    fn locate_target(&mut self, replica: &mut Replica) -> Result<Occurrences> {
         let Target {
             text,
             path,
@@ -260,7 +318,9 @@ impl Redactor<'_> {
         if let Some(text) = text {
             found = replica.get_document().search_text(text)?;
         } else if let Some(path) = path {
-            found = self.locate_file_range(replica, path)?;
+            found = self
+                .arguments
+                .locate_file_range(replica.get_document(), path)?;
             let describe_thread = |thread| {
                 format!("the text was moved from thread {thread:?}; --text erases it there too")
             };
@@ -277,42 +337,8 @@ impl Redactor<'_> {
             );
             found.redaction.blobs.push(blob);
         }
+        self.reused_blob_ranges
+            .append(&mut found.reused_blob_ranges);
         Ok(found)
-    }
-
-    fn locate_file_range(&self, replica: &mut Replica, path: &str) -> Result<Occurrences> {
-        let &Arguments {
-            offset,
-            length,
-            ref version,
-            ref branch,
-            ..
-        } = self.arguments;
-        let document = replica.get_document();
-        let head = document.get_head(branch)?;
-        let version = if version.is_empty() {
-            &head[..]
-        } else {
-            version
-        };
-        let is_binary = document
-            .find_file(version, path)?
-            .is_some_and(|entry| entry.blob.is_some());
-        let file_length = match is_binary {
-            true => document.read_file_bytes(version, path)?.len() as u64,
-            false => document.get_file_length(version, path, Unit::Scalar)?,
-        };
-        let length = length.unwrap_or(file_length.saturating_sub(offset));
-        ensure!(
-            length > 0,
-            "the range of {path:?} at offset {offset} is empty"
-        );
-        let is_whole_blob = is_binary && (offset, length) == (0, file_length);
-        Ok(document.search_file_range(
-            version,
-            path,
-            offset,
-            if is_whole_blob { 0 } else { length },
-        )?)
     }
 }

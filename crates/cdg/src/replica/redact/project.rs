@@ -7,27 +7,31 @@ use cdg_client::sync::RequestClient;
 use cdg_protocol::ThreadName;
 use cdg_protocol::wire::FINGERPRINT_TEXT_BYTES;
 use cdg_server::redaction::{Search, search_project};
-use cdg_worktree::{Layout, LocalThread};
+use cdg_worktree::Layout;
 
 use super::Redactor;
-
-/// Lists the other threads of the project of `current` that the repository of `layout` holds.
-pub(super) fn list_local_threads(
-    current: &ThreadName,
-    layout: Option<&Layout>,
-) -> Result<Vec<LocalThread>> {
-    let mut threads = layout
-        .map(Layout::list_threads)
-        .transpose()?
-        .unwrap_or_default();
-    threads.retain(|thread| {
-        (thread.get_name().parse::<ThreadName>())
-            .is_ok_and(|name| name.get_project() == current.get_project() && name != *current)
-    });
-    Ok(threads)
-}
+use super::syncing::{DownloadStatus, StoredThread};
 
 impl Redactor<'_> {
+    /// Opens the other threads of the project of `current` that the repository of `layout` holds.
+    pub(super) fn open_other_threads(
+        &mut self,
+        current: &ThreadName,
+        layout: &Layout,
+    ) -> Result<Vec<StoredThread>> {
+        let mut threads = layout.list_threads()?;
+        threads.retain(|thread| {
+            (thread.get_name().parse::<ThreadName>())
+                .is_ok_and(|name| name.get_project() == current.get_project() && name != *current)
+        });
+        let stored_threads = threads.into_iter().filter_map(|thread| {
+            let store =
+                self.report_error(thread.get_name(), thread.open_store().map_err(Into::into))?;
+            Some(StoredThread::new(store, Some(thread)))
+        });
+        Ok(stored_threads.collect())
+    }
+
     fn connect_client(&self) -> Result<RequestClient> {
         let server =
             (self.server.clone()).context("no server is set; pass --server, or --thread-only")?;
@@ -35,15 +39,20 @@ impl Redactor<'_> {
     }
 
     /// Prints the threads on this disk, and then the others, newest first.
-    pub(super) fn print_threads(&self, current: &ThreadName, local_threads: &[LocalThread]) {
-        let project = current.get_project();
+    pub(super) fn print_threads(&self, project: &str, stored_threads: &[StoredThread]) {
         let list_threads =
             || -> Result<_> { Ok(self.connect_client()?.list_threads(project, usize::MAX)?) };
         // The search reports an unreachable cluster.
-        let mut remote_threads = list_threads().unwrap_or_default();
+        let mut remote_threads = match stored_threads.iter().any(StoredThread::is_unavailable) {
+            true => Vec::new(),
+            false => list_threads().unwrap_or_default(),
+        };
         remote_threads.sort_by_key(|thread| Reverse(thread.created_ms));
-        let mut names = vec![current.as_str()];
-        names.extend(local_threads.iter().map(LocalThread::get_name));
+        let mut names = Vec::from_iter(
+            stored_threads
+                .iter()
+                .map(|thread| thread.store.get_thread()),
+        );
         remote_threads.retain(|thread| {
             thread.name.get_project() == project && !names.contains(&thread.name.as_str())
         });
@@ -52,26 +61,18 @@ impl Redactor<'_> {
         names.iter().for_each(|name| eprintln!("  {name:?}"));
     }
 
-    /// Redacts `text` in `local_threads`, which may hold deltas that the cluster lacks, and then has
-    /// the nodes redact it in the rest. A failure is reported, and does not stop the others.
-    pub(super) fn redact_other_threads(
+    /// Has the nodes redact `text` in the threads of which this disk has no complete copy.
+    pub(super) fn redact_remote_threads(
         &mut self,
         text: &str,
-        current: &ThreadName,
-        local_threads: &[LocalThread],
+        project: &str,
+        stored_threads: &[StoredThread],
     ) {
-        let (project, mut searched_threads) = (current.get_project(), vec![current.clone()]);
-        for thread in local_threads {
-            let result = self.open_local_store(thread).and_then(|store| {
-                self.redact_store(&store)?;
-                Ok(store.get_thread().parse()?)
-            });
-            match result {
-                Ok(name) => searched_threads.push(name),
-                Err(error) => (self.report.failures)
-                    .push(format!("thread {:?}: {error:#}", thread.get_name())),
-            }
-        }
+        let searched_threads = Vec::from_iter(
+            (stored_threads.iter())
+                .filter(|thread| matches!(thread.download, DownloadStatus::Complete))
+                .flat_map(|thread| thread.store.get_thread().parse()),
+        );
         let (mut report, mut fingerprint_result) = (std::mem::take(&mut self.report), None);
         let set_fingerprint = || match self.arguments.dry_run || self.server.is_none() {
             true => Ok(()),

@@ -1,0 +1,175 @@
+//! The download before the local erasure, and the sync after it. The erasure depends on neither.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use anyhow::Result;
+use cdg_client::Store;
+use cdg_client::sync::{Cause, ServerConfig, SyncDriver, SyncError, SyncTimeout};
+use cdg_protocol::client::ReplicaStore;
+use cdg_worktree::{Error, LocalThread, start_sync_driver};
+
+use super::Redactor;
+use super::download::DownloadOnlyStore;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(super) enum DownloadStatus {
+    /// No server is set, or a dry run has left the name of the thread unclaimed.
+    Unneeded,
+    /// The cluster was unavailable for another thread.
+    Skipped,
+    Complete,
+    Failed(Error),
+}
+
+/// A thread on this disk.
+pub(super) struct StoredThread {
+    pub store: Store,
+    /// `None` for `--store`.
+    local_thread: Option<LocalThread>,
+    pub download: DownloadStatus,
+    pub has_blob_redaction: bool,
+}
+
+fn has_unacknowledged_redactions(store: &Store) -> bool {
+    let redactions = store.clone().read_unacknowledged_redactions(&|_| 0);
+    !redactions.is_ok_and(|redactions| redactions.is_empty())
+}
+
+impl StoredThread {
+    pub fn new(store: Store, local_thread: Option<LocalThread>) -> Self {
+        Self {
+            store,
+            local_thread,
+            download: DownloadStatus::Unneeded,
+            has_blob_redaction: false,
+        }
+    }
+
+    pub fn is_unavailable(&self) -> bool {
+        matches!(
+            self.download,
+            DownloadStatus::Failed(Error::Sync(SyncError::Unavailable(_)))
+        )
+    }
+}
+
+impl Redactor<'_> {
+    fn download_store(&self, store: &Store, server: &ServerConfig) -> cdg_worktree::Result<()> {
+        let name = (store.get_thread().parse())
+            .map_err(|error| SyncError::Invalid(Cause::Reported(format!("{error}"))))?;
+        SyncDriver::start(server.clone(), name, DownloadOnlyStore(store.clone()))?
+            .sync(SyncTimeout::Silence(self.get_timeout()))?;
+        Ok(())
+    }
+
+    fn claim_name(
+        &self,
+        thread: &mut StoredThread,
+        server: &ServerConfig,
+    ) -> cdg_worktree::Result<()> {
+        if let Some(local_thread) = &mut thread.local_thread {
+            *local_thread = local_thread.claim_name(|store| self.download_store(store, server))?;
+            thread.store = local_thread.open_store()?;
+        }
+        Ok(())
+    }
+
+    /// Downloads `threads` until the first timeout. It uploads nothing.
+    pub(super) fn download_threads(&self, threads: &mut [StoredThread]) {
+        let Some(server) = &self.server else {
+            return;
+        };
+        let mut is_unavailable = false;
+        for thread in threads {
+            let is_claimed = (thread.local_thread.as_ref()).is_none_or(LocalThread::is_claimed);
+            if is_unavailable {
+                thread.download = DownloadStatus::Skipped;
+            } else if is_claimed || !self.arguments.dry_run {
+                let result = (self.claim_name(thread, server))
+                    .and_then(|()| self.download_store(&thread.store, server));
+                thread.download =
+                    result.map_or_else(DownloadStatus::Failed, |()| DownloadStatus::Complete);
+                is_unavailable = thread.is_unavailable();
+            }
+        }
+    }
+
+    /// Syncs `thread`, and returns whether it may have received content since its search.
+    pub(super) fn sync_thread(&self, thread: &mut StoredThread) -> bool {
+        let is_skipped = matches!(thread.download, DownloadStatus::Skipped)
+            && !has_unacknowledged_redactions(&thread.store);
+        let Some(server) =
+            (self.server.as_ref()).filter(|_| !is_skipped && !thread.is_unavailable())
+        else {
+            return false;
+        };
+        let was_downloaded = matches!(thread.download, DownloadStatus::Complete);
+        let mut has_new_content = !was_downloaded;
+        let result = self.claim_name(thread, server).and_then(|()| {
+            let driver = start_sync_driver(&thread.store, server)?;
+            let result = self.wait_for_sync(&driver, &thread.store);
+            has_new_content |= driver.get_status().downloaded_count > 0;
+            Ok(result?)
+        });
+        thread.download = match result {
+            Err(error) if !was_downloaded || has_unacknowledged_redactions(&thread.store) => {
+                DownloadStatus::Failed(error)
+            }
+            _ => DownloadStatus::Complete,
+        };
+        has_new_content
+    }
+
+    /// Does not wait for the saves that a host with low disk space refuses after the redactions.
+    fn wait_for_sync(&self, driver: &SyncDriver, store: &Store) -> Result<(), SyncError> {
+        let (sender, receiver) = mpsc::channel();
+        let timeout = SyncTimeout::Silence(self.get_timeout());
+        driver.start_sync(timeout, move |result| drop(sender.send(result)));
+        loop {
+            match (
+                receiver.recv_timeout(POLL_INTERVAL),
+                driver.get_status().last_error,
+            ) {
+                // The sync of a reader succeeds without its uploads.
+                (Ok(Ok(_)), Some(error @ SyncError::Unauthorized(_))) => return Err(error),
+                (Ok(result), _) => return result.map(drop),
+                (Err(RecvTimeoutError::Disconnected), _) => {
+                    return Err(SyncError::Unavailable("the sync thread has stopped".into()));
+                }
+                (_, Some(error @ SyncError::Unavailable(Cause::RefusedUploads { .. })))
+                    if !has_unacknowledged_redactions(store) =>
+                {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Reports what the cluster may still hold of `thread`.
+    pub(super) fn report_sync_failure(&mut self, thread: &StoredThread) {
+        let is_pending = !self.arguments.dry_run && has_unacknowledged_redactions(&thread.store);
+        let reason = match &thread.download {
+            DownloadStatus::Unneeded => return,
+            DownloadStatus::Complete if !is_pending => return,
+            // A deletion erases a thread on the cluster, apart from its blobs.
+            DownloadStatus::Failed(Error::Sync(SyncError::NotFound(_)))
+                if !thread.has_blob_redaction =>
+            {
+                return;
+            }
+            DownloadStatus::Complete => "the host has not acknowledged it".to_owned(),
+            DownloadStatus::Skipped => "the cluster is unavailable".to_owned(),
+            DownloadStatus::Failed(error) => error.format_chain(),
+        };
+        self.report.acknowledged &= !is_pending;
+        let consequence = match is_pending {
+            true => "the redaction was not uploaded",
+            false => "only the local copy was searched",
+        };
+        let name = thread.store.get_thread();
+        (self.report.failures).push(format!("thread {name:?}: {consequence}: {reason}"));
+    }
+}

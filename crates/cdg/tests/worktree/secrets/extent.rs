@@ -1,0 +1,127 @@
+//! A redaction erases the secret and nothing else.
+
+use super::{SECRET, assert_not_stored, mask_texts};
+use crate::fixture::{Checkout, TAX_SOURCE, THREAD};
+use crate::syncing::start_host;
+
+const OLD_KEY: &str = "XX.Qm7xT2pLw9Rk4ZsB.Xy12Zz99Lk";
+const NEW_KEY: &str = "YY.Hn3cV8yDu5Ge1JaF.Wb6oK0iNr2";
+
+#[test]
+fn the_replacement_of_a_secret_keeps_its_punctuation() {
+    for is_range in [false, true] {
+        let checkout = Checkout::create_thread();
+        checkout.write_file("keys", format!("KEY = {OLD_KEY}\n"));
+        let fork = checkout.create_fork("fork");
+        checkout.replace_text("keys", OLD_KEY, NEW_KEY);
+        fork.run_cdg(&match is_range {
+            true => format!("redact --path keys --offset 6 --length {}", OLD_KEY.len()),
+            false => format!("redact --thread-only --text {OLD_KEY}"),
+        });
+        assert_eq!(checkout.read_file("keys"), format!("KEY = {NEW_KEY}\n"));
+        assert_eq!(
+            fork.read_file("keys"),
+            "KEY = **.****************.**********\n"
+        );
+        assert_not_stored(&checkout, "Qm7xT2pLw9Rk4ZsB");
+    }
+}
+
+#[test]
+fn a_replacement_in_another_thread_of_the_same_commit_is_kept() {
+    let first = Checkout::create_repository();
+    first.write_file("keys", format!("KEY = {OLD_KEY}\n"));
+    first.commit_all();
+    first.init_thread();
+    first.replace_text("keys", OLD_KEY, NEW_KEY);
+    first.run_git("worktree add -q ../second");
+    let second = first.get_sibling("second");
+    second.run_cdg("init --thread shop/second");
+    second.run_failing(&format!("redact --text {OLD_KEY}"));
+    assert_eq!(first.read_file("keys"), format!("KEY = {NEW_KEY}\n"));
+    assert_not_stored(&first, "Qm7xT2pLw9Rk4ZsB");
+}
+
+#[test]
+fn a_long_part_that_the_replacement_shares_is_kept_and_reported() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("keys", format!("KEY = {SECRET}-v1\n"));
+    checkout.run_cdg("status");
+    checkout.replace_text("keys", "v1", "v2");
+    let output = checkout.run_failing(&format!("redact --thread-only --text {SECRET}-v1"));
+    assert!(
+        output.contains(r#"file "keys" on branch "main""#),
+        "{output}"
+    );
+    assert_eq!(checkout.read_file("keys"), format!("KEY = {SECRET}-v2\n"));
+    checkout.run_cdg(&format!(
+        "redact --path keys --offset 6 --length {}",
+        SECRET.len()
+    ));
+    assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
+fn a_range_counts_in_the_file_on_disk() {
+    let (_cluster, checkout) = start_host();
+    checkout.run_git("switch -qc feature");
+    let text = format!("{SECRET}\n{TAX_SOURCE}");
+    checkout.write_file("tax.py", &text);
+    checkout.run_cdg("sync");
+    let mut replica = checkout.open_replica();
+    replica.switch_branch(&checkout.get_branch()).unwrap();
+    let splices = [(0, 0, "# header\n")];
+    (replica
+        .write(|transaction| transaction.edit_file("tax.py", &splices, cdg_core::Unit::Scalar)))
+    .unwrap();
+    checkout.run_cdg(&format!("redact --path tax.py --length {}", SECRET.len()));
+    let expected = format!("# header\n{}", mask_texts(&text, &[SECRET]));
+    assert_eq!(checkout.read_file("tax.py"), expected);
+}
+
+#[test]
+fn a_range_after_converted_line_endings_is_refused() {
+    let checkout = Checkout::create_repository().clone_repository("crlf", "-c core.autocrlf=true");
+    checkout.init_thread();
+    let output = checkout.run_failing("redact --path tax.py --offset 16 --length 7");
+    assert!(output.contains("ambiguous"), "{output}");
+    assert_eq!(checkout.run_cdg("show HEAD:tax.py"), TAX_SOURCE);
+}
+
+#[test]
+fn a_redaction_stays_in_its_project() {
+    let (_cluster, checkout) = start_host();
+    checkout.run_cdg("redact --text add_tax");
+    checkout.run_git("restore tax.py");
+    checkout.run_cdg("init --thread billing/tax");
+    let (_other_cluster, other) = start_host();
+    let mut misconfigured = checkout.clone();
+    misconfigured.endpoint = other.endpoint;
+    misconfigured.run_failing("sync");
+    misconfigured.run_failing("clone billing/tax ../reader");
+    checkout.run_cdg("sync --prune");
+    checkout.run_cdg("clone billing/tax ../reader");
+    assert_eq!(
+        checkout.get_sibling("reader").read_file("tax.py"),
+        TAX_SOURCE
+    );
+    assert_eq!(checkout.run_cdg("show HEAD:tax.py"), TAX_SOURCE);
+}
+
+#[test]
+fn the_redaction_of_another_thread_keeps_an_edit_of_ordinary_asterisks() {
+    let (_cluster, first) = start_host();
+    first.write_file("main.c", format!("{SECRET}\n/* Settings ************/\n"));
+    first.commit_all();
+    first.run_cdg(&format!("init --thread {THREAD}-first"));
+    let second = first.clone_repository("second", "--quiet");
+    second.run_cdg(&format!("init --thread {THREAD}-second"));
+    second.run_cdg("sync");
+    first.run_cdg(&format!("redact --path main.c --length {}", SECRET.len()));
+    let fork = second.create_fork("fork");
+    second.run_cdg("sync");
+    fork.replace_text("main.c", "************/", "of a shop. */");
+    let expected = mask_texts(&fork.read_file("main.c"), &[SECRET]);
+    fork.run_cdg("sync");
+    assert_eq!(fork.read_file("main.c"), expected);
+}
