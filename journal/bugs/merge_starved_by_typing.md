@@ -1,8 +1,8 @@
-# A large `merge_branch` never ends while another process types on the target branch
-- Status: open
+# A large merge never ended while another process typed on its target
+- Status: fixed
 - Scripts: `merge_starved_by_typing`
-- Finder: a model that tested the local store and the clients
-- Symptom: A large `merge_branch` never ends while another process types on the target branch.
-- Cause: The write lease expires while the merge is built, and any change on the branch then invalidates the merge. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/clients/merge_starved_by_typing.py`, an expected failure
+- Finder: a model that tested the clients
+- Symptom: `merge_branch` was built again until the typing stopped.
+- Cause: The write lease expired during any attempt of over 1.5 s.
+- Fix: It is renewed throughout the attempt. Other writes wait for that attempt, unless its process is paused.
+- Test: `crates/cdg-client/tests/store/slow_writes.rs::a_slow_merge_ends_while_another_writer_edits_its_target`

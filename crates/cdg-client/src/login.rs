@@ -42,7 +42,11 @@ impl Login {
     /// Replaces the saved login with a file that only this user can read.
     pub fn save(&self) -> io::Result<()> {
         let path = Self::get_path()?;
-        let directory = path.with_file_name("");
+        let directory = std::path::absolute(path.with_file_name(""))?;
+        let missing_count = directory
+            .ancestors()
+            .take_while(|path| !path.exists())
+            .count();
         fs::DirBuilder::new()
             .recursive(true)
             .mode(0o700)
@@ -51,6 +55,7 @@ impl Login {
         writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
         file.as_file().sync_all()?;
         file.persist(path)?;
-        Ok(())
+        let mut changed_directories = directory.ancestors().take(1 + missing_count);
+        changed_directories.try_for_each(|directory| fs::File::open(directory)?.sync_all())
     }
 }

@@ -9,7 +9,7 @@ import subprocess
 import threading
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
-from typing import Any
+from typing import Any, NamedTuple
 
 from .errors import CdgError, ProcessExitedError
 from .notifications import NotificationQueue
@@ -38,6 +38,12 @@ os.register_at_fork(
 )
 
 
+class PendingRequest(NamedTuple):
+    future: Future[Any]
+    method: str
+    parameters: Mapping[str, object]
+
+
 class Connection:
     """A child process that any number of threads may call concurrently.
 
@@ -62,10 +68,13 @@ class Connection:
             _descriptors.update((self._input.fileno(), self._output.fileno()))
         self.process_id = self._process.pid
         self.notifications = NotificationQueue(max_notification_bytes)
+        self.branch = "main"
+        self._is_live = False
+        self._subscription_options: Mapping[str, object] = {}
         self._owner_process_id = os.getpid()
         self._request_ids = itertools.count()
         self._lock = threading.RLock()
-        self._pending: dict[int, tuple[Future[Any], bool]] = {}
+        self._pending: dict[int, PendingRequest] = {}
         self._is_open = True
         self._lines: queue.SimpleQueue[bytes] = queue.SimpleQueue()
         self._reader = threading.Thread(target=self._read_output, daemon=True)
@@ -78,16 +87,19 @@ class Connection:
 
     def call_method(self, method: str, **parameters: object) -> Any:
         """Send a request and wait for its result. A parameter that is `None` counts as absent."""
+        has_start = parameters.get("since") is not None
+        if method == "subscribe" and has_start and self.notifications.has_reported_gap:
+            explicit = {name: value for name, value in parameters.items() if value is not None}
+            parameters = {**self._subscription_options, **explicit}
         request_id = next(self._request_ids)
         request = {"jsonrpc": "2.0", "id": request_id, "method": method, "params": parameters}
         line = json.dumps(request, ensure_ascii=False, separators=(",", ":"), allow_nan=False)
         encoded_line = line.encode() + b"\n"
-        restarts_notifications = method == "subscribe" and parameters.get("since") is not None
         future: Future[Any] = Future()
         with self._lock:
             if not self._is_open:
                 raise ProcessExitedError(f"cannot call {method}: cdg rpc has exited")
-            self._pending[request_id] = (future, restarts_notifications)
+            self._pending[request_id] = PendingRequest(future, method, parameters)
             self._lines.put(encoded_line)
         return future.result()
 
@@ -97,8 +109,12 @@ class Connection:
             return
         self._end_input()
         self._reader.join()
-        if self._process.wait() == UNACKNOWLEDGED_EXIT_STATUS:
+        exit_status = self._process.wait()
+        if exit_status == UNACKNOWLEDGED_EXIT_STATUS:
             raise CdgError("unavailable", "the store holds deltas that are not acknowledged")
+        if exit_status != 0 and self._is_live:
+            message = f"cdg rpc exited with status {exit_status}, so deltas may be unacknowledged"
+            raise CdgError("unavailable", message)
 
     def _end_input(self) -> None:
         with self._lock:
@@ -124,7 +140,7 @@ class Connection:
                         self._dispatch_message(line)
         finally:
             self._end_input()
-            for future, _ in self._pending.values():
+            for future, *_ in self._pending.values():
                 future.set_exception(ProcessExitedError("cdg rpc exited before it responded"))
             self.notifications.close()
             with fork_lock:
@@ -136,10 +152,21 @@ class Connection:
         if "id" not in message:
             self.notifications.add_notification(message["params"], len(line))
             return
-        future, restarts_notifications = self._pending.pop(message["id"])
+        future, method, parameters = self._pending.pop(message["id"])
         if error := message.get("error"):
             future.set_exception(CdgError(error["data"]["kind"], error["message"]))
             return
-        if restarts_notifications:
-            self.notifications.clear()
+        self._update_session_state(method, parameters)
         future.set_result(message["result"])
+
+    def _update_session_state(self, method: str, parameters: Mapping[str, object]) -> None:
+        """Record the effect of a successful request, even if its caller was interrupted."""
+        if method in ("create_branch", "switch_branch") and parameters.get("switch") is not False:
+            self.branch = str(parameters["branch"])
+        elif method in ("connect", "disconnect"):
+            self._is_live = method == "connect"
+        elif method in ("subscribe", "unsubscribe"):
+            self._subscription_options = parameters
+            self.notifications.has_reported_gap = False
+            if parameters.get("since") is not None:
+                self.notifications.clear()

@@ -35,7 +35,7 @@ class ProcessExitedError(Exception):
 class NotificationGapError(Exception):
     """The queue was full, so changes after the version `since` were dropped.
 
-    `subscribe(since=error.since)` delivers them as one change.
+    `subscribe(since=error.since)` delivers them as one change, and keeps `branch` and `unit`.
     """
 
     def __init__(self, since: Version) -> None:

@@ -18,6 +18,7 @@ class NotificationQueue:
         self._byte_count = 0
         self._gap_version: Version | None = None
         self._is_closed = False
+        self.has_reported_gap = False
 
     def add_notification(self, parameters: Any, byte_count: int) -> None:
         with self._changed:
@@ -40,6 +41,7 @@ class NotificationQueue:
                 return parameters
             gap_version, self._gap_version = self._gap_version, None
             if gap_version is not None:
+                self.has_reported_gap = True
                 raise NotificationGapError(gap_version)
             if self._is_closed:
                 raise ProcessExitedError("cdg rpc has exited")

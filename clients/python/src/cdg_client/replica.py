@@ -66,7 +66,6 @@ class Replica:
             Connection, command, os.environ | overrides, max_notification_bytes
         )
         self._connection = self._start_connection()
-        self._branch = "main"
 
     def __enter__(self) -> Self:
         return self
@@ -237,7 +236,7 @@ class Replica:
         request_id: str | None = None,
     ) -> Version:
         """Fork `branch` from `version`, else from the head of `source` or the current branch."""
-        head = self._call_for_version(
+        return self._call_for_version(
             "create_branch",
             branch=branch,
             source=source,
@@ -246,14 +245,9 @@ class Replica:
             cause=cause,
             request_id=request_id,
         )
-        if switch:
-            self._branch = branch
-        return head
 
     def switch_branch(self, branch: str) -> Version:
-        head = self._call_for_version("switch_branch", branch=branch)
-        self._branch = branch
-        return head
+        return self._call_for_version("switch_branch", branch=branch)
 
     def merge_branch(
         self,
@@ -353,7 +347,7 @@ class Replica:
             with fork_lock:
                 if self._connection.is_inherited():
                     connection = self._start_connection()
-                    connection.call_method("switch_branch", branch=self._branch)
+                    connection.call_method("switch_branch", branch=self._connection.branch)
                     self._connection = connection
         return self._connection
 

@@ -1,12 +1,12 @@
 //! Writes that take effect once, however often they are retried.
 //!
 //! ```text
-//! record = fingerprint result          (postcard)
+//! record = fingerprint result [source]        (postcard)
 //! ```
 
 use bytes::Bytes;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::{Error, RequestKey, Store};
 
@@ -15,6 +15,21 @@ use crate::{Error, RequestKey, Store};
 pub struct WriteRequest {
     id: String,
     fingerprint: [u8; 16],
+    source: Option<ForkSource>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct ForkSource {
+    branch: String,
+    is_explicit: bool,
+}
+
+impl ForkSource {
+    /// An implicit source is the current branch, which the `first` attempt may have set to `new_branch`.
+    fn contradicts(&self, first: &Self, new_branch: &str) -> bool {
+        self.branch != first.branch
+            && (self.is_explicit || first.is_explicit && self.branch != new_branch)
+    }
 }
 
 impl WriteRequest {
@@ -23,7 +38,17 @@ impl WriteRequest {
         Self {
             id: id.to_owned(),
             fingerprint: blake3::hash(content).as_bytes().as_chunks().0[0],
+            source: None,
         }
+    }
+
+    /// Adds the source `branch` of a fork. `is_explicit` is whether the caller has named it.
+    pub fn with_source(self, branch: &str, is_explicit: bool) -> Self {
+        let source = Some(ForkSource {
+            branch: branch.to_owned(),
+            is_explicit,
+        });
+        Self { source, ..self }
     }
 
     pub(super) fn encode_record(
@@ -31,7 +56,10 @@ impl WriteRequest {
         branch: &str,
         result: &impl Serialize,
     ) -> Result<(RequestKey, Bytes), Error> {
-        let record = postcard::to_allocvec(&(self.fingerprint, result));
+        let record = match &self.source {
+            Some(source) => postcard::to_allocvec(&(self.fingerprint, result, source)),
+            None => postcard::to_allocvec(&(self.fingerprint, result)),
+        };
         Ok((
             RequestKey::new(branch, &self.id),
             record.map_err(Error::RequestResult)?.into(),
@@ -49,8 +77,16 @@ impl WriteRequest {
         };
         let result = (record.strip_prefix(&self.fingerprint))
             .ok_or_else(|| Error::DifferentRequest(self.id.clone()))?;
-        postcard::from_bytes(result)
-            .map(Some)
-            .map_err(Error::RequestResult)
+        let (result, suffix) = postcard::take_from_bytes(result).map_err(Error::RequestResult)?;
+        // The records of releases 0.2 and 0.3 have no source.
+        if let Some(source) = self.source.as_ref().filter(|_| !suffix.is_empty())
+            && source.contradicts(
+                &postcard::from_bytes(suffix).map_err(Error::RequestResult)?,
+                branch,
+            )
+        {
+            return Err(Error::DifferentRequest(self.id.clone()));
+        }
+        Ok(Some(result))
     }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use cdg_graph::DeltaId;
 
 use super::Replica;
-use crate::sync::{SyncDriver, SyncTimeout};
+use crate::sync::{SyncDriver, SyncError, SyncReport, SyncTimeout};
 use crate::{Document, Error, Store};
 
 /// A read that lacks more transcripts than this probably needs them all.
@@ -42,6 +42,29 @@ impl TranscriptFetcher {
         store: &Store,
         delta: DeltaId,
     ) -> Result<(), Error> {
+        let (deltas, timeout) = self.plan_fetch(store, delta)?;
+        check_fetch(store, delta, driver.fetch_transcripts(deltas, timeout))
+    }
+
+    /// As [`Self::fetch_transcript`], but returns at once. `on_finished` runs on the thread of `driver`.
+    pub fn start_fetch(
+        &mut self,
+        driver: &SyncDriver,
+        store: Store,
+        delta: DeltaId,
+        on_finished: impl FnOnce(Result<(), Error>) + Send + 'static,
+    ) -> Result<(), Error> {
+        let (deltas, timeout) = self.plan_fetch(&store, delta)?;
+        let on_finished = move |result| on_finished(check_fetch(&store, delta, result));
+        driver.start_fetch(deltas, timeout, Box::new(on_finished));
+        Ok(())
+    }
+
+    fn plan_fetch(
+        &mut self,
+        store: &Store,
+        delta: DeltaId,
+    ) -> Result<(Vec<DeltaId>, SyncTimeout), Error> {
         let timeout = match self.timeout {
             SyncTimeout::Deadline(total) => total.saturating_sub(self.start_time.elapsed()).into(),
             silence => silence,
@@ -52,12 +75,20 @@ impl TranscriptFetcher {
             let pending = store.list_pending_transcripts()?;
             deltas.extend(pending.iter().map(|chunk| chunk.ranges[0].get_first_id()));
         }
-        match driver.fetch_transcripts(deltas, timeout) {
-            // The cluster may lack a transcript that the read does not need.
-            _ if store.has_transcript(delta)? => Ok(()),
-            Ok(_) => Err(cdg_core::Error::MissingTranscript(delta).into()),
-            Err(error) => Err(Error::Fetch(delta, error)),
-        }
+        Ok((deltas, timeout))
+    }
+}
+
+fn check_fetch(
+    store: &Store,
+    delta: DeltaId,
+    result: Result<SyncReport, SyncError>,
+) -> Result<(), Error> {
+    match result {
+        // The cluster may lack a transcript that the read does not need.
+        _ if store.has_transcript(delta)? => Ok(()),
+        Ok(_) => Err(cdg_core::Error::MissingTranscript(delta).into()),
+        Err(error) => Err(Error::Fetch(delta, error)),
     }
 }
 

@@ -149,13 +149,12 @@ impl Replica {
     ) -> Result<T, Error> {
         let store = self.get_store().clone();
         store.wait_for_write_lease();
-        let (mut attempt_count, mut lease) = (0, None);
-        loop {
+        let mut try_write = || -> Result<Option<T>, Error> {
             self.refresh()?;
             if let Some(result) = find_result(&store)? {
                 // The earlier attempt may not have reached its fsync.
                 store.commit(Batch::default())?;
-                return Ok(result);
+                return Ok(Some(result));
             }
             let mut batch = Batch::default();
             let mut transaction = self.begin_transaction(parents, get_time_ms())?;
@@ -164,8 +163,18 @@ impl Replica {
             batch.blobs = commit.blobs;
             let depends_on_head = !matches!(parents, Parents::Version(_));
             match self.try_save(&commit.runs, batch, depends_on_head) {
-                Ok(false) | Err(Error::Store(StoreError::RequestExists)) => {}
-                outcome => return outcome.map(|_| result),
+                Err(Error::Store(StoreError::RequestExists)) => Ok(None),
+                outcome => Ok(outcome?.then_some(result)),
+            }
+        };
+        let (mut attempt_count, mut lease) = (0, None::<crate::Lease>);
+        loop {
+            let result = match &lease {
+                Some(lease) => lease.renew_during(&mut try_write),
+                None => try_write(),
+            };
+            if let Some(result) = result? {
+                return Ok(result);
             }
             attempt_count += 1;
             lease = lease.filter(crate::Lease::renew);

@@ -114,9 +114,19 @@ impl SyncDriver {
         deltas: Vec<DeltaId>,
         timeout: impl Into<SyncTimeout>,
     ) -> Result<SyncReport, SyncError> {
+        wait_for_result(|on_finished| self.start_fetch(deltas, timeout, on_finished))
+    }
+
+    /// As [`Self::fetch_transcripts`], but returns at once. `on_finished` runs on the background thread.
+    pub(crate) fn start_fetch(
+        &self,
+        deltas: Vec<DeltaId>,
+        timeout: impl Into<SyncTimeout>,
+        on_finished: SyncCallback,
+    ) {
         let start: StartFunction =
             Box::new(|client, now_ms, timeout| client.fetch_transcripts(now_ms, timeout, deltas));
-        wait_for_result(|on_finished| self.send_request(start, timeout, on_finished))
+        self.send_request(start, timeout, on_finished);
     }
 
     /// See [`SyncClient::adopt_cluster`].

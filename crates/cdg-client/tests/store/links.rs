@@ -1,16 +1,23 @@
 //! Stores whose files have gained a hard link or lost their name.
 
-use std::process::Command;
-
 use cdg_delta::BlobId;
 
 use super::*;
 
-fn copy_store(source: &Path, options: &str) -> TempDir {
+/// It does not run `cp`, because a child process would briefly inherit the file locks of other tests.
+fn copy_store(source: &Path, is_hard_linked: bool) -> TempDir {
     let copy = tempfile::tempdir().unwrap();
-    let mut command = Command::new("cp");
-    command.arg(options).arg(source.join(".")).arg(copy.path());
-    assert!(command.status().unwrap().success());
+    for name in ["", "data"] {
+        fs::create_dir_all(copy.path().join(name)).unwrap();
+        let entries = fs::read_dir(source.join(name)).unwrap().map(Result::unwrap);
+        for entry in entries.filter(|entry| entry.path().is_file()) {
+            let target = copy.path().join(name).join(entry.file_name());
+            match is_hard_linked {
+                true => fs::hard_link(entry.path(), target).unwrap(),
+                false => fs::copy(entry.path(), target).map(drop).unwrap(),
+            }
+        }
+    }
     copy
 }
 
@@ -22,7 +29,7 @@ fn hard_linked_stores_keep_only_their_own_saves() {
         original
             .commit(create_batch(std::slice::from_ref(&shared_run)))
             .unwrap();
-        let copy_directory = copy_store(directory.path(), "-al");
+        let copy_directory = copy_store(directory.path(), true);
         let mut stores = [
             Store::open_existing(copy_directory.path()).unwrap(),
             original,
@@ -59,7 +66,7 @@ fn erasure_in_a_hard_linked_copy_leaves_the_original_intact() {
             ..Batch::default()
         })
         .unwrap();
-    let copy_directory = copy_store(directory.path(), "-al");
+    let copy_directory = copy_store(directory.path(), true);
     let copy = Store::open_existing(copy_directory.path()).unwrap();
     copy.commit(Batch {
         erased_blobs: vec![blobs[0].0],
@@ -82,7 +89,7 @@ fn a_deleted_or_replaced_store_refuses_saves() {
         store
             .commit(create_batch(&[create_message(1, 0, "first")]))
             .unwrap();
-        let backup = copy_store(directory.path(), "-a");
+        let backup = copy_store(directory.path(), false);
         fs::remove_dir_all(directory.path()).unwrap();
         if is_replaced {
             fs::rename(backup.path(), directory.path()).unwrap();

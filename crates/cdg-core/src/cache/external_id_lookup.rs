@@ -40,6 +40,27 @@ impl<S: Source> Document<S> {
         Ok(())
     }
 
+    /// Lists the messages in `scope` whose external IDs had the hash of `external_id` at the last
+    /// [`Self::update_external_ids`]. It loads none of them.
+    pub(crate) fn list_external_candidates(
+        &mut self,
+        external_id: &str,
+        scope: Scope,
+    ) -> Result<SmallVec<[DeltaId; 2]>> {
+        let hash = hash_external_id(external_id);
+        let Some(mut candidates) = self
+            .external_ids
+            .as_mut()
+            .and_then(|ids| ids.list_candidates(hash))
+        else {
+            self.external_ids = Some(ExternalIds::new(None));
+            self.update_external_ids()?;
+            return self.list_external_candidates(external_id, scope);
+        };
+        candidates.retain(|id| id.sequence < self.index.get_scoped_count(id.actor, scope));
+        Ok(candidates)
+    }
+
     /// Lists in ascending order the messages in `scope`, other than `excluded`, that had `external_id`
     /// at the last [`Self::update_external_ids`].
     pub(crate) fn list_external_messages(
@@ -48,19 +69,9 @@ impl<S: Source> Document<S> {
         scope: Scope,
         excluded: Option<DeltaId>,
     ) -> Result<SmallVec<[DeltaId; 2]>> {
-        let hash = hash_external_id(external_id);
-        let Some(candidates) = self
-            .external_ids
-            .as_mut()
-            .and_then(|ids| ids.list_candidates(hash))
-        else {
-            self.external_ids = Some(ExternalIds::new(None));
-            self.update_external_ids()?;
-            return self.list_external_messages(external_id, scope, excluded);
-        };
         let mut messages = SmallVec::new();
-        for id in candidates {
-            if Some(id) == excluded || id.sequence >= self.index.get_scoped_count(id.actor, scope) {
+        for id in self.list_external_candidates(external_id, scope)? {
+            if Some(id) == excluded {
                 continue;
             }
             let run = self.loader.load_run(&self.index, id, ChunkPart::Headers)?;

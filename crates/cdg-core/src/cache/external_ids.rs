@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::loader::ActorRanges;
 use super::{ChunkPart, Loader};
-use crate::index::Index;
+use crate::index::{Index, Scope};
 use crate::{Result, Source};
 
 const BUCKET_COUNT: usize = 64;
@@ -111,6 +111,16 @@ impl ExternalIds {
                 .map(|&(_, sequence, actor)| DeltaId { actor, sequence })
                 .collect(),
         )
+    }
+
+    /// Returns a message in `scope` whose external ID was pending at the last scan.
+    pub(crate) fn find_pending_message(&self, index: &Index, scope: Scope) -> Option<DeltaId> {
+        (self.progress.missing_chunks.iter().flatten()).find_map(|(&actor, range)| {
+            let end = range.end.min(index.get_scoped_count(actor, scope));
+            let messages =
+                (range.start < end).then(|| index.runs.list_messages(actor, range.start..end))?;
+            Some(DeltaId::new(actor, *messages.first()?))
+        })
     }
 
     /// Scans the new deltas, and the transcripts that have arrived.

@@ -30,6 +30,9 @@ use crate::index::Index;
 use crate::tree::FileState;
 use crate::{Document, FileReader, Message, OriginSpan, Result, Source};
 
+/// The most messages with shared external IDs whose text is in memory at once.
+const MAX_COMPARED_MESSAGE_COUNT: usize = 4096;
+
 /// BLAKE3 needs inputs of several kilobytes to use its widest SIMD instructions.
 const BUFFER_BYTES: usize = 32 << 10;
 /// A version, and the sum of its messages.
@@ -355,8 +358,20 @@ impl<S: Source> Document<S> {
         }
         external_ids.sort_unstable_by_key(|entry| entry.0);
         let groups = external_ids.chunk_by(|left, right| left.0 == right.0);
-        for &(_, id) in groups.filter(|group| group.len() > 1).flatten() {
-            if self.load_listed_messages(&[id], clock)?.is_empty() {
+        let shared_ids = Vec::from_iter(
+            groups
+                .filter(|group| group.len() > 1)
+                .flatten()
+                .map(|&(_, id)| id),
+        );
+        for ids in shared_ids.chunks(MAX_COMPARED_MESSAGE_COUNT) {
+            let listed = self.load_listed_messages(ids, clock)?.into_iter();
+            let listed_ids =
+                rustc_hash::FxHashSet::from_iter(listed.map(|message| message.message));
+            let mut repeated_ids =
+                Vec::from_iter(ids.iter().copied().filter(|id| !listed_ids.contains(id)));
+            self.index.sort_by_chunk(&mut repeated_ids, |&id| id);
+            for id in repeated_ids {
                 let (message, _) = self.load_message(id, Some(clock))?;
                 hasher.sum = hasher
                     .sum

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use cdg_delta::{Operation, Role, Run};
 use cdg_graph::{ActorId, Clock, DeltaId};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
 use crate::cache::ChunkPart;
@@ -28,6 +28,15 @@ pub struct Message {
     pub author: Arc<str>,
     /// Unix time in milliseconds, by the author's clock.
     pub time: u64,
+}
+
+impl Message {
+    /// Returns whether `alias`, which has the same external ID, starts with this text, and is longer
+    /// or has a lower ID.
+    fn is_repeated_by(&self, alias: &Self) -> bool {
+        alias.text.starts_with(&self.text)
+            && (alias.text.len() > self.text.len() || alias.message < self.message)
+    }
 }
 
 impl Index {
@@ -245,8 +254,13 @@ impl<S: Source> Document<S> {
         let (clock, since) = (self.get_clock(version)?, self.get_clock(since)?);
         after.map_or(Ok(()), |after| self.index.check_message(after))?;
         let (mut messages, limit) = (Vec::new(), limit.unwrap_or(usize::MAX));
+        let mut visited_count = 0;
         while messages.len() < limit {
-            let count = (limit - messages.len()).min(MAX_BATCH_MESSAGE_COUNT);
+            // The batches grow with the number of repeated messages, because each loads all their copies.
+            let count = (limit - messages.len())
+                .max(visited_count - messages.len())
+                .min(MAX_BATCH_MESSAGE_COUNT);
+            visited_count += count;
             let ids = Vec::from_iter(self.index.list_transcript(clock, since, after).take(count));
             messages.append(&mut self.load_listed_messages(&ids, clock)?);
             if ids.len() < count {
@@ -254,6 +268,7 @@ impl<S: Source> Document<S> {
             }
             after = ids.last().copied();
         }
+        messages.truncate(limit);
         Ok(messages)
     }
 
@@ -281,33 +296,37 @@ impl<S: Source> Document<S> {
         let mut order = Vec::from_iter(0..ids.len());
         self.index.sort_by_chunk(&mut order, |&index| ids[index]);
         let (mut messages, mut are_ids_updated) = (vec![None; ids.len()], false);
+        let (mut shared_ids, mut aliases) = (FxHashMap::<_, Vec<_>>::default(), Vec::new());
         for index in order {
             let (message, external_id) = self.load_message(ids[index], Some(clock))?;
             if let Some(external_id) = external_id {
                 if !std::mem::replace(&mut are_ids_updated, true) {
                     self.update_external_ids()?;
                 }
-                if self.is_repeated(&message, &external_id, clock)? {
-                    continue;
+                if let Some(indexes) = shared_ids.get_mut(&external_id) {
+                    indexes.push(index);
+                } else {
+                    let candidates = self.list_external_candidates(&external_id, Some(clock))?;
+                    if candidates.iter().any(|&id| id != ids[index]) {
+                        aliases.extend(candidates);
+                        shared_ids.insert(external_id, vec![index]);
+                    }
                 }
             }
             messages[index] = Some(message);
         }
-        Ok(messages.into_iter().flatten().collect())
-    }
-
-    /// Returns whether another message with `external_id` starts with the text of `message`, and is
-    /// longer or has a lower ID.
-    fn is_repeated(&mut self, message: &Message, external_id: &str, clock: Clock) -> Result<bool> {
-        for alias in self.list_external_messages(external_id, Some(clock), Some(message.message))? {
-            let text = self.load_message(alias, Some(clock))?.0.text;
-            if text.starts_with(&message.text)
-                && (text.len() > message.text.len() || alias < message.message)
-            {
-                return Ok(true);
+        self.index.sort_by_chunk(&mut aliases, |&id| id);
+        for id in aliases {
+            let (alias, external_id) = self.load_message(id, Some(clock))?;
+            if let Some(indexes) = external_id.and_then(|id| shared_ids.get_mut(&id)) {
+                indexes.retain(|&index| {
+                    messages[index]
+                        .take_if(|message| message.is_repeated_by(&alias))
+                        .is_none()
+                });
             }
         }
-        Ok(false)
+        Ok(messages.into_iter().flatten().collect())
     }
 
     /// Calls `visit` with the complete runs in `scope` that hold messages, their chunks or their

@@ -29,13 +29,18 @@ fn create_blob(content: Bytes) -> Result<(BlobId, Bytes)> {
     Ok((BlobId::compute(&content), content))
 }
 
-/// Checks `splices` against `offsets`, applies them to it, and encodes them in scalars.
+/// Checks `splices` against `offsets`, applies them to it, and encodes them in scalars. Returns the
+/// delta count and the body of each run. There are several only near [`MAX_RUN_BYTES`].
 fn encode_splices<T: AsRef<str>>(
     offsets: &mut OffsetMap,
     splices: &[(u64, u64, T)],
-) -> Result<RunBody> {
+) -> Result<Vec<(u32, RunBody)>> {
+    // It leaves room for the offsets and lengths that a `SpliceWriter` has not counted yet.
+    const MAX_BODY_BYTES: usize = MAX_RUN_BYTES - 64;
+    let text_bytes = splices.iter().map(|splice| splice.2.as_ref().len()).sum();
+    check_limit("edit size in bytes", text_bytes, MAX_RUN_BYTES).map_err(Error::InvalidWrite)?;
     let max_length = MAX_FILE_LENGTH.max(offsets.get_scalar_count() as usize);
-    let mut writer = SpliceWriter::default();
+    let (mut writer, mut writers) = (SpliceWriter::default(), Vec::new());
     for (offset, delete_count, text) in splices {
         let range = offsets.convert_to_scalars(*offset, *delete_count)?;
         offsets.apply_splice(range.clone(), text.as_ref());
@@ -45,20 +50,33 @@ fn encode_splices<T: AsRef<str>>(
             max_length,
         )
         .map_err(Error::InvalidWrite)?;
-        writer.push(range.start, range.end - range.start, text.as_ref());
+        let text = text.as_ref();
+        if writer.get_byte_count() + text.len() > MAX_BODY_BYTES {
+            writers.push(std::mem::take(&mut writer));
+        }
+        let (text, suffix) = text.split_at(text.floor_char_boundary(MAX_BODY_BYTES));
+        writer.push(range.start, range.end - range.start, text);
+        if !suffix.is_empty() {
+            writers.push(std::mem::take(&mut writer));
+            writer.push(range.start + text.chars().count() as u32, 0, suffix);
+        }
     }
-    let body = writer.finish();
-    check_limit("edit size in bytes", body.get_byte_count(), MAX_RUN_BYTES)
-        .map_err(Error::InvalidWrite)?;
-    Ok(body)
+    let writers = writers
+        .into_iter()
+        .chain([writer])
+        .filter(|writer| writer.get_count() > 0);
+    Ok(writers
+        .map(|writer| (writer.get_count(), writer.finish()))
+        .collect())
 }
 
 impl<S: Source> Transaction<'_, S> {
     pub fn create_file(&mut self, path: &str, text: &str, mode: FileMode) -> Result<()> {
         let mut offsets = OffsetMap::default();
-        let body = encode_splices(&mut offsets, &[(0, 0, text)])?;
+        let splice = (!text.is_empty()).then_some((0, 0, text));
+        let bodies = encode_splices(&mut offsets, splice.as_slice())?;
         let file = self.add_file(path, mode, None)?;
-        self.add_splices(file, u32::from(!text.is_empty()), body, &offsets, None)
+        self.add_splices(file, bodies, &offsets, None)
     }
 
     pub fn create_binary_file(&mut self, path: &str, bytes: Bytes, mode: FileMode) -> Result<()> {
@@ -100,14 +118,8 @@ impl<S: Source> Transaction<'_, S> {
     ) -> Result<u64> {
         let state = self.load_tree()?.get_text_file(path)?;
         let mut offsets = self.build_offset_map(&state, unit)?;
-        let body = encode_splices(&mut offsets, splices)?;
-        self.add_splices(
-            state.entry.file,
-            splices.len() as u32,
-            body,
-            &offsets,
-            origin,
-        )?;
+        let bodies = encode_splices(&mut offsets, splices)?;
+        self.add_splices(state.entry.file, bodies, &offsets, origin)?;
         Ok(offsets.get_unit_count())
     }
 
@@ -119,8 +131,9 @@ impl<S: Source> Transaction<'_, S> {
         if new_blob.is_none() {
             let mut offsets = self.build_offset_map(&state, Unit::Scalar)?;
             let old_length = offsets.get_scalar_count();
-            let body = encode_splices(&mut offsets, &[(0, old_length, "")])?;
-            self.add_splices(file, u32::from(old_length > 0), body, &offsets, None)?;
+            let splice = (old_length > 0).then_some((0, old_length, ""));
+            let bodies = encode_splices(&mut offsets, splice.as_slice())?;
+            self.add_splices(file, bodies, &offsets, None)?;
         }
         state.entry.blob = new_blob.as_ref().map(|(blob, _)| *blob);
         self.add_run(
@@ -304,16 +317,25 @@ impl<S: Source> Transaction<'_, S> {
     fn add_splices(
         &mut self,
         file: FileId,
-        count: u32,
-        body: RunBody,
+        bodies: Vec<(u32, RunBody)>,
         offsets: &OffsetMap,
-        origin: Option<Origin>,
+        mut origin: Option<Origin>,
     ) -> Result<()> {
-        if count > 0 {
+        if !bodies.is_empty() {
             let character_count = self.pending_texts.entry(file).or_default().character_count;
             let options = &self.document.options;
-            options.check_history_length(file, character_count, std::iter::once(&body))?;
-            self.add_run_with_origin(Operation::Splices { file, count }, body.clone(), origin)?;
+            options.check_history_length(
+                file,
+                character_count,
+                bodies.iter().map(|(_, body)| body),
+            )?;
+        }
+        for (count, body) in bodies {
+            self.add_run_with_origin(
+                Operation::Splices { file, count },
+                body.clone(),
+                origin.take(),
+            )?;
             let pending = self.pending_texts.entry(file).or_default();
             pending.character_count += body.get_text().chars().count() as u32;
             pending.bodies.push(body);

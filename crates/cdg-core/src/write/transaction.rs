@@ -188,9 +188,17 @@ impl<'a, S: Source> Transaction<'a, S> {
         self.find_scoped_message(external_id, None)
     }
 
-    /// As [`Self::find_external_message`], among the ancestors of the next write.
+    /// As [`Self::find_external_message`], among the ancestors of the next write. If none is found while
+    /// the text of one is pending, the error is [`Error::MissingTranscript`].
     pub fn find_external_ancestor(&mut self, external_id: &str) -> Result<Option<DeltaId>> {
-        self.find_scoped_message(external_id, Some(self.clock))
+        let message = self.find_scoped_message(external_id, Some(self.clock))?;
+        if message.is_none()
+            && let Some(ids) = &self.document.external_ids
+            && let Some(pending) = ids.find_pending_message(&self.document.index, Some(self.clock))
+        {
+            return Err(Error::MissingTranscript(pending));
+        }
+        Ok(message)
     }
 
     fn find_scoped_message(

@@ -37,6 +37,8 @@ pub struct MemoryStore {
     blob_ranges: Vec<BlobRange>,
     unverified_blobs: Vec<BlobId>,
     partial_download: Option<Vec<u8>>,
+    /// How often the download lease was acquired or renewed.
+    pub lease_renewal_count: u64,
 }
 
 impl From<DecodeError> for StoreError {
@@ -292,6 +294,11 @@ impl MemoryStore {
 }
 
 impl ReplicaStore for MemoryStore {
+    fn acquire_download_lease(&mut self) -> bool {
+        self.lease_renewal_count += 1;
+        true
+    }
+
     fn get_sync_state(&mut self) -> Result<SyncState, StoreError> {
         Ok(self.state)
     }

@@ -322,3 +322,28 @@ fn no_node_sends_transcripts_for_a_while_if_many_sessions_lack_files() {
             .all(|&reader| count_pending(&world, reader) == 0)
     );
 }
+
+#[test]
+fn a_session_without_progress_does_not_renew_the_download_lease() {
+    let mut world = World::new();
+    sync_messages(&mut world, 100);
+    let reader = add_ready_replica(&mut world);
+    let get_renewal_count = |world: &World| world.replicas[reader].store.lease_renewal_count;
+    let initial_count = get_renewal_count(&world);
+    world.set_live(reader, true);
+    world.wait_until(|world| get_renewal_count(world) > initial_count);
+    world
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.is_silent = true);
+    world.advance_time(3500);
+    let stalled_count = get_renewal_count(&world);
+    world.advance_time(30_000);
+    assert_eq!(get_renewal_count(&world), stalled_count);
+    assert_ne!(count_pending(&world, reader), 0);
+    world
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.is_silent = false);
+    world.wait_until(|world| count_pending(world, reader) == 0);
+}

@@ -1,7 +1,7 @@
 //! Reads of a replica that has every file but not every transcript.
 
 use cdg_client::{Batch, Store};
-use cdg_testkit::Cluster;
+use cdg_testkit::{Cluster, LinkState, Network};
 
 use super::*;
 
@@ -106,4 +106,57 @@ fn processes_that_sync_one_store_until_files_get_every_delta_once() {
         assert_eq!(reader.get_state_hash(), writer.get_state_hash());
     }
     assert_eq!(writer.get_status()["delta_count"], downloaded_count);
+}
+
+#[test]
+fn a_read_of_pending_text_delays_no_request_and_sees_no_later_write() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let (source, mut writer) = create_replica(Some(&cluster.get_endpoint()));
+    let (message, text) = &write_history(&mut writer)[3];
+    let directory = copy_files_parts(source.path());
+    let network = Network::start(&cluster.get_endpoint()).unwrap();
+    network.set_state(LinkState::Refusing);
+    let mut replica = start_replica(directory.path(), Some(&network.get_endpoint()));
+    let requests = [
+        (
+            "get_message",
+            json!({"message": message, "timeout_ms": 120_000}),
+        ),
+        ("get_state_hash", json!({"timeout_ms": 120_000})),
+    ]
+    .map(|(method, parameters)| replica.send_request(method, parameters).unwrap());
+    replica.request(
+        "extend_message",
+        json!({"message": message, "text": "later"}),
+    );
+    network.set_state(LinkState::Connected);
+    let [result, hash] = requests.map(|request| replica.wait_for_response(request).unwrap());
+    assert!(result["text"] == *text);
+    assert_eq!(hash, writer.get_state_hash());
+}
+
+#[test]
+fn an_external_id_in_pending_text_is_not_written_again() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = cluster.get_endpoint();
+    let (source, mut writer) = create_replica(Some(&endpoint));
+    let create_parameters =
+        |id| json!({"role": "tool", "text": "a".repeat(1_600_000), "external_id": id});
+    let first = writer.request("append_message", create_parameters("first"));
+    writer.sync();
+    let directory = copy_files_parts(source.path());
+    let result =
+        start_replica(directory.path(), None).call("append_message", create_parameters("first"));
+    assert_eq!(result.unwrap_err().get_rpc_kind(), Some("unavailable"));
+
+    for (id, expected_count) in [("first", 1), ("second", 2)] {
+        let directory = copy_files_parts(source.path());
+        let mut replica = start_replica(directory.path(), Some(&endpoint));
+        let request = replica
+            .send_request("append_message", create_parameters(id))
+            .unwrap();
+        assert_eq!(replica.get_status()["delta_count"], expected_count);
+        let result = replica.wait_for_response(request).unwrap();
+        assert_eq!(result["message"] == first["message"], id == "first");
+    }
 }

@@ -1,7 +1,7 @@
-//! Stores that releases 0.2 and 0.3 left unable to read or upload their largest chunks and runs.
+//! Chunks and runs at their limits are saved, read and uploaded.
 
 use cdg_client::{Batch, Replica, Store};
-use cdg_delta::limits::MAX_CHUNK_RUN_COUNT;
+use cdg_delta::limits::{MAX_CHUNK_RUN_COUNT, MAX_RUN_BYTES};
 use cdg_delta::{Chunk, Role};
 use cdg_testkit::Cluster;
 
@@ -75,4 +75,19 @@ fn a_partly_acknowledged_large_save_is_uploaded() {
     original.sync();
     assert_eq!(copy.get_status()["unacknowledged_count"], 0);
     assert_eq!(copy.get_state_hash(), original.get_state_hash());
+}
+
+#[test]
+fn the_limit_of_an_edit_counts_only_its_text() {
+    let text = "é".repeat(MAX_RUN_BYTES / 2 - 50) + &"0123456789".repeat(10);
+    let (first, second) = text.split_at(MAX_RUN_BYTES / 2);
+    for splices in [
+        json!([[1, 1, text]]),
+        json!([[1, 1, second], [1, 0, first]]),
+    ] {
+        let (_directory, mut replica) = create_replica(None);
+        replica.create_file("<->");
+        replica.request("edit_file", json!({"path": PATH, "splices": splices}));
+        assert!(replica.read_text() == format!("<{text}>"));
+    }
 }

@@ -15,6 +15,7 @@ mod memory;
 mod methods;
 mod migration;
 mod redaction;
+mod retries;
 mod syncing;
 
 use std::fs;

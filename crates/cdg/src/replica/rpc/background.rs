@@ -34,6 +34,7 @@ pub fn run_background_loop(
                     }
                     finished_syncs.push(sync);
                 }
+                Event::FetchFinished(key, result) => session.finish_fetch(key, result),
                 Event::StoreChanged => {}
                 Event::InputEnded => has_input_ended = true,
                 Event::Aborted => return,
@@ -53,7 +54,7 @@ pub fn run_background_loop(
             crate::report_error(&error);
             std::process::exit(1);
         }
-        if has_input_ended && session.pending_sync_count == 0 {
+        if has_input_ended && !session.has_pending_requests() {
             return;
         }
         let idle_time = session.get_idle_time();

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use cdg_client::{ErrorKind, Replica};
+use cdg_graph::DeltaId;
 use serde_json::value::RawValue;
 
 use super::error::{Result, RpcError};
@@ -37,21 +38,60 @@ impl Session {
 
     fn handle_request(&mut self, request: Request) {
         let parameters = request.params.unwrap_or_default();
-        let result = match find_handler(&request.method, &parameters) {
-            Ok(Handler::Read(read)) => self.read_with_transcripts(&parameters, |session| {
-                session.use_branch(&parameters, "branch", |replica| read(replica, &parameters))
-            }),
-            Ok(Handler::Write(write)) => self.run_write(&request.method, &parameters, write),
-            Ok(Handler::Session(handle)) => {
-                self.read_with_transcripts(&parameters, |session| handle(session, &parameters))
+        let (id, method) = (request.id, &request.method);
+        match find_handler(method, &parameters) {
+            Ok(Handler::Sync) => {
+                if let Err(error) = self.start_sync(id, &parameters) {
+                    self.send_response(id, Err(error));
+                }
             }
-            Ok(Handler::Sync) => match self.start_sync(request.id, &parameters) {
-                Ok(()) => return,
-                Err(error) => Err(error),
-            },
-            Err(error) => Err(error),
+            Ok(handler) => {
+                let result = self.run_handler(method, handler, &parameters);
+                self.respond_or_fetch(id, result, |session, delta| {
+                    session.defer_request(id, method, handler, &parameters, delta)
+                });
+            }
+            Err(error) => self.send_response(id, Err(error)),
+        }
+    }
+
+    pub(super) fn run_handler(
+        &mut self,
+        method: &str,
+        handler: Handler,
+        parameters: &Parameters,
+    ) -> Result<JsonObject> {
+        match handler {
+            Handler::Read(read) => {
+                self.use_branch(parameters, "branch", |replica| read(replica, parameters))
+            }
+            Handler::Write(write) => self.run_write(method, parameters, write),
+            Handler::Session(handle) => handle(self, parameters),
+            Handler::Sync => unreachable!("a sync has no immediate result"),
+        }
+    }
+
+    /// Buffers `result` as the response, unless it reports pending text and `start_fetch` succeeds.
+    pub(super) fn respond_or_fetch(
+        &mut self,
+        id: Option<&RawValue>,
+        result: Result<JsonObject>,
+        start_fetch: impl FnOnce(&mut Self, DeltaId) -> Result<()>,
+    ) {
+        let Some(delta) = result
+            .as_ref()
+            .err()
+            .and_then(|error| error.missing_transcript)
+        else {
+            return self.send_response(id, result);
         };
-        match (request.id, result) {
+        if let Err(error) = start_fetch(self, delta) {
+            self.send_response(id, Err(error));
+        }
+    }
+
+    fn send_response(&mut self, id: Option<&RawValue>, result: Result<JsonObject>) {
+        match (id, result) {
             (Some(id), result) => self.output.push_response(id, result),
             (None, Err(error)) => tracing::warn!(?error, "refused a request that has no id"),
             (None, Ok(_)) => {}

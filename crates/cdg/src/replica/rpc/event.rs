@@ -7,8 +7,10 @@ use serde_json::value::RawValue;
 
 pub enum Event {
     SyncFinished(FinishedSync),
+    /// The key of a waiting request, and the result of its fetch.
+    FetchFinished(u64, Result<(), cdg_client::Error>),
     StoreChanged,
-    /// No further request follows. The loop ends when every `sync` is answered.
+    /// No further request follows. The loop ends when every request is answered.
     InputEnded,
     /// The main thread has failed. The loop ends at once.
     Aborted,

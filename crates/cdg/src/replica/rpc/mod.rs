@@ -1,14 +1,17 @@
 //! `cdg rpc`: a replica as JSON-RPC 2.0, one object a line.
 //!
 //! The main thread reads requests and runs them in order, with no hand-off. A background thread
-//! takes the same session lock to answer finished `sync` calls, to publish remote changes and to
-//! save snapshots. Responses wait in a buffer while further requests are ready, so pipelined writes
+//! takes the same session lock to answer finished `sync` calls and fetches, to publish remote changes
+//! and to save snapshots.
+//!
+//! Responses wait in a buffer while further requests are ready, so pipelined writes
 //! share one fsync; nothing is printed before that fsync.
 
 mod background;
 mod dispatch;
 mod error;
 mod event;
+mod fetching;
 mod input;
 mod methods;
 mod output;
@@ -101,7 +104,11 @@ fn serve_requests(session: &FairMutex<Session>) -> anyhow::Result<()> {
     while let Some(line) = input.read_line().context("failed to read stdin")? {
         let mut session = session.lock();
         session.handle_line(line);
-        if !input.has_buffered_line() || session.output.is_due() {
+        if let Some(completion) = session.waiting_write.take() {
+            session.flush()?;
+            drop(session);
+            completion.recv().ok();
+        } else if !input.has_buffered_line() || session.output.is_due() {
             session.flush()?;
         }
     }

@@ -62,7 +62,12 @@ fn describe_message(store: &Store, message: Message) -> Result<MessageResult> {
 }
 
 pub fn get_message(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let message = replica.read()?.get_message(parameters.get_id("message")?)?;
+    let (document, id) = (replica.read()?, parameters.get_id("message")?);
+    // Only a request that has waited for pending text has a version.
+    let message = match parameters.get_version()? {
+        Some(version) => document.get_message_at(&version, id)?,
+        None => document.get_message(id)?,
+    };
     describe_message(replica.get_store(), message).map(JsonObject::from_struct)
 }
 

@@ -27,6 +27,25 @@ pub struct Request<'a, P = Parameters<'a>> {
 #[serde(transparent)]
 pub struct Parameters<'a>(#[serde(borrow)] BTreeMap<String, &'a RawValue>);
 
+/// Parameters that outlive their request line.
+pub struct OwnedParameters(BTreeMap<String, Box<RawValue>>);
+
+impl OwnedParameters {
+    pub fn borrow_parameters(&self) -> Parameters<'_> {
+        Parameters(
+            self.0
+                .iter()
+                .map(|(name, value)| (name.clone(), &**value))
+                .collect(),
+        )
+    }
+
+    pub fn set_version(&mut self, version: &Frontier) {
+        let value = serde_json::value::to_raw_value(version).expect("a version is serializable");
+        self.0.insert("version".into(), value);
+    }
+}
+
 pub fn parse_request(line: &[u8]) -> Result<Request<'_>> {
     let refuse =
         |code, message: String| RpcError::new(ErrorKind::InvalidArgument, message).with_code(code);
@@ -101,6 +120,15 @@ fn deserialize_id<'de, D: Deserializer<'de>>(
 }
 
 impl<'a> Parameters<'a> {
+    pub fn to_owned_parameters(&self) -> OwnedParameters {
+        OwnedParameters(
+            self.0
+                .iter()
+                .map(|(name, &value)| (name.clone(), value.to_owned()))
+                .collect(),
+        )
+    }
+
     pub fn list_names(&self) -> impl Iterator<Item = &str> {
         self.0
             .iter()

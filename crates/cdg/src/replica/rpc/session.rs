@@ -1,6 +1,7 @@
 //! The state of one `cdg rpc` process, and the methods that concern more than its replica.
 
-use std::sync::mpsc::Sender;
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -10,6 +11,7 @@ use cdg_protocol::ThreadName;
 
 use super::error::Result;
 use super::event::Event;
+use super::fetching::WaitingRequest;
 use super::output::{JsonObject, Output};
 use super::reads::open_version;
 use super::request::Parameters;
@@ -20,6 +22,9 @@ pub struct Session {
     pub replica: Replica,
     pub output: Output,
     pub pending_sync_count: usize,
+    pub waiting_requests: BTreeMap<u64, WaitingRequest>,
+    /// Disconnects when the last request, a write that waits for pending text, has ended.
+    pub waiting_write: Option<Receiver<()>>,
     pub last_activity_time: Instant,
     pub thread: ThreadName,
     pub server: Option<String>,
@@ -43,6 +48,8 @@ impl Session {
             replica,
             output: Output::default(),
             pending_sync_count: 0,
+            waiting_requests: BTreeMap::new(),
+            waiting_write: None,
             last_activity_time: Instant::now(),
             thread,
             server,
@@ -69,10 +76,14 @@ impl Session {
 
     /// Returns for how long no request has been in progress.
     pub fn get_idle_time(&self) -> Duration {
-        match self.pending_sync_count {
-            0 => self.last_activity_time.elapsed(),
-            _ => Duration::ZERO,
+        match self.has_pending_requests() {
+            false => self.last_activity_time.elapsed(),
+            true => Duration::ZERO,
         }
+    }
+
+    pub fn has_pending_requests(&self) -> bool {
+        self.pending_sync_count > 0 || !self.waiting_requests.is_empty()
     }
 
     pub fn is_subscribed(&self) -> bool {

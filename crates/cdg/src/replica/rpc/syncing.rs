@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use cdg_client::sync::{ServerConfig, SyncDriver, SyncReport, SyncTimeout, Until};
-use cdg_client::{ErrorKind, TranscriptFetcher};
 use serde_json::value::RawValue;
 
 use super::error::{Result, RpcError};
@@ -23,13 +22,13 @@ const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Less traffic than this may be only pings and handshakes.
 const MIN_PROGRESS_BYTES: u64 = 8 << 10;
 
-fn get_timeout(parameters: &Parameters) -> Result<Option<Duration>> {
+pub fn get_timeout(parameters: &Parameters) -> Result<Option<Duration>> {
     let timeout_ms = parameters.get_optional("timeout_ms")?;
     Ok(timeout_ms.map(Duration::from_millis))
 }
 
 impl Session {
-    fn get_driver(&mut self) -> Result<&SyncDriver> {
+    pub(super) fn get_driver(&mut self) -> Result<&SyncDriver> {
         let driver = match self.driver.take() {
             Some(driver) => driver,
             None => {
@@ -109,33 +108,6 @@ impl Session {
         }
         self.is_live = false;
         Ok(JsonObject::default())
-    }
-
-    /// Repeats `read` after fetching each transcript that it lacks.
-    pub fn read_with_transcripts(
-        &mut self,
-        parameters: &Parameters,
-        read: impl Fn(&mut Self) -> Result<JsonObject>,
-    ) -> Result<JsonObject> {
-        let mut fetcher = get_timeout(parameters)?
-            .map(TranscriptFetcher::new)
-            .unwrap_or_default();
-        loop {
-            let result = read(self);
-            let Err(RpcError {
-                missing_transcript: Some(delta),
-                ..
-            }) = result
-            else {
-                return result;
-            };
-            let store = self.replica.get_store().clone();
-            let driver = self.get_driver().map_err(|error| {
-                let message = format!("cannot fetch the text of delta {delta}: {}", error.message);
-                RpcError::new(ErrorKind::Unavailable, message)
-            })?;
-            fetcher.fetch_transcript(driver, &store, delta)?;
-        }
     }
 
     /// Lets live sync upload the saved deltas for as long as it makes progress. Returns the number

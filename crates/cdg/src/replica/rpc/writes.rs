@@ -152,7 +152,10 @@ pub fn resolve_conflicts(call: &mut WriteCall) -> Result<JsonObject> {
 pub fn create_branch(call: &mut WriteCall) -> Result<JsonObject> {
     let branch = call.parameters.get_string("branch")?;
     let cause = call.parameters.get_optional_id("cause")?;
-    let (request, version) = (call.request.as_ref(), call.parameters.get_version()?);
+    let is_explicit = call.parameters.get_optional::<String>("source")?.is_some();
+    let request = (call.request.take())
+        .map(|request| request.with_source(call.replica.get_branch(), is_explicit));
+    let (request, version) = (request.as_ref(), call.parameters.get_version()?);
     let version = (call.replica).fork_branch(request, &branch, version.as_deref(), cause)?;
     Ok(JsonObject::default().with("version", version))
 }

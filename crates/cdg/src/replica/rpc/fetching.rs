@@ -1,0 +1,98 @@
+//! Requests that need pending text. They wait for it without the session lock, and then run again.
+//!
+//! A read keeps the version at which it first ran, so later requests can overtake it. A write keeps
+//! its position: no later request starts before it ends.
+
+use std::sync::mpsc::{Sender, channel};
+use std::time::Instant;
+
+use cdg_client::{ErrorKind, TranscriptFetcher};
+use cdg_graph::DeltaId;
+use serde_json::value::RawValue;
+
+use super::error::{Result, RpcError};
+use super::event::Event;
+use super::methods::Handler;
+use super::reads::open_version;
+use super::request::{OwnedParameters, Parameters};
+use super::session::Session;
+use super::syncing::get_timeout;
+
+pub struct WaitingRequest {
+    id: Option<Box<RawValue>>,
+    method: String,
+    handler: Handler,
+    parameters: OwnedParameters,
+    fetcher: TranscriptFetcher,
+    /// Dropping it ends the wait for [`Session::waiting_write`].
+    _completion: Sender<()>,
+}
+
+impl Session {
+    /// Starts to fetch the text of `delta`, which the first attempt of a request has lacked.
+    pub(super) fn defer_request(
+        &mut self,
+        id: Option<&RawValue>,
+        method: &str,
+        handler: Handler,
+        parameters: &Parameters,
+        delta: DeltaId,
+    ) -> Result<()> {
+        let (completion, receiver) = channel();
+        let mut owned_parameters = parameters.to_owned_parameters();
+        if let Handler::Write(_) = handler {
+            self.waiting_write = Some(receiver);
+        } else {
+            let version = self.use_branch(parameters, "branch", |replica| match method {
+                "get_message" => Ok(replica.read()?.get_graph().get_frontier()),
+                _ => Ok(open_version(replica, parameters)?.1),
+            })?;
+            owned_parameters.set_version(&version);
+        }
+        let request = WaitingRequest {
+            id: id.map(ToOwned::to_owned),
+            method: method.to_owned(),
+            handler,
+            parameters: owned_parameters,
+            fetcher: (get_timeout(parameters)?.map(TranscriptFetcher::new)).unwrap_or_default(),
+            _completion: completion,
+        };
+        self.start_fetch(request, delta)
+    }
+
+    fn start_fetch(&mut self, mut request: WaitingRequest, delta: DeltaId) -> Result<()> {
+        let (store, events) = (self.replica.get_store().clone(), self.events.clone());
+        let key = (self.waiting_requests.last_key_value()).map_or(0, |(key, _)| key + 1);
+        let driver = self.get_driver().map_err(|error| {
+            let message = format!("cannot fetch the text of delta {delta}: {}", error.message);
+            RpcError::new(ErrorKind::Unavailable, message)
+        })?;
+        request
+            .fetcher
+            .start_fetch(driver, store, delta, move |result| {
+                // The receiver is gone only when the process is exiting after a failure.
+                events.send(Event::FetchFinished(key, result)).ok();
+            })?;
+        self.waiting_requests.insert(key, request);
+        Ok(())
+    }
+
+    pub fn finish_fetch(&mut self, key: u64, result: std::result::Result<(), cdg_client::Error>) {
+        let request = self
+            .waiting_requests
+            .remove(&key)
+            .expect("a fetch finishes once");
+        let id = request.id.clone();
+        let result = result.map_err(RpcError::from).and_then(|()| {
+            self.run_handler(
+                &request.method,
+                request.handler,
+                &request.parameters.borrow_parameters(),
+            )
+        });
+        self.last_activity_time = Instant::now();
+        self.respond_or_fetch(id.as_deref(), result, |session, delta| {
+            session.start_fetch(request, delta)
+        });
+    }
+}
