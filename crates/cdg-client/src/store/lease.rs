@@ -50,6 +50,15 @@ impl Lease {
         })
     }
 
+    pub(super) fn acquire(path: &Path) -> Result<Self> {
+        loop {
+            if let Some(lease) = Self::try_acquire(path).add_context("lock", path)? {
+                return Ok(lease);
+            }
+            std::thread::sleep(LEASE_POLL_INTERVAL);
+        }
+    }
+
     fn try_acquire(path: &Path) -> io::Result<Option<Self>> {
         for _ in 0..2 {
             let file = File::options().append(true).create(true).open(path)?;
@@ -108,12 +117,7 @@ impl Store {
     }
 
     pub(crate) fn acquire_lease(&self, kind: LeaseKind) -> Result<Lease> {
-        loop {
-            if let Some(lease) = self.try_acquire_lease(kind)? {
-                return Ok(lease);
-            }
-            std::thread::sleep(LEASE_POLL_INTERVAL);
-        }
+        Lease::acquire(&self.get_lease_path(kind))
     }
 
     pub(crate) fn is_lease_held(&self, kind: LeaseKind) -> bool {

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use cdg_testkit::{DEFAULT_TIMEOUT, Signal, send_signal, wait_until};
+
 use super::*;
 
 fn copy_fixture() -> TempDir {
@@ -93,4 +95,39 @@ fn a_read_only_store_is_read_without_a_change() {
     assert_eq!(read_state(replica), expected);
     assert_eq!(list_checksums(), checksums);
     run_shell("chmod -R u+w .");
+}
+
+#[test]
+fn another_process_finishes_a_paused_migration() {
+    let (directory, mut paused) = loop {
+        let directory = copy_fixture();
+        let replica = start_replica(directory.path(), None);
+        let has_name = |suffix: &str| {
+            let mut entries = fs::read_dir(&directory).unwrap();
+            entries.any(|entry| {
+                entry
+                    .unwrap()
+                    .file_name()
+                    .to_string_lossy()
+                    .ends_with(suffix)
+            })
+        };
+        while !has_name("migration") && !has_name(".log") {}
+        assert!(send_signal(replica.get_pid(), Signal::Stop));
+        if !has_name(".log") {
+            break (directory, replica);
+        }
+    };
+    let mut second = start_replica(directory.path(), None);
+    let probe = || (!directory.path().join("pack").exists()).then_some(());
+    wait_until("the migration ends", DEFAULT_TIMEOUT, probe).unwrap();
+    second.append_prompt("after the migration");
+    assert!(send_signal(paused.get_pid(), Signal::Continue));
+    assert_eq!(paused.get_state_hash(), second.get_state_hash());
+    assert!(!directory.path().join("migration").exists());
+    assert_eq!(
+        read_state(start_replica(directory.path(), None)),
+        read_state(second)
+    );
+    cdg_testkit::run_command(&mut create_command("verify", directory.path())).unwrap();
 }
