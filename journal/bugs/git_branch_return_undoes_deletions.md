@@ -1,8 +1,8 @@
-# Returning to a git branch undoes a guest's acknowledged deletions
-- Status: open
+# Returning to a git branch undoes a guest's deletions
+- Status: fixed
 - Scripts: `git_branch_return_undoes_deletions`
 - Finder: a model that tested checkouts
-- Symptom: Returning to a git branch undoes a guest's acknowledged deletions.
-- Cause: `return_to_branch` resets the base to the version at which the directory left, so all that the disk has gained since is inserted again. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/worktree/git_branch_return_undoes_deletions.py`, an expected failure
+- Symptom: Text that the owner had merged on another git branch was inserted again on `main`.
+- Cause: The base returned to the version at which the directory had left.
+- Fix: Each file's base also gets the deltas that both branches share, if the file has all of their changes.
+- Test: `unrelated_files::returning_to_a_git_branch_keeps_a_guests_deletions`

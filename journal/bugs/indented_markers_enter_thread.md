@@ -1,8 +1,8 @@
-# Reindented conflict markers enter the thread
-- Status: open
+# Indented conflict markers enter the thread
+- Status: fixed
 - Scripts: `indented_markers_enter_thread`
 - Finder: a model that tested checkouts
-- Symptom: Reindented conflict markers enter the thread.
-- Cause: A marker is recognized only in column 1. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/worktree/indented_markers_enter_thread.py`, an expected failure
+- Symptom: After a formatter indented them, the markers and both sides were recorded.
+- Cause: Markers were recognized only in column 1.
+- Fix: Lines are compared after trimming both ends.
+- Test: `markers::an_underline_is_text_and_an_indented_marker_is_not`

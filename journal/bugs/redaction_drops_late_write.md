@@ -1,8 +1,8 @@
-# Any redaction ends the 10 s retention of all files that the same sync replaces
-- Status: open
+# A redaction ends the retention of every displaced file
+- Status: fixed
 - Scripts: `redaction_drops_late_write`
-- Finder: a model that tested the documented limits
-- Symptom: A late write to a file that a sync has replaced is lost if that sync also brings any redaction.
-- Cause: A redaction ends the 10 s retention of every batch in the journal, whether or not its files held redacted text. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/general/redaction_drops_late_write.py`, an expected failure
+- Finder: a model that followed up leads
+- Symptom: A late write to a replaced file without redacted text was lost.
+- Cause: Every batch of the journal expired.
+- Fix: Only a displaced file that differs from its version after the redaction expires. That includes files that git converts.
+- Test: `unrelated_files::a_redaction_fills_no_sparse_checkout_and_drops_no_late_write`

@@ -1,8 +1,8 @@
-# Renaming a file with conflict markers records another file's lines in it
-- Status: open
+# A renamed file with markers gets another file's lines
+- Status: fixed
 - Scripts: `renamed_marked_file_gets_other_text`
 - Finder: a model that tested checkouts
-- Symptom: Renaming a file with conflict markers records another file's lines in it.
-- Cause: Marker lines are equal in all files, and a path without an entry takes the merged text of the first file whose markers match. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/worktree/renamed_marked_file_gets_other_text.py`, an expected failure
+- Symptom: Its block was recorded as the merged text of another file.
+- Cause: Markers are equal in all files, and the first file that had them was taken for the source.
+- Fix: The source is the marked file that shares most lines, and the new path gets an item of its own.
+- Test: `markers::a_renamed_file_keeps_its_own_blocks`

@@ -1,8 +1,8 @@
-# Restoring a file's old path removes its new path, with later work
-- Status: open
+# Restoring a file's old path removes its new path
+- Status: fixed
 - Scripts: `restore_removes_unnamed_path`
 - Finder: a model that tested checkouts
-- Symptom: Restoring a file's old path removes its new path, with later work.
-- Cause: A change is selected if either of its paths is named, and both halves of the rename are then applied. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/worktree/restore_removes_unnamed_path.py`, an expected failure
+- Symptom: The moved file and its later work left the disk.
+- Cause: Both halves of a rename were undone if either path was named.
+- Fix: If only the old path is named, it is created as a new file.
+- Test: `unrelated_files::restoring_an_old_path_keeps_the_moved_file`

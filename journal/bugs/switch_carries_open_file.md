@@ -1,8 +1,8 @@
-# `cdg switch` with an open file puts the old branch's whole file on the new branch
-- Status: open
+# A switch carries an open file to the new branch
+- Status: fixed
 - Scripts: `switch_carries_open_file`
-- Finder: a model that tested the documented limits
-- Symptom: `cdg switch` with an open file puts the old branch's whole file on the new branch.
-- Cause: The file's base is not on the new branch, so its next edit creates a second file. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/general/switch_carries_open_file.py`, an expected failure
+- Finder: a model that followed up leads
+- Symptom: A later write put the old branch's whole file on the new branch.
+- Cause: The file kept a base that is not on that branch.
+- Fix: `cdg switch` fails, and changes nothing, while such a file is being written.
+- Test: `unrelated_files::a_switch_is_refused_while_a_file_of_the_old_branch_is_open`

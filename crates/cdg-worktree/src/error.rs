@@ -29,6 +29,10 @@ pub enum Error {
     OutsideRoot { path: PathBuf, root: PathBuf },
     #[error("{path:?} is not recorded: {reason}")]
     NotRecorded { path: String, reason: String },
+    #[error("{0:?} has an unrecorded edit between conflict markers; delete the markers first")]
+    EditedMarkers(String),
+    #[error("{0:?} is being written; close it first")]
+    OpenFile(String),
     #[error("cannot convert {path:?}: {reason}")]
     Conversion { path: String, reason: String },
     #[error("cannot find the home directory: HOME is not set")]

@@ -39,6 +39,7 @@ mod other_threads;
 mod platform;
 mod record;
 mod renames;
+mod restore;
 mod setup;
 mod state_files;
 mod thread_claims;

@@ -82,6 +82,7 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     if let Some(previous) = &mut previous {
         worktree.continue_conversations(previous)?;
         worktree.capture.inherit_ignore_rules(&previous.capture)?;
+        worktree.capture.inherit_marked_files(&previous.capture)?;
         if !is_new {
             worktree
                 .capture

@@ -11,16 +11,16 @@ use cdg_graph::{DeltaId, Frontier};
 
 use crate::capture::{Capture, Warning};
 use crate::clock::get_time_ms;
-use crate::disk::is_within_path;
 use crate::disk::scan::Scope;
+use crate::disk::split_path;
 use crate::error::{Error, Result};
 use crate::layout::Layout;
 use crate::migration::finish_migration;
 use crate::origins::OriginSources;
 use crate::record::state::RecorderState;
 use crate::record::{
-    BatchFilter, BlockedFile, BranchStatus, Cause, CheckoutReport, FileUpdate, Recorder, Timeouts,
-    find_first_import, find_start_version, list_suffixed_paths, read_content, write_updates,
+    BatchFilter, BlockedFile, BranchStatus, CheckoutReport, Recorder, Timeouts, find_first_import,
+    find_start_version,
 };
 
 /// A checkout is repeated when a file changes on disk between the scan and the write.
@@ -29,7 +29,7 @@ const MAX_CHECKOUT_ATTEMPT_COUNT: usize = 3;
 pub struct Worktree {
     pub(crate) capture: Capture,
     pub(crate) replica: Replica,
-    author: String,
+    pub(crate) author: String,
     /// Whether the next checkout writes changes that the user has asked for, such as a merge.
     pub(crate) is_checkout_requested: bool,
     /// The files that the last recording left out because they were being written.
@@ -135,9 +135,37 @@ impl Worktree {
     /// Makes the directory follow `branch`, and writes its files.
     pub fn switch_branch(&mut self, branch: &str) -> Result<CheckoutReport> {
         self.record_changes()?;
+        let head = self.get_document().get_head(branch)?;
+        // A file that stayed on the old branch would bring all of its text to the new one.
+        let state = self.load_state()?;
+        let mut paths = Vec::new();
+        let outdated_paths = self.open_recorder()?.list_outdated_paths(&head)?;
+        for path in outdated_paths {
+            let is_on_branch = self
+                .get_document()
+                .contains_version(&head, state.get_base(&path))?;
+            paths.extend((!is_on_branch).then_some(path));
+        }
+        self.check_marker_edits(&paths)?;
+        let root = self.capture.open_root()?;
+        let is_open = |path: &String| {
+            self.unsettled_paths.contains(path)
+                || (root.find_file(path))
+                    .is_some_and(|(directory, _)| directory.is_open_for_writing(split_path(path).1))
+        };
+        if let Some(path) = paths.into_iter().find(is_open) {
+            return Err(Error::OpenFile(path));
+        }
         self.open_recorder()?.switch_branch(branch)?;
         self.is_checkout_requested = true;
         self.update_files()
+    }
+
+    /// Fails if one of the files at `paths` has an unrecorded edit between conflict markers.
+    pub fn check_marker_edits(&self, paths: &[String]) -> Result<()> {
+        let mut edited_paths = self.capture.list_edited_marked_paths()?.into_iter();
+        (edited_paths.find(|path| paths.contains(path)))
+            .map_or(Ok(()), |path| Err(Error::EditedMarkers(path)))
     }
 
     /// Returns whether the directory's state or store has been copied or rolled back. Download the
@@ -301,61 +329,6 @@ impl Worktree {
                 .write_batch_at(version, get_time_ms(), |transaction, _| build(transaction))?;
         self.get_store().flush()?;
         Ok(value)
-    }
-
-    /// Makes the files within `prefixes` equal to those of `source`, by new deltas at the head.
-    /// Returns the number of changed files.
-    pub fn restore_files(&mut self, source: &Frontier, prefixes: &[String]) -> Result<usize> {
-        let head = self.get_head()?;
-        let document = self.get_document();
-        let mut updates = Vec::new();
-        for diff in document.list_changed_files(&head, source)? {
-            let mut entries = diff.old.iter().chain(&diff.new);
-            if !entries.any(|entry| {
-                prefixes
-                    .iter()
-                    .any(|prefix| is_within_path(&entry.path, prefix))
-            }) {
-                continue;
-            }
-            let was_blob = diff.old.as_ref().is_some_and(|entry| entry.blob.is_some());
-            let mut read_side =
-                |version: &Frontier, entry: Option<cdg_core::FileEntry>| -> Result<_> {
-                    let Some(entry) = entry else { return Ok(None) };
-                    Ok(read_content(document, version, &entry.path)?
-                        .map(|content| (entry.path.to_string(), content)))
-                };
-            let (old, new) = (read_side(&head, diff.old)?, read_side(source, diff.new)?);
-            if old != new {
-                updates.push(FileUpdate {
-                    old,
-                    new,
-                    was_blob,
-                    cause: None,
-                    hunks: None,
-                    typed_changes: None,
-                });
-            }
-        }
-        if updates.is_empty() {
-            return Ok(0);
-        }
-        let suffixed_paths = list_suffixed_paths(document, &head, &updates)?;
-        let changed_count = updates.len();
-        self.open_recorder()?
-            .assign_restored_origins(&head, source, &mut updates)?;
-        let ids: Vec<String> = source.iter().map(ToString::to_string).collect();
-        let (author, text) = (
-            self.author.clone(),
-            format!("Restored from version {}.", ids.join(",")),
-        );
-        self.write_at(Some(&head), |transaction| {
-            Cause::begin_system_change(transaction, &author, &text)?;
-            match write_updates(transaction, &updates, &suffixed_paths)?.pop() {
-                Some((_, error)) => Err(error.into()),
-                None => Ok(changed_count),
-            }
-        })
     }
 
     /// Records the file at `path` from now on, even if an ignore rule matches it.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cdg_delta::FileId;
-use cdg_graph::{Clock, DeltaId, Graph};
+use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{Document, Result, Source};
@@ -71,6 +71,21 @@ pub(super) fn intersect_clocks(graph: &mut Graph, clocks: &[Clock]) -> Result<Cl
 }
 
 impl<S: Source> Document<S> {
+    /// Returns the version of the deltas that both `first` and `second` contain.
+    pub fn intersect_versions(
+        &mut self,
+        first: &[DeltaId],
+        second: &[DeltaId],
+    ) -> Result<Frontier> {
+        let clocks = [self.get_clock(first)?, self.get_clock(second)?];
+        let (graph, mut ids) = (&mut self.index.graph, Vec::new());
+        let common = intersect_clocks(graph, &clocks)?;
+        graph.diff_clocks(Clock::default(), common, |actor, _, count| {
+            ids.push(DeltaId::new(actor, count - 1))
+        });
+        Ok(graph.reduce_frontier(&ids))
+    }
+
     /// Lists, for each of `sides`, the files that it has changed concurrently with the other.
     fn list_side_files(&mut self, sides: [&[DeltaId]; 2]) -> Result<[FxHashSet<FileId>; 2]> {
         let (first, second) = (self.get_clock(sides[0])?, self.get_clock(sides[1])?);

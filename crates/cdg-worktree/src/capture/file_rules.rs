@@ -24,6 +24,7 @@ use crate::layout::LockKind;
 const RULES_KEY: &str = "file_rules";
 const PREEXISTING_PATHS_KEY: &str = "preexisting_paths";
 const PREEXISTING_FILES_KEY: &str = "preexisting_files";
+const ADMITTED_PATHS_KEY: &str = "admitted_paths";
 
 /// The inode number and the creation time, which a rename keeps.
 type FileIdentity = (u64, SystemTime);
@@ -235,18 +236,40 @@ impl Capture {
         paths: impl IntoIterator<Item = &'a String>,
     ) -> Result<()> {
         let mut preexisting_paths = self.list_preexisting_paths()?;
-        let mut files = self.list_preexisting_files()?;
+        let (mut files, mut admitted_paths) =
+            (self.list_preexisting_files()?, self.list_admitted_paths()?);
         for path in paths {
             if let Some(file) = self.identify_file(path) {
                 files.remove(&file);
             }
             if preexisting_paths.remove(path) {
                 index.get_directory(split_path(path).0)?.fingerprint = Default::default();
+                admitted_paths.extend(self.has_file(path).then(|| path.clone()));
             }
         }
+        self.database
+            .set_value(ADMITTED_PATHS_KEY, &admitted_paths)?;
         self.database.set_value(PREEXISTING_FILES_KEY, &files)?;
         self.database
             .set_value(PREEXISTING_PATHS_KEY, &preexisting_paths)
+    }
+
+    /// Lists the files that predate the thread and have been admitted, but not yet recorded.
+    pub fn list_admitted_paths(&self) -> Result<BTreeSet<String>> {
+        Ok(self
+            .database
+            .get_value(ADMITTED_PATHS_KEY)?
+            .unwrap_or_default())
+    }
+
+    pub fn remove_admitted_paths(&self, recorded_paths: &[String]) -> Result<()> {
+        self.database.run_transaction(|| {
+            let mut paths = self.list_admitted_paths()?;
+            for path in recorded_paths {
+                paths.remove(path);
+            }
+            self.database.set_value(ADMITTED_PATHS_KEY, &paths)
+        })
     }
 
     pub(super) fn create_ignore_rules(&self, settings: &Settings) -> Arc<IgnoreRules> {
@@ -293,7 +316,7 @@ impl Capture {
     }
 
     /// Returns those of `candidates` that an ignore rule matches. Each says whether it is a directory.
-    pub(super) fn select_ignored_paths(
+    pub fn select_ignored_paths(
         &self,
         candidates: BTreeSet<(String, bool)>,
     ) -> Result<Vec<String>> {

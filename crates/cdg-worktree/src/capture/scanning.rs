@@ -390,7 +390,7 @@ impl Capture {
             visible.filter_map(|change| Some((change.path.as_str(), &mut change.file.as_mut()?.0)));
         let mut report = self.convert_files(&rules.settings, Conversion::Clean, files.collect())?;
         state.ignored_paths.append(&mut report.filtered_paths);
-        let (root, marked_files) = (self.open_root()?, self.load_marked_files()?);
+        let (root, mut marked_files) = (self.open_root()?, self.load_marked_files()?);
         // Git removes files before it writes the index that explains why.
         let is_git_running = self.get_checkout().is_some_and(Repository::is_index_locked);
         for (change, disk_content) in changes.into_iter().zip(disk_contents) {
@@ -408,7 +408,9 @@ impl Capture {
             } else {
                 let mut content = change.file.map(|(content, _)| content);
                 if let (Some(content), Some(mut entry)) = (&mut content, index.get_entry(&path)?) {
-                    marked_files.remove_markers(&path, content);
+                    if marked_files.remove_markers(&path, content) {
+                        self.save_marked_files(&marked_files)?;
+                    }
                     if disk_content.as_ref() != Some(content) {
                         if change.old_entry.is_some_and(|old| old.blob == entry.blob) {
                             state.reconverted_paths.insert(path.clone());

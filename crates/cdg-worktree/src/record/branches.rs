@@ -22,7 +22,7 @@ use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::git_records::{IMPORT_AUTHOR, find_first_import, list_git_changes};
-use crate::lineage::{is_intermediate, measure_distance};
+use crate::lineage::{is_intermediate, measure_distance, undoes_change};
 use crate::renames::match_renames;
 use crate::state_files::generate_id;
 
@@ -402,7 +402,7 @@ impl Recorder<'_> {
 
     /// Continues `left`, and adds to `files` where the disk may differ from it, such
     /// as in the uncommitted changes that git has carried along.
-    fn return_to_branch(&mut self, left: LeftBranch, files: &mut Files) -> Result<()> {
+    fn return_to_branch(&mut self, mut left: LeftBranch, files: &mut Files) -> Result<()> {
         for path in self
             .list_outdated_paths(&left.base)?
             .into_iter()
@@ -414,7 +414,33 @@ impl Recorder<'_> {
                 file.insert(content);
             }
         }
-        self.replica.switch_branch(&left.branch)?;
+        let head = self.replica.switch_branch(&left.branch)?;
+        // A file that has merged later deltas of that branch must not insert their text again.
+        let mut shared_versions = BTreeMap::new();
+        for (path, content) in files.iter() {
+            let (base, left_base) = (
+                self.state.get_base(path).clone(),
+                left.path_bases.get(path).unwrap_or(&left.base),
+            );
+            let version = match shared_versions.entry([base.clone(), left_base.clone()]) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let shared = self
+                        .replica
+                        .get_document()
+                        .intersect_versions(&base, &head)?;
+                    entry.insert(self.join_versions([left_base, &shared]))
+                }
+            };
+            let document = self.replica.get_document();
+            let (old, later) = (
+                read_content(document, left_base, path)?,
+                read_content(document, version, path)?,
+            );
+            if old != later && !undoes_change([old.as_ref(), later.as_ref(), content.as_ref()]) {
+                left.path_bases.insert(path.clone(), version.clone());
+            }
+        }
         self.state.branches.current = Some(left.branch);
         (self.state.base, self.state.path_bases) = (left.base, left.path_bases);
         Ok(())

@@ -19,10 +19,10 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::journal::{BatchFilter, JournalBatch};
+use super::markers::MarkerAction;
 use super::state::PendingCheckout;
 use super::{Recorder, read_content};
 use crate::capture::index_editor::IndexEditor;
-use crate::capture::markers::MarkedFile;
 use crate::clock::get_time_ms;
 use crate::disk::content::FileContent;
 
@@ -90,14 +90,6 @@ struct CheckoutResult {
     path_bases: BTreeMap<String, Frontier>,
     redaction_count: usize,
     blocked_files: Vec<BlockedFile>,
-}
-
-/// What a checkout does with the conflict markers of a file.
-enum MarkerAction {
-    Write(String),
-    /// The file is not updated while someone edits between its markers.
-    Keep,
-    Remove,
 }
 
 /// The effects of a running checkout.
@@ -174,10 +166,9 @@ impl Recorder<'_> {
                     swap.old_digest.is_some() || !updated_paths.contains(&swap.path)
                 });
             }
-            if redaction_count != self.state.redaction_count {
-                // A displaced file may hold redacted text.
-                batch.time_ms = 0;
-            }
+        }
+        if redaction_count != self.state.redaction_count {
+            self.expire_redacted_swaps(&mut journal);
         }
 
         let blocked_paths = report.blocked_files.iter().map(|file| &file.path);
@@ -212,63 +203,7 @@ impl Recorder<'_> {
         Ok(report)
     }
 
-    /// Makes the next checkout write conflict markers into the files at `paths`.
-    pub fn request_markers(&mut self, paths: &[String]) -> Result<()> {
-        let mut files = self.capture.load_marked_files()?;
-        for path in paths {
-            let is_marked = files
-                .0
-                .get(path)
-                .map_or(Ok(false), |file| self.capture.has_markers(path, &file.text))?;
-            // Markers in the stored form of a filtered file would not survive its filter.
-            if !is_marked && !self.capture.is_ignored(path)? {
-                let text = self
-                    .replica
-                    .get_document()
-                    .format_conflict_markers(self.state.get_base(path), path)?;
-                files.0.insert(
-                    path.clone(),
-                    MarkedFile {
-                        text,
-                        is_requested: true,
-                    },
-                );
-            }
-        }
-        self.capture.save_marked_files(&files)
-    }
-
-    fn plan_markers(&mut self, target: &Frontier) -> Result<BTreeMap<String, MarkerAction>> {
-        let (mut files, mut actions) = (self.capture.load_marked_files()?, BTreeMap::new());
-        if files.0.is_empty() {
-            return Ok(actions);
-        }
-        let conflicted_paths =
-            self.list_conflicted_paths(target, &Vec::from_iter(files.0.keys().cloned()))?;
-        let has_new_redactions =
-            self.replica.get_document().get_redaction_count() != self.state.redaction_count;
-        for (path, file) in &mut files.0 {
-            let (is_requested, is_needed) = (
-                std::mem::take(&mut file.is_requested),
-                conflicted_paths.contains(path) && !has_new_redactions,
-            );
-            let action = match self.capture.has_markers(path, &file.text)? {
-                true if is_needed => MarkerAction::Keep,
-                true => MarkerAction::Remove,
-                false if is_requested && is_needed => MarkerAction::Write(file.text.text.clone()),
-                false => continue,
-            };
-            actions.insert(path.clone(), action);
-        }
-        // The saved texts may hold redacted text.
-        files
-            .0
-            .retain(|path, _| !has_new_redactions || actions.contains_key(path));
-        self.capture.save_marked_files(&files)?;
-        Ok(actions)
-    }
-
-    fn list_conflicted_paths(
+    pub(super) fn list_conflicted_paths(
         &mut self,
         version: &Frontier,
         paths: &[String],
@@ -319,7 +254,14 @@ impl Recorder<'_> {
             .flatten()
             .collect();
         if document.get_redaction_count() != self.state.redaction_count {
-            entries.extend(document.list_files(target)?);
+            // A file that is not on this disk, as outside a sparse checkout, holds no redacted text.
+            let mut index = IndexEditor::new(self.capture.get_database());
+            for entry in document.list_files(target)? {
+                let path = self.capture.get_layout().get_root().join(&*entry.path);
+                if index.get_entry(&entry.path)?.is_some() || path.try_exists().unwrap_or(true) {
+                    entries.push(entry);
+                }
+            }
         }
         let paths = entries.iter().map(|entry| entry.path.to_string());
         Ok(paths.chain(self.state.path_bases.keys().cloned()).collect())
@@ -363,10 +305,11 @@ impl Recorder<'_> {
                     .find_file(target, path)?
                     .is_none()
             {
-                removals.push((
-                    path.as_str(),
-                    StagedFile::create_removal(root, path, expected),
-                ));
+                let staged = match progress.markers.get(path) {
+                    Some(MarkerAction::Keep | MarkerAction::Block) => Err(WriteError::Marked),
+                    _ => StagedFile::create_removal(root, path, expected),
+                };
+                removals.push((path.as_str(), staged));
             }
         }
         self.install_batch(removals, progress)?;
@@ -408,7 +351,7 @@ impl Recorder<'_> {
                         None
                     }
                     Some(MarkerAction::Keep) | None if is_current => continue,
-                    Some(MarkerAction::Keep) => Some(WriteError::Marked),
+                    Some(MarkerAction::Keep | MarkerAction::Block) => Some(WriteError::Marked),
                     _ => (write.expected.is_some()
                         && document.has_foreign_erasure(target, path)?)
                     .then_some(WriteError::ForeignErasure),

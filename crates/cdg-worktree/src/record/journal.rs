@@ -14,7 +14,7 @@ use super::{BaseKind, Origin, Recorder, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
-use crate::disk::displaced::{DisplacedFiles, DisplacedState, FileSwap};
+use crate::disk::displaced::{DisplacedFiles, DisplacedState, FileSwap, compute_content_digest};
 use crate::disk::split_path;
 use crate::disk::write::{create_entry, remove_temporary_files};
 use crate::error::{IoContext, Result};
@@ -138,6 +138,29 @@ impl Recorder<'_> {
             &origin,
             get_time_ms(),
         )
+    }
+
+    /// Ends the retention of each displaced file that differs from its version, and so may hold redacted text.
+    pub(super) fn expire_redacted_swaps(&mut self, journal: &mut Vec<JournalBatch>) {
+        for batch in std::mem::take(journal) {
+            let mut parts = [0, batch.time_ms].map(|time_ms| JournalBatch {
+                time_ms,
+                base: batch.base.clone(),
+                path_bases: batch.path_bases.clone(),
+                swaps: Vec::new(),
+                ..batch
+            });
+            for swap in batch.swaps {
+                let base = batch.path_bases.get(&swap.path).unwrap_or(&batch.base);
+                let content = read_content(self.replica.get_document(), base, &swap.path);
+                let is_unaffected = !self.state.displaced_bases.contains_key(&swap.id)
+                    && content.is_ok_and(|content| {
+                        content.as_ref().map(compute_content_digest) == swap.old_digest
+                    });
+                parts[usize::from(is_unaffected)].swaps.push(swap);
+            }
+            journal.extend(parts);
+        }
     }
 
     /// Records the writes that have reached displaced files, and deletes the expired files.

@@ -15,12 +15,15 @@ mod copies;
 mod duplicates;
 mod files;
 mod journal;
+mod markers;
 mod origins;
+mod outer_checkout;
 mod redactions;
 mod sessions;
 mod stale_saves;
 pub mod state;
 mod unscanned_edits;
+mod untracked_files;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -37,6 +40,7 @@ pub use checkout::{BlockedFile, CheckoutReport};
 pub use files::{FileUpdate, list_suffixed_paths, read_content, write_updates};
 pub use journal::BatchFilter;
 pub use sessions::PendingInputs;
+pub use untracked_files::read_untracked_content;
 
 use crate::capture::Capture;
 use crate::capture::index_editor::IndexEditor;
@@ -199,11 +203,13 @@ impl<'a> Recorder<'a> {
                     }
                 }
                 let attribution = self.prepare_attribution(entry, *precedes_hook, later)?;
-                let changes = self.capture.get_database().read_changes(entry.sequence)?;
+                let mut changes = self.capture.get_database().read_changes(entry.sequence)?;
+                self.drop_outer_git_removals(&mut changes)?;
                 let mut old_blobs = old_blobs.clone();
                 for path in self.select_bases(&changes, &attribution)? {
                     old_blobs.remove(path);
                 }
+                self.record_untracked_files(&changes, &attribution, entry.time_ms)?;
                 self.record_changes(
                     changes,
                     &Origin::Disk(&attribution, &old_blobs),

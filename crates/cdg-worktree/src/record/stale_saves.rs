@@ -92,7 +92,6 @@ impl Recorder<'_> {
             // An editor may still have an older text.
             return Ok(None);
         }
-        self.saved_paths.insert(path.to_owned());
         let is_stale = |older: &FileContent| match &current {
             _ if is_source(older) => true,
             Some(current) => is_stale_save([current, older, saved]),
@@ -103,7 +102,14 @@ impl Recorder<'_> {
                 older != saved && !match_renames(&[&older_file], &[&saved_file]).is_empty()
             }
         };
-        let Some((base, _)) = closest.into_iter().find(|(_, older)| is_stale(older)) else {
+        let stale_base = closest.into_iter().find(|(_, older)| is_stale(older));
+        // Only a save by the editor shows that it no longer has an older text.
+        let is_editor_save = source_digest.is_some()
+            || (saved_text != current_text && !attribution.has_shell_call());
+        if is_editor_save || stale_base.is_some() {
+            self.saved_paths.insert(path.to_owned());
+        }
+        let Some((base, _)) = stale_base else {
             return Ok(None);
         };
         let message = format!(

@@ -126,6 +126,7 @@ pub fn run_resolve(arguments: ResolveArguments) -> Result<()> {
             "path {path:?} does not exist"
         );
     }
+    worktree.check_marker_edits(&paths)?;
     if let Some(revision) = &arguments.source {
         let source = resolve_revision(&mut worktree, revision)?;
         worktree.restore_files(&source, &paths)?;

@@ -28,3 +28,4 @@ mod repository;
 mod secrets;
 mod stale_saves;
 mod syncing;
+mod unrelated_files;

@@ -207,3 +207,23 @@ fn a_file_that_is_moved_over_a_merged_file_is_not_a_stale_save() {
         checkout.run_failing("show HEAD:other");
     }
 }
+
+#[test]
+fn a_stale_save_keeps_a_remote_change_after_a_shell_call_changed_the_file() {
+    for (command, expected) in [
+        ("chmod +x", "own first remote"),
+        ("echo agent >>", "own first remote agent"),
+    ] {
+        check_save(
+            ["first", "first remote", "own first", expected],
+            1,
+            |local| {
+                run_sync(local);
+                local
+                    .start_agent("claude")
+                    .run_shell("t1", &format!("{command} {PATH}"));
+                run_sync(local);
+            },
+        );
+    }
+}

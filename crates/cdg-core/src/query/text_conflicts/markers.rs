@@ -23,44 +23,84 @@ struct MarkedBlock {
     merged: String,
 }
 
+/// A part of a later state of a [`MarkedText`].
+enum Part<'a> {
+    Line(&'a str),
+    /// The lines from an opening to a closing marker.
+    Block(&'a MarkedBlock, Vec<&'a str>),
+    /// A marker of a block whose opening or closing marker has been deleted.
+    Marker,
+}
+
 impl MarkedText {
-    fn is_marker(&self, line: &str) -> bool {
-        let line = line.trim_end();
-        self.blocks.iter().any(|block| {
-            [
-                &block.opening_marker,
-                &self.separator,
-                &block.closing_marker,
-            ]
-            .iter()
-            .any(|marker| *marker == line)
-        })
+    fn split_parts<'a>(&'a self, edited: &'a str) -> Vec<Part<'a>> {
+        let (mut parts, mut lines) = (Vec::new(), edited.split_inclusive('\n'));
+        let mut expects_separator = false;
+        while let Some(line) = lines.next() {
+            let (trimmed, mut blocks) = (line.trim(), self.blocks.iter());
+            if let Some(block) = blocks.clone().find(|block| block.opening_marker == trimmed) {
+                let index = lines
+                    .clone()
+                    .position(|line| line.trim() == block.closing_marker);
+                expects_separator = index.is_none();
+                parts.push(index.map_or(Part::Marker, |index| {
+                    Part::Block(
+                        block,
+                        [line]
+                            .into_iter()
+                            .chain(lines.by_ref().take(index + 1))
+                            .collect(),
+                    )
+                }));
+            } else if blocks.any(|block| block.closing_marker == trimmed) {
+                let mut earlier_lines =
+                    (parts.iter_mut().rev()).take_while(|part| matches!(part, Part::Line(_)));
+                if let Some(part) = earlier_lines
+                    .find(|part| matches!(part, Part::Line(line) if line.trim() == self.separator))
+                {
+                    *part = Part::Marker;
+                }
+                parts.push(Part::Marker);
+            } else if trimmed == self.separator && std::mem::take(&mut expects_separator) {
+                parts.push(Part::Marker);
+            } else {
+                // A separator alone is ordinary text, such as the underline of a heading.
+                parts.push(Part::Line(line));
+            }
+        }
+        parts
     }
 
-    /// Returns whether `edited`, a later state of the text, still has one of its markers.
+    /// Returns whether `edited`, a later state of the text, still has an opening or closing marker.
     pub fn has_markers(&self, edited: &str) -> bool {
-        edited.lines().any(|line| self.is_marker(line))
+        (self.split_parts(edited).iter()).any(|part| !matches!(part, Part::Line(_)))
+    }
+
+    /// Returns whether someone has changed a block of `edited` that still has a marker.
+    /// [`Self::remove_markers`] omits that work.
+    pub fn has_edited_blocks(&self, edited: &str) -> bool {
+        let originals = self.split_parts(&self.text);
+        self.split_parts(edited).iter().any(|part| match part {
+            Part::Line(_) => false,
+            Part::Marker => true,
+            // Git may have converted the line endings.
+            Part::Block(_, lines) => !originals.iter().any(|original| {
+                matches!(original, Part::Block(_, original) if original.concat().lines().eq(lines.concat().lines()))
+            }),
+        })
     }
 
     /// Returns the text to record for `edited`, a later state of the text. A block that still has
     /// its opening and closing markers counts as unchanged.
     pub fn remove_markers(&self, edited: &str) -> String {
-        let (mut text, mut lines) = (String::new(), edited.split_inclusive('\n'));
-        while let Some(line) = lines.next() {
-            let mut later_lines = lines.clone();
-            if let Some(block) = self
-                .blocks
-                .iter()
-                .find(|block| block.opening_marker == line.trim_end())
-                && later_lines.any(|line| line.trim_end() == block.closing_marker)
-            {
-                text.push_str(&block.merged);
-                lines = later_lines;
-            } else if !self.is_marker(line) {
-                text.push_str(line);
-            }
-        }
-        text
+        let parts = self.split_parts(edited).into_iter();
+        parts
+            .map(|part| match part {
+                Part::Line(line) => line,
+                Part::Block(block, _) => &block.merged,
+                Part::Marker => "",
+            })
+            .collect()
     }
 }
 

@@ -25,6 +25,7 @@ use crate::digest::compute_digest;
 use crate::disk::split_path;
 use crate::error::Result;
 use crate::hooks::event::EventKind;
+use crate::hooks::masking::mask_credentials;
 use candidates::{Candidate, Execution};
 use statement::{IndexedText, Statement};
 
@@ -96,6 +97,36 @@ impl Recorder<'_> {
 }
 
 impl Attribution {
+    /// Returns an attribution that gives every change `cause`.
+    pub fn from_cause(cause: Cause) -> Self {
+        Self {
+            candidates: Vec::new(),
+            unexplained: cause.clone(),
+            ambiguous: cause,
+        }
+    }
+
+    pub fn has_shell_call(&self) -> bool {
+        self.candidates.iter().any(|candidate| candidate.is_shell)
+    }
+
+    /// Returns `text`, which is at `path`, as it was before the edits that completed calls state.
+    /// Returns `None` if that is ambiguous, or would reveal text that the call's message masks.
+    pub fn reverse_edits(&self, path: &str, text: &str) -> Option<String> {
+        let calls = (self.candidates.iter()).filter(|call| call.execution == Execution::Confirmed);
+        let mut edits = calls
+            .flat_map(|call| &call.input.edits)
+            .filter(|edit| edit.path == path);
+        edits.try_rfold(text.to_owned(), |text, edit| {
+            let old_text = edit
+                .old_text
+                .as_ref()
+                .filter(|old| mask_credentials(old) == **old)?;
+            (text.matches(&edit.new_text).count() == 1)
+                .then(|| text.replace(&edit.new_text, old_text))
+        })
+    }
+
     /// Returns whether a call turned `current` into `saved`, knowing how it differs from `older`: an
     /// edit call states the change, or a shell call names the file and a new word that it deletes.
     pub fn has_informed_call(&self, path: &str, [older, current, saved]: [&str; 3]) -> bool {

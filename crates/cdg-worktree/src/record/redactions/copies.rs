@@ -3,6 +3,7 @@
 use std::fs;
 
 use crate::capture::Capture;
+use crate::capture::markers::MarkerState;
 use crate::error::{IoContext, Result};
 use crate::layout::{Layout, ListedLayout};
 use crate::record::state::RecorderState;
@@ -59,15 +60,7 @@ impl Recorder<'_> {
             return Ok(());
         }
         let mut journal = self.load_journal()?;
-        for batch in &mut journal {
-            let paths = self
-                .replica
-                .get_document()
-                .list_redacted_paths(&batch.base)?;
-            if (batch.swaps.iter()).any(|swap| paths.contains(&swap.path.as_str().into())) {
-                batch.time_ms = 0;
-            }
-        }
+        self.expire_redacted_swaps(&mut journal);
         self.save_journal(&journal)?;
         self.collect_displaced_files(BatchFilter::Expired)
     }
@@ -76,7 +69,7 @@ impl Recorder<'_> {
         let mut files = self.capture.load_marked_files()?;
         let has_root = self.capture.get_layout().get_root().exists();
         for (path, file) in std::mem::take(&mut files.0) {
-            if has_root && self.capture.has_markers(&path, &file.text)? {
+            if has_root && self.capture.inspect_markers(&path, &file.text)? != MarkerState::Absent {
                 files.0.insert(path, file);
             }
         }

@@ -1,0 +1,87 @@
+//! Decides what a checkout does with conflict markers. It never replaces an edit between them.
+
+use std::collections::BTreeMap;
+
+use cdg_graph::Frontier;
+
+use super::Recorder;
+use crate::capture::markers::{MarkedFile, MarkerState};
+use crate::error::Result;
+use crate::layout::LockKind;
+
+pub(super) enum MarkerAction {
+    Write(String),
+    /// The conflict remains, so remote changes to the file wait.
+    Keep,
+    /// The markers are outdated, but the file has an unrecorded edit between them.
+    Block,
+    Remove,
+}
+
+impl Recorder<'_> {
+    /// Makes the next checkout write conflict markers into the files at `paths`.
+    pub fn request_markers(&mut self, paths: &[String]) -> Result<()> {
+        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
+        let mut files = self.capture.load_marked_files()?;
+        for path in paths {
+            let state = (files.0.get(path)).map_or(Ok(MarkerState::Absent), |file| {
+                self.capture.inspect_markers(path, &file.text)
+            })?;
+            // Markers in the stored form of a filtered file would not survive its filter.
+            if state == MarkerState::Absent && !self.capture.is_ignored(path)? {
+                let text = self
+                    .replica
+                    .get_document()
+                    .format_conflict_markers(self.state.get_base(path), path)?;
+                files.0.insert(
+                    path.clone(),
+                    MarkedFile {
+                        text,
+                        is_requested: true,
+                        is_inherited: false,
+                    },
+                );
+            }
+        }
+        self.capture.save_marked_files(&files)
+    }
+
+    pub(super) fn plan_markers(
+        &mut self,
+        target: &Frontier,
+    ) -> Result<BTreeMap<String, MarkerAction>> {
+        let mut actions = BTreeMap::new();
+        if self.capture.load_marked_files()?.0.is_empty() {
+            return Ok(actions);
+        }
+        // A scan adds the item of a moved file.
+        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
+        let mut files = self.capture.load_marked_files()?;
+        let conflicted_paths =
+            self.list_conflicted_paths(target, &Vec::from_iter(files.0.keys().cloned()))?;
+        let has_new_redactions =
+            self.replica.get_document().get_redaction_count() != self.state.redaction_count;
+        for (path, file) in &mut files.0 {
+            let (is_requested, is_needed) = (
+                std::mem::take(&mut file.is_requested),
+                (file.is_inherited || conflicted_paths.contains(path)) && !has_new_redactions,
+            );
+            let action = match self.capture.inspect_markers(path, &file.text)? {
+                MarkerState::Absent if is_requested && is_needed => {
+                    MarkerAction::Write(file.text.text.clone())
+                }
+                MarkerState::Absent => continue,
+                _ if is_needed => MarkerAction::Keep,
+                MarkerState::Edited => MarkerAction::Block,
+                MarkerState::Unchanged => MarkerAction::Remove,
+            };
+            actions.insert(path.clone(), action);
+        }
+        // The saved texts may hold redacted text.
+        files
+            .0
+            .retain(|path, _| !has_new_redactions || actions.contains_key(path));
+        self.capture.save_marked_files(&files)?;
+        Ok(actions)
+    }
+}

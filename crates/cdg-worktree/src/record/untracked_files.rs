@@ -1,0 +1,86 @@
+//! Records the text that an untracked file had before an agent, git or `cdg add` admitted it to the
+//! thread. No tool call caused that text, and no restore removes it.
+
+use cdg_client::Document;
+use cdg_core::{FileEntry, HistoryFilter};
+use cdg_delta::FileId;
+use cdg_graph::Frontier;
+
+use super::attribution::Attribution;
+use super::{Cause, Origin, Recorder, read_content};
+use crate::disk::content::{FileChange, FileContent};
+use crate::error::Result;
+
+const UNTRACKED_AUTHOR: &str = "untracked";
+
+impl Recorder<'_> {
+    /// Creates those files of `changes` that predate the thread, without the edits that calls state.
+    pub(super) fn record_untracked_files(
+        &mut self,
+        changes: &[FileChange],
+        attribution: &Attribution,
+        time_ms: u64,
+    ) -> Result<()> {
+        let (admitted_paths, mut creations) = (self.capture.list_admitted_paths()?, Vec::new());
+        for FileChange { path, content } in changes {
+            if let Some(mut content) = content.clone().filter(|_| admitted_paths.contains(path))
+                && (self.replica.get_document())
+                    .find_file(self.state.get_base(path), path)?
+                    .is_none()
+            {
+                if let Some(text) = content
+                    .as_text()
+                    .and_then(|text| attribution.reverse_edits(path, text))
+                {
+                    content.bytes = text.into();
+                }
+                creations.push(FileChange {
+                    path: path.clone(),
+                    content: Some(content),
+                });
+            }
+        }
+        if creations.is_empty() {
+            return Ok(());
+        }
+        let paths = Vec::from_iter(creations.iter().map(|change| change.path.clone()));
+        let text = format!(
+            "Changed on disk in the working directory of {}, in an untracked file that predates the thread.",
+            self.author
+        );
+        let external_id = format!("untracked:{}", self.get_source_name());
+        let attribution =
+            Attribution::from_cause(Cause::create_unknown(UNTRACKED_AUTHOR, &text, &external_id));
+        self.record_changes(
+            creations,
+            &Origin::Disk(&attribution, &Default::default()),
+            time_ms,
+        )?;
+        self.replica.get_store().flush()?;
+        self.capture.remove_admitted_paths(&paths)
+    }
+}
+
+/// Returns the first content of `entry`, a file of `version`, if it was an untracked file that predates the thread.
+pub fn read_untracked_content(
+    document: &mut Document,
+    version: &Frontier,
+    entry: &FileEntry,
+) -> Result<Option<FileContent>> {
+    let FileId::Created(creation) = entry.file else {
+        return Ok(None);
+    };
+    if *document.get_run_structure(creation)?.author != *UNTRACKED_AUTHOR {
+        return Ok(None);
+    }
+    let mut last = creation;
+    for delta in document.list_history(version, HistoryFilter::File(entry.file))? {
+        if *document.get_run_structure(delta)?.author != *UNTRACKED_AUTHOR {
+            break;
+        }
+        last = delta;
+    }
+    let mut files = document.list_files(&[last])?.into_iter();
+    (files.find(|file| file.file == entry.file))
+        .map_or(Ok(None), |file| read_content(document, &[last], &file.path))
+}

@@ -1,0 +1,75 @@
+//! Makes files equal to an earlier version, by new deltas.
+
+use cdg_core::FileEntry;
+use cdg_graph::Frontier;
+
+use crate::disk::is_within_path;
+use crate::error::Result;
+use crate::record::{
+    Cause, FileUpdate, list_suffixed_paths, read_content, read_untracked_content, write_updates,
+};
+use crate::worktree::Worktree;
+
+impl Worktree {
+    /// Makes the files within `prefixes` equal to those of `source`, by new deltas at the head.
+    /// Returns the number of changed files.
+    pub fn restore_files(&mut self, source: &Frontier, prefixes: &[String]) -> Result<usize> {
+        let head = self.get_head()?;
+        let document = self.get_document();
+        let mut updates = Vec::new();
+        for mut diff in document.list_changed_files(&head, source)? {
+            let is_named = |entry: &FileEntry| {
+                (prefixes.iter()).any(|prefix| is_within_path(&entry.path, prefix))
+            };
+            if !diff.old.iter().chain(&diff.new).any(is_named) {
+                continue;
+            }
+            // A file that has moved to a path outside `prefixes` stays there.
+            diff.old.take_if(|entry| !is_named(entry));
+            let untracked_content = match (&diff.old, &diff.new) {
+                (Some(entry), None) => read_untracked_content(document, &head, entry)?
+                    .map(|content| (entry.path.to_string(), content)),
+                _ => None,
+            };
+            let was_blob = diff.old.as_ref().is_some_and(|entry| entry.blob.is_some());
+            let mut read_side = |version: &Frontier, entry: Option<FileEntry>| -> Result<_> {
+                let Some(entry) = entry else { return Ok(None) };
+                Ok(read_content(document, version, &entry.path)?
+                    .map(|content| (entry.path.to_string(), content)))
+            };
+            let (old, new) = (
+                read_side(&head, diff.old)?,
+                read_side(source, diff.new)?.or(untracked_content),
+            );
+            if old != new {
+                updates.push(FileUpdate {
+                    old,
+                    new,
+                    was_blob,
+                    cause: None,
+                    hunks: None,
+                    typed_changes: None,
+                });
+            }
+        }
+        if updates.is_empty() {
+            return Ok(0);
+        }
+        let suffixed_paths = list_suffixed_paths(document, &head, &updates)?;
+        let changed_count = updates.len();
+        self.open_recorder()?
+            .assign_restored_origins(&head, source, &mut updates)?;
+        let ids: Vec<String> = source.iter().map(ToString::to_string).collect();
+        let (author, text) = (
+            self.author.clone(),
+            format!("Restored from version {}.", ids.join(",")),
+        );
+        self.write_at(Some(&head), |transaction| {
+            Cause::begin_system_change(transaction, &author, &text)?;
+            match write_updates(transaction, &updates, &suffixed_paths)?.pop() {
+                Some((_, error)) => Err(error.into()),
+                None => Ok(changed_count),
+            }
+        })
+    }
+}
