@@ -1,4 +1,4 @@
-# Two interrupted forced recoveries leave shards without a host, with all three nodes running (known bug 21)
+# Two interrupted forced recoveries leave shards without a host, with all three nodes running
 - Status: open
 - Scripts: `interrupted_forced_recoveries_block_shards`
 - Finder: a model that tested the documented limits

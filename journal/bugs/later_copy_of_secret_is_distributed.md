@@ -1,8 +1,8 @@
 # A later copy of a redacted secret is distributed
 - Status: open
-- Scripts: none
+- Scripts: `later_copy_of_secret_is_distributed`
 - Finder: a model that read the project's documents and test records
 - Symptom: A later copy of a redacted secret reaches other replicas before it is erased, and stays after `--path` or `--thread-only`.
 - Cause: The cluster searches uploads only after it has acknowledged them, and only a project-wide `--text` redaction sets a fingerprint. No fix has confirmed this.
 - Fix: none yet.
-- Test: none.
+- Test: `tests/scenarios/secrets/later_copy_of_secret_is_distributed.py`, an expected failure

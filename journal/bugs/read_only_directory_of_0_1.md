@@ -1,4 +1,4 @@
-# A read-only working directory of 0.1 cannot be read (known bug 27)
+# A read-only working directory of 0.1 cannot be read
 - Status: open
 - Scripts: `read_only_directory_of_0_1`
 - Finder: a model that tested the documented limits

@@ -1,4 +1,4 @@
-# Synced replicas name different uploaders (known bug 23)
+# Synced replicas name different uploaders
 - Status: open
 - Scripts: `replicas_disagree_on_uploader`
 - Finder: a model that tested the documented limits

@@ -1,4 +1,4 @@
-# After a restore, a synced store cannot read a message that a new clone reads (known bug 12)
+# After a restore, a synced store cannot read a message that a new clone reads
 - Status: open
 - Scripts: `store_never_reads_restored_text`
 - Finder: a model that tested the documented limits

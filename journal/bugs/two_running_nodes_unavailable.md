@@ -1,4 +1,4 @@
-# A thread does not sync although two of its three nodes run (known bug 22, X23)
+# A thread does not sync although two of its three nodes run
 - Status: open
 - Scripts: `two_running_nodes_unavailable`
 - Finder: a model that tested the documented limits

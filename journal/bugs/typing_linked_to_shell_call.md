@@ -1,4 +1,4 @@
-# A person's save during an agent's `sleep 1` is attributed to the agent (known bug 19, X1)
+# A person's save during an agent's `sleep 1` is attributed to the agent
 - Status: open
 - Scripts: `typing_linked_to_shell_call`
 - Finder: a model that tested the documented limits

@@ -1,0 +1,37 @@
+"""After `cdg redact --text` exits with 0, the cluster erases a later upload of that text.
+
+The text has 7 bytes. --control uses 8 bytes.
+"""
+
+import time
+
+from support.case import IS_CONTROL, run_comparison, wait_until
+from support.directories import (
+    SECRET,
+    create_shared_checkouts,
+    read_cluster_files,
+    start_cluster,
+    sync_directories,
+)
+
+
+def compute_results():
+    cluster, secret = start_cluster(), SECRET[: 8 if IS_CONTROL else 7]
+    owner, guest = create_shared_checkouts()
+    owner.write_file("settings.py", f"PIN = '{secret}'\n")
+    sync_directories(owner, guest)
+    guest.write_file("deploy.sh", f"unlock {secret} now\n")
+    guest.run_shell("cdg status")
+    result = owner.run_shell(f"cdg redact --text {secret}", check=False)
+    sync_directories(owner, guest)
+
+    def list_leaks():
+        return [path for path, text in read_cluster_files(cluster).items() if secret in text]
+
+    if not IS_CONTROL and result.returncode:
+        return [], []
+    wait_until(lambda: not list_leaks() or time.sleep(1), 25)
+    return [], list_leaks()
+
+
+run_comparison(compute_results)

@@ -1,0 +1,43 @@
+"""A thread syncs while two of its three nodes run.
+
+`crash`: node 1 dies, and node 2 crashes and restarts 1 s later; --control waits 20 s between the
+two. `return`: node 1 is down for 20 s, node 2 dies, and node 1 returns; --control returns node 1
+before node 2 dies.
+"""
+
+import sys
+import time
+
+from support.case import IS_CONTROL, run_comparison
+from support.directories import THREAD, start_cluster
+from support.local_cluster import RpcError
+
+
+def compute_results():
+    cluster = start_cluster(node_count=3)
+    cluster.write_messages(THREAD, ["before"])
+    cluster.kill_nodes(1)
+    if "crash" in sys.argv:
+        time.sleep(20 if IS_CONTROL else 1)
+        cluster.kill_nodes(2)
+        cluster.start_nodes(2)
+    else:
+        time.sleep(20)
+        if IS_CONTROL:
+            cluster.start_nodes(1)
+            cluster.require_health()
+        cluster.kill_nodes(2)
+        if not IS_CONTROL:
+            cluster.start_nodes(1)
+    with cluster.open_replica(THREAD) as replica:
+        replica.call_method("append_message", role="user", text="after")
+        try:
+            replica.call_method("sync", timeout_ms=35_000)
+            result = "a sync within 35 s"
+        except RpcError as error:
+            result = str(error)
+    assert [node.poll() for node in cluster.nodes.values()] == [None, None], "a node has exited"
+    return "a sync within 35 s", result
+
+
+run_comparison(compute_results)

@@ -1,0 +1,28 @@
+"""A later upload of a redacted secret must not stay in the thread.
+
+A teammate has an unsynced copy during `cdg redact --text --thread-only`. --control omits
+`--thread-only`.
+"""
+
+from support.case import IS_CONTROL, run_comparison, wait_until
+from support.directories import (
+    SECRET,
+    create_shared_checkouts,
+    read_cluster_files,
+    start_cluster,
+    sync_directories,
+)
+
+
+def compute_results():
+    cluster = start_cluster()
+    owner, guest = create_shared_checkouts()
+    owner.write_file("settings.py", f"KEY = '{SECRET}'\n")
+    guest.write_file("notes.txt", f"The key is {SECRET}.\n")
+    owner.run_shell(f"cdg sync; cdg redact --text {SECRET} {'' if IS_CONTROL else '--thread-only'}")
+    sync_directories(owner, guest)
+    is_erased = wait_until(lambda: SECRET not in read_cluster_files(cluster)["notes.txt"], 30, 1)
+    return {"is_erased": True}, {"is_erased": is_erased}
+
+
+run_comparison(compute_results)

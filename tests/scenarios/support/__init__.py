@@ -1,0 +1,1 @@
+"""Drivers for the scenarios, which `scripts/test-scenarios` runs in new namespaces."""

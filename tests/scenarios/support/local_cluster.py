@@ -1,0 +1,179 @@
+"""A cluster on loopback, and a driver for `cdg rpc`."""
+
+import json
+import os
+import random
+import socket
+import subprocess
+from pathlib import Path
+
+from support.case import CDG, ROOT, wait_until
+
+allocated_ports = set()
+
+
+def allocate_address():
+    """Return a loopback address with three consecutive free ports."""
+    for port in random.sample(range(20000, 32000, 3), 200):
+        try:
+            for offset in range(3):
+                with socket.socket() as listener:
+                    listener.bind(("127.0.0.1", port + offset))
+        except OSError:
+            continue
+        if port not in allocated_ports:
+            allocated_ports.add(port)
+            return f"127.0.0.1:{port}"
+    raise RuntimeError("no free port")
+
+
+def start_process(arguments, variables=None, **options):
+    return subprocess.Popen(
+        [CDG, *map(str, arguments)], env=os.environ | (variables or {}), text=True, **options
+    )
+
+
+class Cluster:
+    def __init__(
+        self, name="cluster", node_count=3, shard_count=6, addresses=None, restore_options=None
+    ):
+        self.directory, self.nodes = ROOT / name, {}
+        self.addresses = dict(
+            enumerate(addresses or [allocate_address() for _ in range(node_count)], 1)
+        )
+        self.variables = {"CDG_SERVER": ",".join(self.addresses.values())}
+        command = (
+            ["restore", *restore_options] if restore_options else ["init", "--shards", shard_count]
+        )
+        self.run_command(
+            "cluster",
+            *command,
+            "--output-dir",
+            self.directory,
+            *[f"--node={a}" for a in self.addresses.values()],
+        )
+        self.variables["CDG_TOKEN"] = (self.directory / "admin.token").read_text().strip()
+        self.start_nodes(*self.addresses)
+        self.require_health()
+
+    def start_command(self, *arguments, variables=None, **options):
+        return start_process(
+            arguments,
+            self.variables | (variables or {}),
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            **options,
+        )
+
+    def run_command(self, *arguments, check=True, timeout_s=90, **options):
+        process = self.start_command(*arguments, **options)
+        stdout, stderr = process.communicate(timeout=timeout_s)
+        assert not check or process.returncode == 0, f"cdg {arguments}: {stderr}"
+        return subprocess.CompletedProcess(arguments, process.returncode, stdout, stderr)
+
+    def start_nodes(self, *node_ids):
+        for node_id in node_ids:
+            log = (self.directory / f"{node_id}.log").open("a")
+            self.nodes[node_id] = start_process(
+                ["serve", "--config", self.directory / f"node-{node_id}/cdg.toml"],
+                stdout=log,
+                stderr=log,
+            )
+
+    def kill_nodes(self, *node_ids):
+        for node_id in node_ids or list(self.nodes):
+            self.nodes[node_id].kill()
+            self.nodes.pop(node_id).wait()
+
+    def get_status(self, *options):
+        return json.loads(
+            self.run_command("cluster", "status", "--json", *options, check=False).stdout or "{}"
+        )
+
+    def is_healthy(self):
+        status = self.get_status()
+        return status.get("healthy") is True or "healthy" in status.values()
+
+    def require_health(self):
+        assert wait_until(self.is_healthy, 60), "the cluster is not healthy after 60 s"
+
+    def create_token(self, user, role):
+        return {
+            "CDG_TOKEN": self.run_command(
+                "token", "create", "--user", user, "--role", role
+            ).stdout.strip()
+        }
+
+    def restore_backup(self, name, backup_directory, *options):
+        self.kill_nodes()
+        return Cluster(
+            name,
+            addresses=list(self.addresses.values()),
+            restore_options=[
+                "--backup",
+                backup_directory,
+                "--previous-dir",
+                self.directory,
+                *options,
+            ],
+        )
+
+    def open_replica(self, thread, store=None, variables=None):
+        return Replica(
+            ROOT / (store or f"store-{random.getrandbits(48):x}"),
+            thread,
+            self.variables | (variables or {}),
+        )
+
+    def write_messages(self, thread, texts, store=None):
+        """Save and sync each text, then end the client process."""
+        with self.open_replica(thread, store) as replica:
+            for text in texts:
+                replica.call_method("append_message", role="user", text=text)
+                replica.call_method("sync")
+
+    def read_messages(self, thread, store=None, variables=None):
+        """Return the message texts after one sync, of a new store by default, or the RpcError."""
+        with self.open_replica(thread, store, variables) as replica:
+            try:
+                replica.call_method("sync", timeout_ms=8000)
+                return replica.list_texts()
+            except RpcError as error:
+                return error
+
+
+class RpcError(Exception):
+    pass
+
+
+class Replica:
+    def __init__(self, store, thread, variables):
+        log_path = Path(f"{store}.log")
+        self.process = start_process(
+            ["rpc", "--store", store, "--thread", thread],
+            variables,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=log_path.open("a"),
+        )
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.stdin.close()
+        self.process.wait(40)
+
+    def call_method(self, method, **parameters):
+        print(
+            json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}),
+            file=self.process.stdin,
+            flush=True,
+        )
+        response = json.loads(self.process.stdout.readline())
+        if "error" in response:
+            raise RpcError(f"{response['error']['data']['kind']}: {response['error']['message']}")
+        return response["result"]
+
+    def list_texts(self):
+        return [message["text"] for message in self.call_method("list_messages")["messages"]]

@@ -1,0 +1,258 @@
+"""A cluster, replicas and checkouts on hosts that each have a network namespace."""
+
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+from support.case import CDG, run_checked, wait_until
+
+GIT = ["git", "-c", "user.name=test", "-c", "user.email=test@example.invalid"]
+
+
+def mount_tmpfs(directory, size_mib):
+    directory.mkdir(parents=True, exist_ok=True)
+    run_checked("mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs", directory)
+
+
+class Host:
+    """A network namespace, joined by veth to the routing namespace of this process."""
+
+    def __init__(self, index):
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        self.ip = f"10.9.{index}.2"
+        self.holder = subprocess.Popen(["unshare", "--net", "sleep", "100000"])
+        wait_until(
+            lambda: (
+                os.readlink(f"/proc/{self.holder.pid}/ns/net") != os.readlink("/proc/self/ns/net")
+            ),
+            10,
+            0.005,
+        )
+        self.prefix = ["nsenter", "-t", str(self.holder.pid), "-n"]
+        self.interface = f"veth{index}"
+        run_checked(
+            "ip",
+            "link",
+            "add",
+            "name",
+            self.interface,
+            "type",
+            "veth",
+            "peer",
+            "name",
+            "eth0",
+            "netns",
+            self.holder.pid,
+        )
+        run_checked("ip", "addr", "add", f"10.9.{index}.1/24", "dev", self.interface)
+        run_checked("ip", "link", "set", self.interface, "up")
+        run_checked(
+            *self.prefix,
+            "sh",
+            "-c",
+            f"ip link set lo up; ip addr add {self.ip}/24 dev eth0; ip link set eth0 up; ip "
+            f"route add default via 10.9.{index}.1",
+        )
+
+
+def block_packets(source, destination, action="add"):
+    run_checked(
+        "ip", "rule", action, "from", source.ip, "to", destination.ip, "blackhole", "priority", 100
+    )
+
+
+def cut_links(pairs):
+    """Drop packets for each (source, destination) pair. Return a function that restores them."""
+    for pair in pairs:
+        block_packets(*pair)
+    return lambda: [block_packets(*pair, "del") for pair in pairs]
+
+
+def list_pairs(host, others, direction="both"):
+    others = [other for other in others if other is not host]
+    return [(host, o) for o in others if direction != "in"] + [
+        (o, host) for o in others if direction != "out"
+    ]
+
+
+class Node(Host):
+    def __init__(self, index, directory):
+        super().__init__(index)
+        self.node_id, self.address, self.directory = index, f"{self.ip}:7400", directory
+        self.log_path, self.process, self.variables = (
+            directory.parent.parent / f"node-{index}.log",
+            None,
+            {},
+        )
+
+    def start_process(self):
+        self.process = subprocess.Popen(
+            [*self.prefix, CDG, "serve", "--config", str(self.directory / "cdg.toml")],
+            stdout=subprocess.DEVNULL,
+            stderr=self.log_path.open("ab"),
+            env=os.environ | self.variables,
+        )
+
+    def kill_process(self, signal_number=signal.SIGKILL):
+        self.process.send_signal(signal_number)
+        self.process.wait()
+
+
+class Cluster:
+    def __init__(self, directory, shard_count=16, node_count=3, should_start=True):
+        self.directory = directory / "cluster"
+        self.nodes = [Node(i, self.directory / f"node-{i}") for i in range(1, node_count + 1)]
+        run_checked(
+            CDG,
+            "cluster",
+            "init",
+            "--output-dir",
+            self.directory,
+            "--shards",
+            shard_count,
+            *[a for n in self.nodes for a in ("--node", n.address)],
+        )
+        self.variables = {
+            "CDG_SERVER": ",".join(n.address for n in self.nodes),
+            "CDG_TOKEN": (self.directory / "admin.token").read_text().strip(),
+        }
+        if should_start:
+            self.start_nodes()
+
+    def start_nodes(self):
+        for node in self.nodes:
+            node.start_process()
+        assert self.wait_until_healthy(), "cluster is not healthy after start"
+
+    def run_command(self, *arguments, variables=None, timeout_s=120, **options):
+        return subprocess.run(
+            [CDG, *map(str, arguments)],
+            capture_output=True,
+            text=True,
+            env=os.environ | self.variables | (variables or {}),
+            timeout=timeout_s,
+            **options,
+        )
+
+    def get_status(self, *arguments):
+        return json.loads(
+            self.run_command("cluster", "status", "--json", *arguments).stdout or "{}"
+        )
+
+    def wait_until_healthy(self, timeout_s=60):
+        def check_health():
+            status = self.get_status()
+            return status.get("healthy") is True or "healthy" in status.values()
+
+        return wait_until(check_health, timeout_s, 0.2)
+
+    def find_host(self, thread):
+        def query_host():
+            address = self.get_status("--thread", thread).get("host")
+            return next((n for n in self.nodes if n.address == address), None)
+
+        return wait_until(query_host)
+
+    def create_token(self, user, *roles, options=()):
+        result = self.run_command(
+            "token",
+            "create",
+            "--json",
+            "--user",
+            user,
+            *[a for r in roles for a in ("--role", r)],
+            *options,
+        )
+        return json.loads(result.stdout)["token"]
+
+
+class RpcError(Exception):
+    def __init__(self, kind, message):
+        super().__init__(f"{kind}: {message}")
+        self.kind = kind
+
+
+class Replica:
+    def __init__(self, store, thread, variables, host=None):
+        log_path = Path(f"{store}.log")
+        self.store = Path(store)
+        self.process = subprocess.Popen(
+            [*(host.prefix if host else []), CDG, "rpc", "--store", str(store), "--thread", thread],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=log_path.open("ab"),
+            env=os.environ | variables,
+        )
+
+    def call_method(self, method, **parameters):
+        try:
+            self.process.stdin.write(
+                json.dumps(
+                    {"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}
+                ).encode()
+                + b"\n"
+            )
+            self.process.stdin.flush()
+            line = self.process.stdout.readline()
+        except OSError:
+            line = b""
+        if not line.endswith(b"\n"):
+            raise RpcError("exited", self.process.wait())
+        response = json.loads(line)
+        if "error" in response:
+            raise RpcError(
+                response["error"].get("data", {}).get("kind"), response["error"]["message"]
+            )
+        return response["result"]
+
+    def try_method(self, method, **parameters):
+        """Return the result, or the RpcError."""
+        try:
+            return self.call_method(method, **parameters)
+        except RpcError as error:
+            return error
+
+    def kill_process(self):
+        self.process.kill()
+        self.process.wait()
+
+
+def create_repository(directory, files):
+    directory.mkdir(parents=True)
+    for path, text in files.items():
+        (directory / path).parent.mkdir(parents=True, exist_ok=True)
+        (directory / path).write_text(text)
+    for arguments in (["init", "-q"], ["add", "."], ["commit", "-qm", "base"]):
+        run_checked(*GIT, *arguments, cwd=directory)
+    return directory
+
+
+class Checkout:
+    def __init__(self, directory, variables, host=None):
+        self.directory, self.host = directory, host
+        self.environment = os.environ | variables | {"CDG_AUTHOR": directory.name}
+        self.prefix = [*(host.prefix if host else []), CDG]
+
+    def run_command(self, *arguments, check=True, **options):
+        result = subprocess.run(
+            [*self.prefix, *map(str, arguments)],
+            cwd=self.directory,
+            env=self.environment,
+            capture_output=True,
+            text=True,
+            **options,
+        )
+        has_conflict = (
+            arguments[0] in ("sync", "merge")
+            and result.returncode == 1
+            and "conflict" in (result.stdout + result.stderr).lower()
+        )
+        assert not check or result.returncode == 0 or has_conflict, (
+            f"cdg {arguments} in {self.directory}: {result.stderr}"
+        )
+        return result
+
+    def get_status(self):
+        return json.loads(self.run_command("status", "--json").stdout)
