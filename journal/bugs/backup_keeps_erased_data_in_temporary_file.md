@@ -1,8 +1,8 @@
-# An interrupted backup leaves a page file that no pruning ever deletes, so erased text stays
-- Status: open
+# An interrupted backup left erased text in a temporary file
+- Status: fixed
 - Scripts: `backup_keeps_erased_data_in_temporary_file`
-- Finder: a model that tested the operator's tools
-- Symptom: An interrupted backup leaves a page file that no pruning ever deletes, so erased text stays.
-- Cause: Pages are written through temporary files, and pruning deletes only names that parse as a digest. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/operations/backup_keeps_erased_data_in_temporary_file.py`, an expected failure
+- Finder: a model that tested operations
+- Symptom: `pages/XX/.tmpXXXXXX` held deleted text after every later run.
+- Cause: Pruning deleted only files that are named by a digest.
+- Fix: Pruning also deletes the temporary files of pages and manifests, under the directory lock.
+- Test: `crates/cdg/tests/cluster/backup_faults.rs::files_of_interrupted_writes_are_deleted`

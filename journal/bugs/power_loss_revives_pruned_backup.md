@@ -1,8 +1,9 @@
-# A power loss after `cdg backup` brings back the pruned generation, with its erased data
-- Status: open
+# A power loss brought back a pruned generation
+- Status: fixed
 - Scripts: `power_loss_revives_pruned_backup`
 - Finder: a model that tested disk faults
-- Symptom: A power loss after `cdg backup` brings back the pruned generation, with its erased data.
-- Cause: `prune_generations` syncs no directory after its unlinks. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/disks/power_loss_revives_pruned_backup.py`, an expected failure
+- Symptom: A generation with a deleted thread could be restored after `cdg backup` had pruned it.
+- Cause: No directory was synced after the deletions.
+- Fix: Each directory is synced after its deletions, that of the manifests first.
+- Test: the scenario, because the Rust suite cannot inject a power loss here
+- Scenario: keep

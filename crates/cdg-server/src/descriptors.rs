@@ -15,9 +15,14 @@ const RESERVED_DESCRIPTOR_COUNT: u64 = 1024;
 const RESERVED_SEGMENT_COUNT: u64 = 256;
 const SEGMENT_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Raises the descriptor limit as far as permitted, and lowers the connection limits to fit in it.
+/// Raises the descriptor limit as far as permitted, and returns it unless that fails.
+pub(crate) fn raise_descriptor_limit() -> Option<u64> {
+    rlimit::increase_nofile_limit(u64::MAX).ok()
+}
+
+/// Raises the descriptor limit, and lowers the connection limits to fit in it.
 pub(crate) fn fit_descriptor_limit(limits: Limits) -> Limits {
-    let Ok(descriptor_count) = rlimit::increase_nofile_limit(u64::MAX) else {
+    let Some(descriptor_count) = raise_descriptor_limit() else {
         return limits;
     };
     let fitted = reduce_limits(limits, descriptor_count);

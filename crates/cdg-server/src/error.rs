@@ -19,6 +19,12 @@ pub enum ServerError {
         path: PathBuf,
         source: Box<dyn std::error::Error + Send + Sync>,
     },
+    #[error(
+        "the new generation is complete, but none was pruned, because a page of generation \
+         {generation} cannot be read or rewritten; repeat the backup, and if that page is damaged, \
+         delete generations/{generation}.json first"
+    )]
+    Pruning { generation: u64, source: Box<Self> },
     #[error("invalid configuration: {0}")]
     InvalidConfig(String),
     #[error("failed to listen on {address}")]

@@ -9,20 +9,28 @@ use tempfile::NamedTempFile;
 
 use crate::ServerError;
 
-/// Creates `path` and its parents with mode 0700.
+/// Starts the name of a file that [`write_private_file`] has not finished.
+pub(crate) const TEMPORARY_FILE_PREFIX: &str = ".tmp";
+
+/// Durably creates `path` and its parents with mode 0700.
 pub(crate) fn create_private_directory(path: &Path) -> Result<(), ServerError> {
+    let is_new = |path: &&Path| path.file_name().is_some() && !path.is_dir();
+    let new_directories = Vec::from_iter(path.ancestors().take_while(is_new));
     DirBuilder::new()
         .recursive(true)
         .mode(0o700)
         .create(path)
-        .map_err(ServerError::wrap_file("create", path))
+        .map_err(ServerError::wrap_file("create", path))?;
+    new_directories
+        .iter()
+        .try_for_each(|directory| sync_directory(&directory.with_file_name(".")))
 }
 
 /// Replaces `path` atomically and durably, with mode 0600.
 pub fn write_private_file(path: &Path, content: impl AsRef<[u8]>) -> Result<(), ServerError> {
     let directory = path.with_file_name(".");
     let write_file = || -> io::Result<()> {
-        let mut file = NamedTempFile::new_in(&directory)?;
+        let mut file = NamedTempFile::with_prefix_in(TEMPORARY_FILE_PREFIX, &directory)?;
         file.write_all(content.as_ref())?;
         file.as_file().sync_all()?;
         Ok(file.persist(path).map(drop)?)

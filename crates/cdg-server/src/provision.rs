@@ -12,6 +12,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::{fs, io};
 
 use cdg_node::{ClusterStatus, NodeBuilder, NodeId};
 use cdg_replication::{MemberState, is_valid_zone};
@@ -24,6 +25,7 @@ use crate::certificates::{
 use crate::config::{
     Config, Member, SECRET_FILE, TlsConfig, read_rotated_secrets, read_toml_file, write_toml_file,
 };
+use crate::descriptors::raise_descriptor_limit;
 use crate::files::{create_private_directory, read_text_file, write_private_file};
 use crate::secret::{MemberSecrets, append_certificate_pin, generate_token_secret};
 use crate::server::open_disk;
@@ -147,6 +149,14 @@ impl ClusterDirectory {
                 "the backup is of cluster {backup_id}, but the previous directory belongs to cluster {previous_id}"
             )));
         }
+        if let Some(previous) = &previous_directory
+            && previous.record.shard_count != shard_count
+        {
+            return Err(ServerError::InvalidConfig(format!(
+                "the backup has {shard_count} shards, but the previous directory has {}",
+                previous.record.shard_count
+            )));
+        }
         let record = ClusterRecord {
             cluster_id: Some(
                 backup_id
@@ -169,23 +179,44 @@ impl ClusterDirectory {
         cluster.check_unused()?;
 
         create_private_directory(path)?;
-        cluster.create_credentials(previous_directory.as_ref())?;
-        for member in cluster.list_members() {
-            cluster.write_node_files(member)?;
-            let config = Config::load(&cluster.get_config_path(member.id))?;
+        // Of two concurrent commands only one passes this, so neither deletes the other's files.
+        let token_path = cluster.get_admin_token_path();
+        fs::File::create_new(&token_path).map_err(ServerError::wrap_file("create", &token_path))?;
+        if let Err(error) = cluster.write_files(backup.as_ref(), previous_directory.as_ref()) {
+            // The repeated command reports any path that remains.
+            for path in cluster.list_created_paths() {
+                fs::remove_file(&path)
+                    .or_else(|_| fs::remove_dir_all(&path))
+                    .ok();
+            }
+            return Err(error);
+        }
+        Ok(cluster)
+    }
+
+    fn write_files(
+        &self,
+        backup: Option<&Backup>,
+        previous: Option<&Self>,
+    ) -> Result<(), ServerError> {
+        // Like a node, the builder keeps every segment open.
+        raise_descriptor_limit();
+        self.create_credentials(previous)?;
+        for member in self.list_members() {
+            self.write_node_files(member)?;
+            let config = Config::load(&self.get_config_path(member.id))?;
             let mut builder = NodeBuilder::new(
                 &config.create_node_config(),
                 open_disk(&config)?,
                 rand::random(),
             )?;
-            for page in backup.iter().flat_map(Backup::read_pages) {
+            for page in backup.into_iter().flat_map(Backup::read_pages) {
                 let (shard, batch) = page?;
                 builder.write_batch(shard, &batch)?;
             }
             builder.finish()?;
         }
-        cluster.save_record()?;
-        Ok(cluster)
+        self.save_record()
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {
@@ -377,7 +408,7 @@ impl ClusterDirectory {
         self.save_record()
     }
 
-    fn check_unused(&self) -> Result<(), ServerError> {
+    fn list_created_paths(&self) -> impl Iterator<Item = PathBuf> {
         let node_directories = self
             .record
             .nodes
@@ -390,16 +421,19 @@ impl ClusterDirectory {
             CA_KEY_FILE,
         ]
         .map(|name| self.path.join(name));
-        match files
-            .into_iter()
-            .chain(node_directories)
-            .find(|path| path.exists())
-        {
-            Some(path) => Err(ServerError::wrap_file("create", &path)(
-                std::io::ErrorKind::AlreadyExists.into(),
-            )),
-            None => Ok(()),
+        files.into_iter().chain(node_directories)
+    }
+
+    fn check_unused(&self) -> Result<(), ServerError> {
+        for path in self.list_created_paths() {
+            let error = match path.symlink_metadata() {
+                Ok(_) => io::ErrorKind::AlreadyExists.into(),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                Err(error) => error,
+            };
+            return Err(ServerError::wrap_file("create", &path)(error));
         }
+        Ok(())
     }
 
     fn create_credentials(&self, previous: Option<&Self>) -> Result<(), ServerError> {

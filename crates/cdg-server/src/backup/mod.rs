@@ -45,9 +45,10 @@ impl Backup {
             ServerError::wrap_content(directory)("the directory has no complete backup")
         })?;
         let manifest = repository.read_manifest(generation.unwrap_or(last))?;
-        let source = manifest
-            .source
-            .or_else(|| repository.read_manifest(last).ok()?.source);
+        let source = match manifest.source {
+            Some(source) => Some(source),
+            None => repository.read_manifest(last)?.source,
+        };
         Ok(Self {
             cluster_id: source.map(|source| source.cluster_id),
             manifest,

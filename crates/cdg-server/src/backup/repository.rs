@@ -1,6 +1,6 @@
 //! The files of a backup directory.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -12,7 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use super::page::{HEADER_BYTES, apply_changes, decode_base, decode_batch, encode_changes};
 use crate::admin::PageDigest;
-use crate::files::{create_private_directory, read_text_file, sync_directory, write_private_file};
+use crate::files::{
+    TEMPORARY_FILE_PREFIX, create_private_directory, read_text_file, sync_directory,
+    write_private_file,
+};
 use crate::{ClusterId, ServerError};
 
 const FORMAT_VERSION: u32 = 3;
@@ -26,6 +29,22 @@ pub(super) struct Manifest {
     pub source: Option<BackupSource>,
     /// The pages of each shard in key order. They cover the whole key space.
     pub shards: Vec<Vec<PageReference>>,
+    /// Covers `source` and `shards`. Releases up to 0.3 neither write nor read it.
+    checksum: Option<PageDigest>,
+}
+
+impl Manifest {
+    fn compute_checksum(&self) -> PageDigest {
+        let content = serde_json::to_vec(&(self.source, &self.shards));
+        PageDigest::compute(&content.expect("manifests are serializable"))
+    }
+
+    fn is_intact(&self) -> bool {
+        match self.checksum {
+            Some(checksum) => checksum == self.compute_checksum(),
+            None => !self.shards.is_empty() && !self.shards.iter().any(Vec::is_empty),
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -75,7 +94,7 @@ impl Repository {
         let names = list_file_names(&self.generation_directory)?;
         let mut generations: Vec<_> = names
             .iter()
-            .filter_map(|name| name.strip_suffix(".json")?.parse().ok())
+            .filter_map(|name| parse_generation(name))
             .collect();
         generations.sort_unstable();
         Ok(generations)
@@ -93,7 +112,8 @@ impl Repository {
         let manifest: Manifest = serde_json::from_str(&read_text_file(&path)?)
             .map_err(ServerError::wrap_content(&path))?;
         match manifest.format_version {
-            1..=FORMAT_VERSION => Ok(manifest),
+            1..=FORMAT_VERSION if manifest.is_intact() => Ok(manifest),
+            1..=FORMAT_VERSION => Err(ServerError::wrap_content(&path)("the manifest is damaged")),
             version => Err(ServerError::wrap_content(&path)(format!(
                 "format_version is {version}, expected at most {FORMAT_VERSION}"
             ))),
@@ -106,11 +126,17 @@ impl Repository {
         source: BackupSource,
         shards: Vec<Vec<PageReference>>,
     ) -> Result<(), ServerError> {
-        let manifest = Manifest {
+        // An interrupted run may have left pages whose directory entries are not durable.
+        for prefix in 0..=u8::MAX {
+            sync_directory(&self.get_prefix_directory(prefix))?;
+        }
+        let mut manifest = Manifest {
             format_version: FORMAT_VERSION,
             source: Some(source),
             shards,
+            checksum: None,
         };
+        manifest.checksum = Some(manifest.compute_checksum());
         let content = serde_json::to_vec(&manifest).expect("manifests are serializable");
         write_private_file(&self.get_manifest_path(generation), content)?;
         let path = &self.unfinished_path;
@@ -187,12 +213,13 @@ impl Repository {
         if self.read_page(digest).is_err() {
             let path = self.get_page_path(digest);
             // A damaged file may be the base of others, whose chains must not grow.
-            let changes = base_digest
-                .filter(|_| !path.exists())
-                .and_then(|base_digest| {
-                    let (base, length) = self.read_chain(base_digest).ok()?;
-                    (length < MAX_CHAIN_LENGTH).then(|| encode_changes(page, &base, base_digest))
-                });
+            let has_file = path
+                .try_exists()
+                .map_err(ServerError::wrap_file("read", &path))?;
+            let changes = base_digest.filter(|_| !has_file).and_then(|base_digest| {
+                let (base, length) = self.read_chain(base_digest).ok()?;
+                (length < MAX_CHAIN_LENGTH).then(|| encode_changes(page, &base, base_digest))
+            });
             let changes = changes.filter(|changes| changes.len() < content.len());
             write_private_file(&path, changes.map_or(content, Into::into))?;
         }
@@ -200,60 +227,61 @@ impl Repository {
     }
 
     /// Deletes all but the last `keep_count` generations, then every page that no generation uses.
+    /// Nothing is deleted until every kept page is durable without the deleted ones.
     pub fn prune_generations(&self, keep_count: usize) -> Result<(), ServerError> {
-        let delete_file =
-            |path: PathBuf| fs::remove_file(&path).map_err(ServerError::wrap_file("delete", &path));
         let mut expired = self.list_generations()?;
-        let mut used_digests = HashSet::new();
+        // The last generation that uses each page.
+        let mut used_pages = HashMap::new();
         for generation in expired.split_off(expired.len().saturating_sub(keep_count)) {
-            used_digests.extend(
-                self.read_manifest(generation)?
-                    .shards
-                    .iter()
-                    .flatten()
-                    .map(|page| page.digest.0),
-            );
+            let pages = self.read_manifest(generation)?.shards.into_iter().flatten();
+            used_pages.extend(pages.map(|page| (page.digest.0, generation)));
         }
-        expired
+        let (kept_digests, unused_digests): (HashSet<_>, HashSet<_>) = self
+            .list_page_digests()?
             .into_iter()
-            .try_for_each(|generation| delete_file(self.get_manifest_path(generation)))?;
+            .partition(|digest| used_pages.contains_key(digest));
         // Erased data must leave with the last generation that held it, so no unused page stays as a base.
-        for digest in used_digests.iter().copied().map(PageDigest) {
-            if self
-                .read_base(digest)?
-                .is_some_and(|base| !used_digests.contains(&base.0))
-            {
-                self.detach_page(digest)?;
-            }
+        for digest in kept_digests {
+            self.detach_page(PageDigest(digest), &unused_digests)
+                .map_err(|source| ServerError::Pruning {
+                    generation: used_pages[&digest],
+                    source: source.into(),
+                })?;
         }
-        for directory in (0..=u8::MAX).map(|prefix| self.get_prefix_directory(prefix)) {
-            for name in list_file_names(&directory)? {
-                if hex::FromHex::from_hex(&name)
-                    .is_ok_and(|digest: [u8; 32]| !used_digests.contains(&digest))
-                {
-                    delete_file(directory.join(name))?;
-                }
-            }
+        delete_files(&self.generation_directory, |name| {
+            parse_generation(name).is_some_and(|generation| expired.contains(&generation))
+        })?;
+        for prefix in 0..=u8::MAX {
+            delete_files(&self.get_prefix_directory(prefix), |name| {
+                parse_digest(name).is_some_and(|digest| unused_digests.contains(&digest))
+            })?;
         }
         Ok(())
     }
 
-    fn read_base(&self, digest: PageDigest) -> Result<Option<PageDigest>, ServerError> {
-        let (path, mut header) = (self.get_page_path(digest), Vec::new());
-        if path.exists() {
-            File::open(&path)
-                .and_then(|file| file.take(HEADER_BYTES as u64).read_to_end(&mut header))
-                .map_err(ServerError::wrap_file("read", &path))?;
+    fn list_page_digests(&self) -> Result<Vec<[u8; 32]>, ServerError> {
+        let mut digests = Vec::new();
+        for prefix in 0..=u8::MAX {
+            let names = list_file_names(&self.get_prefix_directory(prefix))?;
+            digests.extend(names.iter().filter_map(|name| parse_digest(name)));
         }
-        Ok(decode_base(&header))
+        Ok(digests)
     }
 
-    /// Stores a page without its base. A page of an old generation that is damaged stays so.
-    fn detach_page(&self, digest: PageDigest) -> Result<(), ServerError> {
-        let page = self.read_page(digest);
-        page.map_or(Ok(()), |page| {
-            write_private_file(&self.get_page_path(digest), page.encode())
-        })
+    /// Stores a page without its base, if that is one of `unused_digests`.
+    fn detach_page(
+        &self,
+        digest: PageDigest,
+        unused_digests: &HashSet<[u8; 32]>,
+    ) -> Result<(), ServerError> {
+        let (path, mut header) = (self.get_page_path(digest), Vec::new());
+        File::open(&path)
+            .and_then(|file| file.take(HEADER_BYTES as u64).read_to_end(&mut header))
+            .map_err(ServerError::wrap_file("read", &path))?;
+        if decode_base(&header).is_some_and(|base| unused_digests.contains(&base.0)) {
+            write_private_file(&path, self.read_page(digest)?.encode())?;
+        }
+        Ok(())
     }
 
     pub fn get_page_directory(&self) -> &Path {
@@ -272,6 +300,27 @@ impl Repository {
         self.get_prefix_directory(digest.0[0])
             .join(hex::encode(digest.0))
     }
+}
+
+fn parse_generation(file_name: &str) -> Option<u64> {
+    file_name.strip_suffix(".json")?.parse().ok()
+}
+
+fn parse_digest(file_name: &str) -> Option<[u8; 32]> {
+    hex::FromHex::from_hex(file_name).ok()
+}
+
+/// Durably deletes the files that `is_unused` selects by name, and those of interrupted writes.
+fn delete_files(directory: &Path, is_unused: impl Fn(&str) -> bool) -> Result<(), ServerError> {
+    let mut names = list_file_names(directory)?;
+    names.retain(|name| name.starts_with(TEMPORARY_FILE_PREFIX) || is_unused(name));
+    for path in names.iter().map(|name| directory.join(name)) {
+        fs::remove_file(&path).map_err(ServerError::wrap_file("delete", &path))?;
+    }
+    if !names.is_empty() {
+        sync_directory(directory)?;
+    }
+    Ok(())
 }
 
 fn list_file_names(directory: &Path) -> Result<Vec<String>, ServerError> {

@@ -1,6 +1,7 @@
 //! Process tests of running and operating a cluster.
 
 mod backup;
+mod backup_faults;
 mod credentials;
 mod disaster;
 mod failover;
