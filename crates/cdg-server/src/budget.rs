@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Grants reservations in arrival order. An item larger than the budget reserves all of it.
+#[derive(Clone)]
 pub(crate) struct ByteBudget {
     semaphore: Arc<Semaphore>,
     capacity_bytes: u32,

@@ -13,14 +13,14 @@ use cdg_protocol::wire::negotiation::{
 };
 use cdg_protocol::wire::{BlobResult, Response, ServerEncoder, ServerFrame};
 use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
-use parking_lot::Mutex;
 use rustls::server::Acceptor;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest, WriteHalf};
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 
+use super::link_admission::LinkAdmission;
 use super::outbox::Outgoing;
 use super::reader::{FrameReader, ReadError};
 use super::session::Client;
@@ -39,7 +39,6 @@ const HTTP2_PREFACE_START: u8 = b'P';
 /// Lets one turn of a download leave in one system call. The buffer holds only unsent records.
 const MAX_TLS_BUFFER_BYTES: usize = 320 << 10;
 const MAX_INLINE_BYTES_PER_WRITE: usize = 256 * 1024;
-const MAX_UNVERIFIED_STREAM_COUNT: usize = 8;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Connection {
@@ -52,14 +51,6 @@ pub(crate) struct Connection {
     pub(super) slot: Option<OwnedSemaphorePermit>,
     /// The link of which this connection is a stream.
     pub(super) link: Option<Arc<LinkAdmission>>,
-}
-
-/// Anyone can open a link. Until one of its streams has a valid token, it counts as a client, runs few
-/// streams at once, and is closed after the handshake timeout.
-pub(super) struct LinkAdmission {
-    slot: Mutex<Option<OwnedSemaphorePermit>>,
-    /// Closed by the first valid token.
-    unverified_streams: Semaphore,
 }
 
 struct Negotiated {
@@ -169,25 +160,23 @@ impl Connection {
     }
 
     async fn serve_link(&mut self, link: Stream, is_encrypted: bool) -> io::Result<()> {
-        let admission = Arc::new(LinkAdmission {
-            slot: self.slot.take().into(),
-            unverified_streams: Semaphore::new(MAX_UNVERIFIED_STREAM_COUNT),
-        });
+        let admission = LinkAdmission::new(self.slot.take());
+        let link = admission.limit_input(link, self.context.slots.link_extensions.clone());
         let start_connection = |stream, payloads| {
             let (context, address, admission) =
                 (self.context.clone(), self.remote_address, admission.clone());
             tokio::spawn(async move {
-                let _permit = admission.unverified_streams.acquire().await;
+                let _permit = admission.admit_stream().await;
                 let mut connection = context.admit_connection(address, Some(admission.clone()))?;
-                connection
-                    .serve_stream(stream, is_encrypted, Some(payloads))
+                // Boxed so that a waiting stream holds little memory.
+                Box::pin(connection.serve_stream(stream, is_encrypted, Some(payloads)))
                     .await
                     .ok()
             });
         };
         let mut streams = std::pin::pin!(accept_streams(link, start_connection));
         let result = match timeout(HANDSHAKE_TIMEOUT, &mut streams).await {
-            Err(_) if admission.unverified_streams.is_closed() => streams.await,
+            Err(_) if admission.is_verified() => streams.await,
             result => result?,
         };
         result.map_err(io::Error::other)
@@ -254,15 +243,8 @@ impl Connection {
                 }))
             }
         };
-        if let Some(link) = self
-            .link
-            .as_ref()
-            .filter(|link| !link.unverified_streams.is_closed())
-        {
-            link.unverified_streams.close();
-            if let Ok(slot) = context.slots.links.clone().try_acquire_owned() {
-                *link.slot.lock() = Some(slot);
-            }
+        if let Some(link) = &self.link {
+            link.mark_verified(&context.slots.links);
         }
         // Nodes have this role too, so a full node does not stop the others from verifying tokens.
         if !self.is_admitted && !grant.identity.has_role(ALL_PROJECTS, AccessRole::Admin) {
@@ -309,7 +291,7 @@ impl Connection {
         let mut encoder = ServerEncoder::default();
         let mut buffer = WriteBuffer::default();
         while let Some(frames) = self.outbox.take_frames().await {
-            let mut notifications = Vec::new();
+            let (mut notifications, mut reservations) = (Vec::new(), Vec::new());
             for frame in frames {
                 match frame {
                     Outgoing::Frame(frame) => {
@@ -330,6 +312,7 @@ impl Connection {
                     }
                     Outgoing::Encoded(bytes) => buffer.shared.push((buffer.inline.len(), bytes)),
                     Outgoing::WriteNotification(notification) => notifications.push(notification),
+                    Outgoing::Reservation(permit) => reservations.push(permit),
                 }
                 if buffer.inline.len() >= MAX_INLINE_BYTES_PER_WRITE {
                     write_buffer(&mut buffer, stream, payloads).await?;

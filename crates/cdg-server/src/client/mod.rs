@@ -3,6 +3,7 @@
 
 mod admission;
 mod connection;
+mod link_admission;
 mod outbox;
 mod rate_limiter;
 mod reader;
@@ -24,7 +25,8 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 pub(crate) use websocket::upgrade_connection;
 
-use self::connection::{Connection, LinkAdmission};
+use self::connection::Connection;
+use self::link_admission::{LinkAdmission, MAX_EXTENSION_COUNT};
 use self::reader::ReceiveBudgets;
 use crate::admin::AdminService;
 use crate::authenticator::Authenticator;
@@ -77,6 +79,7 @@ struct ConnectionSlots {
     excess: Arc<Semaphore>,
     excess_sessions: Semaphore,
     links: Arc<Semaphore>,
+    link_extensions: Arc<Semaphore>,
     streams: Arc<Semaphore>,
     next_id: AtomicU64,
     next_warning_time: Mutex<Instant>,
@@ -93,6 +96,7 @@ impl ConnectionSlots {
             excess: Semaphore::new(MAX_EXCESS_CONNECTIONS).into(),
             excess_sessions: Semaphore::new(MAX_EXCESS_SESSION_COUNT),
             links: Semaphore::new(MAX_LINK_COUNT).into(),
+            link_extensions: Semaphore::new(MAX_EXTENSION_COUNT).into(),
             streams: Semaphore::new(limits.max_connections.get() as usize + EXTRA_STREAM_COUNT)
                 .into(),
             next_id: 1.into(),

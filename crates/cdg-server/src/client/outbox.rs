@@ -7,7 +7,9 @@ use cdg_protocol::Refusal;
 use cdg_protocol::wire::{Response, ServerFrame};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
+
+use crate::budget::ByteBudget;
 
 /// A connection that falls this far behind is closed. The host bounds payload bytes by credit.
 const MAX_QUEUED_FRAME_COUNT: usize = 16_384;
@@ -22,12 +24,16 @@ pub(super) enum Outgoing {
     Encoded(Bytes),
     /// The writer drops it once it has written the preceding frames.
     WriteNotification(oneshot::Sender<()>),
+    /// The memory of the preceding frames, which the writer releases in the same way.
+    Reservation(OwnedSemaphorePermit),
 }
 
 #[derive(Default)]
 struct Queue {
     frames: Vec<Outgoing>,
     encoded_bytes: usize,
+    /// Covers at most `encoded_bytes`.
+    reservation: Option<OwnedSemaphorePermit>,
     /// With the approximate size of each.
     responses: VecDeque<(ServerFrame, usize, oneshot::Sender<()>)>,
     is_closed: bool,
@@ -81,6 +87,25 @@ impl Outbox {
         }
         self.wake_writer();
         queue.encoded_bytes
+    }
+
+    /// Counts the queued encoded frames in `budget` until they are written. Returns whether they fit.
+    pub(super) fn reserve_encoded_bytes(&self, budget: &ByteBudget) -> bool {
+        let mut queue = self.queue.lock();
+        let reserved_bytes = queue
+            .reservation
+            .as_ref()
+            .map_or(0, OwnedSemaphorePermit::num_permits);
+        let Some(mut permit) =
+            budget.try_reserve_bytes(queue.encoded_bytes.saturating_sub(reserved_bytes))
+        else {
+            return false;
+        };
+        if let Some(earlier) = queue.reservation.take() {
+            permit.merge(earlier);
+        }
+        queue.reservation = Some(permit);
+        true
     }
 
     /// Queues a response of about `byte_count` bytes behind the session's frames, and waits until
@@ -156,6 +181,7 @@ impl Outbox {
                 }
                 if !frames.is_empty() {
                     queue.encoded_bytes = 0;
+                    frames.extend(queue.reservation.take().map(Outgoing::Reservation));
                     self.emptied.notify_one();
                     return Some(frames);
                 }

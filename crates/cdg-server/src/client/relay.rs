@@ -10,6 +10,7 @@ use tokio::io::{AsyncWriteExt, WriteHalf};
 use tokio::task::JoinHandle;
 
 use super::Outbox;
+use crate::budget::ByteBudget;
 use crate::forwarding::{BlockReader, LinkConnection};
 use crate::transport::Stream;
 
@@ -18,6 +19,8 @@ const MAX_COPIED_FRAME_BYTES: usize = 4096;
 /// Frames are read at once, while their payloads are cached, and the host's credit bounds them. This
 /// limit is for a client that grants credit without reading.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// A session uses the node's budget only beyond this, so that clients that do not read stop no others.
+const EXEMPT_QUEUED_BYTES: usize = 64 << 10;
 
 pub(super) struct Relay {
     upstream: WriteHalf<Stream>,
@@ -35,12 +38,13 @@ impl Relay {
     pub fn start(
         connection: LinkConnection,
         outbox: Arc<Outbox>,
+        budget: ByteBudget,
         host_change: impl Future<Output = Refusal> + Send + 'static,
     ) -> Self {
         let (reader, upstream) = (connection.reader, connection.writer);
         let downstream = tokio::spawn(async move {
             let refusal = tokio::select! {
-                refusal = pass_frames(reader, &outbox) => refusal,
+                refusal = pass_frames(reader, &outbox, &budget) => refusal,
                 refusal = host_change => Some(refusal),
             };
             outbox.close_with_refusal(refusal.unwrap_or_else(|| Refusal::Retry {
@@ -62,7 +66,7 @@ impl Relay {
 
 /// Passes on whole frames, so that this node's responses can lie between them. Returns the host's
 /// refusal, or `None` if the stream ends without one.
-async fn pass_frames(reader: BlockReader, outbox: &Outbox) -> Option<Refusal> {
+async fn pass_frames(reader: BlockReader, outbox: &Outbox, budget: &ByteBudget) -> Option<Refusal> {
     let (mut blocks, input) = reader.into_inner_with_chunk();
     let mut input = input.unwrap_or_default();
     loop {
@@ -96,7 +100,9 @@ async fn pass_frames(reader: BlockReader, outbox: &Outbox) -> Option<Refusal> {
                 continue;
             }
         };
-        if queued_bytes > MAX_QUEUED_BYTES {
+        if queued_bytes > MAX_QUEUED_BYTES
+            || (queued_bytes > EXEMPT_QUEUED_BYTES && !outbox.reserve_encoded_bytes(budget))
+        {
             outbox.wait_until_empty().await;
         }
     }
@@ -122,7 +128,12 @@ mod tests {
             let blocks = input.chunks(block_bytes).map(Bytes::copy_from_slice);
             let blocks = futures_util::stream::iter(Vec::from_iter(blocks.map(Ok)));
             let (outbox, mut actual) = (Outbox::default(), Vec::new());
-            let result = pass_frames(BlockReader::new(blocks.boxed()), &outbox).await;
+            let result = pass_frames(
+                BlockReader::new(blocks.boxed()),
+                &outbox,
+                &ByteBudget::new(MAX_QUEUED_BYTES),
+            )
+            .await;
             assert_eq!(result, Some(refusal.clone()));
             for outgoing in outbox.take_frames().await.unwrap() {
                 if let Outgoing::Encoded(bytes) = outgoing {
@@ -131,5 +142,25 @@ mod tests {
             }
             assert!(actual == expected, "blocks of {block_bytes} bytes");
         }
+    }
+
+    #[test]
+    fn clients_that_do_not_read_share_one_budget() {
+        let (mut frame, lengths) = (Vec::new(), vec![7; 1000]);
+        ServerEncoder::default().encode_frame(&ServerFrame::Inventory { lengths }, &mut frame);
+        let (budget, outboxes) = (
+            ByteBudget::new(2 * MAX_QUEUED_BYTES),
+            [(); 6].map(|()| Outbox::default()),
+        );
+        for outbox in &outboxes {
+            let blocks = futures_util::stream::repeat(Bytes::from(frame.repeat(16))).map(Ok);
+            let relay = pass_frames(BlockReader::new(blocks.boxed()), outbox, &budget);
+            assert!(futures_util::FutureExt::now_or_never(relay).is_none());
+        }
+        let queued_bytes: usize = outboxes.iter().map(|outbox| outbox.push_encoded([])).sum();
+        assert!(
+            queued_bytes < 2 * MAX_QUEUED_BYTES + 12 * EXEMPT_QUEUED_BYTES,
+            "{queued_bytes}"
+        );
     }
 }

@@ -291,7 +291,13 @@ impl Client {
         let (routes, thread) = (context.routes.clone(), thread.clone());
         let host_change = async move { routes.wait_for_new_host(&thread, &address).await };
         Ok(Some(
-            Relay::start(stream, self.outbox.clone(), host_change).into(),
+            Relay::start(
+                stream,
+                self.outbox.clone(),
+                context.budgets.relayed_frames.clone(),
+                host_change,
+            )
+            .into(),
         ))
     }
 }

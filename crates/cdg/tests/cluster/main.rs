@@ -15,5 +15,6 @@ mod support;
 mod threads;
 mod tls;
 mod tokens;
+mod unverified_links;
 mod upgrade;
 mod viewer;
