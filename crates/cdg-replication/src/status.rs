@@ -15,6 +15,8 @@ pub struct ClusterStatus {
     pub restore_id: u64,
     /// See [`crate::Replication::get_timeline`].
     pub timeline: Option<u64>,
+    /// Grows with each change of the membership. Nodes up to release 0.3 do not report it.
+    pub membership_index: Option<u64>,
     /// The highest ID that a member has ever had.
     pub last_node_id: NodeId,
     /// The number of shards with two voters in one zone.
@@ -130,6 +132,7 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
         cluster_id: context.config.cluster_id.to_le_bytes(),
         restore_id: context.config.restore_id,
         timeline: compute_timeline(context, groups),
+        membership_index: Some(context.membership_index),
         last_node_id: context.membership.last_node_id,
         zone_conflict_count: shards.iter().filter(has_zone_conflict).count() as u32,
         is_healthy: nodes.iter().all(is_usable)

@@ -31,6 +31,7 @@ use crate::secret::{MemberSecrets, append_certificate_pin, generate_token_secret
 use crate::server::open_disk;
 use crate::site::SiteConfig;
 use crate::tls::read_certificate_pin;
+use crate::tokens::{TOKEN_SHARD, remove_replaced_admin_tokens};
 use crate::{
     AddressError, ClusterId, ClusterSecret, NodeAddress, RestoreId, ServerError, TokenHash,
 };
@@ -211,7 +212,10 @@ impl ClusterDirectory {
                 rand::random(),
             )?;
             for page in backup.into_iter().flat_map(Backup::read_pages) {
-                let (shard, batch) = page?;
+                let (shard, mut batch) = page?;
+                if shard == TOKEN_SHARD {
+                    remove_replaced_admin_tokens(&mut batch, config.admin_token_hash);
+                }
                 builder.write_batch(shard, &batch)?;
             }
             builder.finish()?;
@@ -304,12 +308,39 @@ impl ClusterDirectory {
         self.save_record()
     }
 
-    /// Writes the directory of the member `id`, unless it exists. Peers fill its data directory.
+    /// Writes the directory of the member `id`, or updates it if it exists. Peers fill its data directory.
     pub fn create_node_directory(&self, id: NodeId) -> Result<(), ServerError> {
+        let path = self.get_config_path(id);
+        let has_config = path
+            .try_exists()
+            .map_err(ServerError::wrap_file("read", &path))?;
         match self.record.nodes.iter().find(|member| member.id == id) {
-            Some(member) if !self.get_config_path(id).exists() => self.write_node_files(member),
-            _ => Ok(()),
+            Some(_) if has_config => self.update_node_config(&path),
+            Some(member) => self.write_node_files(member),
+            None => Ok(()),
         }
+    }
+
+    /// Gives the file at `path` the current administrator token and members, and keeps its other settings.
+    fn update_node_config(&self, path: &Path) -> Result<(), ServerError> {
+        let stored: toml::Table = read_toml_file(path)?;
+        let (mut updated, hash) = (
+            stored.clone(),
+            TokenHash::compute(&self.read_admin_token()?),
+        );
+        for (key, value) in [
+            ("admin_token_hash", toml::Value::try_from(hash)),
+            ("nodes", toml::Value::try_from(&self.record.nodes)),
+        ] {
+            updated.insert(
+                key.to_owned(),
+                value.map_err(ServerError::wrap_content(path))?,
+            );
+        }
+        if updated != stored {
+            write_toml_file(path, &updated)?;
+        }
+        Ok(())
     }
 
     pub fn get_secret_path(&self) -> PathBuf {

@@ -3,6 +3,7 @@
 //! ```text
 //! "ur" + token hash   a TokenRecord as JSON
 //! "uv"                random bytes that change with every write, so that nodes poll only this key
+//! "ux" + token hash   the hash of a revoked token; it overrides a record that a delayed request stores
 //! ```
 //!
 //! These keys sort after all thread data, so a scan of them reads none of it.
@@ -12,7 +13,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use cdg_node::ShardId;
 use cdg_protocol::Identity;
-use cdg_protocol::store::WriteBatch;
+use cdg_protocol::store::{WriteBatch, WriteOperation};
 use serde::{Deserialize, Serialize};
 
 use crate::TokenHash;
@@ -21,6 +22,7 @@ pub(crate) type KeyRange = Range<&'static [u8]>;
 
 pub(crate) const TOKEN_SHARD: ShardId = 0;
 pub(crate) const RECORD_KEYS: KeyRange = b"ur"..b"us";
+pub(crate) const REVOCATION_KEYS: KeyRange = b"ux"..b"uy";
 pub(crate) const VERSION_KEYS: KeyRange = b"uv"..b"uw";
 
 /// A node accepts a new connection only on a copy of the records that is at most this old. It outlasts
@@ -70,7 +72,20 @@ pub(crate) fn create_put_batch(record: &TokenRecord) -> WriteBatch {
 pub(crate) fn create_delete_batch(hash: TokenHash) -> WriteBatch {
     let mut batch = create_version_batch();
     batch.delete(create_record_key(hash));
+    batch.put([REVOCATION_KEYS.start, &hash.0].concat(), hash.0.to_vec());
     batch
+}
+
+/// Removes the records of configured administrator tokens other than `current_hash` from `page`, which
+/// is being restored to the token shard. They never expire, and only their successor revokes them.
+pub(crate) fn remove_replaced_admin_tokens(page: &mut WriteBatch, current_hash: TokenHash) {
+    let is_replaced = |record: TokenRecord| record.is_configured && record.hash != current_hash;
+    page.operations.retain(|operation| match operation {
+        WriteOperation::Put { key, value } if key.starts_with(RECORD_KEYS.start) => {
+            !serde_json::from_slice(value).is_ok_and(is_replaced)
+        }
+        _ => true,
+    });
 }
 
 fn create_version_batch() -> WriteBatch {

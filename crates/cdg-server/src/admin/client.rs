@@ -1,5 +1,6 @@
 //! The blocking client for administrative requests, used by the command line and between nodes.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::time::Duration;
 
@@ -50,7 +51,18 @@ impl AdminClient {
         &mut self,
         change: MembershipChange,
     ) -> Result<ClusterStatus, SyncError> {
-        self.exchange_json(&AdminRequest::ChangeMembership(change))
+        loop {
+            let Some(membership_index) = self.read_membership()?.membership_index else {
+                return self.exchange_json(&AdminRequest::ChangeMembership(change));
+            };
+            let request = AdminRequest::ChangeMembershipAt {
+                change: change.clone(),
+                membership_index,
+            };
+            if let Some(status) = self.exchange_json(&request)? {
+                return Ok(status);
+            }
+        }
     }
 
     /// See [`cdg_replication::Replication::force_recover`].
@@ -114,10 +126,14 @@ impl AdminClient {
 
     pub fn list_tokens(&mut self) -> Result<Vec<TokenRecord>, SyncError> {
         let values = self.read_values(TOKEN_SHARD, tokens::RECORD_KEYS)?;
-        values
+        let revoked_hashes =
+            BTreeSet::from_iter(self.read_values(TOKEN_SHARD, tokens::REVOCATION_KEYS)?);
+        let mut records: Vec<TokenRecord> = values
             .iter()
             .map(|value| serde_json::from_slice(value).map_err(create_decode_error))
-            .collect()
+            .collect::<Result<_, _>>()?;
+        records.retain(|record| !revoked_hashes.contains(&record.hash.0[..]));
+        Ok(records)
     }
 
     pub(crate) fn read_token_version(&mut self) -> Result<Option<Bytes>, SyncError> {

@@ -1,6 +1,7 @@
 //! Reads and changes the membership on its leader. No answer, not even a refusal of an invalid
 //! change, comes from a member list that a quorum has not confirmed.
 
+use std::task::Poll;
 use std::time::Duration;
 
 use cdg_node::{ClusterStatus, MembershipChange, Node};
@@ -14,17 +15,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The client repeats the request afterwards.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Returns `None` if the membership does not have `expected_index`, perhaps because of `change` itself.
 pub(super) async fn execute_membership_request(
     inbox: &Inbox,
     change: Option<MembershipChange>,
-) -> Result<ClusterStatus, Refusal> {
+    expected_index: Option<u64>,
+) -> Result<Option<ClusterStatus>, Refusal> {
     let attempt = async {
         let read_id = inbox.call_node(begin_read).await??;
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             let change = change.clone();
-            if let Some(status) = inbox
-                .call_node(move |node| poll_request(node, read_id, change))
+            if let Poll::Ready(status) = inbox
+                .call_node(move |node| poll_request(node, read_id, change, expected_index))
                 .await??
             {
                 return Ok(status);
@@ -51,13 +54,18 @@ fn poll_request(
     node: &mut Node,
     read_id: u64,
     change: Option<MembershipChange>,
-) -> Result<Option<ClusterStatus>, Refusal> {
+    expected_index: Option<u64>,
+) -> Result<Poll<Option<ClusterStatus>>, Refusal> {
     let replication = node.get_replication();
     if !replication.is_membership_read_confirmed(read_id) {
-        return Ok(None);
+        return Ok(Poll::Pending);
+    }
+    if expected_index.is_some() && replication.get_status().membership_index != expected_index {
+        return Ok(Poll::Ready(None));
     }
     match change.map_or(Ok(true), |change| replication.change_membership(change)) {
-        Ok(is_committed) => Ok(is_committed.then(|| node.get_status())),
+        Ok(true) => Ok(Poll::Ready(Some(node.get_status()))),
+        Ok(false) => Ok(Poll::Pending),
         Err(MembershipError::NotLeader) => Err(create_quorum_refusal()),
         Err(error) => Err(Refusal::Invalid(error.to_string())),
     }

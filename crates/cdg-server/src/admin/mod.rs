@@ -37,6 +37,12 @@ pub(crate) enum AdminRequest {
     ReadMembership,
     /// The same, once the change is committed.
     ChangeMembership(MembershipChange),
+    /// The same, but returns `null` once the membership has another index. So a delayed copy of the
+    /// request cannot undo a later change. Nodes up to release 0.3 lack it.
+    ChangeMembershipAt {
+        change: MembershipChange,
+        membership_index: u64,
+    },
     ForceRecover {
         command_id: u64,
     },

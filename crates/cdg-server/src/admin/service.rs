@@ -80,10 +80,25 @@ impl AdminService {
             }
             AdminRequest::ChangeMembership(change) => {
                 tracing::info!(user, ?change, "membership change requested");
-                encode_json(execute_membership_request(&self.inbox, Some(change)).await?)
+                encode_json(execute_membership_request(&self.inbox, Some(change), None).await?)
+            }
+            AdminRequest::ChangeMembershipAt {
+                change,
+                membership_index,
+            } => {
+                tracing::info!(
+                    user,
+                    ?change,
+                    membership_index,
+                    "membership change requested"
+                );
+                encode_json(
+                    execute_membership_request(&self.inbox, Some(change), Some(membership_index))
+                        .await?,
+                )
             }
             AdminRequest::ReadMembership => {
-                encode_json(execute_membership_request(&self.inbox, None).await?)
+                encode_json(execute_membership_request(&self.inbox, None, None).await?)
             }
             AdminRequest::ForceRecover { command_id } => {
                 tracing::warn!(user, "forced recovery requested");

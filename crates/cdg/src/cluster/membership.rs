@@ -63,6 +63,10 @@ pub fn add_node(arguments: AddArguments) -> Result<()> {
         directory.check_cluster(&status)?;
         Ok(directory.choose_node_id(&status, &address)?)
     };
+    if !arguments.no_replicas {
+        directory.check_cluster(&client.read_membership()?)?;
+        check_admin_token(&directory, &arguments.connection)?;
+    }
     let (id, status) = loop {
         let node = choose_node_id(&mut client)?;
         let (address, zone) = (address.to_string(), zone.clone());
@@ -94,6 +98,21 @@ pub fn add_node(arguments: AddArguments) -> Result<()> {
         address.get_host()
     );
     Ok(())
+}
+
+/// A member accepts the token of `directory` without a record, so it must not be a replaced one.
+fn check_admin_token(directory: &ClusterDirectory, connection: &ConnectionArguments) -> Result<()> {
+    let mut config = connection.load_config()?;
+    config.token = directory.read_admin_token()?;
+    match AdminClient::new(config, connection.timeout)?.read_membership() {
+        Err(error @ SyncError::Unauthorized(_)) => Err(error).with_context(|| {
+            format!(
+                "write the current administrator token to {}",
+                directory.get_admin_token_path().display()
+            )
+        }),
+        result => Ok(result.map(drop)?),
+    }
 }
 
 pub fn remove_node(arguments: RemoveArguments) -> Result<()> {

@@ -14,14 +14,18 @@ use crate::support::{
     generate_text, open_cluster, start_cluster, start_tls_cluster, upload_message,
 };
 
-fn back_up_cluster(cluster: &Cluster, directory: &Path) -> Value {
+pub fn back_up_cluster(cluster: &Cluster, directory: &Path) -> Value {
     run_json_command(
         create_command(&cluster.get_endpoint(), "backup --json --timeout 100s").arg(directory),
     )
     .unwrap()
 }
 
-fn restore_cluster(lost_cluster: &Cluster, backup_directory: &Path, node_count: usize) -> Cluster {
+pub fn restore_cluster(
+    lost_cluster: &Cluster,
+    backup_directory: &Path,
+    node_count: usize,
+) -> Cluster {
     (0..3).for_each(|index| lost_cluster.wipe_node(index).unwrap());
     let directory = lost_cluster.get_scratch_path("restored");
     let mut command = Command::new(BINARY);

@@ -21,31 +21,36 @@ fn restart_node(cluster: &Cluster, endpoint: &Endpoint, index: usize) {
     .unwrap();
 }
 
+/// Follows "Replacing the administrator token", except that it leaves `admin.token` unchanged.
+pub fn replace_admin_token(cluster: &Cluster, previous: &Endpoint) -> Endpoint {
+    let arguments = "token create --json --user admin --role *=admin --timeout 100s";
+    let token = run_json_command(&mut create_command(previous, arguments)).unwrap();
+    let endpoint = previous
+        .clone()
+        .with_token(token["token"].as_str().unwrap());
+    for index in 0..3 {
+        let path = cluster.get_node(index).config_file;
+        let old_hash =
+            serde_json::to_string(&Config::load(&path).unwrap().admin_token_hash).unwrap();
+        fs::write(
+            &path,
+            fs::read_to_string(&path)
+                .unwrap()
+                .replace(&old_hash, &token["hash"].to_string()),
+        )
+        .unwrap();
+        restart_node(cluster, &endpoint, index);
+    }
+    endpoint
+}
+
 #[test]
 fn each_replacement_of_the_administrator_token_revokes_the_previous_one() {
     let cluster = start_cluster();
     let mut endpoint = cluster.get_endpoint();
     for _ in 0..2 {
-        let token = run_json_command(&mut create_command(
-            &endpoint,
-            "token create --json --user admin --role *=admin --timeout 100s",
-        ))
-        .unwrap();
-        let previous = endpoint.clone();
-        endpoint = endpoint.with_token(token["token"].as_str().unwrap());
-        for index in 0..3 {
-            let path = cluster.get_node(index).config_file;
-            let old_hash =
-                serde_json::to_string(&Config::load(&path).unwrap().admin_token_hash).unwrap();
-            fs::write(
-                &path,
-                fs::read_to_string(&path)
-                    .unwrap()
-                    .replace(&old_hash, &token["hash"].to_string()),
-            )
-            .unwrap();
-            restart_node(&cluster, &endpoint, index);
-        }
+        let previous = endpoint;
+        endpoint = replace_admin_token(&cluster, &previous);
         for address in &endpoint.addresses {
             wait_until("the previous token is refused", DEFAULT_TIMEOUT, || {
                 let result = run_command(&mut create_command(

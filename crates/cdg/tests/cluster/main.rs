@@ -11,6 +11,7 @@ mod limits;
 mod membership;
 mod monitoring;
 mod raw_connection;
+mod revocation;
 mod support;
 mod threads;
 mod tls;
