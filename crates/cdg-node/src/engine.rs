@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cdg_protocol::host::{ConnectionId, Host, HostOutput};
 
+use cdg_protocol::timeline::get_recovery_mask;
 use cdg_protocol::wire::ClientFrame;
 use cdg_protocol::{ClusterIdentity, Refusal, get_thread_shard};
 use cdg_replication::{
@@ -104,7 +105,10 @@ impl Engine {
             );
         }
         let replication = Replication::open(
-            config.replication.clone(),
+            cdg_replication::Config {
+                recovery_mask: get_recovery_mask(config.replication.restore_id),
+                ..config.replication.clone()
+            },
             nonce,
             recovered.checkpoint,
             recovered.records,

@@ -16,6 +16,7 @@ mod restoration;
 mod slicing;
 pub mod store;
 mod summary;
+pub mod timeline;
 pub mod wire;
 
 pub use access::{ALL_PROJECTS, AccessRole, Identity, compute_certificate_pin, split_token};

@@ -38,8 +38,10 @@ pub(crate) const MAX_STALLED_TICKS: u64 = 10;
 pub struct Config {
     /// Equal on all nodes. Packets and checkpoints of another cluster are refused.
     pub cluster_id: u128,
-    /// Zero unless the cluster was restored from a backup, and then random. Equal on all nodes.
+    /// Zero unless the cluster was restored from a backup. Equal on all nodes.
     pub restore_id: u64,
+    /// The bits of the timeline that forced recoveries change. Equal on all nodes.
+    pub recovery_mask: u64,
     pub node_id: NodeId,
     /// Addresses of this node and of the founding members, or of any current members.
     pub seeds: BTreeMap<NodeId, String>,
@@ -66,6 +68,7 @@ impl Config {
         Self {
             cluster_id,
             restore_id: 0,
+            recovery_mask: u64::MAX,
             node_id,
             seeds,
             zones: BTreeMap::new(),

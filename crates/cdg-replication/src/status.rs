@@ -62,7 +62,8 @@ pub(crate) fn compute_timeline(context: &Context, groups: &[Group]) -> Option<u6
     groups.iter().map(Group::get_replicas).try_fold(
         context.config.restore_id,
         |timeline, replicas| {
-            (!replicas.voters.is_empty()).then(|| timeline ^ replicas.history.get_fingerprint())
+            let fingerprint = replicas.history.get_fingerprint() & context.config.recovery_mask;
+            (!replicas.voters.is_empty()).then_some(timeline ^ fingerprint)
         },
     )
 }

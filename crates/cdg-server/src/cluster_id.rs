@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterId(#[serde(with = "hex")] pub [u8; 16]);
 
-/// Zero in a new cluster, and random after each restore.
+/// Zero in a new cluster, and after a restore its first timeline, in little-endian order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreId(#[serde(with = "hex")] pub [u8; 8]);
 

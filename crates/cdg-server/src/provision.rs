@@ -12,9 +12,11 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
 use cdg_node::{ClusterStatus, NodeBuilder, NodeId};
+use cdg_protocol::timeline::create_timeline;
 use cdg_replication::{MemberState, is_valid_zone};
 use serde::{Deserialize, Serialize};
 
@@ -164,9 +166,9 @@ impl ClusterDirectory {
                     .or(previous_id)
                     .unwrap_or_else(|| ClusterId(rand::random())),
             ),
-            restore_id: backup
-                .as_ref()
-                .map_or_else(RestoreId::default, |_| RestoreId(rand::random())),
+            restore_id: backup.as_ref().map_or_else(RestoreId::default, |backup| {
+                create_restore_id(backup, previous_directory.as_ref())
+            }),
             shard_count,
             tls_mode: spec.tls_mode,
             cluster_secret: ClusterSecret::generate(),
@@ -545,6 +547,18 @@ impl ClusterDirectory {
     fn save_record(&self) -> Result<(), ServerError> {
         write_toml_file(&self.path.join(RECORD_FILE), &self.record)
     }
+}
+
+fn create_restore_id(backup: &Backup, previous: Option<&ClusterDirectory>) -> RestoreId {
+    let previous_timeline =
+        previous.map(|previous| u64::from_le_bytes(previous.record.restore_id.0));
+    let timelines = backup
+        .list_timelines()
+        .iter()
+        .copied()
+        .chain(previous_timeline);
+    let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    RestoreId(create_timeline(timelines, unix_ms, rand::random()).to_le_bytes())
 }
 
 fn list_peers(status: &ClusterStatus) -> Result<Vec<Member>, ServerError> {

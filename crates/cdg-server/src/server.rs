@@ -136,6 +136,7 @@ pub fn run_server(
             .into(),
             redaction,
             certificate_pin,
+            restore_id: u64::from_le_bytes(config.restore_id.0),
         },
         inbox: inbox.clone(),
     };

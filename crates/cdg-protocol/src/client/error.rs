@@ -86,6 +86,12 @@ pub enum Cause {
     )]
     OtherCluster { address: String, thread: ThreadName },
     #[error(
+        "{address} belongs to a cluster that a restore has replaced, and this store of thread \
+         {thread} has synced with its successor: stop that node or check CDG_SERVER; \
+         `cdg sync --adopt-cluster` returns the store to the earlier cluster"
+    )]
+    SupersededCluster { address: String, thread: ThreadName },
+    #[error(
         "user {user:?} lacks the write role in project {project:?}: the store keeps its \
          unacknowledged saves, and downloads continue"
     )]

@@ -221,6 +221,15 @@ impl Session {
         while let Some(frame) = self.receive_frame()? {
             match frame {
                 ServerFrame::Refused(refusal) => return Err(Failure::Refused(refusal)),
+                ServerFrame::Opened(SessionInfo { cluster, .. })
+                | ServerFrame::CursorMismatch { cluster, .. }
+                    if self.inbox.stored.knows_successor_of(cluster) && !self.may_adopt_cluster =>
+                {
+                    let (address, thread) = (self.socket.address.clone(), self.thread.clone());
+                    // Another configured server may belong to the successor.
+                    let cause = Cause::SupersededCluster { address, thread };
+                    return Err(SyncError::Unavailable(cause).into());
+                }
                 ServerFrame::CursorMismatch {
                     cluster,
                     is_expected_cluster,

@@ -10,7 +10,8 @@ use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_varint};
 use cdg_graph::ActorId;
 
-use crate::{ClusterId, Cursor, DeltaRange, ExpectedCluster};
+use crate::timeline::is_superseded;
+use crate::{ClusterId, ClusterIdentity, Cursor, DeltaRange, ExpectedCluster};
 
 const FORMAT_VERSION: u8 = 2;
 
@@ -138,6 +139,14 @@ impl SyncState {
 
     pub(super) fn has_restorers_from_before(&self, timeline: u64) -> bool {
         self.restoration_hash != 0 && self.log_timeline != timeline
+    }
+
+    /// Returns whether the store has synced with a later restore of `cluster`.
+    pub(super) fn knows_successor_of(&self, cluster: ClusterIdentity) -> bool {
+        self.cluster == ExpectedCluster::Id(cluster.id)
+            && [self.timeline, self.log_timeline]
+                .into_iter()
+                .any(|known| is_superseded(cluster.timeline, known))
     }
 
     pub fn get_log_timeline(&self) -> u64 {

@@ -45,6 +45,9 @@ pub(crate) struct ScanRequest {
     /// Ends the page before [`MAX_PAGE_BYTES`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_bytes: Option<usize>,
+    /// A node of another restore refuses the request, so that a backup never mixes two histories.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restore_id: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -24,6 +24,7 @@ pub(crate) struct AdminService {
     pub index: Box<IndexService>,
     pub redaction: Arc<RedactionService>,
     pub certificate_pin: Option<String>,
+    pub restore_id: u64,
 }
 
 impl AdminService {
@@ -121,6 +122,11 @@ impl AdminService {
     }
 
     async fn scan_shard(&self, request: ScanRequest) -> Result<ScanPage, Refusal> {
+        if request.restore_id.is_some_and(|id| id != self.restore_id) {
+            return Err(create_retry_refusal(
+                "the node belongs to another restore of the cluster",
+            ));
+        }
         let scan = ShardRequest::Scan {
             shard: request.shard,
             start: request.start.clone().into(),

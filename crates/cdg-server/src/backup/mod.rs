@@ -34,14 +34,16 @@ pub struct Backup {
     repository: Repository,
     manifest: Manifest,
     cluster_id: Option<ClusterId>,
+    /// Those of all generations, which a restore supersedes.
+    timelines: Vec<u64>,
 }
 
 impl Backup {
     /// Opens `generation`, or the latest one.
     pub fn open(directory: &Path, generation: Option<u64>) -> Result<Self, ServerError> {
         let repository = Repository::new(directory);
-        let last = repository.list_generations()?.pop();
-        let last = last.ok_or_else(|| {
+        let generations = repository.list_generations()?;
+        let last = *generations.last().ok_or_else(|| {
             ServerError::wrap_content(directory)("the directory has no complete backup")
         })?;
         let manifest = repository.read_manifest(generation.unwrap_or(last))?;
@@ -49,7 +51,15 @@ impl Backup {
             Some(source) => Some(source),
             None => repository.read_manifest(last)?.source,
         };
+        // A damaged manifest must not prevent the restore of another generation.
+        let sources = generations
+            .iter()
+            .filter_map(|&generation| repository.read_manifest(generation).ok()?.source);
         Ok(Self {
+            timelines: sources
+                .chain(source)
+                .map(|source| source.timeline)
+                .collect(),
             cluster_id: source.map(|source| source.cluster_id),
             manifest,
             repository,
@@ -59,6 +69,10 @@ impl Backup {
     /// `None` if the directory has only generations of format 1.
     pub(crate) fn get_cluster_id(&self) -> Option<ClusterId> {
         self.cluster_id
+    }
+
+    pub(crate) fn list_timelines(&self) -> &[u64] {
+        &self.timelines
     }
 
     pub(crate) fn get_shard_count(&self) -> u32 {

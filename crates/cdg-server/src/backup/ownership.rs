@@ -3,11 +3,12 @@
 use bytes::Bytes;
 use cdg_node::ShardId;
 use cdg_protocol::store::{WriteBatch, WriteOperation};
+use cdg_protocol::timeline::is_superseded;
 
-use super::repository::{Manifest, Repository};
+use super::repository::{BackupSource, Manifest, Repository};
 use super::scanner::ScanFunction;
+use crate::ServerError;
 use crate::admin::{ScanRequest, create_decode_error};
-use crate::{ClusterId, ServerError};
 
 const CATALOG_SECTION_START: &[u8] = b"c";
 const CATALOG_PREFIX: &[u8] = b"n";
@@ -17,9 +18,21 @@ pub(super) fn check_owner(
     scan_shards: ScanFunction,
     repository: &Repository,
     manifest: &Manifest,
-    cluster_id: ClusterId,
+    BackupSource {
+        cluster_id,
+        timeline,
+    }: BackupSource,
 ) -> Result<(), ServerError> {
     let owner = match manifest.source {
+        Some(source)
+            if source.cluster_id == cluster_id && is_superseded(timeline, source.timeline) =>
+        {
+            return Err(ServerError::InvalidConfig(format!(
+                "the server has timeline {timeline:016x}, which a restore has replaced by timeline {:016x} \
+                 of the backup directory; stop the nodes of the earlier cluster, or use another directory",
+                source.timeline
+            )));
+        }
         Some(source) if source.cluster_id == cluster_id => return Ok(()),
         Some(source) => format!("cluster {}", source.cluster_id),
         None if has_format1_threads(scan_shards, repository, manifest)? => return Ok(()),

@@ -24,10 +24,12 @@ pub(super) type ScanFunction<'a> =
 /// Returns a scan function whose page size follows the rate of the link.
 pub(super) fn create_scan_function(
     client: &mut AdminClient,
+    restore_id: u64,
 ) -> impl FnMut(Vec<ScanRequest>) -> Result<Vec<ScanPage>, SyncError> {
     let mut page_bytes = MAX_PIECE_BYTES;
     move |mut requests| {
         for request in &mut requests {
+            request.restore_id = Some(restore_id);
             if let KnownContent::Spans(_) = request.known {
                 request.max_bytes.get_or_insert(page_bytes);
             }

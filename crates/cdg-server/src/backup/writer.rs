@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cdg_node::ShardId;
+use cdg_node::{ClusterStatus, ShardId};
 use cdg_protocol::client::SyncError;
 use cdg_protocol::host::{ERASURE_VERSION_KEY, is_blob_erasure_key};
 use cdg_protocol::store::{WriteBatch, WriteOperation};
@@ -89,14 +89,14 @@ pub fn create_backup(
     directory: &Path,
     keep_count: NonZeroUsize,
 ) -> Result<BackupReport, ServerError> {
-    let (source, shard_count) = identify_source(client)?;
+    let (source, status) = identify_source(client)?;
     let _lock = lock_directory(directory)?;
     let repository = Repository::new(directory);
     let (shards, report) = copy_generation(
-        &mut create_scan_function(client),
+        &mut create_scan_function(client, status.restore_id),
         &repository,
         source,
-        shard_count,
+        status.shards.len(),
     )?;
     if identify_source(client)?.0 != source {
         let reason =
@@ -108,8 +108,8 @@ pub fn create_backup(
     Ok(report)
 }
 
-/// Also returns the shard count.
-fn identify_source(client: &mut AdminClient) -> Result<(BackupSource, usize), SyncError> {
+/// Also returns the confirmed status.
+fn identify_source(client: &mut AdminClient) -> Result<(BackupSource, ClusterStatus), SyncError> {
     let status = client.read_membership()?;
     let timeline = status
         .timeline
@@ -119,7 +119,7 @@ fn identify_source(client: &mut AdminClient) -> Result<(BackupSource, usize), Sy
             cluster_id: ClusterId(status.cluster_id),
             timeline,
         },
-        status.shards.len(),
+        status,
     ))
 }
 
@@ -144,7 +144,7 @@ fn copy_generation(
     };
     let (mut previous_shards, mut erased_blob_count) = (Vec::new(), 0);
     if let Some((generation, manifest)) = repository.read_last_generation()? {
-        check_owner(scan_shards, repository, &manifest, source.cluster_id)?;
+        check_owner(scan_shards, repository, &manifest, source)?;
         if manifest.source == Some(source) {
             erased_blob_count = count_erased_blobs(&manifest.shards);
         }
@@ -263,7 +263,7 @@ impl ShardWriter<'_> {
                     start: start_key.clone(),
                     end: end.map(Vec::from),
                     known,
-                    max_bytes: None,
+                    ..ScanRequest::default()
                 })
             };
             if let Some((reference, _)) = known_page {

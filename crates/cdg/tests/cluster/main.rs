@@ -12,6 +12,7 @@ mod membership;
 mod monitoring;
 mod raw_connection;
 mod revocation;
+mod superseded_cluster;
 mod support;
 mod threads;
 mod tls;

@@ -133,7 +133,9 @@ impl Cluster {
     /// Stops all founders, and gives them the disks of a restore. `backup` is indexed by shard.
     /// Returns the new timeline.
     pub fn restore_backup(&mut self, backup: &[ShardContent]) -> u64 {
-        let restore_id = self.get_random().random();
+        let previous_id = self.get_machine(1).config.replication.restore_id;
+        let restore_id =
+            cdg_protocol::timeline::create_timeline([previous_id], 0, self.get_random().random());
         for node in 1..=self.options.node_count {
             self.replace_disk(node, SimulatedDisk::default());
             let Machine { config, disk, .. } = self.get_machine(node);

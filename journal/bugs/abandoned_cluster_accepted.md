@@ -1,0 +1,8 @@
+# Clients and backups took an abandoned cluster for the restored one
+- Status: fixed
+- Scripts: `abandoned_cluster_accepted`
+- Finder: a model that tested operations
+- Symptom: When old nodes returned after a restore, they acknowledged deltas, and `cdg backup` pruned the restored history for theirs.
+- Cause: Timelines were random, so any other one counted as newer.
+- Fix: A restore puts a rank into its timeline, above those of its backup and its previous directory, and at least the time. Stores and backup directories refuse a lower rank, and a store tries its next server. Each scan of a backup names its restore. No disk or wire format changes. Costs: forced recoveries of a restored cluster differ in 19 bits, not 64; two restores that release 0.3 made have no order; returning to an earlier cluster needs `--adopt-cluster`.
+- Test: `crates/cdg/tests/cluster/superseded_cluster.rs::store_returns_to_an_earlier_cluster_only_by_adopting_it`, `backup_directory_is_not_pruned_for_an_earlier_cluster`
