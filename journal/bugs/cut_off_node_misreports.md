@@ -1,8 +1,8 @@
-# A node that is cut off from its peers stays ready, and makes `cdg cluster status` report a total outage
-- Status: open
+# A node without peers stayed ready and reported a total outage
+- Status: fixed
 - Scripts: `cut_off_node_misreports`
-- Finder: a model that tested the operator's tools
-- Symptom: A node that is cut off from its peers stays ready, and makes `cdg cluster status` report a total outage.
-- Cause: The command prints the first server's own view, and readiness counts only replicas that the node knows to be recovering. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/operations/cut_off_node_misreports.py`, an expected failure
+- Finder: a model that tested operations
+- Symptom: `/readyz` returned 200, and `cdg cluster status` said "unavailable" while all syncs succeeded.
+- Cause: Readiness ignored reachability, and the command printed the first server's view.
+- Fix: A node without a majority in one of its shards is not ready. If a view lacks a host, the command compares those of all configured servers, which takes up to 2 s. With one configured server it still prints that view.
+- Test: `crates/cdg/tests/cluster/partitions.rs::node_without_peers_is_not_ready_and_does_not_decide_the_status`

@@ -144,6 +144,11 @@ impl Node {
         }
     }
 
+    /// See [`cdg_protocol::host::Host::set_detour`].
+    pub fn set_detour(&mut self, address: Option<String>) {
+        self.engine.host.set_detour(address);
+    }
+
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         if self.connections.remove(&connection) {
             self.engine.handle_disconnect(connection);

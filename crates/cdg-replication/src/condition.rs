@@ -26,6 +26,8 @@ pub enum Condition {
     DivergedHistory,
     /// Damaged key ranges are being copied from peers.
     DamagedData,
+    /// No peer reaches the client port of the node, or it reaches that of no peer.
+    BlockedClientPort,
 }
 
 pub type Conditions = EnumSet<Condition>;
@@ -33,14 +35,23 @@ pub type Conditions = EnumSet<Condition>;
 impl Condition {
     pub(crate) const SLOW: Conditions = enum_set!(Self::SlowDisk | Self::SlowResponses);
     /// A node with one of these hands over its leaderships.
-    pub(crate) const REQUIRES_HANDOVER: Conditions =
-        enum_set!(Self::SLOW | Self::ShuttingDown | Self::LowDiskSpace | Self::InvalidCertificate);
+    pub(crate) const REQUIRES_HANDOVER: Conditions = enum_set!(
+        Self::SLOW
+            | Self::ShuttingDown
+            | Self::LowDiskSpace
+            | Self::InvalidCertificate
+            | Self::BlockedClientPort
+    );
     /// A node with one of these leads only if no other replica does.
     pub(crate) const REFUSES_LEADERSHIP: Conditions =
         enum_set!(Self::REQUIRES_HANDOVER | Self::StalledDisk | Self::DamagedData);
     /// A cluster is not healthy while a node that holds replicas has one of these.
     pub(crate) const UNHEALTHY: Conditions = enum_set!(
-        Self::LowDiskSpace | Self::FullDisk | Self::InvalidCertificate | Self::DamagedData
+        Self::LowDiskSpace
+            | Self::FullDisk
+            | Self::InvalidCertificate
+            | Self::DamagedData
+            | Self::BlockedClientPort
     );
 
     /// The name in the status and in metrics, which is also the serialized form.
@@ -56,6 +67,7 @@ impl Condition {
             Self::InvalidCertificate => "invalid_certificate",
             Self::DivergedHistory => "diverged_history",
             Self::DamagedData => "damaged_data",
+            Self::BlockedClientPort => "blocked_client_port",
         }
     }
 }

@@ -32,6 +32,20 @@ pub struct ClusterStatus {
     pub shards: Vec<ShardStatus>,
 }
 
+impl ClusterStatus {
+    /// Returns whether `node` is a voter of a shard of which this view reaches no majority.
+    pub fn lacks_quorum(&self, node: NodeId) -> bool {
+        let is_reachable = |id: &&NodeId| {
+            self.nodes
+                .iter()
+                .any(|other| other.id == **id && other.is_reachable)
+        };
+        self.shards.iter().any(|ShardStatus { voters, .. }| {
+            voters.contains(&node) && 2 * voters.iter().filter(is_reachable).count() <= voters.len()
+        })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub id: NodeId,

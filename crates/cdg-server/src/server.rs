@@ -18,7 +18,7 @@ use crate::client::{Backend, ClientContext, serve_clients};
 use crate::config::{Config, MIB};
 use crate::counters::Counters;
 use crate::descriptors::{fit_descriptor_limit, reserve_segment_descriptors};
-use crate::forwarding::{Links, RequestForwarder, RoutePublisher, Routes};
+use crate::forwarding::{Links, ProbeResponder, Prober, RequestForwarder, RoutePublisher, Routes};
 use crate::http::{HttpContext, create_router, serve_http};
 use crate::inbox::{Event, Inbox};
 use crate::index::IndexService;
@@ -99,6 +99,7 @@ pub fn run_server(
         create_viewer_command,
     )?);
     let http_context = Arc::new(HttpContext {
+        node_id: config.node_id,
         authenticator: authenticator.clone(),
         inbox: inbox.clone(),
         counters: counters.clone(),
@@ -108,7 +109,7 @@ pub fn run_server(
     let certificate_pin = tls.as_ref().and_then(|tls| tls.certificate_pin.clone());
     let routes = Routes::new(config.shard_count);
     let links: Arc<Links> = Links::new(tls.clone(), config.address_map.clone()).into();
-    let [forwarder, index_forwarder] = std::array::from_fn(|_| {
+    let [forwarder, index_forwarder, probe_forwarder] = std::array::from_fn(|_| {
         let (_runtime, token) = (
             client_runtime.enter(),
             config.get_member_secrets().derive_node_token(),
@@ -121,6 +122,8 @@ pub fn run_server(
         create_scan_command,
         client_runtime.handle(),
     );
+    let probes = Arc::<ProbeResponder>::default();
+    let prober = Prober::new(config.node_id, probe_forwarder, probes.clone());
     let backend = Backend::Member {
         authenticator: authenticator.clone(),
         admin: AdminService {
@@ -136,6 +139,7 @@ pub fn run_server(
             .into(),
             redaction,
             certificate_pin,
+            probes,
             restore_id: u64::from_le_bytes(config.restore_id.0),
         },
         inbox: inbox.clone(),
@@ -161,6 +165,7 @@ pub fn run_server(
         forwarder,
     )?;
     tracing::info!(node_id = config.node_id, %address, tls = tls.is_some(), version = env!("CARGO_PKG_VERSION"), "node started");
+    peer_runtime.spawn(prober.run_rounds(inbox.clone()));
     peer_runtime.spawn(serve_peers(peer_listener, peer_context));
     client_runtime.spawn(reserve_segment_descriptors(
         config.limits,

@@ -30,6 +30,8 @@ pub(crate) enum AdminRequest {
     QueryLocalIndex(Scope, Query),
     /// Needs only a role in the project.
     PollSearch(SearchPoll),
+    /// See [`crate::forwarding::ProbeResponder`].
+    Probe,
     PutToken(TokenRecord),
     DeleteToken(TokenHash),
     Scan(ScanRequest),

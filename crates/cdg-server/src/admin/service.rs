@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use super::membership::execute_membership_request;
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
+use crate::forwarding::{Hop, ProbeResponder};
 use crate::inbox::Inbox;
 use crate::index::IndexService;
 use crate::redaction::RedactionService;
@@ -25,6 +26,7 @@ pub(crate) struct AdminService {
     pub redaction: Arc<RedactionService>,
     pub certificate_pin: Option<String>,
     pub restore_id: u64,
+    pub probes: Arc<ProbeResponder>,
 }
 
 impl AdminService {
@@ -32,6 +34,7 @@ impl AdminService {
         &self,
         identity: &Identity,
         payload: &[u8],
+        hop: Hop,
     ) -> Result<Bytes, Refusal> {
         let request = decode_request(payload)?;
         let user = &*identity.user;
@@ -54,12 +57,17 @@ impl AdminService {
                 .await?
                 .encode()
                 .into()),
+            AdminRequest::QueryLocalIndex(scope, query) if hop == Hop::Detour => {
+                let answer = self.index.query_leaders(scope, query, hop).await?;
+                Ok(answer.encode().into())
+            }
             AdminRequest::QueryLocalIndex(scope, query) => {
                 match self.index.query_worker(scope, query).await {
                     Some(answer) => Ok(answer.encode().into()),
                     None => Err(create_retry_refusal("the index process is restarting")),
                 }
             }
+            AdminRequest::Probe => encode_json(self.probes.answer_probe()),
             AdminRequest::PollSearch(poll) => {
                 encode_json(self.redaction.poll_search(identity, poll).await?)
             }

@@ -4,6 +4,7 @@ use cdg_protocol::wire::Request;
 
 use crate::budget::ByteBudget;
 use crate::config::MIB;
+use crate::forwarding::Hop;
 
 const MAX_REQUEST_BYTES: usize = 8 * MIB;
 
@@ -31,6 +32,5 @@ pub(super) struct IncomingRequest {
     pub id: u64,
     pub request: Request,
     pub byte_count: usize,
-    /// Whether a member has forwarded it.
-    pub is_final: bool,
+    pub hop: Hop,
 }

@@ -13,6 +13,7 @@ use super::Backend;
 use super::request_window::{IncomingRequest, RequestWindow};
 use super::session::Client;
 use crate::admin::MAX_PAGE_BYTES;
+use crate::forwarding::Hop;
 use crate::inbox::Event;
 use crate::refusal::create_retry_refusal;
 
@@ -33,10 +34,10 @@ impl Client {
         let budgets = &self.context.budgets;
         let byte_count = incoming.byte_count + REQUEST_OVERHEAD_BYTES;
         let connection_permit = window.requests.reserve_bytes(byte_count).await;
-        // The forwarding member has counted a final request. Otherwise two nodes could each wait for
+        // The forwarding member has counted the request. Otherwise two nodes could each wait for
         // the other's budget.
-        let is_exempt =
-            incoming.is_final || window.requests.get_reserved_bytes() <= EXEMPT_REQUEST_BYTES;
+        let is_exempt = incoming.hop != Hop::Entry
+            || window.requests.get_reserved_bytes() <= EXEMPT_REQUEST_BYTES;
         let node_permit = match is_exempt {
             true => None,
             false => Some(budgets.requests.reserve_bytes(byte_count).await),
@@ -72,7 +73,7 @@ impl Client {
         };
         let result = match &incoming.request {
             Request::Admin(payload) => {
-                let result = Box::pin(admin.handle_request(&self.identity, payload));
+                let result = Box::pin(admin.handle_request(&self.identity, payload, incoming.hop));
                 result.await.map(Response::Admin)
             }
             request => {
@@ -81,7 +82,11 @@ impl Client {
             }
         };
         let address = match result {
-            Err(Refusal::Redirect { address }) if !incoming.is_final => address,
+            Err(Refusal::Redirect { address }) if incoming.hop != Hop::Final => address,
+            // The leader may be a node from which this one receives nothing.
+            Err(refusal @ Refusal::Retry { .. }) if incoming.hop == Hop::Entry => {
+                self.forwarder.find_detour(None).ok_or(refusal)?.to_string()
+            }
             result => return result,
         };
         match self

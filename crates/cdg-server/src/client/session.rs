@@ -18,7 +18,7 @@ use super::reader::{FrameBatch, FrameReader, ReadError, needs_routing};
 use super::relay::Relay;
 use super::request_window::{IncomingRequest, RequestWindow};
 use super::{Backend, ClientContext, Outbox};
-use crate::forwarding::{Lane, RequestForwarder, Route, encode_frame};
+use crate::forwarding::{Hop, Lane, RequestForwarder, Route, encode_frame};
 use crate::inbox::Event;
 use crate::refusal::create_retry_refusal;
 
@@ -51,7 +51,7 @@ type RunningRequests<'a> = Mutex<Option<FuturesUnordered<BoxFuture<'a, ()>>>>;
 #[derive(Default)]
 struct SessionState {
     is_relayed: bool,
-    is_final: bool,
+    hop: Hop,
     has_excess_slot: bool,
     /// Whether this node has served a fetch, whose codec state a relayed one would lack.
     is_local_fetch: bool,
@@ -171,7 +171,7 @@ impl Client {
                     id,
                     request,
                     byte_count: batch.permit.num_permits(),
-                    is_final: state.is_final,
+                    hop: state.hop,
                 };
                 let window = state.request_window.get_or_insert_default().clone();
                 let task = self.admit_request(window, incoming).await;
@@ -180,7 +180,14 @@ impl Client {
                 return Ok(());
             }
             ClientFrame::Relayed { is_final } => {
-                (state.is_relayed, state.is_final) = (true, is_final)
+                state.hop = match (is_final, std::mem::replace(&mut state.is_relayed, true)) {
+                    (true, _) => Hop::Final,
+                    (false, true) => Hop::Detour,
+                    (false, false) => Hop::Entry,
+                };
+                if state.hop != Hop::Entry {
+                    self.forwarder.forbid_detours();
+                }
             }
             _ if !(self.is_admitted || state.has_excess_slot) => {
                 return Err(self.context.create_full_refusal());
@@ -263,15 +270,22 @@ impl Client {
             let (address, stream) = upstream.connect_to_host(token, thread).await?;
             (address, stream, None)
         } else {
-            let address = match context.routes.wait_for_host(thread).await {
-                Some(Route::Remote(address)) if !state.is_final => address,
+            let route = match self.forwarder.find_detour(None) {
+                Some(detour) if !context.routes.has_host(thread) => Some(Route::Remote(detour)),
+                _ => context.routes.wait_for_host(thread).await,
+            };
+            let address = match route {
+                Some(Route::Remote(address)) if state.hop != Hop::Final => address,
                 Some(_) => return Ok(None),
                 None => return Err(create_retry_refusal("the shard has no leader")),
             };
+            let (next_address, hop) = self
+                .forwarder
+                .select_next_hop(follower.as_ref().unwrap_or(&address));
             let open_stream = async {
                 let result = context
                     .links
-                    .open_connection(follower.as_ref().unwrap_or(&address), Lane::Sessions, token)
+                    .open_connection(&next_address, Lane::Sessions, hop, token)
                     .await;
                 if result.is_err() {
                     tokio::time::sleep(FAILOVER_TIMEOUT).await;

@@ -48,6 +48,18 @@ pub(crate) enum Lane {
     Requests,
 }
 
+/// How far the node that accepts a connection may forward what arrives on it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) enum Hop {
+    /// To a leader, also by a detour.
+    #[default]
+    Entry,
+    /// Only directly to a leader. It is encoded as two `Relayed` frames that are not final.
+    Detour,
+    /// Not at all.
+    Final,
+}
+
 #[derive(Default)]
 enum Link {
     #[default]
@@ -106,15 +118,13 @@ impl Links {
         &self,
         address: &Arc<str>,
         lane: Lane,
+        hop: Hop,
         token: &str,
     ) -> Result<LinkConnection, Refusal> {
-        // A site node finds the host of a session itself, so that payloads cross only one link.
-        let (token, is_final) = (token.to_owned(), self.is_member || lane == Lane::Sessions);
-        let frames = [
-            ClientFrame::Hello { token },
-            ClientFrame::Relayed { is_final },
-        ];
-        let bytes = frames.each_ref().map(encode_frame).concat();
+        let (token, is_final) = (token.to_owned(), hop == Hop::Final);
+        let mut bytes = encode_frame(&ClientFrame::Hello { token });
+        let marker_count = 1 + usize::from(hop == Hop::Detour);
+        bytes.extend(encode_frame(&ClientFrame::Relayed { is_final }).repeat(marker_count));
         let connection = async {
             let mut stream = self.open_stream(address, lane).await?;
             stream.writer.write_all(&bytes).await.map(|()| stream)

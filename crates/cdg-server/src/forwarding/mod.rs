@@ -5,14 +5,16 @@
 
 mod links;
 mod payloads;
+mod probes;
 mod requests;
 mod routes;
 mod stream;
 mod upstream;
 
 use cdg_protocol::wire::{ClientEncoder, ClientFrame};
-pub(crate) use links::{Lane, Links, accept_streams};
+pub(crate) use links::{Hop, Lane, Links, accept_streams};
 pub(crate) use payloads::{BlockReader, LinkConnection, PayloadSender};
+pub(crate) use probes::{ProbeResponder, Prober};
 pub(crate) use requests::RequestForwarder;
 pub(crate) use routes::{Route, RoutePublisher, Routes};
 pub(crate) use upstream::Upstream;

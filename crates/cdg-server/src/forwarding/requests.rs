@@ -1,6 +1,7 @@
 //! Sends the requests of one token's holder to other nodes.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -14,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use super::payloads::PayloadReceiver;
-use super::{BlockReader, Lane, Links, Routes, encode_frame};
+use super::{BlockReader, Hop, Lane, Links, Routes, encode_frame};
 use crate::refusal::create_retry_refusal;
 use crate::transport::Stream;
 
@@ -24,6 +25,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_BYTES: usize = 64 << 10;
 
 type Reply = oneshot::Sender<Result<Response, Refusal>>;
+type RequestQueues = FxHashMap<(Arc<str>, Hop), mpsc::UnboundedSender<QueuedRequest>>;
 type QueuedRequest = (Request, Reply);
 
 pub(crate) struct RequestForwarder {
@@ -32,7 +34,9 @@ pub(crate) struct RequestForwarder {
     pub token: Arc<str>,
     pub runtime: Handle,
     /// The queue of the connection to each address.
-    queues: Mutex<FxHashMap<Arc<str>, mpsc::UnboundedSender<QueuedRequest>>>,
+    queues: Mutex<RequestQueues>,
+    /// False if the requests have arrived by a detour.
+    may_detour: AtomicBool,
 }
 
 impl RequestForwarder {
@@ -44,6 +48,28 @@ impl RequestForwarder {
             token: token.into(),
             runtime: Handle::current(),
             queues: Mutex::default(),
+            may_detour: true.into(),
+        }
+    }
+
+    pub fn forbid_detours(&self) {
+        self.may_detour.store(false, Ordering::Relaxed);
+    }
+
+    /// See [`Routes::find_detour`].
+    pub fn find_detour(&self, target: Option<&str>) -> Option<Arc<str>> {
+        self.routes
+            .find_detour(target)
+            .filter(|_| self.may_detour.load(Ordering::Relaxed))
+    }
+
+    /// Returns the member to dial for the leader at `address`. The detour's own address also stands for
+    /// the leaders that this node does not know.
+    pub fn select_next_hop(&self, address: &str) -> (Arc<str>, Hop) {
+        let own_detour = || self.find_detour(None).filter(|detour| **detour == *address);
+        match self.find_detour(Some(address)).or_else(own_detour) {
+            Some(detour) => (detour, Hop::Detour),
+            None => (address.into(), Hop::Final),
         }
     }
 
@@ -54,20 +80,41 @@ impl RequestForwarder {
         address: &str,
         request: Request,
     ) -> impl Future<Output = Result<Response, Refusal>> + use<> {
+        let (next_address, hop) = self.select_next_hop(address);
+        self.queue_request(next_address, hop, request)
+    }
+
+    pub fn send_directly(
+        &self,
+        address: &str,
+        request: Request,
+    ) -> impl Future<Output = Result<Response, Refusal>> + use<> {
+        self.queue_request(address.into(), Hop::Final, request)
+    }
+
+    fn queue_request(
+        &self,
+        address: Arc<str>,
+        hop: Hop,
+        request: Request,
+    ) -> impl Future<Output = Result<Response, Refusal>> + use<> {
         let mut queues = self.queues.lock();
         queues.retain(|_, queue| !queue.is_closed());
-        let queue = queues.entry(address.into()).or_insert_with_key(|address| {
-            let (queue, requests) = mpsc::unbounded_channel();
-            let connection = RequestConnection {
-                address: address.clone(),
-                replies: Mutex::default(),
-            };
-            let (links, routes, token) =
-                (self.links.clone(), self.routes.clone(), self.token.clone());
-            self.runtime
-                .spawn(connection.serve_requests(links, routes, token, requests));
-            queue
-        });
+        let queue = queues
+            .entry((address, hop))
+            .or_insert_with_key(|(address, _)| {
+                let (queue, requests) = mpsc::unbounded_channel();
+                let connection = RequestConnection {
+                    address: address.clone(),
+                    hop,
+                    replies: Mutex::default(),
+                };
+                let (links, routes, token) =
+                    (self.links.clone(), self.routes.clone(), self.token.clone());
+                self.runtime
+                    .spawn(connection.serve_requests(links, routes, token, requests));
+                queue
+            });
         let (reply, result) = oneshot::channel();
         // A connection that has just closed drops `reply`.
         drop(queue.send((request, reply)));
@@ -80,6 +127,7 @@ impl RequestForwarder {
 
 struct RequestConnection {
     address: Arc<str>,
+    hop: Hop,
     replies: Mutex<FxHashMap<u64, Reply>>,
 }
 
@@ -93,7 +141,7 @@ impl RequestConnection {
     ) {
         let exchange = async {
             let stream = links
-                .open_connection(&self.address, Lane::Requests, &token)
+                .open_connection(&self.address, Lane::Requests, self.hop, &token)
                 .await?;
             tokio::select! {
                 biased;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use cdg_node::{MAX_ADVANCE_INTERVAL, Node, NodeId, ShardId};
 use cdg_protocol::{Refusal, ThreadName, get_thread_shard};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 /// A session waits this long for an election. A refusal would close the connection, and the clients
@@ -18,6 +19,12 @@ pub(crate) enum Route {
     Remote(Arc<str>),
 }
 
+/// A member that forwards to those that this node cannot reach.
+pub(super) struct Detour {
+    pub address: Arc<str>,
+    pub targets: Vec<String>,
+}
+
 /// Each shard has its own channel, so that an election wakes only the sessions of that shard.
 #[derive(Clone)]
 pub(crate) struct Routes {
@@ -25,6 +32,7 @@ pub(crate) struct Routes {
     shards: Arc<[watch::Sender<Option<Route>>]>,
     /// The addresses of the other nodes that lead a shard.
     leaders: watch::Sender<BTreeSet<Arc<str>>>,
+    detour: Arc<Mutex<Option<Detour>>>,
 }
 
 impl Routes {
@@ -32,7 +40,27 @@ impl Routes {
         Self {
             shards: (0..shard_count).map(|_| watch::Sender::default()).collect(),
             leaders: watch::Sender::default(),
+            detour: Arc::default(),
         }
+    }
+
+    pub(super) fn set_detour(&self, detour: Option<Detour>) {
+        *self.detour.lock() = detour;
+    }
+
+    /// Returns the member through which this node reaches `target`, if it has no direct path. `None`
+    /// stands for a leader that this node does not know.
+    pub fn find_detour(&self, target: Option<&str>) -> Option<Arc<str>> {
+        let detour = self.detour.lock();
+        let Detour { address, targets } = detour.as_ref()?;
+        let is_target = target.is_none_or(|target| targets.iter().any(|other| other == target));
+        is_target.then(|| address.clone())
+    }
+
+    pub fn has_host(&self, thread: &ThreadName) -> bool {
+        self.shards[self.get_shard(thread) as usize]
+            .borrow()
+            .is_some()
     }
 
     pub fn get_shard(&self, thread: &ThreadName) -> ShardId {

@@ -14,13 +14,15 @@ use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
-use super::{Lane, LinkConnection, Links, RequestForwarder, encode_frame};
+use super::{Hop, Lane, LinkConnection, Links, RequestForwarder, encode_frame};
 use crate::TokenHash;
 use crate::refusal::create_retry_refusal;
 use crate::tokens::CACHE_LIFETIME;
 
 /// The next member is asked if none has answered after this long.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(500);
+/// A member that has named the host relays to it if the host has not answered after this long.
+const RELAY_DELAY: Duration = Duration::from_secs(2);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_REDIRECT_COUNT: usize = 3;
 
@@ -60,7 +62,7 @@ impl Upstream {
         Ok(())
     }
 
-    /// Returns the address of the host of `thread`, and a connection to it.
+    /// Returns the address of the host of `thread` or of a member that relays to it, and a connection.
     pub async fn connect_to_host(
         &self,
         token: &str,
@@ -117,29 +119,68 @@ impl Upstream {
         }
     }
 
+    /// Prefers the host itself, so that payloads cross only one link.
     async fn follow_redirects(
         &self,
-        mut address: Arc<str>,
+        address: Arc<str>,
         token: &str,
         frame: &ClientFrame,
     ) -> Result<(Arc<str>, LinkConnection), Refusal> {
-        for _ in 0..=MAX_REDIRECT_COUNT {
-            let mut stream = self
-                .links
-                .open_connection(&address, Lane::Sessions, token)
-                .await?;
-            match exchange_frames(&mut stream, frame).await {
-                Some(ServerFrame::Refused(Refusal::Redirect { address: next })) => {
-                    address = next.into()
-                }
-                Some(ServerFrame::Refused(refusal)) => return Err(refusal),
-                Some(_) => return Ok((address, stream)),
-                None => break,
-            }
+        let ask = |address, hop| {
+            ask_member(
+                self.links.clone(),
+                address,
+                hop,
+                token.to_owned(),
+                frame.clone(),
+            )
+        };
+        let mut result = ask(address.clone(), Hop::Final).await;
+        for _ in 0..MAX_REDIRECT_COUNT {
+            let Err(Refusal::Redirect { address: host }) = result else {
+                return result;
+            };
+            // As a task, it completes a slow handshake for later sessions even if the relay answers first.
+            let direct = tokio::spawn(timeout(ANSWER_TIMEOUT, ask(host.into(), Hop::Final)));
+            let relayed = async {
+                tokio::time::sleep(RELAY_DELAY).await;
+                ask(address.clone(), Hop::Entry).await
+            };
+            result = tokio::select! {
+                result = direct => match result {
+                    Ok(Ok(result)) if !matches!(result, Err(Refusal::Retry { .. })) => result,
+                    _ => ask(address.clone(), Hop::Entry).await,
+                },
+                result = relayed => result,
+            };
         }
-        Err(create_retry_refusal(format!(
-            "the site node cannot reach the host through {address}"
-        )))
+        result.map_err(|refusal| match refusal {
+            Refusal::Redirect { .. } => create_route_refusal(&address),
+            refusal => refusal,
+        })
+    }
+}
+
+fn create_route_refusal(address: &str) -> Refusal {
+    create_retry_refusal(format!(
+        "the site node cannot reach the host through {address}"
+    ))
+}
+
+async fn ask_member(
+    links: Arc<Links>,
+    address: Arc<str>,
+    hop: Hop,
+    token: String,
+    frame: ClientFrame,
+) -> Result<(Arc<str>, LinkConnection), Refusal> {
+    let mut stream = links
+        .open_connection(&address, Lane::Sessions, hop, &token)
+        .await?;
+    match exchange_frames(&mut stream, &frame).await {
+        Some(ServerFrame::Refused(refusal)) => Err(refusal),
+        Some(_) => Ok((address, stream)),
+        None => Err(create_route_refusal(&address)),
     }
 }
 

@@ -11,7 +11,8 @@ use axum::Router;
 use axum::extract::{Extension, State};
 use axum::http::StatusCode;
 use axum::routing::get;
-use cdg_node::Node;
+use cdg_node::{Node, NodeId};
+use cdg_replication::Condition;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -30,6 +31,7 @@ const MAX_REQUEST_HEAD_BYTES: usize = 256 * 1024;
 const NODE_THREAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct HttpContext {
+    pub node_id: NodeId,
     pub authenticator: Arc<Authenticator>,
     pub inbox: Arc<Inbox>,
     pub counters: Arc<Counters>,
@@ -103,14 +105,21 @@ async fn check_readiness(State(context): State<Arc<HttpContext>>) -> HttpResult<
     if context.is_stopping.load(Ordering::Relaxed) {
         return Err((StatusCode::SERVICE_UNAVAILABLE, "the node is stopping\n"));
     }
-    match context
-        .query_node(|node| node.get_metrics().replication.recovering_replica_count)
-        .await?
-    {
-        0 => Ok("ready\n"),
-        _ => Err((
-            StatusCode::SERVICE_UNAVAILABLE,
-            "the node's replicas are recovering\n",
-        )),
-    }
+    let node_id = context.node_id;
+    let (metrics, lacks_quorum) = context
+        .query_node(move |node| {
+            (
+                node.get_metrics().replication,
+                node.get_status().lacks_quorum(node_id),
+            )
+        })
+        .await?;
+    let problem = if metrics.recovering_replica_count > 0 {
+        "the node's replicas are recovering\n"
+    } else if lacks_quorum || metrics.conditions.contains(Condition::BlockedClientPort) {
+        "the node is cut off from its peers\n"
+    } else {
+        return Ok("ready\n");
+    };
+    Err((StatusCode::SERVICE_UNAVAILABLE, problem))
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cdg_index::{Answer, Query, Scope};
-use cdg_node::NodeId;
+use cdg_node::{NodeId, ShardId, ShardRequest};
 use cdg_protocol::wire::{Request, Response};
 use cdg_protocol::{AccessRole, Identity, Refusal, get_thread_shard};
 use futures_util::future::join_all;
@@ -22,13 +22,21 @@ use crate::WorkerCommandFactory;
 use crate::admin::AdminRequest;
 use crate::config::Config;
 use crate::counters::Counters;
-use crate::forwarding::RequestForwarder;
+use crate::forwarding::{Hop, RequestForwarder};
 use crate::inbox::Inbox;
 use crate::redaction::RedactionService;
 
 /// The shards of a node that takes longer are reported as missing.
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_QUEUED_QUERY_COUNT: usize = 64;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Destination {
+    Local,
+    Leader(String),
+    Detour(Arc<str>),
+}
 
 pub(crate) struct IndexService {
     queries: mpsc::Sender<QueuedQuery>,
@@ -82,30 +90,53 @@ impl IndexService {
                 .collect(),
             _ => (0..self.shard_count).collect(),
         };
+        let identity = identity.clone();
+        self.query_leaders(Scope { identity, shards }, query, Hop::Entry)
+            .await
+    }
+
+    pub async fn query_leaders(
+        &self,
+        scope: Scope,
+        query: Query,
+        hop: Hop,
+    ) -> Result<Answer, Refusal> {
+        let (Scope { identity, shards }, node_id) = (scope, self.node_id);
+        let routes = self.forwarder.routes.clone();
         let groups = self.inbox.call_node(move |node| {
             let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
             for shard in shards {
                 let leader = node
                     .get_leader(shard)
                     .filter(|&leader| !node.is_suspected(leader));
-                let leader = leader.and_then(|id| Some((id, node.get_address(id)?.to_owned())));
-                groups.entry(leader).or_default().insert(shard);
+                let address = leader.and_then(|id| node.get_address(id));
+                let destination = match routes.find_detour(address) {
+                    _ if leader == Some(node_id) => Some(Destination::Local),
+                    Some(detour) if hop == Hop::Entry => Some(Destination::Detour(detour)),
+                    _ => address.map(|address| Destination::Leader(address.to_owned())),
+                };
+                groups.entry(destination).or_default().insert(shard);
             }
             groups
         });
-        let answers = groups.await?.into_iter().map(async |(leader, shards)| {
-            let scope = Scope {
-                identity: identity.clone(),
-                shards: shards.clone(),
-            };
-            let answer =
-                tokio::time::timeout(NODE_TIMEOUT, self.query_node(leader, scope, query.clone()))
-                    .await;
-            answer
-                .ok()
-                .flatten()
-                .unwrap_or_else(|| Answer::from_missing_shards(shards))
-        });
+        let answers = groups
+            .await?
+            .into_iter()
+            .map(async |(destination, shards)| {
+                let scope = Scope {
+                    identity: identity.clone(),
+                    shards: shards.clone(),
+                };
+                let answer = tokio::time::timeout(
+                    NODE_TIMEOUT,
+                    self.query_node(destination, scope, query.clone()),
+                )
+                .await;
+                answer
+                    .ok()
+                    .flatten()
+                    .unwrap_or_else(|| Answer::from_missing_shards(shards))
+            });
         let mut merged = Answer::default();
         for answer in join_all(answers).await {
             merged.merge(answer, &query);
@@ -115,27 +146,57 @@ impl IndexService {
 
     async fn query_node(
         &self,
-        leader: Option<(NodeId, String)>,
+        destination: Option<Destination>,
         scope: Scope,
         query: Query,
     ) -> Option<Answer> {
-        let (node_id, address) = leader?;
-        if node_id == self.node_id {
-            return self.query_worker(scope, query).await;
-        }
-        let request = serde_json::to_vec(&AdminRequest::QueryLocalIndex(scope, query)).ok()?;
-        match self
-            .forwarder
-            .send_request(&address, Request::Admin(request.into()))
-            .await
-        {
+        let create_request = |scope, query| {
+            let payload = serde_json::to_vec(&AdminRequest::QueryLocalIndex(scope, query));
+            Request::Admin(payload.expect("requests are serializable").into())
+        };
+        let response = match destination? {
+            Destination::Local => return self.query_worker(scope, query).await,
+            Destination::Leader(address) => {
+                self.forwarder
+                    .send_directly(&address, create_request(scope, query))
+                    .await
+            }
+            Destination::Detour(address) => {
+                self.forwarder
+                    .send_request(&address, create_request(scope, query))
+                    .await
+            }
+        };
+        match response {
             Ok(Response::Admin(answer)) => Answer::decode(&answer).ok(),
             _ => None,
         }
     }
 
-    /// Returns `None` if the worker is not running.
-    pub async fn query_worker(&self, scope: Scope, query: Query) -> Option<Answer> {
+    /// Returns whether a quorum confirms that this node leads `shard` and has applied all its commits.
+    async fn confirm_leadership(&self, shard: ShardId) -> bool {
+        let read = self.inbox.execute_request(ShardRequest::Scan {
+            shard,
+            start: vec![u8::MAX].into(),
+            end: None,
+            max_bytes: 1,
+        });
+        matches!(
+            tokio::time::timeout(CONFIRMATION_TIMEOUT, read).await,
+            Ok(Ok(_))
+        )
+    }
+
+    /// Returns `None` if the worker is not running. The shards that this node no longer leads are
+    /// missing, because its index may lack their redactions.
+    pub async fn query_worker(&self, mut scope: Scope, query: Query) -> Option<Answer> {
+        let checks = scope
+            .shards
+            .iter()
+            .map(async |&shard| (!self.confirm_leadership(shard).await).then_some(shard));
+        let missing_shards =
+            BTreeSet::from_iter(join_all(Vec::from_iter(checks)).await.into_iter().flatten());
+        scope.shards = &scope.shards - &missing_shards;
         let (reply, answer) = oneshot::channel();
         self.queries
             .send(QueuedQuery {
@@ -145,6 +206,8 @@ impl IndexService {
             })
             .await
             .ok()?;
-        answer.await.ok()
+        let mut answer = answer.await.ok()?;
+        answer.coverage.missing_shards.extend(missing_shards);
+        Some(answer)
     }
 }

@@ -1,14 +1,19 @@
 //! `cdg cluster status`.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use cdg_node::{ClusterStatus, NodeId};
 use cdg_protocol::{ThreadName, get_thread_shard};
 use cdg_replication::{Conditions, MemberState};
 use cdg_server::ClusterId;
+use cdg_server::admin::AdminClient;
 use serde::Serialize;
 
 use super::connection::ConnectionArguments;
 use super::table::print_table;
+
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -69,7 +74,7 @@ struct Placement<'a> {
 }
 
 pub fn print_status(arguments: Arguments) -> Result<()> {
-    let status = arguments.connection.create_admin_client()?.get_status()?;
+    let status = read_best_status(&arguments.connection)?;
     let report = create_report(&status, arguments.thread.as_ref());
     if arguments.json {
         println!("{}", serde_json::to_string(&report)?);
@@ -81,6 +86,36 @@ pub fn print_status(arguments: Arguments) -> Result<()> {
         "the cluster is not healthy"
     );
     Ok(())
+}
+
+/// Returns the first server's view, unless it lacks a host and another configured server reaches more
+/// nodes. A node that is cut off from its peers takes them for failed.
+fn read_best_status(connection: &ConnectionArguments) -> Result<ClusterStatus> {
+    let first = connection.create_admin_client()?.get_status()?;
+    if first.is_writable {
+        return Ok(first);
+    }
+    let config = connection.load_config()?;
+    let queries = Vec::from_iter(config.servers.iter().map(|server| {
+        let (mut config, timeout) = (config.clone(), connection.timeout.min(COMPARISON_TIMEOUT));
+        config.servers = vec![server.clone()];
+        std::thread::spawn(move || AdminClient::new(config, timeout)?.get_status())
+    }));
+    let mut views = Vec::from_iter(
+        queries
+            .into_iter()
+            .filter_map(|query| query.join().ok()?.ok()),
+    );
+    views.retain(|view| (view.cluster_id, view.restore_id) == (first.cluster_id, first.restore_id));
+    let get_rank = |view: &ClusterStatus| {
+        (
+            view.is_writable,
+            view.nodes.iter().filter(|node| node.is_reachable).count(),
+        )
+    };
+    Ok(views.into_iter().fold(first, |best, view| {
+        std::cmp::max_by_key(view, best, get_rank)
+    }))
 }
 
 impl NodeReport<'_> {

@@ -10,6 +10,7 @@ mod lifecycle;
 mod limits;
 mod membership;
 mod monitoring;
+mod partitions;
 mod raw_connection;
 mod revocation;
 mod superseded_cluster;

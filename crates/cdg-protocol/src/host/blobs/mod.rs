@@ -94,6 +94,7 @@ pub(super) struct BlobService {
     migration: Migration,
     erasures: Erasures,
     last_scan_ms: u64,
+    detour: Option<String>,
 }
 
 impl BlobService {
@@ -173,6 +174,11 @@ fn list_shards(
 }
 
 impl Host {
+    /// Sets the member that gets the blob operations of shards whose leader this node does not know.
+    pub fn set_detour(&mut self, address: Option<String>) {
+        self.blobs.detour = address;
+    }
+
     pub(super) fn handle_blob_request(
         &mut self,
         connection: ConnectionId,
@@ -228,7 +234,7 @@ impl Host {
                     &self.shards[shard as usize],
                     get_access(&operation, shard, shard_count),
                 );
-                let destination = match &state.route.leader {
+                let destination = match state.route.leader.as_ref().or(self.blobs.detour.as_ref()) {
                     _ if state.is_leader => Destination::Local {
                         shard,
                         exclusive_index: (access == Access::Exclusive).then_some(index),
