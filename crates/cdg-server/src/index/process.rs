@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -46,14 +47,14 @@ pub fn run_index_worker() -> io::Result<()> {
     io::stdin().read_line(&mut line)?;
     let (config, token): (Config, String) = serde_json::from_str(&line)?;
     limit_resources(u64::from(config.limits.viewer_memory_mib.get()) * MIB as u64)?;
+    let directory = config.data_directory.join(INDEX_DIRECTORY);
+    // Tantivy creates its files with the default mode, as it did in the directories of release 0.3.
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+    std::fs::create_dir_all(&directory)?;
+    std::fs::set_permissions(&directory, std::fs::Permissions::from_mode(0o700))?;
     let mut client = config.create_client_config().map_err(io::Error::other)?;
     client.token = token;
-    cdg_index::run_worker(
-        &config.data_directory.join(INDEX_DIRECTORY),
-        client,
-        config.shard_count,
-    )
-    .map_err(io::Error::other)
+    cdg_index::run_worker(&directory, client, config.shard_count).map_err(io::Error::other)
 }
 
 pub(super) async fn supervise_worker(

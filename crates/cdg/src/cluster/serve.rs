@@ -8,10 +8,17 @@ use anyhow::{Context, Result};
 use cdg_server::WorkerCommandFactory;
 use cdg_server::config::{Config, LogConfig, LogFormat};
 use cdg_server::site::{SiteConfig, run_site_node};
+use parking_lot::Mutex;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
 use super::allocator::delay_memory_release;
 use super::signals::StopSignal;
+
+/// Further lines are dropped while nothing reads standard error, so that logging never blocks a node.
+const MAX_QUEUED_LOG_LINE_COUNT: usize = 16_384;
+
+static LOG_WRITER: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,6 +36,7 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
     // A node with a dead thread must not keep answering heartbeats.
     std::panic::set_hook(Box::new(|panic| {
         tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::force_capture(), "node panicked");
+        flush_log();
         std::process::abort();
     }));
     let result = if let Some(config) = SiteConfig::load(&arguments.config)? {
@@ -45,14 +53,25 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
             stop_signal.receive_signal(),
         )
     };
+    let exit_code = if result.is_ok() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    };
     if let Err(error) = result {
         tracing::error!(
             error = format!("{:#}", anyhow::Error::new(error)),
             "node failed"
         );
-        return Ok(ExitCode::FAILURE);
     }
-    Ok(ExitCode::SUCCESS)
+    flush_log();
+    Ok(exit_code)
+}
+
+/// Ends the log, and waits about a second at most for its queued lines.
+fn flush_log() {
+    let writer = LOG_WRITER.lock().take();
+    drop(writer);
 }
 
 fn create_worker_factory(subcommand: &'static str) -> Result<WorkerCommandFactory> {
@@ -70,9 +89,13 @@ fn create_worker_factory(subcommand: &'static str) -> Result<WorkerCommandFactor
 fn install_logger(config: &LogConfig) -> Result<()> {
     let filter = EnvFilter::try_new(&config.level)
         .with_context(|| format!("invalid log.level {:?}", config.level))?;
+    let (writer, guard) = NonBlockingBuilder::default()
+        .buffered_lines_limit(MAX_QUEUED_LOG_LINE_COUNT)
+        .finish(std::io::stderr());
+    *LOG_WRITER.lock() = Some(guard);
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
+        .with_writer(writer)
         .log_internal_errors(false);
     match config.format {
         LogFormat::Json => builder.json().flatten_event(true).init(),

@@ -10,6 +10,7 @@ mod lifecycle;
 mod limits;
 mod membership;
 mod monitoring;
+mod node_environment;
 mod partitions;
 mod raw_connection;
 mod revocation;
