@@ -167,15 +167,15 @@ fn holder_fills_the_transcript_that_a_restore_has_lost() {
 }
 
 #[test]
-fn only_the_author_or_an_administrator_fills_text_that_was_redacted_after_its_digest() {
-    for token in ["author:write", "root:admin"] {
+fn only_its_author_uploader_or_administrator_fills_text_that_was_redacted_after_its_digest() {
+    for token in ["author:write", WRITER_TOKEN, "root:admin"] {
         let mut world = World::new_tiny();
         let (_, message) = lose_transcript(&mut world);
         world.save_run(
             AUTHOR,
             write_redaction(&mut Writer::new(3), message.header.id, 3, 4),
         );
-        for token in ["other:write", WRITER_TOKEN, token] {
+        for token in ["other:write", token] {
             assert!(!world.list_host_chunks()[0].has_transcript());
             let holder =
                 world.add_replica_with(THREAD, token, world.replicas[AUTHOR].store.clone());
@@ -220,11 +220,10 @@ fn holder_of_a_part_of_an_entry_fills_that_part() {
     let editor = add_ready_replica(&mut world);
     world.restore_backup(&Default::default());
     world.sync_replica(editor).unwrap();
-    // The digest cannot verify a part, so the first one must come from the author.
+    // The digest cannot verify a part, so the first one must come from the uploader.
     for (token, count, filled_count) in [
         ("other:write", 2, 0),
-        (WRITER_TOKEN, 1, 0),
-        ("author:write", 1, 1),
+        (WRITER_TOKEN, 1, 1),
         ("other:write", 2, 2),
     ] {
         add_holder(&mut world, token, count);

@@ -42,7 +42,7 @@ pub fn fill_entry(
                 return Ok(Vec::new());
             }
             if !identity.has_role(log.name.get_project(), AccessRole::Admin) {
-                retain_own_runs(&mut offered, &identity.user);
+                retain_own_runs(&mut offered, &records, &identity.user);
             }
         }
         for (_, record) in &mut records {
@@ -83,10 +83,16 @@ fn has_redacted_message(log: &mut LogReader<'_>, runs: &[Run]) -> Result<bool, R
     Ok((runs.iter()).any(|run| has_message_text(run) && !select_ranges(&ranges, run).is_empty()))
 }
 
-/// Keeps the `runs` that `user` wrote. Keeps all of them if that covers every message, because the other
-/// runs add only their times. The recorded uploader is a claim, so it grants nothing.
-fn retain_own_runs(runs: &mut Vec<Run>, user: &str) {
-    let is_own = |run: &Run| *run.header.author == *user;
+/// Keeps the `runs` that `user` wrote or uploaded, which includes those of the user's agents. Keeps
+/// all of them if that covers every message, because the other runs add only their times.
+fn retain_own_runs(runs: &mut Vec<Run>, records: &[(DeltaRange, UploaderRecord)], user: &str) {
+    let mut uploaded = records.to_vec();
+    uploaded.retain(|(_, record)| *record.user == *user);
+    let is_own = |Run { header, .. }: &Run| {
+        *header.author == *user
+            || (uploaded.iter())
+                .any(|(range, _)| range.contains(header.id) && range.contains(header.get_last_id()))
+    };
     let mut messages = runs.iter().filter(|run| has_message_text(run)).peekable();
     if !(messages.peek().is_some() && messages.all(is_own)) {
         runs.retain(is_own);
