@@ -1,8 +1,8 @@
-# After a restore, a replica that has erased a blob for another thread's redaction does not erase it on the cluster
-- Status: open
+# After a restore, a replica does not repeat the erasure of a blob for another thread's redaction
+- Status: fixed
 - Scripts: `restore_revives_blob_erased_by_other_thread`
 - Finder: a model that tested the operator's tools
-- Symptom: After a restore, a replica that has erased a blob for another thread's redaction does not erase it on the cluster.
-- Cause: On a new timeline a client sends only the redactions in its own deltas. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/operations/restore_revives_blob_erased_by_other_thread.py`, an expected failure
+- Symptom: New clones showed the secret again.
+- Cause: On a new timeline the client sent only the blob redactions of its own deltas.
+- Fix: It also sends those that its store has received from the project.
+- Test: `crates/cdg/tests/cluster/backup.rs::replica_of_another_thread_erases_a_restored_blob_again`

@@ -252,6 +252,15 @@ impl ReplicaStore for Store {
         Ok(Store::list_blob_ranges(self, *id)?)
     }
 
+    fn list_foreign_erasures(&mut self) -> Result<(Vec<BlobId>, Vec<BlobRange>)> {
+        // A blob store from 0.3 may be shared with another project, so its erasures do not count.
+        let state = self.lock_state()?;
+        let mut targets = state.redactions.list_blob_targets();
+        (targets.blobs).retain(|blob| !state.redactions.named_blobs.contains(blob));
+        (targets.blob_ranges).retain(|range| !state.redactions.named_blob_ranges.contains(range));
+        Ok((targets.blobs, targets.blob_ranges))
+    }
+
     fn erase_blobs(&mut self, ids: &[BlobId], ranges: &[BlobRange]) -> Result<()> {
         let mut batch = Batch {
             erased_blob_ranges: ranges.to_vec(),

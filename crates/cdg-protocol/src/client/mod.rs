@@ -482,7 +482,10 @@ impl SyncClient {
         if session.inbox.stored != stored {
             self.transport.progress_ms = self.transport.now_ms;
         }
-        session.set_subscribed(self.live_until.is_some());
+        // The host's copies of the duplicates may follow the barrier of a one-shot sync.
+        session.set_subscribed(
+            self.live_until.is_some() || session.uploader.is_waiting_for_duplicates,
+        );
         self.requests.record_unacknowledged(store)?;
         self.requests.send_barrier(&mut session.socket);
         session.send_blob_requests(self.transport.now_ms, store)?;

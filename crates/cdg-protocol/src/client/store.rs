@@ -178,6 +178,11 @@ pub trait ReplicaStore {
         Ok(())
     }
 
+    /// Lists the blobs and the ranges that the store has erased for the redactions of other threads.
+    fn list_foreign_erasures(&mut self) -> Result<(Vec<BlobId>, Vec<BlobRange>), StoreError> {
+        Ok(Default::default())
+    }
+
     /// Lists the redacted ranges of a blob.
     fn list_blob_ranges(&mut self, _id: &BlobId) -> Result<Vec<BlobRange>, StoreError> {
         Ok(Vec::new())

@@ -74,6 +74,8 @@ pub struct Uploader {
     /// For a token without the write role: the error that a local save causes.
     role_error: Option<SyncError>,
     has_refused_saves: bool,
+    /// Whether uploads wait for the download of deltas whose digest did not match.
+    pub is_waiting_for_duplicates: bool,
     /// Set by the first offer.
     pub has_large_backlog: bool,
     queue: UploadQueue,
@@ -383,6 +385,10 @@ impl Uploader {
             if !self.queue.uploads.is_empty() {
                 self.send_next_frame(socket);
             } else if !self.is_drained {
+                self.is_waiting_for_duplicates = self.lacks_host_copies(store)?;
+                if self.is_waiting_for_duplicates {
+                    break;
+                }
                 self.blobs = BlobUpload::default();
                 self.is_drained = !self.queue.read_saves(store, &mut self.blobs)?;
                 if self.is_drained && self.is_read_only() {
@@ -401,6 +407,26 @@ impl Uploader {
             }
         }
         Ok(())
+    }
+
+    /// After a digest mismatch, the host's copies of the deltas are downloaded before they are sent.
+    /// A redaction may be the difference, and the host would store the pieces of the unredacted text.
+    fn lacks_host_copies(&self, store: &mut dyn ReplicaStore) -> Result<bool, SyncError> {
+        if !self.queue.has_digest_mismatch || self.is_read_only() {
+            return Ok(false);
+        }
+        let duplicates = store
+            .list_unacknowledged()?
+            .into_iter()
+            .filter_map(|range| {
+                let end = *self.queue.host_lengths.get(&range.actor)?;
+                range.intersect(&DeltaRange {
+                    start: 0,
+                    end,
+                    ..range
+                })
+            });
+        lacks_uploader(store, duplicates)
     }
 
     fn has_window(&self, socket: &Socket) -> bool {
@@ -491,7 +517,16 @@ impl Uploader {
 
 /// Returns whether some unacknowledged delta has no uploader. The others were lost in a restore.
 fn has_local_saves(store: &mut dyn ReplicaStore) -> Result<bool, SyncError> {
-    for range in store.list_unacknowledged()? {
+    let ranges = store.list_unacknowledged()?;
+    lacks_uploader(store, ranges)
+}
+
+/// Returns whether the last delta of one of `ranges` was neither uploaded nor downloaded.
+fn lacks_uploader(
+    store: &mut dyn ReplicaStore,
+    ranges: impl IntoIterator<Item = DeltaRange>,
+) -> Result<bool, SyncError> {
+    for range in ranges {
         if store
             .list_uploaders(DeltaRange {
                 start: range.end - 1,

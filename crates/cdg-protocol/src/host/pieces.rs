@@ -2,7 +2,7 @@
 //!
 //! Each piece is its own write. A chunk takes effect only when a log entry names its *item*, and its
 //! pieces are never copied. An unfinished item is erased when it expires, and by every redaction of
-//! its thread, because its text cannot be searched.
+//! its thread or new fingerprint of its project, because its text cannot be searched.
 //!
 //! ```text
 //! item state = 0 | 1 hash varint(byte count) | 2 varint(start offset of its entry)
@@ -18,9 +18,9 @@ use super::jobs::JobClass;
 use super::keys::build_piece_key;
 use super::log_reader::LogReader;
 use super::{ConnectionId, Host, SessionKind, ThreadId};
-use crate::Refusal;
 use crate::store::WriteBatch;
 use crate::wire::{ContentHash, ServerFrame, compute_content_hash};
+use crate::{Refusal, ShardId};
 
 /// Beyond this many unfinished items in a thread, the least recently used one is erased.
 const MAX_UNFINISHED_ITEM_COUNT: usize = 1024;
@@ -192,6 +192,17 @@ impl Host {
         }
         if batch.purge {
             self.propose_write(id, batch, None);
+        }
+    }
+
+    /// Erases the unfinished items of the loaded threads of `project` in `shard`.
+    pub(super) fn erase_project_items(&mut self, shard: ShardId, project: &str) {
+        for id in self.staging_threads.clone() {
+            if (self.threads.get_mut(id))
+                .is_some_and(|thread| thread.shard == shard && thread.name.get_project() == project)
+            {
+                self.erase_unfinished_items(id, |_, _| true);
+            }
         }
     }
 

@@ -106,6 +106,9 @@ impl Host {
                 is_active,
                 ..
             } => {
+                if is_active {
+                    self.erase_project_items(shard, &project);
+                }
                 let run = self.prepare_fingerprint(connection, shard, project, text, is_active);
                 self.spawn_request_job(connection, shard, id, run, move |host, batch| {
                     host.propose_batch(shard, batch, Completion::Erasure { connection, id });

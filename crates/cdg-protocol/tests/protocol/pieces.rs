@@ -2,7 +2,7 @@
 
 use cdg_protocol::get_thread_shard;
 use cdg_protocol::store::ShardReader;
-use cdg_protocol::wire::{ClientFrame, MAX_PIECE_BYTES, ServerFrame, Upload};
+use cdg_protocol::wire::{ClientFrame, MAX_PIECE_BYTES, Request, ServerFrame, Upload};
 
 use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World, parse_name};
 use crate::validation::upload_runs;
@@ -83,6 +83,44 @@ fn redaction_erases_unfinished_pieces() {
         vec![Writer::new(1).write_redaction(&[], &[])],
     );
     assert!(!holds_secret(&world));
+}
+
+#[test]
+fn fingerprint_erases_the_unfinished_pieces_of_its_project() {
+    let mut world = World::new();
+    upload_secret_piece(&mut world, None);
+    let request = Request::SetFingerprint {
+        shard: get_thread_shard(&parse_name(THREAD), SHARD_COUNT),
+        project: "project".into(),
+        text: "unfinished".into(),
+        is_active: true,
+    };
+    world.send_request("admin:write", request).unwrap();
+    assert!(!holds_secret(&world));
+}
+
+#[test]
+fn returning_replica_does_not_send_the_pieces_of_a_redacted_delta() {
+    for job_duration_ms in [0, 5, 50] {
+        let mut world = World::new();
+        let (author, message) = (
+            world.add_replica(),
+            Writer::new(1).write_random_message(2_000_000),
+        );
+        let range = cdg_delta::TextRange {
+            delta: message.header.id,
+            offset: 10,
+            length: 20,
+        };
+        world.save_run(author, message);
+        let copy = world.copy_replica(author);
+        world.save_run(author, Writer::new(2).write_redaction(&[range], &[]));
+        world.sync_replica(author).unwrap();
+        world.job_duration_ms = job_duration_ms;
+        let report = world.sync_replica(copy).unwrap();
+        assert!(report.bytes_sent < 2000, "{report:?}");
+        world.assert_convergence();
+    }
 }
 
 #[test]

@@ -54,6 +54,7 @@ pub struct BlobUpload {
     /// Whether the cluster has had the blobs before, so that one that nobody holds is no error.
     pub is_restoring: bool,
     pub is_paused: bool,
+    has_listed_erasures: bool,
     blobs: FxHashMap<(BlobKind, BlobId), BlobState>,
     steps: VecDeque<Step>,
     /// These start when all of `steps` are answered.
@@ -118,6 +119,13 @@ impl BlobUpload {
         &mut self,
         store: &mut dyn ReplicaStore,
     ) -> Result<Option<BlobOperation>, SyncError> {
+        if self.is_restoring && !self.has_listed_erasures && !self.is_finished() {
+            // A restored cluster reports these blobs as stored, so no check would reveal the loss.
+            let (blobs, ranges) = store.list_foreign_erasures()?;
+            self.add_redactions(blobs.into_iter().map(BlobRedaction::new_erasure));
+            self.add_redactions(BlobRedaction::from_ranges(&ranges));
+            self.has_listed_erasures = true;
+        }
         loop {
             if self.steps.is_empty() && self.unanswered_count == 0 {
                 let later_steps = if self.retries.is_empty() {
