@@ -76,6 +76,9 @@ pub struct ThreadReport {
     /// What could not be searched or erased.
     pub failures: Vec<String>,
     pub(super) blob_ranges: Vec<BlobRange>,
+    /// See [`Occurrences::reused_blob_ranges`]. A node of release 0.3 omits them.
+    #[serde(default)]
+    pub reused_blob_ranges: Vec<BlobRange>,
 }
 
 impl ThreadReport {
@@ -92,6 +95,12 @@ impl ThreadReport {
             messages: found.messages.clone(),
             failures: found.gaps.iter().map(ToString::to_string).collect(),
             blob_ranges: blob_ranges[..blob_ranges.len().min(MAX_SHARED_RANGE_COUNT)].to_vec(),
+            reused_blob_ranges: (found
+                .reused_blob_ranges
+                .iter()
+                .copied()
+                .take(MAX_SHARED_RANGE_COUNT))
+            .collect(),
         }
     }
 }

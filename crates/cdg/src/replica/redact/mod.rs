@@ -190,6 +190,19 @@ impl Redactor<'_> {
             };
             matches.extend(found.map(|found| (thread, index == 0, found)));
         }
+        let has_imported_text = |found: &Occurrences| {
+            found
+                .redaction
+                .blob_ranges
+                .iter()
+                .any(|range| range.is_text)
+        };
+        if let Some((thread, ..)) = matches.iter().find(|(.., found)| has_imported_text(found))
+            && !matches.iter().any(|(thread, ..)| thread.is_unavailable())
+        {
+            let result = self.find_remote_replacements(&thread.store);
+            self.report_error(thread.store.get_thread(), result);
+        }
         matches.retain_mut(|(thread, is_current, found)| {
             let result = self.erase_occurrences(thread, *is_current, std::mem::take(found));
             self.report_error(thread.store.get_thread(), result)

@@ -3,10 +3,11 @@
 use std::cmp::Reverse;
 
 use anyhow::{Context, Result};
+use cdg_client::Store;
 use cdg_client::sync::RequestClient;
 use cdg_protocol::ThreadName;
 use cdg_protocol::wire::FINGERPRINT_TEXT_BYTES;
-use cdg_server::redaction::{Search, search_project};
+use cdg_server::redaction::{Search, ThreadReport, search_project};
 use cdg_worktree::Layout;
 
 use super::Redactor;
@@ -59,6 +60,35 @@ impl Redactor<'_> {
         names.extend(remote_threads.iter().map(|thread| thread.name.as_str()));
         eprintln!("Threads to search:");
         names.iter().for_each(|name| eprintln!("  {name:?}"));
+    }
+
+    /// Asks the nodes which imported characters a replacement has reused in the project of `store`.
+    /// Erasing them in the shared blob would change that replacement.
+    pub(super) fn find_remote_replacements(&mut self, store: &Store) -> Result<()> {
+        let is_project_search = self.server.is_some() && !self.arguments.thread_only;
+        let Some(text) = (self.arguments.target.text.as_ref()).filter(|_| is_project_search) else {
+            return Ok(());
+        };
+        let name: ThreadName = store.get_thread().parse()?;
+        let (search, mut client) = (
+            Search::new(name.get_project(), text, true),
+            self.connect_client()?,
+        );
+        let receive_report = |report: ThreadReport| {
+            if !report.reused_blob_ranges.is_empty() {
+                self.reused_blob_ranges.extend(&report.reused_blob_ranges);
+                self.report.add_thread(report);
+            }
+        };
+        search_project(
+            &mut client,
+            &search,
+            &[name],
+            [].into(),
+            || (),
+            receive_report,
+        )
+        .context("the cluster was not searched for replacements of the text")
     }
 
     /// Has the nodes redact `text` in the threads of which this disk has no complete copy.
