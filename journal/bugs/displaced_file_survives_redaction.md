@@ -1,8 +1,8 @@
 # A displaced file of an earlier thread keeps a redacted secret
-- Status: open
+- Status: fixed
 - Scripts: `displaced_file_survives_redaction`
-- Finder: a model that tested redaction and access control
-- Symptom: If the next thread starts within 10 s of a sync, the retained copy of a replaced file keeps a redacted secret.
-- Cause: Only a thread's own recorder collects its displaced files, and `cdg redact` visits only active directories. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/secrets/displaced_file_survives_redaction.py`, an expected failure
+- Finder: a model that tested secrets
+- Symptom: A copy in `displaced/` held the secret after `cdg redact --text`.
+- Cause: Only the recorder of a file's own thread collected it.
+- Fix: `cdg redact`, `cdg sync` and the watcher collect the displaced files of every thread that has a new redaction.
+- Test: `crates/cdg/tests/worktree/secrets/erasure.rs::a_sync_or_a_watcher_erases_the_store_and_the_displaced_files_of_an_earlier_thread`

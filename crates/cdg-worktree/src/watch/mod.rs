@@ -1,5 +1,5 @@
 //! The loop of `cdg watch`. One process records and updates every working directory of a
-//! repository, and syncs every thread that has something to upload.
+//! repository, and syncs every thread.
 
 pub mod change_log;
 mod connection;
@@ -9,7 +9,7 @@ mod inotify;
 mod notifier;
 mod removals;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use std::time::{Duration, Instant};
 
@@ -28,6 +28,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(20);
 const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// How often it opens the stores that no directory is on, unless a directory has just left one.
 const THREAD_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+/// How often it syncs those that have nothing to upload, to receive their redactions.
+const THREAD_SYNC_INTERVAL: Duration = Duration::from_secs(300);
 /// Bounds the connections for such stores.
 const MAX_UPLOAD_COUNT: usize = 8;
 /// How long a file must stay absent, empty or new before that is recorded. Editors pass through
@@ -90,6 +92,8 @@ pub fn watch_repository(
         server: ServerConfig::find(servers)?,
         directories: Vec::new(),
         connections: HashMap::new(),
+        downloading_threads: HashSet::new(),
+        connection_times: HashMap::new(),
         next_thread_check_time: Instant::now(),
         failure: FailureFilter::default(),
     };
@@ -146,6 +150,11 @@ struct RepositoryWatcher<'a> {
     directories: Vec<DirectoryWatcher>,
     /// By thread key.
     connections: HashMap<String, Connection>,
+    /// When each thread was last connected, by its key.
+    connection_times: HashMap<String, Instant>,
+    /// The keys of the threads that are connected only to download. They get one attempt, and do
+    /// not keep the watcher from being idle.
+    downloading_threads: HashSet<String>,
     next_thread_check_time: Instant,
     failure: FailureFilter,
 }
@@ -180,12 +189,14 @@ impl RepositoryWatcher<'_> {
                 self.directories
                     .extend(self.failure.check_result(result, report));
             }
+            (self.downloading_threads).remove(layout.get_local_thread().get_key());
             self.connect_thread(layout.get_local_thread());
         }
     }
 
     fn connect_thread(&mut self, thread: &LocalThread) {
         if let Some(server) = &self.server {
+            (self.connection_times).insert(thread.get_key().to_owned(), Instant::now());
             self.connections
                 .entry(thread.get_key().to_owned())
                 .or_insert_with(|| Connection::new(thread, server));
@@ -204,6 +215,10 @@ impl RepositoryWatcher<'_> {
         let mut needs_thread_check = Instant::now() >= self.next_thread_check_time;
         let mut finished_threads = Vec::new();
         self.connections.retain(|key, connection| {
+            if self.downloading_threads.contains(key) {
+                needs_thread_check |= connection.run_tick(&mut |_| {}) || connection.has_failed();
+                return connection.is_uploading() && !connection.has_failed();
+            }
             // After a reconnection, the cluster may be on a new timeline.
             needs_thread_check |= connection.run_tick(report);
             let is_uploading = connection.is_uploading();
@@ -224,6 +239,7 @@ impl RepositoryWatcher<'_> {
             );
             let result = self.check_threads(&finished_threads);
             self.failure.check_result(result, report);
+            (self.failure).check_result(self.layout.erase_redacted_copies(), report);
         }
         is_active
     }
@@ -238,11 +254,20 @@ impl RepositoryWatcher<'_> {
                 .values()
                 .filter(|connection| !connection.has_failed())
                 .count();
+            let needs_upload = is_idle || unsynced.iter().any(|unsynced| unsynced.thread == thread);
+            let key = thread.get_key();
+            let is_due = (self.connection_times.get(key))
+                .is_none_or(|time| time.elapsed() >= THREAD_SYNC_INTERVAL);
+            if needs_upload {
+                self.downloading_threads.remove(key);
+            }
             if is_idle && synced_threads.contains(&thread) {
                 self.layout.prune_thread(&thread)?;
-            } else if (is_idle || unsynced.iter().any(|unsynced| unsynced.thread == thread))
+            } else if (needs_upload || is_due)
                 && healthy_count < self.directories.len() + MAX_UPLOAD_COUNT
             {
+                self.downloading_threads
+                    .extend((!needs_upload).then(|| key.to_owned()));
                 self.connect_thread(&thread);
             }
         }
