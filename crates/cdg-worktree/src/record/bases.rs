@@ -190,11 +190,11 @@ impl Recorder<'_> {
             .capture
             .get_layout()
             .acquire_lock(crate::layout::LockKind::Scan)?;
-        let (database, document) = (self.capture.get_database(), self.replica.get_document());
+        let database = self.capture.get_database();
         let mut index = IndexEditor::new(database);
         let mut paths: HashSet<String> = self.state.path_bases.keys().cloned().collect();
         paths.extend(
-            document
+            (self.replica.get_document())
                 .list_files(&self.state.base)?
                 .iter()
                 .map(|file| file.path.to_string()),
@@ -217,13 +217,18 @@ impl Recorder<'_> {
             paths.remove(path);
         }
         for path in paths.iter().filter(|path| is_recordable_path(path)) {
-            let base = self.state.get_base(path);
+            let may_hold_redacted_text = self.may_hold_redacted_text(path)?;
+            let (document, base) = (self.replica.get_document(), self.state.get_base(path));
             let Some(file) = document.find_file(base, path)? else {
                 index.remove_entry(path)?;
                 continue;
             };
             let entry = match file.blob.or(file.imported_blob) {
                 Some(blob) => IndexEntry::from_blob(blob, file.mode),
+                // The hash of the placeholders would say that they have reached the disk.
+                None if may_hold_redacted_text => {
+                    IndexEntry::from_blob(IndexEntry::UNREAD.blob, file.mode)
+                }
                 None => IndexEntry::new(&FileContent {
                     mode: file.mode,
                     bytes: document.read_file_bytes(base, path)?,
@@ -276,7 +281,8 @@ impl Recorder<'_> {
         self.create_deferred_branch()?;
         let moves = self.find_moves(changes)?;
         let moved_paths: HashSet<&String> = moves.iter().flatten().copied().collect();
-        for FileChange { path, content } in changes {
+        for change in changes {
+            let (path, content) = (&change.path, &self.mask_for_comparison(change)?);
             let is_moved = moved_paths.contains(path);
             if is_moved || content.is_none() {
                 self.saved_paths.insert(path.clone());

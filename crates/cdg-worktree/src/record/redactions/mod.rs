@@ -41,6 +41,54 @@ impl Recorder<'_> {
         changes: &[FileChange],
         old_blobs: &BTreeMap<String, BlobId>,
     ) -> Result<Vec<FileChange>> {
+        let (changes, refused_paths) =
+            self.mask_changes(base, is_base_current, changes, old_blobs)?;
+        let refusals = (refused_paths.into_iter()).map(|path| (path, REDACTED_TEXT_REASON));
+        self.report_refusals(&Vec::from_iter(refusals))?;
+        Ok(changes)
+    }
+
+    /// Returns whether the file at `path` may still have text on disk that is redacted in its base.
+    pub(super) fn may_hold_redacted_text(&mut self, path: &str) -> Result<bool> {
+        let (document, base) = (self.replica.get_document(), self.state.get_base(path));
+        let redaction_count = document.get_redaction_count();
+        Ok(redaction_count > 0
+            && (redaction_count != self.state.redaction_count
+                || self.state.path_bases.contains_key(path))
+            && document.find_file(base, path)?.is_some()
+            && !document.list_redacted_pieces(base, path)?.is_empty())
+    }
+
+    /// Returns the content of `change` as it is compared with versions. With its redacted text, it
+    /// could be closest to a version from before that text, which would then be recorded as new.
+    pub(super) fn mask_for_comparison(
+        &mut self,
+        change: &FileChange,
+    ) -> Result<Option<FileContent>> {
+        if !self.may_hold_redacted_text(&change.path)? {
+            return Ok(change.content.clone());
+        }
+        let base = self.state.get_base(&change.path).clone();
+        let changes = std::slice::from_ref(change);
+        match self
+            .mask_changes(&base, false, changes, &BTreeMap::new())?
+            .0
+            .pop()
+        {
+            Some(masked) => Ok(masked.content),
+            // The file keeps its base, at which it is refused.
+            None => read_content(self.replica.get_document(), &base, &change.path),
+        }
+    }
+
+    /// As [`Self::mask_redacted_text`], but returns the refused paths instead of reporting them.
+    fn mask_changes(
+        &mut self,
+        base: &[DeltaId],
+        is_base_current: bool,
+        changes: &[FileChange],
+        old_blobs: &BTreeMap<String, BlobId>,
+    ) -> Result<(Vec<FileChange>, Vec<String>)> {
         let (document, mut changes) = (self.replica.get_document(), changes.to_vec());
         let mut paths = BTreeSet::from_iter(changes.iter().map(|change| change.path.clone()));
         if !is_base_current {
@@ -54,7 +102,7 @@ impl Recorder<'_> {
             files.extend(file.map(|file| (path, file)));
         }
         if files.is_empty() {
-            return Ok(changes);
+            return Ok((changes, Vec::new()));
         }
         let evidence = Evidence {
             git_files: self.read_git_versions(base, &files.keys().cloned().collect())?,
@@ -68,9 +116,7 @@ impl Recorder<'_> {
         let document = self.replica.get_document();
         mask_distinctive_secrets(document, base, &secrets, &mut changes)?;
         let refused_paths = mask_aligned_ranges(document, base, &files, &secrets, &mut changes)?;
-        let refusals = (refused_paths.into_iter()).map(|path| (path, REDACTED_TEXT_REASON));
-        self.report_refusals(&Vec::from_iter(refusals))?;
-        Ok(changes)
+        Ok((changes, refused_paths))
     }
 
     /// Reads `paths` at `HEAD` and at the commit that the thread imported.

@@ -1,8 +1,8 @@
 //! A redaction reaches every local copy, whether or not the thread can sync, and uploads none.
 
-use cdg_testkit::search_files;
+use cdg_testkit::{search_files, wait_until};
 
-use super::{SECRET, assert_not_stored, mask_texts};
+use super::{SECRET, assert_not_stored, mask_texts, redact_in_store};
 use crate::fixture::{Checkout, THREAD};
 use crate::syncing::start_host;
 
@@ -54,6 +54,18 @@ fn allow_uses_the_saved_login() {
 }
 
 #[test]
+fn a_rebuilt_index_does_not_record_redacted_text_again() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("keys", format!("KEY = {SECRET}\n"));
+    redact_in_store(&checkout, &[SECRET]);
+    checkout.run_shell("cp -a . ../copy; find .git/cdg -name 'capture.sqlite*' -delete");
+    for directory in [checkout.get_sibling("copy"), checkout] {
+        directory.run_cdg("merge main");
+        assert!(search_files(&directory.root, &[SECRET]).is_empty());
+    }
+}
+
+#[test]
 fn redacted_text_that_was_committed_during_the_thread_is_not_recorded_again() {
     let checkout = Checkout::create_thread();
     let text = format!("KEY = {SECRET}\n");
@@ -71,6 +83,35 @@ fn redacted_text_that_was_committed_during_the_thread_is_not_recorded_again() {
     checkout.write_file("keys", &text);
     checkout.commit_all();
     assert_eq!(checkout.run_cdg("show HEAD:keys"), text);
+}
+
+#[test]
+fn a_sync_or_a_watcher_erases_the_store_and_the_displaced_files_of_an_earlier_thread() {
+    for is_watched in [false, true] {
+        let (_cluster, owner) = start_host();
+        owner.run_cdg("sync");
+        let guest = owner.clone_repository("guest", "--quiet");
+        guest.run_cdg(&format!("clone {THREAD} ."));
+        for text in [SECRET, "none"] {
+            owner.write_file("tax.py", text);
+            owner.run_cdg("sync");
+            guest.run_cdg("sync");
+        }
+        guest.run_cdg("init --thread shop/second");
+        guest.run_cdg("sync");
+        owner.run_cdg(&format!("redact --thread-only --text {SECRET}"));
+        let is_erased = || search_files(&guest.root, &[SECRET]).is_empty();
+        if is_watched {
+            let _watcher = guest.start_watcher();
+            wait_until("the erasure", cdg_testkit::DEFAULT_TIMEOUT, || {
+                is_erased().then_some(())
+            })
+            .unwrap();
+        } else {
+            guest.run_cdg("sync");
+            assert!(is_erased());
+        }
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A redaction erases the secret and nothing else.
 
-use super::{SECRET, assert_not_stored, mask_texts};
+use super::{SECRET, assert_not_stored, mask_texts, redact_in_store};
 use crate::fixture::{Checkout, TAX_SOURCE, THREAD};
 use crate::syncing::start_host;
 
@@ -43,6 +43,22 @@ fn a_replacement_in_another_thread_of_the_same_commit_is_kept() {
 }
 
 #[test]
+fn a_replacement_in_a_thread_that_only_the_cluster_has_is_kept() {
+    let (_cluster, first) = start_host();
+    first.write_file("keys", format!("KEY = {OLD_KEY}\n"));
+    first.commit_all();
+    first.run_cdg("init --thread shop/first");
+    let second = first.clone_repository("second", "--quiet");
+    second.run_cdg("init --thread shop/second");
+    second.replace_text("keys", OLD_KEY, NEW_KEY);
+    second.run_cdg("sync");
+    first.run_cdg(&format!("redact --text {OLD_KEY}"));
+    second.run_cdg("sync");
+    assert_eq!(second.read_file("keys"), format!("KEY = {NEW_KEY}\n"));
+    assert_not_stored(&second, "Qm7xT2pLw9Rk4ZsB");
+}
+
+#[test]
 fn a_long_part_that_the_replacement_shares_is_kept_and_reported() {
     let checkout = Checkout::create_thread();
     checkout.write_file("keys", format!("KEY = {SECRET}-v1\n"));
@@ -58,6 +74,28 @@ fn a_long_part_that_the_replacement_shares_is_kept_and_reported() {
         "redact --path keys --offset 6 --length {}",
         SECRET.len()
     ));
+    assert_not_stored(&checkout, SECRET);
+}
+
+#[test]
+fn a_key_that_replaces_one_of_small_pieces_is_recorded() {
+    let checkout = Checkout::create_thread();
+    let text = format!("FIRST = '{OLD_KEY}'\nDEBUG = 0\nSECOND = '{SECRET}'\n");
+    checkout.write_file("keys", "");
+    let splices = Vec::from_iter(
+        (0..text.len())
+            .step_by(3)
+            .map(|offset| (offset as u64, 0, &text[offset..text.len().min(offset + 3)])),
+    );
+    (checkout.open_replica())
+        .write(|transaction| transaction.edit_file("keys", &splices, cdg_core::Unit::Scalar))
+        .unwrap();
+    checkout.run_cdg("merge main");
+    redact_in_store(&checkout, &[OLD_KEY, SECRET]);
+    checkout.replace_text("keys", OLD_KEY, NEW_KEY);
+    checkout.run_cdg("merge main");
+    let expected = mask_texts(&text.replace(OLD_KEY, NEW_KEY), &[SECRET]);
+    assert_eq!(checkout.read_file("keys"), expected);
     assert_not_stored(&checkout, SECRET);
 }
 
