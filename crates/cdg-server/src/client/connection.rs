@@ -174,12 +174,15 @@ impl Connection {
                     .ok()
             });
         };
-        let mut streams = std::pin::pin!(accept_streams(link, start_connection));
-        let result = match timeout(HANDSHAKE_TIMEOUT, &mut streams).await {
+        let mut streams = std::pin::pin!(accept_streams(
+            link,
+            self.context.budgets.link_input.clone(),
+            start_connection
+        ));
+        match timeout(HANDSHAKE_TIMEOUT, &mut streams).await {
             Err(_) if admission.is_verified() => streams.await,
             result => result?,
-        };
-        result.map_err(io::Error::other)
+        }
     }
 
     async fn serve_stream(

@@ -28,6 +28,7 @@ const MAX_SMALL_FRAME_BYTES: usize = 16 * 1024;
 const SMALL_FRAME_BUDGET_BYTES: usize = 32 * MIB;
 const REQUEST_BUDGET_BYTES: usize = 32 * MIB;
 const RESPONSE_BUDGET_BYTES: usize = 48 * MIB;
+const LINK_INPUT_BUDGET_BYTES: usize = 512 * MIB;
 const RELAY_BUDGET_BYTES: usize = 512 * MIB;
 /// Approximates the memory and the node thread time of a frame, apart from its payload.
 const FRAME_OVERHEAD_BYTES: usize = 512;
@@ -45,6 +46,8 @@ pub(crate) struct ReceiveBudgets {
     pub(super) responses: ByteBudget,
     /// Frames of relayed sessions that are not written yet.
     pub(super) relayed_frames: ByteBudget,
+    /// Bytes that links have received for streams that have not read them yet.
+    pub(super) link_input: ByteBudget,
     /// Bounds the processor share and the decompression memory of large frames.
     decoder_slots: Arc<Semaphore>,
     admission: AdmissionWindow,
@@ -58,6 +61,7 @@ impl ReceiveBudgets {
             requests: ByteBudget::new(REQUEST_BUDGET_BYTES),
             responses: ByteBudget::new(RESPONSE_BUDGET_BYTES),
             relayed_frames: ByteBudget::new(RELAY_BUDGET_BYTES),
+            link_input: ByteBudget::new(LINK_INPUT_BUDGET_BYTES),
             decoder_slots: Arc::new(Semaphore::new(decoder_count)),
             admission: AdmissionWindow::new(),
         }

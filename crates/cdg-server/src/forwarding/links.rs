@@ -17,9 +17,11 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::Mutex;
 
 use super::encode_frame;
+use super::input_meter::{InputMeter, MEASUREMENT_INTERVAL};
 use super::payloads::{LinkConnection, PayloadCache, PayloadReceiver, PayloadSender};
 use super::stream::create_stream;
 use crate::NodeAddress;
+use crate::budget::ByteBudget;
 use crate::refusal::create_retry_refusal;
 use crate::tls::Tls;
 use crate::transport::{Stream, connect_socket, limit_unsent_bytes, run_with_timeout};
@@ -207,16 +209,19 @@ async fn start_stream(sender: SendRequest<Bytes>) -> Result<Stream, h2::Error> {
     let request = http::Request::post("https://node/sync").body(());
     let request = request.expect("the URI is valid");
     let (response, body) = sender.ready().await?.send_request(request, false)?;
-    Ok(create_stream(body, async {
-        Ok(response.await?.into_body())
-    }))
+    Ok(create_stream(
+        body,
+        async { Ok(response.await?.into_body()) },
+        None,
+    ))
 }
 
-/// Serves the accepting end of a link until it closes.
+/// Serves the accepting end of a link until it closes, or its unread input exceeds `input_budget`.
 pub(crate) async fn accept_streams(
     link: Stream,
+    input_budget: ByteBudget,
     mut on_stream: impl FnMut(Stream, Arc<PayloadSender>),
-) -> Result<(), h2::Error> {
+) -> io::Result<()> {
     // Each client that disconnects resets its stream, so resets are no sign of an attack.
     let mut connection = h2::server::Builder::new()
         .initial_window_size(UPLOAD_WINDOW_BYTES)
@@ -227,17 +232,69 @@ pub(crate) async fn accept_streams(
         .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
         .max_local_error_reset_streams(None)
         .handshake(link)
-        .await?;
-    let mut payloads = None;
-    while let Some((request, mut responder)) = connection.accept().await.transpose()? {
+        .await
+        .map_err(io::Error::other)?;
+    let (mut payloads, mut meter) = (None, InputMeter::new(input_budget));
+    let mut measurements = tokio::time::interval(MEASUREMENT_INTERVAL);
+    measurements.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        let accepted = tokio::select! {
+            accepted = connection.accept() => accepted.transpose().map_err(io::Error::other)?,
+            _ = measurements.tick() => {
+                meter.update_reservation()?;
+                continue;
+            }
+        };
+        let Some((request, mut responder)) = accepted else {
+            return Ok(());
+        };
         let Ok(body) = responder.send_response(http::Response::new(()), false) else {
             continue;
         };
-        let stream = create_stream(body, std::future::ready(Ok(request.into_body())));
+        let mut input = request.into_body();
+        let registration = meter.add_stream(input.flow_control().clone());
+        let stream = create_stream(body, std::future::ready(Ok(input)), Some(registration));
         match &payloads {
             None => payloads = Some(PayloadSender::start(stream)),
             Some(payloads) => on_stream(stream, payloads.clone()),
         }
     }
-    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the acceptor of a link with four full stream windows that nothing reads.
+    async fn fill_link(
+        budget: ByteBudget,
+    ) -> (tokio::task::JoinHandle<io::Result<()>>, Vec<Stream>) {
+        let (dialer, acceptor) = tokio::io::duplex(1 << 16);
+        let (mut accepted_streams, mut streams) = (Vec::new(), Vec::new());
+        let task = tokio::spawn(accept_streams(
+            Box::new(acceptor),
+            budget,
+            move |stream, _| accepted_streams.push(stream),
+        ));
+        let (sender, connection) = h2::client::handshake(dialer).await.unwrap();
+        tokio::spawn(connection);
+        streams.push(start_stream(sender.clone()).await.unwrap());
+        for _ in 0..4 {
+            let mut stream = start_stream(sender.clone()).await.unwrap();
+            stream
+                .write_all(&vec![0; UPLOAD_WINDOW_BYTES as usize])
+                .await
+                .unwrap();
+            streams.push(stream);
+        }
+        tokio::time::sleep(2 * MEASUREMENT_INTERVAL).await;
+        (task, streams)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn link_whose_unread_input_exceeds_the_shared_budget_is_closed() {
+        let budget = ByteBudget::new(6 * UPLOAD_WINDOW_BYTES as usize);
+        let links = [fill_link(budget.clone()).await, fill_link(budget).await];
+        assert_eq!(links.map(|(task, _)| task.is_finished()), [false, true]);
+    }
 }

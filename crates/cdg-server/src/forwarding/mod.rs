@@ -3,6 +3,7 @@
 //! For each of its clients, a node opens ordinary client connections to other nodes, with that
 //! client's token. They are streams of a shared link, so they cost no handshake.
 
+mod input_meter;
 mod links;
 mod payloads;
 mod probes;
