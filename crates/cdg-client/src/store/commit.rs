@@ -23,6 +23,8 @@ pub struct Batch {
     pub request: Option<(RequestKey, Bytes)>,
     /// Marks every stored delta as unacknowledged, because the host has lost history.
     pub should_reset_acknowledgements: bool,
+    /// Keeps the text that `chunks` have for a part of a pending chunk, because a restore may have lost the rest.
+    pub should_divide_pending_chunks: bool,
     /// The caller has computed or checked each ID. Known and redacted blobs are skipped. A shared blob
     /// store keeps them even if the batch fails.
     pub blobs: Vec<(BlobId, Bytes)>,
@@ -173,7 +175,12 @@ impl<'a> PreparedBatch<'a> {
 
     fn write_payloads(&self) -> Result<Payloads<'a>> {
         let store = self.store;
-        let mut plan = ChunkPlan::new(store, &self.outlines, &self.batch.transcripts)?;
+        let mut plan = ChunkPlan::new(
+            store,
+            &self.outlines,
+            &self.batch.transcripts,
+            self.batch.should_divide_pending_chunks,
+        )?;
         let (mut blobs, mut tombstones) = (Vec::new(), Vec::new());
         for (id, content) in &self.batch.blobs {
             if !store.has_blob(*id)? {
@@ -186,7 +193,10 @@ impl<'a> PreparedBatch<'a> {
                 tombstones.push(id);
             }
         }
-        let replacements = plan.replacements.values_mut().map(|(_, entry)| entry);
+        let replacements = plan
+            .replacements
+            .values_mut()
+            .flat_map(|(_, entries)| entries);
         let payloads: Vec<_> = (plan.new_entries.iter_mut().chain(replacements))
             .flat_map(|entry| entry.list_payloads_mut())
             .chain(blobs.iter_mut().map(|(_, payload)| payload))

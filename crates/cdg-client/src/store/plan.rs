@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cdg_delta::{Chunk, DecodeError, Run};
 use cdg_graph::{ActorId, DeltaId};
+use cdg_protocol::host::divide_chunk;
 use rustc_hash::FxHashMap;
 
 use super::Store;
@@ -26,8 +27,8 @@ const MAX_FRAGMENT_BYTES: u32 = 4 << 10;
 #[derive(Default)]
 pub(super) struct ChunkPlan {
     pub new_entries: Vec<ChunkEntry>,
-    /// Stored chunks that lack their transcripts, and the complete chunks that replace them.
-    pub replacements: BTreeMap<DeltaId, (Arc<ChunkEntry>, ChunkEntry)>,
+    /// Stored chunks that lack their transcripts, and the chunks that replace them.
+    pub replacements: BTreeMap<DeltaId, (Arc<ChunkEntry>, Vec<ChunkEntry>)>,
     redaction_edits: Vec<Edit>,
     /// For each actor, the first unacknowledged delta that the batch may have with other content.
     pub first_differences: FxHashMap<ActorId, u32>,
@@ -48,6 +49,7 @@ impl ChunkPlan {
         store: &Store,
         outlines: &[ChunkOutline],
         transcripts: &[(DeltaId, Bytes)],
+        should_divide_pending_chunks: bool,
     ) -> Result<Self> {
         let mut plan = Self::default();
         let state = store.lock_state()?;
@@ -69,6 +71,12 @@ impl ChunkPlan {
         plan.first_differences = checker.finish()?;
         for (id, transcript) in transcripts {
             plan.attach_transcript(store, *id, transcript)?;
+        }
+        for &id in partial_chunks
+            .keys()
+            .filter(|_| should_divide_pending_chunks)
+        {
+            plan.divide_pending_chunk(store, id, outlines)?;
         }
         plan.join_fragments(store)?;
         Ok(plan)
@@ -177,9 +185,67 @@ impl ChunkPlan {
             let chunk = self.redact_chunk(chunk, entry.ranges.iter().copied());
             let chunk = chunk.map_err(StoreError::InvalidChunk)?;
             let complete = ChunkEntry::new(&chunk, entry.ranges.clone(), Box::default());
-            self.replacements.insert(id, (entry, complete));
+            self.replacements.insert(id, (entry, vec![complete]));
         }
         Ok(())
+    }
+
+    /// Divides the pending chunk of `id` into parts with their text from `outlines`, and parts without it.
+    fn divide_pending_chunk(
+        &mut self,
+        store: &Store,
+        id: DeltaId,
+        outlines: &[ChunkOutline],
+    ) -> Result<()> {
+        let entry = (store.lock_state()?.find_chunk(id)).map(|(_, entry)| entry.clone());
+        let Some(entry) = entry.filter(|entry| {
+            entry.is_pending() && !self.replacements.contains_key(&entry.get_first_id())
+        }) else {
+            return Ok(());
+        };
+        let files_part = entry.read_chunk(&store.shared.files, false)?;
+        let parts = self
+            .list_parts(&entry, files_part, outlines)
+            .map_err(StoreError::InvalidChunk)?;
+        if parts.iter().any(|part| !part.is_pending()) {
+            self.replacements
+                .insert(entry.get_first_id(), (entry, parts));
+        }
+        Ok(())
+    }
+
+    /// Returns no parts if `outlines` contradict `files_part`.
+    fn list_parts(
+        &self,
+        entry: &ChunkEntry,
+        files_part: Chunk,
+        outlines: &[ChunkOutline],
+    ) -> Result<Vec<ChunkEntry>, DecodeError> {
+        let mut runs = Vec::new();
+        for outline in outlines {
+            if outline.chunk.has_transcript()
+                && !intersect_ranges(&outline.ranges, &entry.ranges).is_empty()
+            {
+                let chunk =
+                    self.redact_chunk(outline.chunk.clone(), outline.ranges.iter().copied())?;
+                runs.extend(select_runs(&chunk.decode_runs()?, &entry.ranges));
+            }
+        }
+        let files_part = self.redact_chunk(files_part, entry.list_all_ranges())?;
+        let mut parts = Vec::new();
+        for chunk in divide_chunk(&files_part, runs).unwrap_or_default() {
+            let ChunkOutline { chunk, ranges, .. } = ChunkOutline::decode(chunk)?;
+            let own_ranges = intersect_ranges(&ranges, &entry.ranges);
+            if !own_ranges.is_empty() {
+                let duplicate_ranges = intersect_ranges(&ranges, &entry.duplicate_ranges);
+                parts.push(ChunkEntry::new(
+                    &chunk,
+                    own_ranges,
+                    duplicate_ranges.into_boxed_slice(),
+                ));
+            }
+        }
+        Ok(parts)
     }
 
     fn attach_transcript(&mut self, store: &Store, id: DeltaId, transcript: &[u8]) -> Result<()> {
@@ -197,7 +263,7 @@ impl ChunkPlan {
         if let Some(entry) = entry
             && let Some(complete) = self.complete_entry(store, &entry, transcript)?
         {
-            (self.replacements).insert(entry.get_first_id(), (entry, complete));
+            (self.replacements).insert(entry.get_first_id(), (entry, vec![complete]));
         }
         Ok(())
     }
@@ -262,17 +328,32 @@ impl ChunkPlan {
             return None;
         }
         let mut replacements = Vec::new();
-        for (&id, (expected, complete)) in &self.replacements {
+        for (&id, (expected, parts)) in &self.replacements {
             let (index, _) = (state.find_chunk(id)).filter(|(_, entry)| *entry == expected)?;
-            replacements.push((index..index + 1, Arc::new(complete.clone())));
+            for (part_index, part) in parts.iter().enumerate() {
+                // The last part replaces the chunk, and the others are inserted before it.
+                let end = index + usize::from(part_index + 1 == parts.len());
+                replacements.push((index..end, Arc::new(part.clone())));
+            }
         }
-        replacements.sort_unstable_by_key(|(indexes, _)| indexes.start);
+        replacements.sort_by_key(|(indexes, _)| indexes.start);
         let entries = self.new_entries.iter().cloned();
         let mut edits: Vec<_> = entries.map(|entry| Edit::AddChunk(entry.into())).collect();
         edits.extend((!replacements.is_empty()).then_some(Edit::ReplaceChunks(replacements)));
         edits.extend_from_slice(&self.redaction_edits);
         Some(edits)
     }
+}
+
+/// `others` must have at most one range for each actor, sorted by actor.
+fn intersect_ranges(ranges: &[SequenceRange], others: &[SequenceRange]) -> ChunkRanges {
+    let intersect = |range: &SequenceRange| {
+        let other = others[others
+            .binary_search_by_key(&range.actor, |other| other.actor)
+            .ok()?];
+        range.intersect(other.start, other.end)
+    };
+    ranges.iter().filter_map(intersect).collect()
 }
 
 impl PartialChunk {

@@ -75,6 +75,12 @@ impl Store {
             if (generation, state.redactions.get_count()) != (input.generation, redaction_count) {
                 return Ok(None);
             }
+            // The division of a pending chunk moves all later ones, so their replacements would be lost.
+            if std::iter::zip(&state.chunks, &input.chunks)
+                .any(|(current, read)| current.ranges != read.ranges)
+            {
+                return Ok(None);
+            }
             // A chunk that got its transcript in the meantime was redacted then.
             let is_unchanged = |(indexes, _): &&(Range<usize>, _)| {
                 state.chunks.get(indexes.clone()) == input.chunks.get(indexes.clone())

@@ -187,6 +187,7 @@ impl ReplicaStore for Store {
         });
         let mut batch = Batch {
             transcripts: progress.transcripts.clone(),
+            should_divide_pending_chunks: progress.state.get_log_timeline() != 0,
             uploads: uploads.collect(),
             ..Batch::default()
         };

@@ -172,3 +172,25 @@ fn a_late_transcript_is_redacted_in_every_chunk_that_holds_the_delta() {
     assert_eq!(runs[1].body.get_text().matches('*').count(), 200);
     assert_eq!(read_delta(&store, 5).body.get_text(), "*".repeat(100));
 }
+
+#[test]
+fn text_that_returns_in_parts_divides_a_pending_chunk() {
+    let (_directory, store) = create_store();
+    let [first, second] = [0..50, 50..100].map(|range| encode_stream(range).split_transcript().0);
+    commit_chunks(&store, &[encode_stream(0..5), first, second]);
+    let mut expected = std::collections::BTreeSet::from_iter(0..5);
+    for ranges in [[30..40, 10..20], [0..12, 45..55], [20..45, 55..100]] {
+        expected.extend(ranges.iter().cloned().flatten());
+        let batch = Batch {
+            chunks: ranges.map(encode_stream).into(),
+            should_divide_pending_chunks: true,
+            ..Batch::default()
+        };
+        store.commit(batch).unwrap();
+        store.check_integrity().unwrap();
+        let actual =
+            (0..100).filter(|&sequence| store.has_transcript(create_id(1, sequence)).unwrap());
+        assert_eq!(expected, actual.collect());
+    }
+    check_stream(&store, 100);
+}

@@ -68,6 +68,7 @@ pub use self::log_reader::read_stored_chunks;
 use self::outbox::{Credit, Outbox};
 pub use loading::read_thread_chunks;
 
+pub use self::fills::divide_chunk;
 pub use self::fingerprints::FingerprintSet;
 pub use self::revision::ThreadRevision;
 pub use self::scan_state::ScanState;

@@ -7,6 +7,7 @@
 mod replacement;
 mod restorers;
 
+pub use self::replacement::divide_chunk;
 use self::replacement::fill_entry;
 pub(super) use self::restorers::Restorations;
 use super::entry::Entry;

@@ -101,7 +101,7 @@ fn retain_own_runs(runs: &mut Vec<Run>, records: &[(DeltaRange, UploaderRecord)]
 
 /// Divides the deltas of `files`, in order, into chunks that have their text from `offered` and chunks
 /// that lack it. Fails if `offered` contradicts `files`.
-fn divide_chunk(files: &Chunk, mut offered: Vec<Run>) -> Result<Vec<Chunk>, DecodeError> {
+pub fn divide_chunk(files: &Chunk, mut offered: Vec<Run>) -> Result<Vec<Chunk>, DecodeError> {
     offered.sort_by_key(|run| run.header.id);
     // Each part of a run of `files`, with the same deltas from `offered`.
     let mut pairs: Vec<(Run, Option<Run>)> = Vec::new();
