@@ -43,5 +43,4 @@ The uploader of a restored entry is a claim, but so is its author. A replica tha
 
 ## What remains
 
-A store completes a chunk as a whole. If a restore has lost a part of its text for good, the rest stays unreadable in that store, although a new clone shows it.
 If two users upload copies of one unsynced store, one before a restore and one after it, a replica whose cursor matches keeps the first as `relayed_by`.
