@@ -148,6 +148,21 @@ impl ErasedDigests {
         self.paths.is_empty()
     }
 
+    /// Lists the erased texts of at least `min_bytes` in `text`.
+    pub fn find_texts<'a>(&self, min_bytes: usize, text: &'a str) -> impl Iterator<Item = &'a str> {
+        (self.digests.iter())
+            .filter(move |digest| digest.byte_count >= min_bytes)
+            .flat_map(|digest| digest.find_matches(text.as_bytes()))
+            // An erased prefix of one key is also the start of other keys.
+            .filter(|range| {
+                !text
+                    .get(range.end..)
+                    .unwrap_or_default()
+                    .starts_with(char::is_alphanumeric)
+            })
+            .filter_map(|range| text.get(range))
+    }
+
     /// Returns whether some digest is new, or was last retained over `REVIEW_INTERVAL` ago.
     pub fn needs_review(&self) -> bool {
         self.paths.iter().any(|path| {

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cdg_client::{Document, Replica};
-use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
+use cdg_delta::{BlobId, REDACTION_PLACEHOLDER, redact_blob};
 use cdg_graph::DeltaId;
 
 use self::file::{RedactedFile, Secrets, decode_content, edit_content, mask_occurrences};
@@ -89,7 +89,9 @@ impl Recorder<'_> {
         changes: &[FileChange],
         old_blobs: &BTreeMap<String, BlobId>,
     ) -> Result<(Vec<FileChange>, Vec<String>)> {
-        let (document, mut changes) = (self.replica.get_document(), changes.to_vec());
+        let mut changes = changes.to_vec();
+        self.mask_restored_files(base, &mut changes, old_blobs)?;
+        let document = self.replica.get_document();
         let mut paths = BTreeSet::from_iter(changes.iter().map(|change| change.path.clone()));
         if !is_base_current {
             paths.extend((document.list_redacted_paths(base)?.iter()).map(ToString::to_string));
@@ -119,6 +121,58 @@ impl Recorder<'_> {
         Ok((changes, refused_paths))
     }
 
+    /// Masks the redacted text that git restores after its deletion, when `base` has no placeholders
+    /// to align it with.
+    fn mask_restored_files(
+        &mut self,
+        base: &[DeltaId],
+        changes: &mut [FileChange],
+        old_blobs: &BTreeMap<String, BlobId>,
+    ) -> Result<()> {
+        let (store, document) = (
+            self.replica.get_store().clone(),
+            self.replica.get_document(),
+        );
+        let (digests, redacted_paths) = (
+            store.read_erased_digests(),
+            document.list_redacted_paths(base)?,
+        );
+        for change in changes {
+            let Some(content) = change
+                .content
+                .as_mut()
+                .filter(|content| content.as_text().is_some())
+            else {
+                continue;
+            };
+            let blob = BlobId::compute(&content.bytes);
+            let ranges = Some(store.list_blob_ranges(blob)?).filter(|ranges| !ranges.is_empty());
+            let masked_blob = ranges.and_then(|ranges| redact_blob(blob, &content.bytes, &ranges));
+            let is_redacted =
+                masked_blob.is_some() || redacted_paths.contains(&change.path.as_str().into());
+            if !is_redacted || RedactedFile::load(document, base, &change.path)?.is_some() {
+                continue;
+            }
+            // A text that is written into an up-to-date file is new, as in `mask_changes`.
+            let old_content = read_content(document, base, &change.path)?;
+            if old_content.is_some_and(|old| {
+                old_blobs.get(&change.path) == Some(&BlobId::compute(&old.bytes))
+            }) {
+                continue;
+            }
+            if let Some(bytes) = masked_blob {
+                content.bytes = bytes.into();
+            }
+            let texts = digests.find_texts(
+                MIN_DISTINCTIVE_LENGTH,
+                content.as_text().unwrap_or_default(),
+            );
+            let secrets = texts.map(|text| text.chars().collect()).collect();
+            mask_distinctive_secrets(document, base, &secrets, std::slice::from_mut(change))?;
+        }
+        Ok(())
+    }
+
     /// Reads `paths` at `HEAD` and at the commit that the thread imported.
     fn read_git_versions(
         &mut self,
@@ -145,16 +199,13 @@ impl Recorder<'_> {
             return Ok(());
         }
         let (database, mut secrets) = (self.capture.get_database(), BTreeSet::new());
-        let mut digests = self.replica.get_store().read_erased_digests().digests;
-        digests.retain(|digest| digest.byte_count >= MIN_DISTINCTIVE_LENGTH);
+        let digests = self.replica.get_store().read_erased_digests();
         for text in database.list_event_texts()? {
-            for range in (digests.iter()).flat_map(|digest| digest.find_matches(text.as_bytes())) {
-                // An erased prefix of one key is also the start of other keys.
-                let suffix = text.get(range.end..).unwrap_or_default();
-                if !suffix.starts_with(char::is_alphanumeric) {
-                    secrets.extend(text.get(range).map(str::to_owned));
-                }
-            }
+            secrets.extend(
+                digests
+                    .find_texts(MIN_DISTINCTIVE_LENGTH, &text)
+                    .map(str::to_owned),
+            );
         }
         for open in &self.state.sessions.open_calls {
             if let Ok(message) = self.replica.get_document().get_message(open.message)
@@ -199,7 +250,8 @@ impl Recorder<'_> {
     }
 }
 
-/// Reads the redacted files of `layout` at `HEAD`, except redacted blobs, which need no digest.
+/// Reads the redacted files of `layout` at `HEAD`, except the redacted blobs whose placeholders
+/// the directory shows, which need no digest.
 fn read_committed_files(layout: &Layout) -> Result<Vec<Bytes>> {
     let mut contents = Vec::new();
     if let Some(repository) = layout.open_repository()
@@ -210,9 +262,10 @@ fn read_committed_files(layout: &Layout) -> Result<Vec<Bytes>> {
         let mut replica = Replica::from_store(store.clone(), "")?;
         let paths = replica.get_document().list_redacted_paths(&base)?;
         let paths = BTreeSet::from_iter(paths.iter().map(ToString::to_string));
-        for (_, content) in repository.read_paths(&commit, &paths)? {
+        for (path, content) in repository.read_paths(&commit, &paths)? {
             if let Some(FileContent { bytes, .. }) = content
-                && store.list_blob_ranges(BlobId::compute(&bytes))?.is_empty()
+                && (store.list_blob_ranges(BlobId::compute(&bytes))?.is_empty()
+                    || RedactedFile::load(replica.get_document(), &base, &path)?.is_none())
             {
                 contents.push(bytes);
             }

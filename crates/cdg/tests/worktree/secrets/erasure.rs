@@ -86,6 +86,36 @@ fn redacted_text_that_was_committed_during_the_thread_is_not_recorded_again() {
 }
 
 #[test]
+fn redacted_text_that_git_restores_after_its_deletion_is_not_recorded_again() {
+    for (is_imported, command) in [
+        (false, "restore keys"),
+        (true, "restore keys"),
+        (false, "stash"),
+    ] {
+        let checkout = Checkout::create_repository();
+        if !is_imported {
+            checkout.init_thread();
+        }
+        let text = format!("PORT = 1\nKEY = {SECRET}\n");
+        checkout.write_file("keys", &text);
+        checkout.commit_all();
+        if is_imported {
+            checkout.init_thread();
+        }
+        checkout.run_cdg("status");
+        checkout.write_file("keys", "PORT = 1\n");
+        checkout.run_cdg(&format!("redact --thread-only --text {SECRET}"));
+        checkout.run_git(command);
+        assert_eq!(
+            checkout.run_cdg("show HEAD:keys"),
+            mask_texts(&text, &[SECRET])
+        );
+        checkout.replace_text("keys", "1", "2");
+        assert_not_stored(&checkout, SECRET);
+    }
+}
+
+#[test]
 fn a_sync_or_a_watcher_erases_the_store_and_the_displaced_files_of_an_earlier_thread() {
     for is_watched in [false, true] {
         let (_cluster, owner) = start_host();
