@@ -116,6 +116,43 @@ fn backup_under_load_restores_a_prefix_to_a_larger_cluster() {
 }
 
 #[test]
+fn replica_of_another_thread_erases_a_restored_blob_again() {
+    let cluster = start_cluster();
+    let backup_directory = cluster.get_scratch_path("backup");
+    let files: [(_, &[u8]); 2] = [("range.bin", b"\xff secret"), ("whole.bin", b"\xff key")];
+    let [redactor, mut holder] = ["project/other", THREAD].map(|thread| {
+        let mut client = Client::start(&cluster.get_endpoint(), thread);
+        client.append_message("first");
+        let mut replica = Replica::open(client.store.path(), thread, "alice").unwrap();
+        for (path, content) in files {
+            (replica.write(|transaction| {
+                transaction.create_binary_file(path, content.into(), FileMode::Regular)
+            }))
+            .unwrap();
+        }
+        client.sync_thread().unwrap();
+        client
+    });
+    back_up_cluster(&cluster, &backup_directory);
+    for target in ["range.bin --offset 2", "whole.bin"] {
+        let mut command = create_command(
+            &cluster.get_endpoint(),
+            &format!("redact --path {target} --store"),
+        );
+        run_command(command.arg(redactor.store.path())).unwrap();
+    }
+    holder.sync_thread().unwrap();
+
+    let restored = restore_cluster(&cluster, &backup_directory, 3);
+    (Client::open_store(holder.store, &restored.get_endpoint(), THREAD).sync_thread()).unwrap();
+    let mut reader = Client::start(&restored.get_endpoint(), THREAD);
+    reader.sync_thread().unwrap();
+    let store = Store::open_existing(reader.store.path()).unwrap();
+    let contents = files.map(|(_, content)| store.read_blob(BlobId::compute(content)).unwrap());
+    assert_eq!(contents, [Some(b"\xff ******"[..].into()), None]);
+}
+
+#[test]
 fn restore_keeps_blobs_and_later_redactions_are_applied_again() {
     let cluster = start_cluster();
     let backup_directory = cluster.get_scratch_path("backup");
