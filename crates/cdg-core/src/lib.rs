@@ -37,8 +37,8 @@ pub use options::Options;
 pub use query::{
     BlameOrigin, BlameSpan, ChangeSpan, CharacterPosition, CharacterSpan, CharacterTrace, Comment,
     Conflict, ConflictDetail, ConflictKind, ConflictPaths, ConflictSide, FileDiff, FileReader,
-    HistoryFilter, MarkedText, Message, MessageEdit, Occurrences, OriginSpan, Redaction, SearchGap,
-    SearchedBlobs, StateHash, TextBounds, Timeline,
+    GitBases, GitChange, HistoryFilter, MarkedText, Message, MessageEdit, Occurrences, OriginSpan,
+    Redaction, SearchGap, SearchedBlobs, StateHash, TextBounds, Timeline,
 };
 pub use source::Source;
 pub use tree::FileEntry;

@@ -31,6 +31,7 @@ mod json;
 mod layout;
 mod lineage;
 mod lock_timeout;
+mod merging;
 mod migration;
 mod nested;
 mod origins;

@@ -38,6 +38,7 @@ impl FileRecord {
             || self.register_runs.len() > creation_count
             || !self.removals.is_empty()
             || !self.blob.is_empty()
+            || !self.conflict_records.is_empty()
     }
 }
 

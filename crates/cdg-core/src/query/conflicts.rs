@@ -3,18 +3,19 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cdg_delta::FileId;
+use cdg_delta::{FileId, Operation};
 use cdg_graph::{Clock, DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::file_index::FileIndex;
 use super::merge_sides::{MergeSides, has_common_descendant};
-use super::text_conflicts::{FileCheck, FileOverlaps, Overlap};
+use super::path_merge::{FileWrites, decode_tree_conflict};
+use super::text_conflicts::{FileOverlaps, Overlap};
 use crate::index::{FileRecord, Index, Register, RunKind};
 use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::unit::OffsetMap;
-use crate::{Document, Error, FileEntry, Result, Source, Unit};
+use crate::{Document, Error, Result, Source, Unit};
 
 const OVERLAP_INDEX_NAME: &str = "overlaps-3";
 /// Whether each file has an overlap. It is far smaller than the overlaps themselves.
@@ -61,21 +62,9 @@ pub struct ConflictPaths {
     pub unchecked: BTreeSet<Arc<str>>,
 }
 
-/// The conflicts and the duplicate changes between the two versions of a merge.
-pub(crate) struct MergeCheck {
-    /// The target and the source.
-    pub versions: [Frontier; 2],
-    /// The union of `versions`.
-    pub clock: Clock,
-    tree_conflicts: Vec<Conflict>,
-    pub files: Vec<FileCheck>,
-    /// The second copies of files that both sides gave one path and equal content.
-    pub duplicate_files: Vec<FileEntry>,
-}
-
 /// Finds the conflicts of one version that need no text.
 #[derive(Clone, Copy)]
-struct ConflictFinder<'a> {
+pub(super) struct ConflictFinder<'a> {
     index: &'a Index,
     clock: Clock,
     /// If set, the conflicts that one of its versions already had are omitted.
@@ -99,7 +88,7 @@ impl ConflictFinder<'_> {
         }
     }
 
-    fn convert_overlap(
+    pub(super) fn convert_overlap(
         self,
         state: &FileState,
         overlap: &Overlap,
@@ -116,7 +105,7 @@ impl ConflictFinder<'_> {
     }
 
     /// Lists the conflicts of `states`, and the path collisions of `colliding_file` or of all files.
-    fn list_tree_conflicts(
+    pub(super) fn list_tree_conflicts(
         self,
         tree: &Tree,
         states: &[FileState],
@@ -189,7 +178,9 @@ impl ConflictFinder<'_> {
         run.is_some_and(|run| run.kind == RunKind::Splices)
             && file.conflict_records.iter().any(|(id, record)| {
                 let mut tips = record.sides.iter().flat_map(|side| side.iter());
-                graph.is_ancestor(change, *id) && !tips.any(|&tip| graph.is_ancestor(change, tip))
+                decode_tree_conflict(record).is_none()
+                    && graph.is_ancestor(change, *id)
+                    && !tips.any(|&tip| graph.is_ancestor(change, tip))
             })
     }
 
@@ -198,11 +189,31 @@ impl ConflictFinder<'_> {
         let sides =
             self.find_concurrent_changes(self.list_write_ids(&record.removals), list_changes())?;
         let latest_sides = self.index.graph.reduce_frontier(&sides);
-        let is_cleared = list_changes().any(|change| {
-            has_common_descendant(&self.index.graph, &latest_sides, &[change])
-                && !self.is_merge_splice(record, change)
-        });
-        (!is_cleared).then_some(sides)
+        (!self.has_later_change(record, &latest_sides)).then_some(sides)
+    }
+
+    fn has_later_change(self, record: &FileRecord, deltas: &[DeltaId]) -> bool {
+        self.index
+            .list_file_changes(record, self.clock)
+            .any(|change| {
+                has_common_descendant(&self.index.graph, deltas, &[change])
+                    && !self.is_merge_splice(record, change)
+            })
+    }
+
+    /// Finds the conflicts of `kind` that merges have recorded, because no deltas show them.
+    fn find_recorded_conflict(self, file: &FileRecord, kind: ConflictKind) -> Option<Vec<DeltaId>> {
+        let (graph, mut deltas) = (&self.index.graph, Vec::new());
+        for (id, record) in &file.conflict_records {
+            if let Some((_, sides)) = decode_tree_conflict(record).filter(|found| found.0 == kind)
+                && graph.includes(self.clock, *id)
+                && sides.iter().all(|&side| graph.is_ancestor(side, *id))
+                && !self.has_later_change(file, &[*id])
+            {
+                deltas.extend(sides.iter());
+            }
+        }
+        Some(deltas).filter(|deltas| !deltas.is_empty())
     }
 
     /// Finds competing blobs, or splices that a concurrently written blob hides.
@@ -226,10 +237,15 @@ impl ConflictFinder<'_> {
                         ConflictKind::Rename,
                         self.find_competing_writes(&record.path),
                     ),
-                    (ConflictKind::EditRemove, self.find_edit_remove(record)),
+                    (
+                        ConflictKind::EditRemove,
+                        (self.find_recorded_conflict(record, ConflictKind::EditRemove))
+                            .or_else(|| self.find_edit_remove(record)),
+                    ),
                     (
                         ConflictKind::Binary,
-                        self.find_binary_conflict(record, state),
+                        (self.find_recorded_conflict(record, ConflictKind::Binary))
+                            .or_else(|| self.find_binary_conflict(record, state)),
                     ),
                 ]
             });
@@ -240,6 +256,32 @@ impl ConflictFinder<'_> {
                 let sides = sides.filter(|sides| !self.is_omitted(state.entry.file, sides))?;
                 Some(self.create_conflict(kind, &state.entry.path, &sides))
             })
+    }
+
+    /// Lists the conflicts that a file has after `writes`, other than overlaps and collisions.
+    pub(super) fn list_remaining_conflicts(
+        self,
+        tree: &Tree,
+        writes: &FileWrites,
+    ) -> Vec<Conflict> {
+        let Some(state) = tree.find_state(writes.file) else {
+            return Vec::new();
+        };
+        let mut conflicts = Vec::from_iter(self.list_file_conflicts(&state));
+        for operation in &writes.operations {
+            let (kind, sides) = match operation {
+                Operation::MarkConflict { record, .. } => decode_tree_conflict(record).unzip(),
+                Operation::RenameFile { .. } => (Some(ConflictKind::Rename), None),
+                Operation::SetBlob { .. } => (Some(ConflictKind::Binary), None),
+                _ => (Some(ConflictKind::EditRemove), None),
+            };
+            conflicts.retain(|conflict| Some(conflict.kind) != kind);
+            let recorded = kind.zip(sides);
+            conflicts.extend(
+                recorded.map(|(kind, sides)| self.create_conflict(kind, &state.entry.path, sides)),
+            );
+        }
+        conflicts
     }
 
     /// Lists the unresolved collisions at the claimed path of `file`, or at any path.
@@ -457,143 +499,6 @@ impl<S: Source> Document<S> {
         (conflicts, states)
     }
 
-    /// Lists up to `limit` conflicts that merging `source` into `target` would add. Offsets refer to
-    /// the union of the two versions, which still has both copies of equal changes.
-    pub fn list_merge_conflicts(
-        &mut self,
-        target: &[DeltaId],
-        source: &[DeltaId],
-        limit: Option<usize>,
-        unit: Unit,
-    ) -> Result<Vec<Conflict>> {
-        if self.contains_version(target, source)? {
-            return Ok(Vec::new());
-        }
-        let check = self.check_merge(target, source)?;
-        self.list_checked_conflicts(&check, false, limit, unit)
-    }
-
-    /// Apart from path collisions, only the files that both sides changed are examined.
-    pub(crate) fn check_merge(
-        &mut self,
-        target: &[DeltaId],
-        source: &[DeltaId],
-    ) -> Result<MergeCheck> {
-        let sides = MergeSides {
-            target: self.get_clock(target)?,
-            source: self.get_clock(source)?,
-        };
-        let [target_files, source_files] = self.index.diff_files(sides.target, sides.source);
-        let version = [target, source].concat();
-        let clock = self.check_out(&version)?;
-        let duplicate_files = self.find_duplicate_files(&version, sides)?;
-        for entry in &duplicate_files {
-            self.tree.override_state(entry.file, None);
-        }
-        let states = self.tree.select_states(
-            target_files
-                .intersection(&source_files)
-                .map(|&file| self.index.files[file].id),
-        );
-        let versions = [target, source].map(|version| version.iter().copied().collect());
-        Ok(MergeCheck {
-            clock,
-            tree_conflicts: self
-                .create_finder(clock, Some(sides))
-                .list_tree_conflicts(&self.tree, &states, None),
-            duplicate_files,
-            files: self.check_text_files(states, &versions, sides, clock)?,
-            versions,
-        })
-    }
-
-    /// Of equal files, the lowest ID stays, on every replica. The tree must be at `version`.
-    fn find_duplicate_files(
-        &mut self,
-        version: &[DeltaId],
-        sides: MergeSides,
-    ) -> Result<Vec<FileEntry>> {
-        let mut duplicates = Vec::new();
-        for path in Vec::from_iter(self.tree.paths.list_contested_paths().cloned()) {
-            let claimants = self.tree.paths.list_claimants(&path).iter();
-            let states = Vec::from_iter(claimants.filter_map(|&file| self.tree.find_state(file)));
-            for (index, state) in states.iter().enumerate() {
-                for lower in &states[..index] {
-                    if lower.entry.mode == state.entry.mode
-                        && lower.entry.blob == state.entry.blob
-                        && sides
-                            .joins_deltas(&self.index.graph, &[lower.path_write, state.path_write])
-                        && (state.entry.blob.is_some()
-                            || self.read_file(version, &lower.entry.path)?
-                                == self.read_file(version, &state.entry.path)?)
-                    {
-                        duplicates.push(state.entry.clone());
-                        break;
-                    }
-                }
-            }
-        }
-        Ok(duplicates)
-    }
-
-    /// Lists up to `limit` conflicts of `check`. With `is_applied`, offsets omit its duplicates.
-    pub(crate) fn list_checked_conflicts(
-        &mut self,
-        check: &MergeCheck,
-        is_applied: bool,
-        limit: Option<usize>,
-        unit: Unit,
-    ) -> Result<Vec<Conflict>> {
-        let (mut conflicts, limit) = (check.tree_conflicts.clone(), limit.unwrap_or(usize::MAX));
-        for file in check.files.iter().filter(|file| !file.regions.is_empty()) {
-            if conflicts.len() >= limit {
-                break;
-            }
-            let mut overlaps = file.overlaps.clone();
-            let mut offsets = self.build_result_offset_map(&file.state, check.clock, unit)?;
-            if is_applied {
-                for (overlap, region) in overlaps.iter_mut().zip(&file.regions) {
-                    overlap.range = region.clone();
-                }
-                for duplicate in file.duplicates.iter().rev() {
-                    offsets.apply_splice(duplicate.clone(), "");
-                }
-            }
-            let finder = self.create_finder(check.clock, None);
-            conflicts.extend(
-                overlaps
-                    .iter()
-                    .map(|overlap| finder.convert_overlap(&file.state, overlap, &offsets)),
-            );
-        }
-        conflicts.truncate(limit);
-        Ok(conflicts)
-    }
-
-    /// Drops the files of `check` whose text and conflicts would be the same without a record.
-    pub(crate) fn retain_effective_checks(&mut self, check: &mut MergeCheck) -> Result<()> {
-        let is_clean = |file: &FileCheck| file.duplicates.is_empty() && file.regions.is_empty();
-        let states = Vec::from_iter(
-            check
-                .files
-                .iter()
-                .filter(|file| is_clean(file))
-                .map(|file| file.state.clone()),
-        );
-        let mut overlaps = match self.find_overlaps(&states, check.clock, 1) {
-            // A record that changes nothing is harmless, and better than waiting for a transcript.
-            Err(Error::MissingTranscript(_)) => return Ok(()),
-            overlaps => overlaps?.into_iter(),
-        };
-        check.files.retain(|file| {
-            !is_clean(file)
-                || overlaps
-                    .next()
-                    .is_some_and(|entry| !entry.overlaps.is_empty())
-        });
-        Ok(())
-    }
-
     /// Returns a map that converts valid scalar ranges of a file to `unit`. Scalars need no text.
     pub(super) fn build_result_offset_map(
         &mut self,
@@ -609,7 +514,11 @@ impl<S: Source> Document<S> {
         })
     }
 
-    fn create_finder(&self, clock: Clock, merge: Option<MergeSides>) -> ConflictFinder<'_> {
+    pub(super) fn create_finder(
+        &self,
+        clock: Clock,
+        merge: Option<MergeSides>,
+    ) -> ConflictFinder<'_> {
         ConflictFinder {
             index: &self.index,
             clock,

@@ -6,7 +6,7 @@ use cdg_graph::{DeltaId, Frontier};
 
 use super::transaction::TreeStatus;
 use crate::query::MergeCheck;
-use crate::{Conflict, Error, Result, Source, Transaction, Unit};
+use crate::{Conflict, Error, GitBases, Result, Source, Transaction, Unit};
 
 impl<S: Source> Transaction<'_, S> {
     /// Merges the head of `branch`, deletes the second copy of each change that both sides made, and
@@ -14,6 +14,11 @@ impl<S: Source> Transaction<'_, S> {
     ///
     /// Returns `false`, and writes nothing, if `branch` is already merged. It must be the first write.
     pub fn merge_branch(&mut self, branch: &str) -> Result<bool> {
+        self.merge_branch_with_git(branch, &GitBases::new())
+    }
+
+    /// As [`Self::merge_branch`], with what a repository knows about git's changes on `branch`.
+    pub fn merge_branch_with_git(&mut self, branch: &str, git_bases: &GitBases) -> Result<bool> {
         let (target, source) = (self.commit.version.clone(), self.document.get_head(branch)?);
         if source
             .iter()
@@ -21,7 +26,7 @@ impl<S: Source> Transaction<'_, S> {
         {
             return Ok(false);
         }
-        let check = self.check_merge(&target, &source)?;
+        let check = self.check_merge(&target, &source, Some(git_bases))?;
         self.commit.version = target.iter().chain(source.iter()).copied().collect();
         self.add_marker(
             Operation::Merge {
@@ -66,32 +71,73 @@ impl<S: Source> Transaction<'_, S> {
         {
             return Ok(false);
         }
-        let mut check = self.check_merge(local_version, &received)?;
+        let mut check = self.check_merge(local_version, &received, None)?;
         self.document.retain_effective_checks(&mut check)?;
         self.write_check(&check)?;
         Ok(!self.commit.runs.is_empty())
     }
 
-    fn check_merge(&mut self, target: &[DeltaId], source: &[DeltaId]) -> Result<MergeCheck> {
+    fn check_merge(
+        &mut self,
+        target: &[DeltaId],
+        source: &[DeltaId],
+        git_bases: Option<&GitBases>,
+    ) -> Result<MergeCheck> {
         if !self.commit.runs.is_empty() {
             return Err(Error::MergeAfterWrite);
         }
         self.tree_status = TreeStatus::Unloaded;
-        self.document.check_merge(target, source)
+        self.document.check_merge(target, source, git_bases)
     }
 
     fn write_check(&mut self, check: &MergeCheck) -> Result<()> {
         let marker_cause = self.get_marker_cause(&check.versions[1]);
         let cause = std::mem::replace(&mut self.cause, marker_cause);
-        let result = check.files.iter().try_for_each(|file| {
-            let entry = &file.state.entry;
+        let result = self.write_check_results(check);
+        self.cause = cause;
+        result
+    }
+
+    fn write_check_results(&mut self, check: &MergeCheck) -> Result<()> {
+        self.tree_status = TreeStatus::Loaded;
+        for writes in &check.writes {
+            for operation in &writes.operations {
+                self.add_run(operation.clone(), RunBody::default())?;
+            }
+        }
+        for entry in &check.duplicate_files {
+            self.add_run(
+                Operation::RemoveFile { file: entry.file },
+                RunBody::default(),
+            )?;
+        }
+        check.files.iter().try_for_each(|(file, path)| {
             if !file.duplicates.is_empty() {
                 let splices = file
                     .duplicates
                     .iter()
                     .rev()
                     .map(|range| (range.start.into(), range.len() as u64, ""));
-                self.edit_file(&entry.path, &Vec::from_iter(splices), Unit::Scalar)?;
+                self.edit_file(path, &Vec::from_iter(splices), Unit::Scalar)?;
+            }
+            for repair in file.repairs.iter().rev() {
+                let mut offset = u64::from(repair.range.start);
+                if !repair.range.is_empty() {
+                    self.edit_file(
+                        path,
+                        &[(offset, repair.range.len() as u64, "")],
+                        Unit::Scalar,
+                    )?;
+                }
+                for (text, origin) in repair.list_parts() {
+                    self.edit_file_with_origin(
+                        path,
+                        (offset, 0, text),
+                        origin.clone(),
+                        Unit::Scalar,
+                    )?;
+                    offset += text.chars().count() as u64;
+                }
             }
             // Without a record, concurrent edits of adjacent lines still conflict.
             if check
@@ -113,17 +159,12 @@ impl<S: Source> Transaction<'_, S> {
             .into();
             self.add_run(
                 Operation::MarkConflict {
-                    file: entry.file,
+                    file: file.state.entry.file,
                     record,
                 },
                 RunBody::default(),
             )
             .map(drop)
-        });
-        let mut duplicate_files = check.duplicate_files.iter();
-        let result = result
-            .and_then(|()| duplicate_files.try_for_each(|entry| self.remove_file(&entry.path)));
-        self.cause = cause;
-        result
+        })
     }
 }

@@ -158,3 +158,34 @@ fn a_mixed_line_names_its_own_edits_and_stays_a_conflict_until_it_is_edited() {
     fixture.edit_head((7, 1, ""));
     assert_eq!(fixture.list_conflicts(), []);
 }
+
+#[test]
+fn the_removal_of_a_deduplicated_file_is_merged_or_is_a_conflict() {
+    for branches in [["main", "fork"], ["fork", "main"]] {
+        for is_edited in [false, true] {
+            let mut fixture = Fixture::with_fork("");
+            for (actor, branch) in (1..).zip(branches) {
+                fixture.writer = Writer::new(ActorId(actor << 32), "joelle", branch);
+                let mode = cdg_delta::FileMode::Regular;
+                (fixture.write(|writes| writes.create_file("b", "debug\n", mode))).unwrap();
+            }
+            fixture.merge_into("main", "fork");
+            if is_edited {
+                (fixture.write(|writes| writes.edit_file("b", &[(0, 0, "x")], Unit::Scalar)))
+                    .unwrap();
+            }
+            fixture.writer.set_branch("fork");
+            fixture.write(|writes| writes.remove_file("b")).unwrap();
+            let conflicts = fixture.merge_into("main", "fork");
+            assert_eq!(conflicts.len(), usize::from(is_edited));
+            assert_eq!(fixture.list_paths().len(), 1 + usize::from(is_edited));
+            assert_eq!(fixture.list_conflicts(), conflicts);
+            if is_edited {
+                fixture
+                    .write(|writes| writes.resolve_conflicts("b"))
+                    .unwrap();
+                assert_eq!(fixture.list_conflicts(), []);
+            }
+        }
+    }
+}

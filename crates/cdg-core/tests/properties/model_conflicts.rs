@@ -34,6 +34,7 @@ impl Version<'_> {
                         record,
                     } => {
                         *marked == file.id
+                            && record.sides.iter().all(|side| !side.is_empty())
                             && precedes(&delta.id)
                             && !record.sides.iter().any(|side| side.iter().any(precedes))
                     }
@@ -100,15 +101,33 @@ impl Version<'_> {
                 &blob_write_ids,
                 self.list_file_deltas(file.id, is_splice),
             ));
+        let find_recorded = |side: usize| {
+            let mut sides = Vec::new();
+            for delta in &self.deltas {
+                if let Operation::MarkConflict { file: id, record } = &delta.header.operation
+                    && *id == file.id
+                    && record.sides[1 - side].is_empty()
+                    && changes.iter().all(|&change| {
+                        !self.descends_from_all(change, &[delta.id])
+                            || self.is_merge_splice(file, change)
+                    })
+                {
+                    sides.extend(record.sides[side].iter());
+                }
+            }
+            Some(sides).filter(|sides| !sides.is_empty())
+        };
         let candidates = [
             (
                 ConflictKind::Rename,
                 find_competing_writes(self.list_writes(file.id, get_written_path)),
             ),
-            (ConflictKind::EditRemove, edit_remove),
+            (ConflictKind::EditRemove, find_recorded(0).or(edit_remove)),
             (
                 ConflictKind::Binary,
-                find_competing_writes(blob_writes).or(hidden_splices),
+                find_recorded(1)
+                    .or(find_competing_writes(blob_writes))
+                    .or(hidden_splices),
             ),
         ];
         let create_conflict = |(kind, sides): (_, Option<Vec<_>>)| {

@@ -223,7 +223,11 @@ impl Text<'_> {
         let mut regions = self.join_regions(regions);
         regions.retain(|(lines, sides)| !self.is_corrected(lines, sides));
         for (lines, sides) in &mut regions {
-            sides.extend(list_ids(&self.list_edits(lines)));
+            let mut edits = (self.version.model)
+                .list_maximal(&list_ids(&self.list_edits(lines)))
+                .to_vec();
+            edits.retain(|&id| !self.version.descends_from_all(id, sides));
+            sides.extend(edits);
         }
         regions
     }
@@ -306,7 +310,9 @@ impl Version<'_> {
             .deltas
             .iter()
             .filter_map(|delta| match &delta.header.operation {
-                Operation::MarkConflict { file: id, record } if *id == file.id => {
+                Operation::MarkConflict { file: id, record }
+                    if *id == file.id && record.sides.iter().all(|side| !side.is_empty()) =>
+                {
                     Some((delta.id, &**record))
                 }
                 _ => None,

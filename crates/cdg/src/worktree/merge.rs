@@ -5,16 +5,19 @@ use std::io;
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use cdg_core::Unit;
 use cdg_worktree::{Layout, Worktree};
 use serde_json::json;
 
 use super::conflicts::{describe_conflicts, print_conflicts, write_markers};
-use super::output::{FormatArguments, Printer, format_count};
+use super::output::{FormatArguments, Printer, escape_controls, format_count};
 use super::sync::print_checkout;
 
+/// Longer than a scan postpones a file that is open, or that may be a temporary copy.
+const SOURCE_WRITE_TIMEOUT: Duration = Duration::from_secs(6);
 const CONFLICT_HINT: &str = "The files hold both sides' edits. Correct them (`cdg conflicts --markers` separates the sides), \
      or accept them with `cdg resolve PATH`.";
 const MARKERS_HINT: &str = "Correct each conflict in its file, and delete its markers, or accept it with `cdg resolve PATH`.";
@@ -36,27 +39,33 @@ pub struct MergeArguments {
 /// As in git, the exit status is 1 if there are conflicts. Unlike in git, the merge is complete.
 pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
     let mut worktree = super::open_recorded_worktree()?;
-    let branch = record_source_branch(&mut worktree, arguments.branch)?;
+    let (branch, mut unmerged_branches) = record_source_branch(&mut worktree, arguments.branch)?;
     let target = worktree.get_head()?;
+    let source = worktree.get_document().get_head(&branch)?;
+    let git_bases = worktree.read_git_bases(&target, &source)?;
     let document = worktree.get_document();
-    let source = document.get_head(&branch)?;
     let was_merged = document.contains_version(&target, &source)?;
     let merged = document
         .get_graph()
         .reduce_frontier(&[&target[..], &source[..]].concat());
-    let changed_files = document.list_changed_files(&target, &merged)?.into_iter();
-    let paths: BTreeSet<_> = changed_files
-        .filter_map(|diff| Some(diff.new.or(diff.old)?.path))
-        .collect();
+    let paths = document.list_merge_paths(&target, &source, &git_bases)?;
+    let all_unmerged_branches = document.list_unmerged_branches(&merged)?;
+    unmerged_branches.retain(|name| all_unmerged_branches.contains(name));
     let (conflicts, merged, report) = if arguments.dry_run {
         (
-            document.list_merge_conflicts(&target, &source, None, Unit::Scalar)?,
+            document.list_merge_conflicts_with_git(
+                &target,
+                &source,
+                &git_bases,
+                None,
+                Unit::Scalar,
+            )?,
             merged,
             None,
         )
     } else {
         let (conflicts, merged) = worktree.write_at(None, |transaction| {
-            transaction.merge_branch(&branch)?;
+            transaction.merge_branch_with_git(&branch, &git_bases)?;
             Ok((
                 transaction.list_merge_conflicts(None, Unit::Scalar)?,
                 transaction.get_version().clone(),
@@ -76,7 +85,7 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
     let result = json!({
         "branch": branch, "merged": !was_merged && !arguments.dry_run, "version": worktree.get_head()?,
         "paths": paths, "conflicts": description.conflicts, "chains": description.chains,
-        "checkout": report,
+        "checkout": report, "unmerged_branches": unmerged_branches,
     });
     arguments.format.print_result(&result, |printer| {
         match &report {
@@ -86,6 +95,11 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
                 print_checkout(printer, report)?;
             }
             None => print_dry_run(printer, &branch, &paths, conflicts.len())?,
+        }
+        for name in &unmerged_branches {
+            printer.print_line(format!(
+                "The fork's work on another git branch is not merged (use `cdg merge {name}`)."
+            ))?;
         }
         print_conflicts(printer, &description)?;
         if report.is_some() && !conflicts.is_empty() {
@@ -120,22 +134,58 @@ fn print_dry_run(
         .try_for_each(|path| printer.print_line(format!("  {path}")))
 }
 
-/// Records the pending changes in the source's directory, if it has one here. Returns its branch.
-fn record_source_branch(worktree: &mut Worktree, argument: String) -> Result<String> {
+/// Records the pending changes of a branch or a directory. Returns [`Worktree::find_source_branches`].
+fn record_source_branch(
+    worktree: &mut Worktree,
+    argument: String,
+) -> Result<(String, Vec<Arc<str>>)> {
     if worktree.get_document().get_head(&argument).is_err()
         && Path::new(&argument).is_dir()
         && let Ok(layout) = Layout::discover(argument.as_ref())
-        && worktree.get_layout().is_linked_to(&layout)
     {
-        let mut source = Worktree::open(layout)?;
-        source.record_changes()?;
-        return Ok(source.get_branch().to_owned());
-    }
-    for layout in worktree.list_linked_worktrees()? {
-        let mut source = Worktree::open(layout)?;
-        if source.get_branch() == argument {
-            source.record_changes()?;
+        if worktree.get_layout().is_linked_to(&layout) {
+            let mut source = Worktree::open(layout)?;
+            record_source_directory(&mut source)?;
+            return Ok((source.get_branch().to_owned(), Vec::new()));
+        }
+        if layout.get_thread() != worktree.get_layout().get_thread() {
+            bail!(format_thread_error(&argument, layout.get_thread()));
         }
     }
-    Ok(argument)
+    for mut source in worktree.open_source_directories(&argument)? {
+        record_source_directory(&mut source)?;
+    }
+    let (branch, other_branches) = worktree.find_source_branches(&argument)?;
+    if worktree.get_document().get_head(&branch).is_err()
+        && let Some(thread) = worktree.list_threads_with_branch(&branch)?.last()
+    {
+        bail!(format_thread_error(&branch, thread));
+    }
+    Ok((branch, other_branches))
+}
+
+/// Names each change that the merge will lack.
+fn record_source_directory(source: &mut Worktree) -> Result<()> {
+    let paths = source.record_after_writes(SOURCE_WRITE_TIMEOUT)?.iter();
+    let mut messages = Vec::from_iter(
+        paths.map(|path| format!("{path} is still being written; a later merge will bring it")),
+    );
+    messages.extend(
+        source
+            .list_warnings()?
+            .into_iter()
+            .map(|warning| warning.message),
+    );
+    for message in messages {
+        let root = source.get_layout().get_root();
+        eprintln!("warning: in {root:?}: {}", escape_controls(&message));
+    }
+    Ok(())
+}
+
+fn format_thread_error(source: &str, thread: &str) -> String {
+    format!(
+        "{source:?} belongs to the thread {thread}, and this directory is on another; \
+         run `cdg init --thread {thread}` to return to it, and merge again"
+    )
 }

@@ -13,6 +13,7 @@ mod files_first;
 mod fixture;
 mod forks;
 mod git_imports;
+mod git_merges;
 mod git_rules;
 mod guessed_bases;
 mod hooks;

@@ -15,6 +15,7 @@ use super::excerpts::{
     select_replacements,
 };
 use super::overlap_finder::{Overlap, find_nearest_effects, list_merge_edits};
+use super::repairs::{Repair, list_repairs};
 use super::three_way::{SharedLine, find_mismatches};
 use crate::query::join_ranges;
 use crate::query::lines::Lines;
@@ -31,10 +32,24 @@ pub(crate) struct FileCheck {
     pub state: FileState,
     /// The second copies of equal changes, sorted.
     pub duplicates: Vec<Range<u32>>,
-    /// The conflicting lines of the merged text without `duplicates`.
+    /// Sorted. Only a file that is merged by path has any.
+    pub repairs: Vec<Repair>,
+    /// The conflicting lines of the merged text without `duplicates`, after `repairs`.
     pub regions: Vec<Range<u32>>,
     /// The same conflicts in the text that still has `duplicates`.
     pub(in crate::query) overlaps: Vec<Overlap>,
+}
+
+impl FileCheck {
+    pub(in crate::query) fn new(state: FileState) -> Self {
+        Self {
+            state,
+            duplicates: Vec::new(),
+            repairs: Vec::new(),
+            regions: Vec::new(),
+            overlaps: Vec::new(),
+        }
+    }
 }
 
 struct FileChecker<'a> {
@@ -46,6 +61,8 @@ struct FileChecker<'a> {
     base: Clock,
     clock: Clock,
     length: u32,
+    /// Replaces the whole text at `base`. A mismatch that is no conflict is then repaired.
+    base_text: Option<&'a str>,
 }
 
 /// Converts an offset in a text without `deletions` to one in the text that still has them.
@@ -66,12 +83,7 @@ impl FileChecker<'_> {
         [smaller, larger]: [Clock; 2],
     ) -> Result<Option<FileCheck>> {
         let changes = self.list_changes(smaller, larger, usize::MAX)?;
-        let mut check = FileCheck {
-            state: state.clone(),
-            duplicates: Vec::new(),
-            regions: Vec::new(),
-            overlaps: Vec::new(),
-        };
+        let mut check = FileCheck::new(state.clone());
         let (mut has_both_sides, mut deleted_count) = (false, 0);
         for (excerpt, windows) in self.read_windows(&changes)? {
             let excerpt_lines = Lines::with_start(&excerpt.text, excerpt.range.start);
@@ -187,6 +199,7 @@ impl FileChecker<'_> {
         });
         let [base, target, source] =
             replacements.map(|list| apply_replacements(lines, &window, list));
+        let base = self.base_text.unwrap_or(&base);
         if (source == base && target == lines.text) || (target == base && source == lines.text) {
             return Ok(false);
         }
@@ -204,7 +217,7 @@ impl FileChecker<'_> {
             text: String::new(),
         }));
         let text = apply_replacements(lines, &window, &deletions);
-        let mismatches = find_mismatches(&base, [&target, &source], &text, || {
+        let mismatches = find_mismatches(base, [&target, &source], &text, || {
             let [target_replacements, source_replacements] = side_replacements;
             list_shared_lines(
                 lines,
@@ -218,7 +231,18 @@ impl FileChecker<'_> {
         if !mismatches.is_empty() {
             let edits = EditMap::build(self.weave, graph, self.clock, lines)?;
             let result_lines = Lines::with_start(&text, window.start);
+            let (side_lines, mut shift) = (
+                [&target, &source].map(|text| Lines::new(text)),
+                -i64::from(*deleted_count),
+            );
             for mismatch in mismatches {
+                if let Some(expected) = mismatch.expected.filter(|_| self.base_text.is_some()) {
+                    let repairs =
+                        list_repairs(&result_lines, mismatch.lines, &expected, &side_lines);
+                    shift += repairs.iter().map(Repair::get_length_change).sum::<i64>();
+                    check.repairs.extend(repairs);
+                    continue;
+                }
                 let Range { start, end } = result_lines.get_range(&mismatch.lines);
                 // The duplicates at both ends belong to the range.
                 let range =
@@ -231,9 +255,8 @@ impl FileChecker<'_> {
                     self.sides,
                 );
                 let sides = list_merge_edits(graph, effects, self.versions);
-                check
-                    .regions
-                    .push(start - *deleted_count..end - *deleted_count);
+                let [start, end] = [start, end].map(|offset| (i64::from(offset) + shift) as u32);
+                check.regions.push(start..end);
                 check
                     .overlaps
                     .push(Overlap::new(graph, &edits, lines, range, sides));
@@ -310,6 +333,47 @@ fn list_common_line_starts(excerpt: &Excerpt) -> Vec<u32> {
 }
 
 impl<S: Source> Document<S> {
+    /// As [`Self::check_text_files`], for all of one file, with `base_text` as the three-way base.
+    pub(in crate::query) fn check_text_with_base(
+        &mut self,
+        state: &FileState,
+        versions: &[Frontier; 2],
+        sides: MergeSides,
+        clock: Clock,
+        base_text: &str,
+    ) -> Result<FileCheck> {
+        let base = intersect_clocks(&mut self.index.graph, &[sides.source, sides.target])?;
+        self.map_weave(state, &[clock], |index, weave, _| {
+            let (graph, ancestors) = (&index.graph, [base, sides.target, sides.source]);
+            let range = 0..weave.get_length(graph, clock)?;
+            let excerpts = read_excerpts(
+                weave,
+                graph,
+                clock,
+                std::slice::from_ref(&range),
+                &ancestors,
+            )?;
+            let mut checker = FileChecker {
+                weave,
+                graph,
+                versions,
+                sides,
+                base,
+                clock,
+                length: range.end,
+                base_text: Some(base_text),
+            };
+            let mut check = FileCheck::new(state.clone());
+            checker.check_window(
+                &excerpts[0],
+                &Lines::new(&excerpts[0].text),
+                &mut 0,
+                &mut check,
+            )?;
+            Ok(check)
+        })
+    }
+
     /// Checks those of `states` whose text both `sides` changed. `sides` are the clocks of `versions`,
     /// and `clock` is their union.
     pub(in crate::query) fn check_text_files(
@@ -344,6 +408,7 @@ impl<S: Source> Document<S> {
                 sides,
                 base,
                 clock,
+                base_text: None,
             };
             checker.check_file(state, sorted_sides)
         })?;

@@ -9,11 +9,13 @@ mod markers;
 mod merge_check;
 mod overlap_finder;
 mod overlaps;
+mod repairs;
 mod side_texts;
-mod three_way;
+pub(super) mod three_way;
 
 pub use details::{ConflictDetail, ConflictSide};
 pub use markers::MarkedText;
 pub(crate) use merge_check::FileCheck;
 pub(super) use overlap_finder::Overlap;
 pub(super) use overlaps::FileOverlaps;
+pub(super) use repairs::list_repairs;

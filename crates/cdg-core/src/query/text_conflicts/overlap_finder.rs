@@ -111,6 +111,19 @@ fn reduce_edits(graph: &Graph, mut ids: Vec<DeltaId>) -> Frontier {
     graph.reduce_frontier(&ids)
 }
 
+/// As [`reduce_edits`], but keeps the two latest `ids` if one descends from all others. A source that
+/// git has reverted can conflict with its own ancestor.
+fn reduce_sides(graph: &Graph, mut ids: Vec<DeltaId>) -> Frontier {
+    let latest = reduce_edits(graph, ids.clone());
+    let &[last] = &latest[..] else { return latest };
+    ids.retain(|&id| id != last);
+    reduce_edits(graph, ids)
+        .iter()
+        .copied()
+        .chain([last])
+        .collect()
+}
+
 fn list_latest_ids(spans: &[EditSpan]) -> Vec<DeltaId> {
     spans.iter().map(EditSpan::get_latest_id).collect()
 }
@@ -126,7 +139,7 @@ fn join_regions(graph: &Graph, mut regions: Vec<Region>) -> Vec<Region> {
         is_touching
     });
     for region in &mut regions {
-        region.sides = reduce_edits(graph, std::mem::take(&mut region.sides)).to_vec();
+        region.sides = reduce_sides(graph, std::mem::take(&mut region.sides)).to_vec();
     }
     regions
 }
@@ -146,10 +159,10 @@ pub(super) fn list_merge_edits(
         if effect.ids.is_empty() {
             version.to_vec()
         } else {
-            [effect.ids, effect.hidden_ids].concat()
+            reduce_edits(graph, [effect.ids, effect.hidden_ids].concat()).to_vec()
         }
     };
-    reduce_edits(
+    reduce_sides(
         graph,
         effects
             .into_iter()
@@ -245,15 +258,13 @@ impl OverlapFinder<'_> {
             true => usize::MAX,
             false => regions.pop().map_or(0, |region| region.lines.start),
         };
-        regions.retain_mut(|region| {
-            let edits = reduce_edits(
-                self.graph,
-                list_latest_ids(self.edits.list_edits(&region.lines)),
-            );
-            let is_cleared = self.is_corrected(&region.sides, &region.lines);
-            region.sides.extend(edits.iter());
-            !is_cleared
-        });
+        regions.retain(|region| !self.is_corrected(&region.sides, &region.lines));
+        for Region { lines, sides } in &mut regions {
+            let edits = reduce_edits(self.graph, list_latest_ids(self.edits.list_edits(lines)));
+            let mut edits = edits.to_vec();
+            edits.retain(|&id| !has_common_descendant(self.graph, sides, &[id]));
+            sides.extend(edits);
+        }
         (regions, undecided_line)
     }
 
@@ -266,8 +277,11 @@ impl OverlapFinder<'_> {
 
     /// Returns whether one of `spans` descends from all `sides`. The edits of a merge correct nothing.
     fn has_correction(&self, sides: &[DeltaId], spans: &[EditSpan]) -> bool {
-        (spans.iter().map(EditSpan::get_latest_id))
-            .any(|id| has_common_descendant(self.graph, sides, &[id]) && !self.is_merge_edit(id))
+        (spans.iter().map(EditSpan::get_latest_id)).any(|id| {
+            has_common_descendant(self.graph, sides, &[id])
+                && !sides.contains(&id)
+                && !self.is_merge_edit(id)
+        })
     }
 
     /// Returns whether `lines`, and each mixed one of them, have a correction.

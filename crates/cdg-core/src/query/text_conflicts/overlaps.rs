@@ -10,6 +10,7 @@ use crate::index::FileRecord;
 use crate::query::anchors::AnchoredRange;
 use crate::query::lines::Lines;
 use crate::query::merge_sides::{MergeSides, has_common_descendant};
+use crate::query::path_merge::decode_tree_conflict;
 use crate::tree::FileState;
 use crate::{Document, Error, FileReader, Result, Source};
 
@@ -39,7 +40,10 @@ impl ConflictRecords {
         for (id, record) in file.conflict_records.iter().cloned() {
             let [target, source] = &record.sides;
             let mut tips = target.iter().chain(source.iter());
-            if graph.includes(clock, id) && tips.all(|&tip| graph.is_ancestor(tip, id)) {
+            if graph.includes(clock, id)
+                && decode_tree_conflict(&record).is_none()
+                && tips.all(|&tip| graph.is_ancestor(tip, id))
+            {
                 let sides = MergeSides {
                     target: graph.get_clock(target)?,
                     source: graph.get_clock(source)?,
@@ -122,7 +126,10 @@ impl FileReader<'_> {
 impl<S: Source> Document<S> {
     pub(in crate::query) fn may_have_overlaps(&self, state: &FileState) -> bool {
         let record = self.index.files.find_record(state.entry.file);
-        state.entry.blob.is_none() && record.is_some_and(|record| record.has_concurrent_splices)
+        state.entry.blob.is_none()
+            && record.is_some_and(|record| {
+                record.has_concurrent_splices || !record.conflict_records.is_empty()
+            })
     }
 
     /// Finds at least `limit` overlaps, or all, of each of `states`, which are text files with splices.

@@ -42,6 +42,7 @@ pub(in crate::query) fn diff_lines(old: &[&str], new: &[&str]) -> Vec<Hunk> {
 
 /// Corresponding lines of a base and two sides. Changes that touch are in one chunk.
 pub(in crate::query) struct Chunk {
+    pub base: Range<usize>,
     pub sides: [Range<usize>; 2],
     pub is_changed: [bool; 2],
     /// Whether the sides have the same lines.
@@ -86,8 +87,8 @@ pub(in crate::query) fn list_chunks(base: &[&str], sides: [&[&str]; 2]) -> Vec<C
             };
             std::mem::replace(&mut side_ends[side], side_end)..side_end
         });
-        start = end;
         chunks.push(Chunk {
+            base: std::mem::replace(&mut start, end)..end,
             is_equal: sides[0][ranges[0].clone()] == sides[1][ranges[1].clone()],
             sides: ranges,
             is_changed,
@@ -104,6 +105,8 @@ pub(super) struct SharedLine {
 /// Lines of a merged text at which the three-way merge conflicts or differs from it.
 pub(in crate::query) struct Mismatch {
     pub lines: Range<usize>,
+    /// The side and the index of each line of the three-way merge, or `None` if that conflicts.
+    pub expected: Option<Vec<(usize, usize)>>,
 }
 
 /// Compares `merged` with the three-way merge. Each mismatch extends to the nearest `shared_lines` that
@@ -149,7 +152,8 @@ pub(super) fn find_mismatches(
     for ends in boundaries.chain([(expected.len(), merged.len())]) {
         let (expected, lines) = (&expected[starts.0..ends.0], starts.1..ends.1);
         if !is_equal(expected, &merged[lines.clone()]) {
-            mismatches.push(Mismatch { lines });
+            let expected = expected.iter().copied().collect();
+            mismatches.push(Mismatch { lines, expected });
         }
         starts = (ends.0 + 1, ends.1 + 1);
     }

@@ -1,0 +1,223 @@
+//! What a merge writes after its marker, and the conflicts that it adds.
+
+use std::sync::Arc;
+
+use cdg_delta::FileId;
+use cdg_graph::{Clock, DeltaId, Frontier};
+use rustc_hash::FxHashSet;
+
+use super::merge_sides::MergeSides;
+use super::path_merge::{FileWrites, GitBases};
+use super::text_conflicts::FileCheck;
+use crate::tree::FileState;
+use crate::{Conflict, Document, Error, FileEntry, Result, Source, Unit};
+
+/// The conflicts and the duplicate changes between the two versions of a merge.
+pub(crate) struct MergeCheck {
+    /// The target and the source.
+    pub versions: [Frontier; 2],
+    /// The union of `versions`.
+    pub clock: Clock,
+    tree_conflicts: Vec<Conflict>,
+    /// For the files that are merged by path.
+    pub writes: Vec<FileWrites>,
+    /// Each with its path in the result.
+    pub files: Vec<(FileCheck, Arc<str>)>,
+    /// The second copies of files that both sides gave one path and equal content.
+    pub duplicate_files: Vec<FileEntry>,
+}
+
+impl<S: Source> Document<S> {
+    /// Lists up to `limit` conflicts that merging `source` into `target` would add. Offsets refer to
+    /// the union of the two versions, which still has both copies of equal changes.
+    pub fn list_merge_conflicts(
+        &mut self,
+        target: &[DeltaId],
+        source: &[DeltaId],
+        limit: Option<usize>,
+        unit: Unit,
+    ) -> Result<Vec<Conflict>> {
+        self.list_merge_conflicts_with_git(target, source, &GitBases::new(), limit, unit)
+    }
+
+    /// As [`Self::list_merge_conflicts`], for [`crate::Transaction::merge_branch_with_git`].
+    pub fn list_merge_conflicts_with_git(
+        &mut self,
+        target: &[DeltaId],
+        source: &[DeltaId],
+        git_bases: &GitBases,
+        limit: Option<usize>,
+        unit: Unit,
+    ) -> Result<Vec<Conflict>> {
+        if self.contains_version(target, source)? {
+            return Ok(Vec::new());
+        }
+        let check = self.check_merge(target, source, Some(git_bases))?;
+        self.list_checked_conflicts(&check, false, limit, unit)
+    }
+
+    /// Apart from path collisions, only the files that both sides changed are examined. Without
+    /// `git_bases`, no file is merged by path. It leaves the tree at the result of the merge.
+    pub(crate) fn check_merge(
+        &mut self,
+        target: &[DeltaId],
+        source: &[DeltaId],
+        git_bases: Option<&GitBases>,
+    ) -> Result<MergeCheck> {
+        let sides = MergeSides {
+            target: self.get_clock(target)?,
+            source: self.get_clock(source)?,
+        };
+        let [target_files, source_files] = self.index.diff_files(sides.target, sides.source);
+        let versions = [target, source].map(|version| version.iter().copied().collect());
+        let merges = git_bases.map(|bases| self.list_path_merges([target, source], bases));
+        let merges = merges.transpose()?.unwrap_or_default();
+        let (writes, mut files) = self.plan_path_merges(&merges, &versions, sides)?;
+        let written_files = FxHashSet::from_iter(writes.iter().map(|writes| writes.file));
+        let version = [target, source].concat();
+        let clock = self.check_out(&version)?;
+        for FileCheck { state, .. } in &mut files {
+            state.entry.path = self.find_assigned_path(state);
+        }
+        let duplicate_files = self.find_duplicate_files(&version, sides, &written_files)?;
+        for entry in &duplicate_files {
+            self.tree.override_state(entry.file, None);
+        }
+        for FileWrites { file, state, .. } in &writes {
+            self.tree.override_state(*file, state.clone());
+        }
+        let common_files = target_files
+            .intersection(&source_files)
+            .map(|&file| self.index.files[file].id);
+        let states = self
+            .tree
+            .select_states(common_files.filter(|file| !written_files.contains(file)));
+        let finder = self.create_finder(clock, Some(sides));
+        let mut tree_conflicts = finder.list_tree_conflicts(&self.tree, &states, None);
+        for writes in &writes {
+            tree_conflicts.extend(finder.list_remaining_conflicts(&self.tree, writes));
+        }
+        tree_conflicts.sort_by_key(|conflict| (conflict.path.clone(), conflict.kind));
+        files.extend(self.check_text_files(states, &versions, sides, clock)?);
+        let mut files = Vec::from_iter(files.into_iter().map(|file| {
+            let path = self.find_assigned_path(&file.state);
+            (file, path)
+        }));
+        files.sort_by_key(|(_, path)| path.clone());
+        Ok(MergeCheck {
+            versions,
+            clock,
+            tree_conflicts,
+            writes,
+            files,
+            duplicate_files,
+        })
+    }
+
+    pub(crate) fn find_assigned_path(&self, state: &FileState) -> Arc<str> {
+        let assigned = self.tree.find_state(state.entry.file);
+        assigned.as_ref().unwrap_or(state).entry.path.clone()
+    }
+
+    /// Of equal files, the lowest ID stays, on every replica. The tree must be at `version`.
+    fn find_duplicate_files(
+        &mut self,
+        version: &[DeltaId],
+        sides: MergeSides,
+        skipped_files: &FxHashSet<FileId>,
+    ) -> Result<Vec<FileEntry>> {
+        let mut duplicates = Vec::new();
+        for path in Vec::from_iter(self.tree.paths.list_contested_paths().cloned()) {
+            let claimants = self
+                .tree
+                .paths
+                .list_claimants(&path)
+                .iter()
+                .filter(|file| !skipped_files.contains(file));
+            let states = Vec::from_iter(claimants.filter_map(|&file| self.tree.find_state(file)));
+            for (index, state) in states.iter().enumerate() {
+                for lower in &states[..index] {
+                    if lower.entry.mode == state.entry.mode
+                        && lower.entry.blob == state.entry.blob
+                        && sides
+                            .joins_deltas(&self.index.graph, &[lower.path_write, state.path_write])
+                        && (state.entry.blob.is_some()
+                            || self.read_file(version, &lower.entry.path)?
+                                == self.read_file(version, &state.entry.path)?)
+                    {
+                        duplicates.push(state.entry.clone());
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(duplicates)
+    }
+
+    /// Lists up to `limit` conflicts of `check`. With `is_applied`, offsets omit its duplicates.
+    pub(crate) fn list_checked_conflicts(
+        &mut self,
+        check: &MergeCheck,
+        is_applied: bool,
+        limit: Option<usize>,
+        unit: Unit,
+    ) -> Result<Vec<Conflict>> {
+        let (mut conflicts, limit) = (check.tree_conflicts.clone(), limit.unwrap_or(usize::MAX));
+        for (file, path) in check
+            .files
+            .iter()
+            .filter(|(file, _)| !file.regions.is_empty())
+        {
+            if conflicts.len() >= limit {
+                break;
+            }
+            let (mut overlaps, mut state) = (file.overlaps.clone(), file.state.clone());
+            let mut offsets = self.build_result_offset_map(&file.state, check.clock, unit)?;
+            if is_applied {
+                for (overlap, region) in overlaps.iter_mut().zip(&file.regions) {
+                    overlap.range = region.clone();
+                }
+                for duplicate in file.duplicates.iter().rev() {
+                    offsets.apply_splice(duplicate.clone(), "");
+                }
+                for repair in file.repairs.iter().rev() {
+                    let text = String::from_iter(repair.list_parts().map(|(text, _)| &**text));
+                    offsets.apply_splice(repair.range.clone(), &text);
+                }
+                state.entry.path = path.clone();
+            }
+            let finder = self.create_finder(check.clock, None);
+            conflicts.extend(
+                overlaps
+                    .iter()
+                    .map(|overlap| finder.convert_overlap(&state, overlap, &offsets)),
+            );
+        }
+        conflicts.truncate(limit);
+        Ok(conflicts)
+    }
+
+    /// Drops the files of `check` whose text and conflicts would be the same without a record.
+    pub(crate) fn retain_effective_checks(&mut self, check: &mut MergeCheck) -> Result<()> {
+        let is_clean = |file: &FileCheck| file.duplicates.is_empty() && file.regions.is_empty();
+        let states = Vec::from_iter(
+            check
+                .files
+                .iter()
+                .filter(|(file, _)| is_clean(file))
+                .map(|(file, _)| file.state.clone()),
+        );
+        let mut overlaps = match self.find_overlaps(&states, check.clock, 1) {
+            // A record that changes nothing is harmless, and better than waiting for a transcript.
+            Err(Error::MissingTranscript(_)) => return Ok(()),
+            overlaps => overlaps?.into_iter(),
+        };
+        check.files.retain(|(file, _)| {
+            !is_clean(file)
+                || overlaps
+                    .next()
+                    .is_some_and(|entry| !entry.overlaps.is_empty())
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,249 @@
+//! Chooses the three-way base of a file that git has written.
+//!
+//! The base starts as the file in the common ancestors, and then follows the history of the source:
+//!
+//! - Where git only returned the source to a commit that a side already had, the base changes likewise.
+//!   A stash or an older commit is thus not merged as a deletion, nor a shared commit as new work.
+//! - Once git has brought the changes of the source into the target, they are part of the base.
+
+use cdg_delta::{BlobId, FileId};
+use cdg_graph::DeltaId;
+use rustc_hash::FxHashMap;
+
+use super::file_version::{Content, FileVersion, contains_changes, move_base, revert_changes};
+use super::git_changes::{GitBases, GitChange};
+use super::groups::FileGroup;
+use crate::query::merge_sides::MergeSides;
+use crate::{Document, Result, Source};
+
+/// How many of the latest versions of a file in the source are compared with what git wrote.
+const MAX_COMPARED_VERSION_COUNT: usize = 256;
+
+/// What one [`GitChange`] did to one [`FileGroup`].
+#[derive(Clone)]
+pub(super) struct GitWrite {
+    change_index: usize,
+    old: Option<FileVersion>,
+    new: Option<FileVersion>,
+}
+
+pub(super) struct BaseFinder<'a, S> {
+    pub document: &'a mut Document<S>,
+    pub sides: MergeSides,
+    pub source_changes: &'a [GitChange],
+    pub git_bases: &'a GitBases,
+    /// The result of [`Document::list_branch_ancestry`] for the source.
+    pub ancestry: Vec<(std::sync::Arc<str>, Option<DeltaId>)>,
+}
+
+/// Returns whether one of `writes` made the change from `base` to `changed`, and no later one undid it.
+fn is_merged_by_git(
+    writes: &[GitWrite],
+    base: &Option<FileVersion>,
+    changed: &Option<FileVersion>,
+) -> bool {
+    let has_change = |version| contains_changes([base, changed, version]);
+    let mut unmerged_version = None;
+    for write in writes {
+        if has_change(&write.new) {
+            unmerged_version =
+                unmerged_version.or_else(|| Some(&write.old).filter(|old| !has_change(old)));
+        } else if unmerged_version
+            .is_some_and(|version| *version == write.new || has_change(&write.old))
+        {
+            unmerged_version = None;
+        }
+    }
+    unmerged_version.is_some()
+}
+
+impl<S: Source> BaseFinder<'_, S> {
+    /// `base` is the file in the common ancestors. The writes are those of the target and the source.
+    pub fn find_base(
+        &mut self,
+        group: &FileGroup,
+        mut base: Option<FileVersion>,
+        [target_writes, source_writes]: [&[GitWrite]; 2],
+    ) -> Result<Option<FileVersion>> {
+        let mut steps = Vec::new();
+        for write in source_writes {
+            let delta = self.source_changes[write.change_index].delta;
+            // The merge that brought a change from another branch has already corrected it.
+            let branch = self.document.get_run_structure(delta)?.branch;
+            if self.ancestry.iter().any(|(name, _)| *name == branch) {
+                steps.push((delta, Step::Git(write)));
+            }
+        }
+        if steps.is_empty() && target_writes.is_empty() {
+            return Ok(base);
+        }
+        steps.extend((self.list_edits(group).into_iter()).map(|(id, file)| (id, Step::Edit(file))));
+        steps.sort_by_cached_key(|(id, _)| self.document.index.get_order_key(*id));
+        if target_writes.is_empty() {
+            while steps
+                .pop_if(|(_, step)| matches!(step, Step::Edit(_)))
+                .is_some()
+            {}
+        }
+        // Each earlier version of the source, with its base.
+        let mut history = vec![(base.clone(), base.clone())];
+        for (id, step) in steps {
+            let version = match step {
+                Step::Edit(file) => {
+                    (self.document.read_file_versions(&[id], [Some(file)])?).remove(0)
+                }
+                Step::Git(write) => {
+                    if let Some((_, earlier_base)) =
+                        history.iter().rfind(|(version, _)| *version == write.new)
+                    {
+                        base = earlier_base.clone();
+                    } else if let Some(commit) = self.read_shared_commit(write)? {
+                        let reverted = revert_changes([&commit, &write.old, &write.new]);
+                        let restores_edit = history.iter().any(|(version, base)| {
+                            contains_changes([base, version, &reverted])
+                                && !contains_changes([base, version, &write.old])
+                        });
+                        if !restores_edit {
+                            base = move_base([&base, &write.old, &reverted]);
+                        }
+                    }
+                    write.new.clone()
+                }
+            };
+            if is_merged_by_git(target_writes, &base, &version) {
+                base = version.clone();
+            }
+            history.push((version, base.clone()));
+        }
+        Ok(base)
+    }
+
+    /// Lists the last deltas of the latest runs, other than git's, by which only the source changed `group`.
+    fn list_edits(&self, group: &FileGroup) -> Vec<(DeltaId, FileId)> {
+        let index = &self.document.index;
+        let is_by_git = |id: DeltaId| {
+            (self.source_changes.iter())
+                .any(|change| (change.delta..=change.last_delta).contains(&id))
+        };
+        let mut edits = self.document.list_group_changes(group, self.sides.source);
+        edits.retain(|&(id, _)| !index.graph.includes(self.sides.target, id) && !is_by_git(id));
+        edits.sort_by_cached_key(|&(id, _)| index.get_order_key(id));
+        edits.split_off(edits.len().saturating_sub(MAX_COMPARED_VERSION_COUNT))
+    }
+
+    /// Returns the file of `write` in the commit that [`GitBases`] describes, if that is known.
+    fn read_shared_commit(&mut self, write: &GitWrite) -> Result<Option<Option<FileVersion>>> {
+        let change = &self.source_changes[write.change_index];
+        let Some(files) = self.git_bases.get(&change.delta) else {
+            return self.infer_shared_commit(write);
+        };
+        let versions = write.new.iter().chain(&write.old);
+        for FileVersion { path, .. } in versions.clone() {
+            let (mode, bytes) = match files.get(&**path) {
+                Some(Some(file)) => file,
+                Some(None) => continue,
+                None => return self.infer_shared_commit(write),
+            };
+            let blob = Content::Blob(BlobId::compute(bytes));
+            let content = match str::from_utf8(bytes) {
+                Ok(text) if versions.clone().all(|other| other.content != blob) => {
+                    Content::Text(text.into())
+                }
+                _ => blob,
+            };
+            return Ok(Some(Some(FileVersion {
+                path: path.clone(),
+                mode: *mode,
+                content,
+            })));
+        }
+        Ok(Some(None))
+    }
+
+    /// As [`Self::read_shared_commit`], from the thread alone. The change that a branch began with
+    /// defines its start. The first import stands for a commit that `HEAD` did not move to.
+    fn infer_shared_commit(&mut self, write: &GitWrite) -> Result<Option<Option<FileVersion>>> {
+        let GitChange { delta, record, .. } = &self.source_changes[write.change_index];
+        let clock = self.document.get_clock(&[*delta])?;
+        for marker in self.ancestry.iter().filter_map(|(_, marker)| *marker) {
+            let marker_clock = self.document.get_clock(&[marker])?;
+            let files = self.document.index.diff_files(marker_clock, clock);
+            if files.iter().all(|files| files.is_empty()) {
+                return Ok(Some(write.new.clone()));
+            }
+        }
+        let is_shared = |(_, commit): &(DeltaId, _)| {
+            [Some(commit), record.previous_commit.as_ref()].contains(&Some(&record.commit))
+        };
+        let first_import = self.document.list_imports(&[*delta])?.into_iter().next();
+        let Some((import, _)) = first_import.filter(is_shared) else {
+            return Ok(None);
+        };
+        self.document.check_out(&[import])?;
+        let mut versions = write.new.iter().chain(&write.old);
+        let file = versions.find_map(|version| self.document.tree.paths.find_file(&version.path));
+        Ok(self.document.read_file_versions(&[import], [file])?.pop())
+    }
+}
+
+enum Step<'a> {
+    Edit(FileId),
+    Git(&'a GitWrite),
+}
+
+impl<S: Source> Document<S> {
+    /// Lists the last delta of each run in `clock` that changes or removes a file of `group`.
+    pub(super) fn list_group_changes(
+        &self,
+        group: &FileGroup,
+        clock: cdg_graph::Clock,
+    ) -> Vec<(DeltaId, FileId)> {
+        let index = &self.index;
+        let records = (group.files.iter()).filter_map(|&file| index.files.find_record(file));
+        let changes = records.flat_map(|record| {
+            let removals = record.removals.list_writes(&index.graph, clock).into_iter();
+            let ids = (index.list_file_changes(record, clock)).chain(removals.map(|(id, ())| *id));
+            ids.map(|id| (id, record.id))
+        });
+        changes.collect()
+    }
+
+    /// Lists, for each of `groups`, what `changes` did to it.
+    pub(super) fn list_git_writes(
+        &mut self,
+        groups: &[FileGroup],
+        changes: &[GitChange],
+    ) -> Result<Vec<Vec<GitWrite>>> {
+        let (mut indexes_by_file, mut indexes_by_path) =
+            (FxHashMap::default(), FxHashMap::default());
+        for (index, group) in groups.iter().enumerate() {
+            indexes_by_file.extend(group.files.iter().map(|&file| (file, index)));
+            indexes_by_path.insert(&group.path, index);
+        }
+        let mut writes = vec![Vec::new(); groups.len()];
+        for (change_index, change) in changes.iter().enumerate() {
+            let mut files = FxHashMap::<usize, [Option<FileId>; 2]>::default();
+            for diff in &change.files {
+                for (position, entry) in [&diff.old, &diff.new].into_iter().enumerate() {
+                    if let Some(entry) = entry
+                        && let Some(&index) =
+                            (indexes_by_file.get(&entry.file)).or(indexes_by_path.get(&entry.path))
+                    {
+                        files.entry(index).or_default()[position] = Some(entry.file);
+                    }
+                }
+            }
+            let old = self.read_file_versions(&[change.delta], files.values().map(|ids| ids[0]))?;
+            let new =
+                self.read_file_versions(&[change.last_delta], files.values().map(|ids| ids[1]))?;
+            for (&index, (old, new)) in files.keys().zip(old.into_iter().zip(new)) {
+                writes[index].extend((old != new).then_some(GitWrite {
+                    change_index,
+                    old,
+                    new,
+                }));
+            }
+        }
+        Ok(writes)
+    }
+}

@@ -1,0 +1,86 @@
+//! The changes that git made on one side of a merge.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cdg_delta::{FileMode, GitRecord, Operation};
+use cdg_graph::DeltaId;
+
+use crate::{Document, FileDiff, HistoryFilter, MAIN_BRANCH, Result, Source};
+
+pub struct GitChange {
+    /// The git record, which is also the version before the change.
+    pub delta: DeltaId,
+    pub record: Arc<GitRecord>,
+    pub(super) last_delta: DeltaId,
+    /// Without splices.
+    pub files: Vec<FileDiff>,
+}
+
+/// For a [`GitChange`] of a merge's source, its paths in the latest ancestor of its commit that the
+/// source or the target had before. `None` stands for an absent file. Unknown ones are left out.
+pub type GitBases = BTreeMap<DeltaId, BTreeMap<String, Option<(FileMode, Bytes)>>>;
+
+impl<S: Source> Document<S> {
+    /// Lists the changes by git that `version` has and `other` lacks, ancestors first.
+    pub fn list_unmerged_git_changes(
+        &mut self,
+        version: &[DeltaId],
+        other: &[DeltaId],
+    ) -> Result<Vec<GitChange>> {
+        let (other_clock, mut changes) = (self.get_clock(other)?, Vec::new());
+        for (delta, record) in self.list_git_records(version)? {
+            let cause = self.index.get_cause(delta);
+            // A record that is its own cause only names the git branch.
+            if cause == delta || self.index.graph.includes(other_clock, delta) {
+                continue;
+            }
+            let last = self.list_recent_history(version, HistoryFilter::Cause(cause), None, 1)?;
+            let last_delta = last.first().copied().unwrap_or(delta);
+            let files = self.list_changed_files(&[delta], &[last_delta])?;
+            changes.push(GitChange {
+                delta,
+                record,
+                last_delta,
+                files,
+            });
+        }
+        Ok(changes)
+    }
+
+    /// Lists the branch of `version`, the branch that it was forked from, and so on, each with its fork
+    /// marker. The last one has no marker outside the version `since`.
+    pub fn list_branch_ancestry(
+        &mut self,
+        version: &[DeltaId],
+        since: &[DeltaId],
+    ) -> Result<Vec<(Arc<str>, Option<DeltaId>)>> {
+        let (mut branch, mut ancestry) = (self.find_branch(version)?, Vec::new());
+        let since_clock = self.get_clock(since)?;
+        let markers = self.list_history(version, HistoryFilter::ForksAndMerges)?;
+        for marker in markers.into_iter().rev() {
+            if *branch == *MAIN_BRANCH || self.index.graph.includes(since_clock, marker) {
+                continue;
+            }
+            let header = self.get_run_structure(marker)?;
+            if header.operation == Operation::Fork && header.branch == branch {
+                ancestry.push((branch, Some(marker)));
+                branch = self.find_branch(&header.parents)?;
+            }
+        }
+        ancestry.push((branch, None));
+        Ok(ancestry)
+    }
+
+    /// Returns the branch of the last delta of `version`.
+    fn find_branch(&mut self, version: &[DeltaId]) -> Result<Arc<str>> {
+        match version
+            .iter()
+            .max_by_key(|&&id| self.index.get_order_key(id))
+        {
+            Some(&id) => Ok(self.get_run_structure(id)?.branch),
+            None => Ok(MAIN_BRANCH.into()),
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Merges by path and content the files whose IDs are misleading.
+//!
+//! What git writes is recorded as new deletions and insertions, and a merge replaces one of two equal
+//! files by the other. The union of the deltas then deletes what nobody deleted, or keeps what someone
+//! did. Such files get a three-way merge, and the writes that turn the union into its result.
+
+mod bases;
+mod file_version;
+mod git_changes;
+mod groups;
+mod writes;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cdg_graph::DeltaId;
+use rustc_hash::FxHashSet;
+
+use self::bases::BaseFinder;
+use self::file_version::FileVersion;
+pub use self::git_changes::{GitBases, GitChange};
+use self::groups::FileGroup;
+pub(crate) use self::writes::{FileWrites, decode_tree_conflict};
+use super::merge_sides::{MergeSides, intersect_clocks};
+use crate::{Document, Result, Source};
+
+pub(super) struct PathMerge {
+    group: FileGroup,
+    base: Option<FileVersion>,
+    /// The target and the source.
+    sides: [Option<FileVersion>; 2],
+}
+
+impl<S: Source> Document<S> {
+    pub(super) fn list_path_merges(
+        &mut self,
+        [target, source]: [&[DeltaId]; 2],
+        git_bases: &GitBases,
+    ) -> Result<Vec<PathMerge>> {
+        let sides = MergeSides {
+            target: self.get_clock(target)?,
+            source: self.get_clock(source)?,
+        };
+        let index = &self.index;
+        let git_records = index.git_records.iter().map(|(id, _)| *id);
+        let inclusions = git_records
+            .filter(|&id| index.get_cause(id) != id)
+            .map(|id| [sides.target, sides.source].map(|clock| index.graph.includes(clock, id)));
+        let has_git_change = inclusions.clone().any(|[first, second]| first || second);
+        let has_new_git_change = inclusions.clone().any(|[first, second]| first != second);
+        let [_, source_files] = index.diff_files(sides.target, sides.source);
+        let records = source_files.into_iter().map(|file| &index.files[file]);
+        let records = records.filter(|record| has_new_git_change || !record.removals.is_empty());
+        let files = FxHashSet::from_iter(records.map(|record| record.id));
+        if files.is_empty() {
+            return Ok(Vec::new());
+        }
+        let base = self.find_common_version(sides)?;
+        let versions = [target, source, &base];
+        let groups = self.group_files(files, versions)?;
+        let target_changes = self.list_unmerged_git_changes(target, source)?;
+        let source_changes = self.list_unmerged_git_changes(source, target)?;
+        let writes = (self.list_git_writes(&groups, &target_changes)?.into_iter())
+            .zip(self.list_git_writes(&groups, &source_changes)?);
+        let mut groups = Vec::from_iter(groups.into_iter().zip(writes));
+        groups.retain(|(group, (target_writes, source_writes))| {
+            // Two visible files are already a conflict, which only git's writes make a common one.
+            !(target_writes.is_empty() && source_writes.is_empty())
+                || (group.is_replaced() && (has_git_change || !group.has_both_sides()))
+        });
+        if groups.is_empty() {
+            return Ok(Vec::new());
+        }
+        let [targets, sources, bases] = [0, 1, 2].map(|index| {
+            let files = groups.iter().map(|(group, _)| group.get_file(index));
+            self.read_file_versions(versions[index], files)
+        });
+        let contents = targets?.into_iter().zip(sources?).zip(bases?);
+        let mut finder = BaseFinder {
+            ancestry: self.list_branch_ancestry(source, target)?,
+            document: self,
+            sides,
+            source_changes: &source_changes,
+            git_bases,
+        };
+        let merges = groups
+            .into_iter()
+            .zip(contents)
+            .map(|((group, writes), (sides, base))| {
+                let base = finder.find_base(&group, base, [&writes.0, &writes.1])?;
+                Ok(PathMerge {
+                    group,
+                    base,
+                    sides: sides.into(),
+                })
+            });
+        merges.collect()
+    }
+
+    fn find_common_version(&mut self, sides: MergeSides) -> Result<cdg_graph::Frontier> {
+        let graph = &mut self.index.graph;
+        let (clock, mut ids) = (
+            intersect_clocks(graph, &[sides.target, sides.source])?,
+            Vec::new(),
+        );
+        graph.diff_clocks(Default::default(), clock, |actor, _, count| {
+            ids.push(DeltaId::new(actor, count - 1))
+        });
+        Ok(graph.reduce_frontier(&ids))
+    }
+
+    /// Lists the paths of the files that merging `source` into `target` may change.
+    pub fn list_merge_paths(
+        &mut self,
+        target: &[DeltaId],
+        source: &[DeltaId],
+        git_bases: &GitBases,
+    ) -> Result<BTreeSet<Arc<str>>> {
+        let (mut paths, mut files) = (BTreeSet::new(), FxHashSet::default());
+        for merge in self.list_path_merges([target, source], git_bases)? {
+            let [target, source] = &merge.sides;
+            if !file_version::contains_changes([&merge.base, source, target]) {
+                let side = if merge.select_side(|version| &version.path) == Some(0) {
+                    target
+                } else {
+                    source
+                };
+                paths.extend(
+                    (side.as_ref().or(target.as_ref())).map(|version| version.path.clone()),
+                );
+            }
+            files.extend(merge.group.files);
+        }
+        let diffs = self.list_changed_files(target, &[target, source].concat())?;
+        let entries = diffs.into_iter().filter_map(|diff| diff.new.or(diff.old));
+        paths.extend(
+            entries
+                .filter(|entry| !files.contains(&entry.file))
+                .map(|entry| entry.path),
+        );
+        Ok(paths)
+    }
+}

@@ -1,0 +1,386 @@
+//! The writes that turn the union of two versions into the result of a [`PathMerge`].
+
+use cdg_delta::{ConflictRecord, FileId, Operation, Origin};
+use cdg_graph::{Clock, Frontier};
+
+use super::PathMerge;
+use super::file_version::{FileVersion, compare_texts, select_side};
+use crate::query::lines::Lines;
+use crate::query::merge_sides::MergeSides;
+use crate::query::text_conflicts::three_way::split_lines;
+use crate::query::text_conflicts::{FileCheck, list_repairs};
+use crate::tree::FileState;
+use crate::{ConflictKind, Document, Result, Source};
+
+/// What a merge writes to one file, apart from splices.
+pub(crate) struct FileWrites {
+    pub file: FileId,
+    /// The result, with its claimed path.
+    pub state: Option<FileState>,
+    pub operations: Vec<Operation>,
+}
+
+/// A record with one empty version states a conflict of the file tree, whose sides the other one lists.
+pub(crate) fn decode_tree_conflict(record: &ConflictRecord) -> Option<(ConflictKind, &Frontier)> {
+    match &record.sides {
+        [sides, other] if other.is_empty() => Some((ConflictKind::EditRemove, sides)),
+        [other, sides] if other.is_empty() => Some((ConflictKind::Binary, sides)),
+        _ => None,
+    }
+}
+
+impl FileWrites {
+    fn add_conflict(&mut self, kind: ConflictKind, deltas: Frontier) {
+        let mut sides = [deltas, Frontier::default()];
+        sides.rotate_left(usize::from(kind == ConflictKind::Binary));
+        let record = ConflictRecord {
+            sides,
+            regions: Box::default(),
+        }
+        .into();
+        self.operations.push(Operation::MarkConflict {
+            file: self.file,
+            record,
+        });
+    }
+}
+
+impl PathMerge {
+    /// Returns the side whose value of one field the result has, or `None` for a conflict or a removal.
+    pub(super) fn select_side<'a, T: PartialEq>(
+        &'a self,
+        get_field: impl Fn(&'a FileVersion) -> T,
+    ) -> Option<usize> {
+        let [target, source] = self
+            .sides
+            .each_ref()
+            .map(|side| side.as_ref().map(&get_field));
+        select_side(self.base.as_ref().map(&get_field), [target?, source?])
+    }
+
+    /// An absent or binary file has no text.
+    fn get_text(&self, side: usize) -> &str {
+        let text = self.sides[side]
+            .as_ref()
+            .and_then(|version| version.content.as_text());
+        text.unwrap_or_default()
+    }
+
+    /// Returns the side and the index of each line of the three-way merge, unless it conflicts.
+    fn merge_lines(&self) -> Option<Vec<(usize, usize)>> {
+        let [target, source] = &self.sides;
+        let versions = [self.base.as_ref()?, target.as_ref()?, source.as_ref()?];
+        let mut lines = Vec::new();
+        for chunk in compare_texts(versions.map(|version| &version.content))?.0 {
+            let side = chunk.select_side()?;
+            lines.extend(chunk.sides[side].clone().map(|line| (side, line)));
+        }
+        Some(lines)
+    }
+}
+
+struct WritePlanner<'a, S> {
+    document: &'a mut Document<S>,
+    versions: &'a [Frontier; 2],
+    sides: MergeSides,
+    /// The union of `sides`, at which the document's tree is.
+    clock: Clock,
+    writes: Vec<FileWrites>,
+}
+
+impl<S: Source> WritePlanner<'_, S> {
+    /// Adds the writes of `merge`, and returns those to its text.
+    fn add_merge(&mut self, merge: &PathMerge) -> Result<Option<FileCheck>> {
+        let (target, source) = match [0, 1].map(|side| merge.group.get_file(side)) {
+            [Some(target), Some(source)] => (target, source),
+            [Some(file), None] => return self.add_single_file(merge, file, 0),
+            [None, Some(file)] => return self.add_single_file(merge, file, 1),
+            [None, None] => return Ok(None),
+        };
+        let content_side = merge.select_side(|version| &version.content);
+        let lines = merge.merge_lines();
+        if target != source && content_side.is_none() && lines.is_none() {
+            self.keep_both_files(merge, [target, source]);
+            return Ok(None);
+        }
+        // Concurrent merges must keep the same file.
+        let mut files = [target, source];
+        files.sort_by_key(|&file| (!self.is_visible(file), file));
+        let [kept, other] = files;
+        let path_side = merge.select_side(|version| &version.path);
+        if kept != other {
+            if path_side.is_none() {
+                self.keep_both_files(merge, [target, source]);
+                return Ok(None);
+            }
+            self.remove_file(other);
+        }
+        let mode_side = merge.select_side(|version| version.mode);
+        let mut writes = self.keep_file(
+            merge,
+            kept,
+            [path_side, mode_side.or(Some(0)), content_side],
+        );
+        let is_text = merge
+            .sides
+            .iter()
+            .flatten()
+            .all(|side| side.content.as_text().is_some());
+        let check = if is_text && kept == other {
+            let base = merge.base.as_ref().and_then(|base| base.content.as_text());
+            let (state, base) = (self.get_union_state(kept), base.unwrap_or_default());
+            Some((self.document).check_text_with_base(
+                &state,
+                self.versions,
+                self.sides,
+                self.clock,
+                base,
+            )?)
+        } else if let Some(lines) = lines {
+            Some(self.replace_text(merge, kept, &lines)?)
+        } else if let Some(side) = content_side {
+            self.copy_text(merge, kept, side)?
+        } else {
+            writes.add_conflict(ConflictKind::Binary, self.list_conflict_sides(merge));
+            None
+        };
+        self.writes.push(writes);
+        Ok(check)
+    }
+
+    /// Merges a file that only `side` shows.
+    fn add_single_file(
+        &mut self,
+        merge: &PathMerge,
+        file: FileId,
+        side: usize,
+    ) -> Result<Option<FileCheck>> {
+        if merge.base == merge.sides[side] {
+            self.remove_file(file);
+            return Ok(None);
+        }
+        let mut writes = self.keep_file(merge, file, [Some(side); 3]);
+        if merge.base.is_some() {
+            writes.add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
+        }
+        self.writes.push(writes);
+        self.copy_text(merge, file, side)
+    }
+
+    fn keep_both_files(&mut self, merge: &PathMerge, files: [FileId; 2]) {
+        let mut writes = files.map(|file| self.keep_file(merge, file, [None; 3]));
+        let [target, source] = files.map(|file| self.get_union_state(file));
+        let path_writes = [target.path_write, source.path_write];
+        let is_collision = target.entry.path == source.entry.path
+            && self
+                .sides
+                .joins_deltas(&self.document.index.graph, &path_writes);
+        if !is_collision {
+            writes[1].add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
+        }
+        self.writes.extend(writes);
+    }
+
+    fn is_visible(&self, file: FileId) -> bool {
+        self.document.tree.find_claim(file).is_some()
+    }
+
+    fn get_union_state(&self, file: FileId) -> FileState {
+        (self.document.tree.compute_state(file, &self.document.index)).expect("a side has the file")
+    }
+
+    fn remove_file(&mut self, file: FileId) {
+        let operations = Vec::from_iter(
+            self.is_visible(file)
+                .then_some(Operation::RemoveFile { file }),
+        );
+        self.writes.push(FileWrites {
+            file,
+            state: None,
+            operations,
+        });
+    }
+
+    /// Makes `file` visible, with the path, the mode and the blob of the three `sides`, where they are set.
+    fn keep_file(&self, merge: &PathMerge, file: FileId, sides: [Option<usize>; 3]) -> FileWrites {
+        let (mut state, mut operations) = (self.get_union_state(file), Vec::new());
+        let (graph, entry) = (&self.document.index.graph, &mut state.entry);
+        let [path, mode, blob] = sides.map(|side| Some(&merge.group.states[side?].as_ref()?.entry));
+        let record = self.document.index.files.find_record(file);
+        let [path_count, blob_count, removal_count] = record.map_or([0; 3], |record| {
+            [
+                record.path.list_writes(graph, self.clock).len(),
+                record.blob.list_writes(graph, self.clock).len(),
+                record.removals.list_writes(graph, self.clock).len(),
+            ]
+        });
+        // A change that follows a removal undoes it, and one that follows competing writes ends their conflict.
+        if !self.is_visible(file)
+            || mode.is_some_and(|side| side.mode != entry.mode || removal_count > 0)
+        {
+            entry.mode = mode.map_or(entry.mode, |side| side.mode);
+            operations.push(Operation::SetMode {
+                file,
+                mode: entry.mode,
+            });
+        }
+        if let Some(side) = path.filter(|side| side.path != entry.path || path_count > 1) {
+            entry.path = side.path.clone();
+            operations.push(Operation::RenameFile {
+                file,
+                path: side.path.clone(),
+            });
+        }
+        if let Some(side) = blob.filter(|side| side.blob != entry.blob || blob_count > 0) {
+            entry.blob = side.blob;
+            operations.push(Operation::SetBlob {
+                file,
+                blob: side.blob,
+            });
+        }
+        FileWrites {
+            file,
+            state: Some(state),
+            operations,
+        }
+    }
+
+    /// Returns the last change or removal of each side.
+    fn list_conflict_sides(&self, merge: &PathMerge) -> Frontier {
+        let clocks = [self.sides.target, self.sides.source].into_iter();
+        let sides = clocks.zip(self.versions).filter_map(|(clock, version)| {
+            let changes = self.document.list_group_changes(&merge.group, clock);
+            let ids = changes.into_iter().map(|(id, _)| id);
+            (ids.max_by_key(|&id| self.document.index.get_order_key(id)))
+                .or(version.first().copied())
+        });
+        sides.collect()
+    }
+
+    /// Gives `file` the text of `side`, unless that is binary.
+    fn copy_text(
+        &mut self,
+        merge: &PathMerge,
+        file: FileId,
+        side: usize,
+    ) -> Result<Option<FileCheck>> {
+        let text = merge.sides[side]
+            .as_ref()
+            .and_then(|version| version.content.as_text());
+        let lines =
+            text.map(|text| Vec::from_iter((0..split_lines(text).len()).map(|line| (side, line))));
+        lines
+            .map(|lines| self.replace_text(merge, file, &lines))
+            .transpose()
+    }
+
+    fn replace_text(
+        &mut self,
+        merge: &PathMerge,
+        file: FileId,
+        lines: &[(usize, usize)],
+    ) -> Result<FileCheck> {
+        let (mut check, clock) = (FileCheck::new(self.get_union_state(file)), self.clock);
+        let text = self
+            .document
+            .map_weave(&check.state, &[clock], |index, weave, _| {
+                Ok(weave.read_text(&index.graph, clock)?)
+            })?;
+        let sides = [0, 1].map(|side| Lines::new(merge.get_text(side)));
+        check.repairs = list_repairs(
+            &Lines::new(&text),
+            0..split_lines(&text).len(),
+            lines,
+            &sides,
+        );
+        Ok(check)
+    }
+
+    /// Adds the text that the repairs of `check` insert, with its origins. It moves the document's tree.
+    fn add_insertions(
+        &mut self,
+        merge: &PathMerge,
+        check: &mut FileCheck,
+        side: usize,
+    ) -> Result<()> {
+        let mut copies = Vec::from_iter(
+            check
+                .repairs
+                .iter_mut()
+                .flat_map(|repair| &mut repair.copies),
+        );
+        copies.retain(|copy| copy.side == side);
+        let Some(file) = merge.group.get_file(side).filter(|_| !copies.is_empty()) else {
+            return Ok(());
+        };
+        let (document, version) = (&mut *self.document, &self.versions[side]);
+        let entry = document
+            .find_entry(version, file)?
+            .expect("the side has the file");
+        let spans = document.list_characters(version, &entry.path, 0, None)?;
+        let lines = Lines::new(merge.get_text(side));
+        for copy in copies {
+            let first_index =
+                spans.partition_point(|span| span.offset + span.length <= copy.range.start.into());
+            for span in
+                (spans[first_index..].iter()).take_while(|span| span.offset < copy.range.end.into())
+            {
+                let start = copy.range.start.max(span.offset as u32);
+                let end = copy.range.end.min((span.offset + span.length) as u32);
+                let (message, _, attribution) = document.get_cause(span.character.delta)?;
+                let mut origin =
+                    match attribution.and_then(|attribution| attribution.origin.clone()) {
+                        Some(origin) => origin,
+                        None => Origin {
+                            thread: None,
+                            file,
+                            character: cdg_delta::CharacterId {
+                                offset: 0,
+                                ..span.character
+                            },
+                            message,
+                            author: document.get_run_structure(span.character.delta)?.author,
+                            certainty: document.index.get_certainty(span.character.delta),
+                        },
+                    };
+                let index = span.character.offset + (start - span.offset as u32);
+                origin.character.offset = origin.character.offset.saturating_add(index);
+                copy.parts
+                    .push((lines.get_text(start..end).to_owned(), origin));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<S: Source> Document<S> {
+    /// Returns the writes of `merges`. `sides` are the clocks of `versions`.
+    pub(in crate::query) fn plan_path_merges(
+        &mut self,
+        merges: &[PathMerge],
+        versions: &[Frontier; 2],
+        sides: MergeSides,
+    ) -> Result<(Vec<FileWrites>, Vec<FileCheck>)> {
+        let clock = self.check_out(&[&versions[0][..], &versions[1]].concat())?;
+        let mut planner = WritePlanner {
+            document: self,
+            versions,
+            sides,
+            clock,
+            writes: Vec::new(),
+        };
+        let mut checks = Vec::new();
+        for merge in merges {
+            checks.extend(planner.add_merge(merge)?.map(|check| (merge, check)));
+        }
+        for side in 0..2 {
+            for (merge, check) in &mut checks {
+                planner.add_insertions(merge, check, side)?;
+            }
+        }
+        Ok((
+            planner.writes,
+            checks.into_iter().map(|(_, check)| check).collect(),
+        ))
+    }
+}

@@ -1,0 +1,129 @@
+//! What a merge needs from git, and from the repository's other directories and threads.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cdg_core::{GitBases, MAIN_BRANCH};
+use cdg_graph::DeltaId;
+
+use crate::error::Result;
+use crate::layout::Layout;
+use crate::record::state::RecorderState;
+use crate::worktree::Worktree;
+
+impl Layout {
+    /// Returns whether cdg chose the name `branch` for this directory, because of a git command.
+    pub(crate) fn is_automatic_branch(&self, branch: &str) -> bool {
+        branch.contains(&format!("-{:.6}", self.get_id()))
+    }
+
+    /// Returns whether the directory may have been forked as `branch`, whose name can have a number added.
+    fn is_fork_named(&self, branch: &str) -> bool {
+        branch != MAIN_BRANCH
+            && branch.starts_with(self.get_first_branch())
+            && !self.is_automatic_branch(branch)
+    }
+}
+
+impl Worktree {
+    /// Reads from git what merging `source` into `target`, the directory's head, needs to know.
+    pub fn read_git_bases(&mut self, target: &[DeltaId], source: &[DeltaId]) -> Result<GitBases> {
+        let mut bases = GitBases::new();
+        let changes = self
+            .get_document()
+            .list_unmerged_git_changes(source, target)?;
+        let Some(repository) = self
+            .get_layout()
+            .open_repository()
+            .filter(|_| !changes.is_empty())
+        else {
+            return Ok(bases);
+        };
+        let target_commit = match repository.is_borrowed() {
+            true => self.find_last_commit(target)?,
+            false => Some("HEAD".into()),
+        };
+        for change in changes {
+            let find_base = |other: &Option<Arc<str>>| {
+                repository.find_merge_base(&change.record.commit, other.as_ref()?)
+            };
+            let commit = match (
+                find_base(&target_commit),
+                find_base(&change.record.previous_commit),
+            ) {
+                (Some(first), Some(second))
+                    if repository.find_merge_base(&first, &second).as_ref() == Some(&first) =>
+                {
+                    second
+                }
+                (Some(commit), _) | (None, Some(commit)) => commit,
+                (None, None) => continue,
+            };
+            let entries = change
+                .files
+                .iter()
+                .flat_map(|diff| diff.old.iter().chain(&diff.new));
+            let paths = BTreeSet::from_iter(entries.map(|entry| entry.path.to_string()));
+            let files = repository.read_paths(&commit, &paths)?.into_iter();
+            let files = files.map(|(path, file)| (path, file.map(|file| (file.mode, file.bytes))));
+            bases.insert(change.delta, files.collect());
+        }
+        Ok(bases)
+    }
+
+    /// Opens the other directories whose pending changes a merge of `branch` needs.
+    pub fn open_source_directories(&self, branch: &str) -> Result<Vec<Self>> {
+        let mut sources = Vec::new();
+        for layout in self.list_linked_worktrees()? {
+            let source = Self::open(layout)?;
+            if source.get_branch() == branch || source.get_layout().is_fork_named(branch) {
+                sources.push(source);
+            }
+        }
+        Ok(sources)
+    }
+
+    /// Returns the branch that continues `branch`, and the others to which git has moved its fork.
+    pub fn find_source_branches(&mut self, branch: &str) -> Result<(String, Vec<Arc<str>>)> {
+        self.replica.refresh()?;
+        let (mut current, mut others) = (branch.to_owned(), Vec::new());
+        for listed in Layout::list_all(self.get_layout().get_repository_directory())? {
+            if !self.get_layout().is_linked_to(&listed.layout)
+                || !listed.layout.is_fork_named(branch)
+            {
+                continue;
+            }
+            let state = RecorderState::load(self.get_store(), &listed.layout)?;
+            let document = self.get_document();
+            let names = document.list_branches().into_iter();
+            for name in names.filter(|name| listed.layout.is_automatic_branch(name)) {
+                let head = document.get_head(&name)?;
+                let ancestry = document.list_branch_ancestry(&head, &[])?;
+                if ancestry.iter().all(|(ancestor, _)| **ancestor != *branch) {
+                    continue;
+                }
+                let branch_head = document.get_head(branch)?;
+                if state.branches.current.as_deref() == Some(&name)
+                    && document.contains_version(&head, &branch_head)?
+                {
+                    current = name.to_string();
+                }
+                others.push(name);
+            }
+        }
+        others.retain(|name| **name != *current);
+        Ok((current, others))
+    }
+
+    /// Lists the repository's other threads in which a directory started on `branch`.
+    pub fn list_threads_with_branch(&self, branch: &str) -> Result<BTreeSet<String>> {
+        let layouts = Layout::list_all(self.get_layout().get_repository_directory())?.into_iter();
+        let layouts = layouts.map(|listed| listed.layout).filter(|layout| {
+            layout.get_first_branch() == branch
+                && layout.get_thread() != self.get_layout().get_thread()
+        });
+        Ok(layouts
+            .map(|layout| layout.get_thread().to_owned())
+            .collect())
+    }
+}

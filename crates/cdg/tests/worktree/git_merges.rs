@@ -1,0 +1,284 @@
+//! Merges of branches in which git has written files.
+
+use serde_json::{Value, json};
+
+use crate::fixture::{BINARY, Checkout, THREAD};
+use crate::owners::{create_origin, create_pair, read_files, sync_all};
+
+const FEATURE_SCRIPT: &str =
+    "sed -i '/^5$/d; s/^10$/ten/; 20a feature' numbers; git mv old.txt moved.txt
+    seq 100 120 > feature.txt; printf '\\377b' > logo; chmod +x tax.py; git rm -q unused.txt";
+
+fn create_repository() -> Checkout {
+    let checkout = Checkout::create_repository();
+    checkout.run_shell(
+        "seq 40 > numbers; seq 50 70 > old.txt; echo x > unused.txt; printf '\\377a' > logo",
+    );
+    checkout.commit_all();
+    checkout
+}
+
+/// Returns a checkout with a commit of [`FEATURE_SCRIPT`], made before or during its thread.
+fn create_feature(is_recorded: bool) -> Checkout {
+    let checkout = create_repository();
+    if is_recorded {
+        checkout.init_thread();
+        run_calls(&checkout, &[FEATURE_SCRIPT]);
+        checkout.commit_all();
+    } else {
+        checkout.run_shell(FEATURE_SCRIPT);
+        checkout.commit_all();
+        checkout.init_thread();
+    }
+    checkout
+}
+
+fn run_calls(checkout: &Checkout, commands: &[&str]) {
+    for command in commands {
+        checkout.start_agent("claude").run_shell(command, command);
+    }
+}
+
+fn run_subagent(checkout: &Checkout, revision: &str, commands: &[&str]) -> Checkout {
+    checkout.run_git(&format!(
+        "worktree add -q -b subagent .claude/worktrees/task {revision}"
+    ));
+    let mut nested = checkout.clone();
+    nested.root.push(".claude/worktrees/task");
+    run_calls(&nested, commands);
+    nested
+}
+
+/// Merges `task`, and returns its conflicts, on which a dry run and the later list must agree.
+fn merge_task(checkout: &Checkout) -> Vec<String> {
+    let [predicted, conflicts, listed] =
+        ["merge -n task", "merge task", "conflicts"].map(|command| {
+            let output = checkout
+                .create_command(BINARY, &format!("{command} --json"))
+                .output()
+                .unwrap();
+            let result: Value =
+                serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+            let conflicts = result["conflicts"].as_array().unwrap().iter();
+            Vec::from_iter(conflicts.map(|conflict| {
+                ["kind", "path"]
+                    .map(|key| conflict[key].as_str().unwrap())
+                    .join(" ")
+            }))
+        });
+    assert_eq!((&predicted, &listed), (&conflicts, &conflicts));
+    conflicts
+}
+
+fn list_changed_lines(checkout: &Checkout) -> String {
+    let lines =
+        checkout.run_shell("git diff -U0 HEAD | sed -E '/^(diff|index|---|\\+\\+\\+|@@)/d'");
+    Vec::from_iter(lines.lines()).join(" ")
+}
+
+#[test]
+fn a_worktree_of_an_older_commit_brings_only_its_own_edits() {
+    for is_recorded in [false, true] {
+        let checkout = create_feature(is_recorded);
+        let nested = run_subagent(&checkout, "HEAD~", &["sed -i s/^30$/thirty/ numbers"]);
+        assert_eq!(
+            checkout.run_json("merge -n task")["paths"],
+            json!(["numbers"])
+        );
+        assert_eq!(merge_task(&checkout), [""; 0]);
+        assert_eq!(list_changed_lines(&checkout), "-30 +thirty");
+        assert_eq!(checkout.list_causes("numbers:30:1"), ["tool: Bash"]);
+        run_calls(&nested, &["sed -i /^35$/d numbers; echo end >> old.txt"]);
+        assert_eq!(merge_task(&checkout), [""; 0]);
+        assert_eq!(list_changed_lines(&checkout), "+end -30 +thirty -35");
+    }
+}
+
+#[test]
+fn a_merge_without_the_repository_keeps_the_commits_that_the_worktree_lacks() {
+    let checkout = create_feature(false);
+    run_subagent(&checkout, "HEAD~", &["sed -i s/^30$/thirty/ numbers"]);
+    (checkout
+        .open_replica()
+        .write_at(None, |transaction| transaction.merge_branch("task")))
+    .unwrap();
+    checkout.run_cdg("switch main");
+    assert_eq!(list_changed_lines(&checkout), "-30 +thirty");
+}
+
+#[test]
+fn edits_of_an_older_commit_conflict_with_the_later_commit() {
+    let checkout = create_feature(false);
+    let command =
+        "sed -i s/^10$/zehn/ numbers; printf '\\377c' > logo; rm tax.py; echo y >> unused.txt";
+    run_subagent(&checkout, "HEAD~", &[command]);
+    let expected = [
+        "binary logo",
+        "edit_remove tax.py",
+        "edit_remove unused.txt",
+        "overlap numbers",
+    ];
+    assert_eq!(merge_task(&checkout), expected);
+    checkout.run_cdg("conflicts --markers");
+    assert!(
+        checkout
+            .read_file("numbers")
+            .contains("ten\n=======\nzehn\n>>>")
+    );
+    checkout.run_shell("sed -i '/^<<</d; /^===/,/^>>>/d' numbers; git diff --exit-code numbers");
+    checkout.run_cdg("resolve logo tax.py unused.txt");
+    assert_eq!(checkout.run_json("conflicts")["conflicts"], json!([]));
+}
+
+#[test]
+fn edits_of_a_commit_of_the_thread_are_merged_from_both_sides() {
+    for has_removal in [false, true] {
+        let deletion = match has_removal {
+            true => "sed -i /feature/d numbers; rm feature.txt",
+            false => "sed -i '/feature/d; /^102$/d' numbers feature.txt",
+        };
+        let edit = if has_removal {
+            "sed -i s/ten/TEN/ numbers"
+        } else {
+            "sed -i 's/ten/TEN/; s/^118$/last/' numbers feature.txt"
+        };
+        for [own_command, subagent_command] in [[deletion, edit], [edit, deletion]] {
+            let checkout = create_feature(true);
+            let expected = checkout.clone_repository("expected", "");
+            expected.run_shell(&format!("{edit}; {deletion}"));
+            run_subagent(&checkout, "HEAD", &[subagent_command]);
+            run_calls(&checkout, &[own_command]);
+            assert_eq!(merge_task(&checkout), [""; 0]);
+            assert_eq!(list_changed_lines(&checkout), list_changed_lines(&expected));
+            assert_eq!(checkout.list_causes("numbers:9:1"), ["tool: Bash"]);
+        }
+    }
+}
+
+#[test]
+fn what_git_has_merged_is_not_merged_again_unless_git_undid_it() {
+    for (command, is_kept) in [
+        ("sed -i /debug/d numbers; rm debug.txt", false),
+        ("git reset -q --hard HEAD~", true),
+    ] {
+        let checkout = create_feature(true);
+        let commands = [
+            "sed -i '30a debug' numbers; echo x > debug.txt",
+            "git add -A; git commit -qm debug",
+            "echo later >> numbers",
+        ];
+        run_subagent(&checkout, "HEAD~", &commands);
+        run_calls(&checkout, &["git merge -q --no-edit subagent", command]);
+        assert_eq!(merge_task(&checkout), [""; 0]);
+        let text = checkout.read_file("numbers");
+        assert!(text.ends_with("40\nlater\n"));
+        assert_eq!(
+            [
+                text.contains("debug"),
+                checkout.root.join("debug.txt").exists()
+            ],
+            [is_kept; 2]
+        );
+    }
+}
+
+#[test]
+fn the_work_that_git_leaves_in_the_source_is_merged() {
+    let edit = "sed -i s/^30$/thirty/ numbers";
+    let scripts: [&[&str]; 5] = [
+        &[edit, "git stash -q", "git stash pop -q"],
+        &[
+            edit,
+            "git commit -qam edit",
+            "sed -i s/thirty/wrong/ numbers",
+            "git restore numbers",
+        ],
+        &["echo wrong >> numbers", "git restore numbers", edit],
+        &[edit, "git commit -qam edit", "git rebase -q main"],
+        &[
+            edit,
+            "git stash -q",
+            "git merge -q main",
+            "git stash pop -q",
+        ],
+    ];
+    for commands in scripts {
+        let checkout = create_feature(false);
+        run_subagent(&checkout, "HEAD~", commands);
+        checkout.replace_text("numbers", "feature\n", "");
+        assert_eq!(merge_task(&checkout), [""; 0], "{commands:?}");
+        assert_eq!(
+            list_changed_lines(&checkout),
+            "-feature -30 +thirty",
+            "{commands:?}"
+        );
+    }
+}
+
+#[test]
+fn the_changes_of_a_fork_apply_to_files_that_the_parent_stashed_and_restored() {
+    let checkout = Checkout::create_thread();
+    checkout.run_shell("seq 10 > removed; seq 20 30 > edited; seq 40 50 > renamed");
+    let fork = checkout.create_fork("task");
+    fork.run_shell("rm removed; sed -i /25/d edited; mv renamed moved");
+    run_calls(&checkout, &["git stash -uq", "git stash pop -q"]);
+    assert_eq!(merge_task(&checkout), [""; 0]);
+    assert_eq!(checkout.run_shell("grep '' *"), fork.run_shell("grep '' *"));
+}
+
+#[test]
+fn the_stash_of_a_guest_is_not_merged_into_the_branch_of_the_owner() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "stash");
+    let [owner, guest] = &checkouts;
+    let expected = read_files(owner).replace("first", "second");
+    guest.run_shell("git stash -uq; echo second > notes.txt");
+    guest.run_cdg("sync");
+    let branch = guest.get_branch();
+    guest.run_cdg("switch main");
+    guest.run_cdg(&format!("merge {branch}"));
+    sync_all(&checkouts);
+    assert_eq!(checkouts.each_ref().map(read_files), [&*expected; 2]);
+}
+
+#[test]
+fn the_name_of_a_worktree_follows_it_to_a_new_git_branch() {
+    let checkout = Checkout::create_thread();
+    run_subagent(
+        &checkout,
+        "HEAD",
+        &["git checkout -qb fix", "echo fixed >> tax.py"],
+    );
+    checkout.run_git("worktree remove --force .claude/worktrees/task");
+    assert_eq!(merge_task(&checkout), [""; 0]);
+    assert_eq!(list_changed_lines(&checkout), "+fixed");
+}
+
+#[test]
+fn the_error_for_a_fork_of_another_thread_says_how_to_merge_it() {
+    let checkout = Checkout::create_thread();
+    checkout.create_fork("task").write_file("new.py", "pass\n");
+    checkout.run_cdg("init --thread shop/second");
+    checkout.replace_text("tax.py", "7", "9");
+    for source in ["task", "../task"] {
+        let error = checkout.run_failing(&format!("merge {source}"));
+        assert!(
+            error.contains(&format!("cdg init --thread {THREAD}")),
+            "{error}"
+        );
+    }
+    checkout.init_thread();
+    assert_eq!(merge_task(&checkout), [""; 0]);
+    assert_eq!(checkout.read_file("new.py"), "pass\n");
+    assert!(checkout.read_file("tax.py").contains('9'));
+}
+
+#[test]
+fn a_merge_waits_for_a_file_that_is_open_in_the_fork() {
+    let checkout = Checkout::create_thread();
+    let path = checkout.create_fork("task").root.join("tax.py");
+    let mut file = std::fs::File::options().append(true).open(path).unwrap();
+    std::io::Write::write_all(&mut file, b"saved\n").unwrap();
+    checkout.run_cdg("merge task");
+    assert_eq!(list_changed_lines(&checkout), "+saved");
+}
