@@ -1,8 +1,8 @@
-# An interrupted blob collection leaves a copy of the blob store that `cdg redact` does not erase
-- Status: open
+# An interrupted blob collection left a copy that `cdg redact` did not erase
+- Status: fixed
 - Scripts: `killed_collection_keeps_secret`
-- Finder: a model that tested the local store and the clients
-- Symptom: An interrupted blob collection leaves a copy of the blob store that `cdg redact` does not erase.
-- Cause: Erasure covers only `blobs/`, and only `collect_blobs` knows `blobs.new`. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/clients/killed_collection_keeps_secret.py`, an expected failure
+- Finder: a model that tested the clients
+- Symptom: The secret stayed in `blobs.new`. An interrupted pruning left a whole store in the same way.
+- Cause: Only a later collection removed the first copy, and nothing removed the second.
+- Fix: Every open of a thread's store deletes both kinds, unless a collection is running.
+- Test: `crates/cdg/tests/worktree/syncing.rs::a_redaction_deletes_the_copies_of_an_interrupted_prune_or_collection`

@@ -1,8 +1,9 @@
-# `cdg login` and three other set-up writes are not durable
-- Status: open
+# `cdg login` and other set-up writes were not durable
+- Status: fixed
 - Scripts: `login_lost_by_power_loss`
 - Finder: a model that tested disk faults
-- Symptom: A power loss just after `cdg login` loses the login; three other setup writes also lack an fsync.
-- Cause: No directory fsync follows the rename. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/disks/login_lost_by_power_loss.py`, an expected failure
+- Symptom: After a power loss, no server was configured, and git listed state files and hook settings.
+- Cause: The directory of the login, the `.gitignore` files and `info/exclude` were not fsynced.
+- Fix: They are, with their new directories. Only the scenario tests this, and only for the login.
+- Test: `login_lost_by_power_loss`
+- Scenario: keep

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_core::{Options, StateHash};
+use cdg_delta::BlobId;
 use cdg_graph::{DeltaId, Frontier};
 
 use crate::{Error, Replica, Store};
@@ -25,6 +26,8 @@ pub struct VerifyReport {
     pub has_state_mismatch: bool,
     /// Deltas that every replica treats as no-ops, such as a splice past the end of its file.
     pub invalid_deltas: Vec<DeltaId>,
+    /// Blobs that the history needs and the store lacks. The next sync requests them.
+    pub missing_blobs: Vec<BlobId>,
 }
 
 /// Checks every checksum, replays all deltas without caches, and compares the result with the
@@ -73,6 +76,7 @@ fn verify_caches(store: &Store) -> Result<VerifyReport, Error> {
         has_state_mismatch: hashes != cached_hashes,
         hash: has_transcripts.then(|| hashes[&version]),
         invalid_deltas: replay.get_document().list_invalid_deltas()?,
+        missing_blobs: store.list_missing_blobs()?,
         version,
         snapshot_count: snapshots.len(),
         damaged_snapshot_count,

@@ -4,6 +4,8 @@
 //! copied to a new blob store, which replaces the old one only while no store is open, and only if
 //! none has changed since it was read.
 
+pub(crate) mod discarded;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -18,12 +20,13 @@ use crate::platform::rename_with_flags;
 use crate::state_files::list_names;
 use crate::threads::{LocalThread, list_blob_directories};
 
+const REQUEST_FILE_NAME: &str = "unused-blobs";
 const STAGING_DIRECTORY_NAME: &str = "blobs.new";
 
 impl Layout {
     /// This file exists from the deletion of a thread until its blobs have been collected.
     pub(crate) fn get_collection_request_path(&self) -> PathBuf {
-        self.get_repository_directory().join("unused-blobs")
+        self.get_repository_directory().join(REQUEST_FILE_NAME)
     }
 
     /// Deletes the blobs that only deleted threads used. It does nothing while a store is open.

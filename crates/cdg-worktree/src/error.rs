@@ -96,6 +96,26 @@ impl Error {
         }
     }
 
+    /// Returns whether a write failed for lack of space.
+    pub fn is_disk_full(&self) -> bool {
+        use cdg_client::StoreError;
+        use rusqlite::ffi::{SQLITE_FULL, SQLITE_IOERR_SHMSIZE};
+        match self {
+            Self::Io { source: cause, .. }
+            | Self::Store(StoreError::Io { cause, .. })
+            | Self::Replica(cdg_client::Error::Store(StoreError::Io { cause, .. })) => {
+                matches!(
+                    cause.kind(),
+                    io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+                )
+            }
+            Self::Database(rusqlite::Error::SqliteFailure(failure, _)) => {
+                matches!(failure.extended_code, SQLITE_FULL | SQLITE_IOERR_SHMSIZE)
+            }
+            _ => false,
+        }
+    }
+
     /// Formats the error followed by each of its sources.
     pub fn format_chain(&self) -> String {
         let first: &dyn std::error::Error = self;

@@ -199,7 +199,11 @@ impl Directory {
         )?;
         create_private_directory(pointer_directory)?;
         let ignore_file = pointer_directory.join(".gitignore");
-        fs::write(&ignore_file, "*\n").add_context("write", &ignore_file)?;
+        let write_ignore_file = || {
+            fs::write(&ignore_file, "*\n")?;
+            fs::File::open(&ignore_file)?.sync_all()
+        };
+        write_ignore_file().add_context("write", &ignore_file)?;
         let pointer = Pointer {
             format: FORMAT_VERSION,
             directory_id: self.id.clone(),

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use crate::blob_collection::discarded::{discard_directory, remove_discarded_directories};
 use crate::capture::Capture;
 use crate::disk::index::DirectoryRecord;
 use crate::error::{IoContext, Result};
@@ -83,7 +84,7 @@ impl Layout {
     }
 
     /// Deletes the local copy of `thread`. Returns `false`, and keeps it, if it has unacknowledged
-    /// deltas or a directory is on it.
+    /// deltas, its store is open, or a directory is on it.
     pub fn prune_thread(&self, thread: &LocalThread) -> Result<bool> {
         let repository_directory = self.get_repository_directory();
         let _lock = acquire_setup_lock(repository_directory)?;
@@ -93,25 +94,21 @@ impl Layout {
                 return Ok(false);
             }
         }
-        if thread.open_store()?.get_counts()?.unacknowledged_count > 0 {
+        let store = thread.open_store()?;
+        if !store.try_lock_exclusively()? || store.get_counts()?.unacknowledged_count > 0 {
             return Ok(false);
         }
         let request_path = self.get_collection_request_path();
         File::create(&request_path).add_context("create", &request_path)?;
         // After the first rename, an interrupted deletion cannot leave a partial store in use.
-        let trash = tempfile::tempdir_in(repository_directory)
-            .add_context("create a directory in", repository_directory)?;
         let directories = members
             .iter()
             .map(|listed| listed.layout.get_thread_directory());
-        for (index, directory) in [thread.get_directory()]
-            .into_iter()
-            .chain(directories)
-            .enumerate()
-        {
-            fs::rename(&directory, trash.path().join(index.to_string()))
-                .add_context("remove", &directory)?;
+        for directory in [thread.get_directory()].into_iter().chain(directories) {
+            discard_directory(repository_directory, &directory)?;
         }
+        drop(store);
+        remove_discarded_directories(repository_directory)?;
         Ok(true)
     }
 }

@@ -270,6 +270,9 @@ impl LocalThread {
 
     /// Opens the store, or creates it if it is missing.
     pub fn open_store(&self) -> Result<Store> {
+        // A read-only repository must still open, and the next open tries again.
+        crate::blob_collection::discarded::remove_discarded_directories(&self.repository_directory)
+            .ok();
         let directory = self.get_store_directory();
         if self.get_requested_name().is_some() && Store::exists(&directory) {
             let store = Store::open_existing(&directory)?;

@@ -34,8 +34,9 @@ pub(super) struct Log {
     required_number: AtomicU64,
     /// A descriptor reports a write error only once, so one thread at a time flushes.
     durability: Mutex<Durability>,
-    /// A shared lock of the directory. Shared blobs are not collected while any process holds one.
-    _usage_lock: Option<std::fs::File>,
+    /// A shared lock of the directory. Shared blobs are not collected, and the store is not pruned,
+    /// while any process holds one.
+    usage_lock: Option<std::fs::File>,
 }
 
 #[derive(Default)]
@@ -54,7 +55,7 @@ impl Log {
     pub fn open(disk: Arc<dyn Disk>, directory: &Path, seal_interval_bytes: u64) -> Result<Self> {
         let log = Self {
             // Where a directory cannot be locked, a collection cannot lock it either.
-            _usage_lock: std::fs::File::open(directory)
+            usage_lock: std::fs::File::open(directory)
                 .ok()
                 .filter(|file| file.lock_shared().is_ok()),
             file: Mutex::new(LogFile::open_last(&*disk, directory)?),
@@ -102,6 +103,18 @@ impl Log {
 
     pub fn get_generation(&self) -> Result<u64> {
         Ok(self.lock_file()?.generation)
+    }
+
+    pub fn try_lock_exclusively(&self) -> Result<bool> {
+        let Some(lock) = &self.usage_lock else {
+            return Ok(false);
+        };
+        // A failed conversion releases the shared lock.
+        let is_locked = lock.try_lock().is_ok();
+        if !is_locked {
+            lock.lock_shared().add_context("lock", &self.directory)?;
+        }
+        Ok(is_locked)
     }
 
     pub fn refuse_writes(&self) {

@@ -37,6 +37,7 @@ mod listeners;
 mod log;
 mod log_file;
 mod metadata;
+mod missing_blobs;
 mod outline;
 mod plan;
 mod ranges;
@@ -189,7 +190,13 @@ impl Store {
             return Ok(store);
         }
         format1::migrate_store(&directory)?;
-        Self::open_on_disk(Arc::new(SystemDisk), directory, TUNING)
+        let had_watermark = directory.join(watermark::WATERMARK_FILE).exists();
+        let store = Self::open_on_disk(Arc::new(SystemDisk), directory, TUNING)?;
+        if let Err(error) = store.update_blob_epoch(had_watermark) {
+            // A store on a full or read-only disk must still open.
+            tracing::debug!(%error, "failed to record a possible loss of blobs");
+        }
+        Ok(store)
     }
 
     fn open_on_disk(disk: Arc<dyn Disk>, directory: PathBuf, tuning: Tuning) -> Result<Self> {
@@ -238,6 +245,12 @@ impl Store {
     /// Returns whether the file system or the permissions allow only reads.
     pub fn is_read_only(&self) -> bool {
         self.shared.log.is_read_only()
+    }
+
+    /// Makes every other open of the store wait until this handle and its clones are dropped. Returns
+    /// false instead if another handle is open.
+    pub fn try_lock_exclusively(&self) -> Result<bool> {
+        self.shared.log.try_lock_exclusively()
     }
 
     /// Returns a hash of `bytes` that cannot be computed without the log.

@@ -23,7 +23,11 @@ impl Source for Store {
     }
 
     fn read_blob(&mut self, blob: BlobId) -> Result<Option<Bytes>, SourceError> {
-        Ok(Store::read_blob(self, blob)?)
+        let content = Store::read_blob(self, blob)?;
+        if content.is_none() {
+            self.request_blob_if_missing(blob)?;
+        }
+        Ok(content)
     }
 
     fn is_blob_erased(&mut self, blob: BlobId) -> Result<bool, SourceError> {

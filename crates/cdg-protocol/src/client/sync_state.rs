@@ -149,6 +149,14 @@ impl SyncState {
                 .any(|known| is_superseded(cluster.timeline, known))
     }
 
+    /// Makes the next sync download every blob that the store needs and lacks. Returns false if it
+    /// would already do so.
+    pub fn request_missing_blobs(&mut self) -> bool {
+        let is_changed = self.blob_loss_count == self.blob_recovery_count;
+        self.blob_loss_count += u64::from(is_changed);
+        is_changed
+    }
+
     pub fn get_log_timeline(&self) -> u64 {
         self.log_timeline
     }

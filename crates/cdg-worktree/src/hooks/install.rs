@@ -170,7 +170,9 @@ fn add_exclude_rule(repository: &Repository, rule: &str) -> Result<()> {
         writeln!(
             fs::File::options().create(true).append(true).open(&path)?,
             "\n{rule}"
-        )
+        )?;
+        // The file and its directory may both be new.
+        (path.ancestors().take(3)).try_for_each(|path| fs::File::open(path)?.sync_all())
     };
     append().add_context("write", &path)
 }

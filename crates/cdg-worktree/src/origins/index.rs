@@ -66,23 +66,42 @@ pub struct OriginIndex {
     connection: Connection,
 }
 
+fn has_write_ahead_log(database_path: &Path) -> bool {
+    let mut path = database_path.as_os_str().to_owned();
+    path.push("-wal");
+    std::fs::metadata(path).is_ok_and(|metadata| metadata.len() > 0)
+}
+
 impl OriginIndex {
     pub fn open(path: &Path) -> Result<Self> {
         let is_writable =
             rustix::fs::access(path.with_file_name(""), rustix::fs::Access::WRITE_OK).is_ok();
-        if !is_writable && path.exists() {
+        if !is_writable {
+            return Self::open_read_only(path);
+        }
+        match Self::from_connection(Connection::open(path)?) {
+            // A read-only connection would not see the commits in a write-ahead log.
+            Err(error) if error.is_disk_full() && !has_write_ahead_log(path) => {
+                Self::open_read_only(path)
+            }
+            result => result,
+        }
+    }
+
+    fn open_read_only(path: &Path) -> Result<Self> {
+        if path.exists() {
             // Otherwise SQLite would create a shared memory file beside the database.
             let bytes = path.as_os_str().as_encoded_bytes().iter();
             let escaped_path = String::from_iter(bytes.map(|byte| format!("%{byte:02x}")));
-            return Ok(Self {
-                connection: Connection::open(format!("file:{escaped_path}?immutable=1"))?,
-            });
+            let connection = Connection::open(format!("file:{escaped_path}?immutable=1"))?;
+            if connection.table_exists(None, "imports")? {
+                return Ok(Self { connection });
+            }
         }
-        let connection = if is_writable {
-            Connection::open(path)?
-        } else {
-            Connection::open_in_memory()?
-        };
+        Self::from_connection(Connection::open_in_memory()?)
+    }
+
+    fn from_connection(connection: Connection) -> Result<Self> {
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.execute_batch(SCHEMA)?;
         Ok(Self { connection })
@@ -231,4 +250,23 @@ impl OriginIndex {
 
 fn hash_text(text: &str) -> [u8; 32] {
     BlobId::compute(text.as_bytes()).0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_index_whose_creation_ran_out_of_space_reads_as_empty() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("index");
+        let connection = Connection::open(&path).unwrap();
+        connection.pragma_update(None, "max_page_count", 1).unwrap();
+        assert!(OriginIndex::from_connection(connection).is_err_and(|error| error.is_disk_full()));
+        let connection = OriginIndex::open_read_only(&path).unwrap().connection;
+        assert_eq!(
+            connection.query_row("SELECT count(*) FROM lines", [], |row| row.get(0)),
+            Ok(0)
+        );
+    }
 }

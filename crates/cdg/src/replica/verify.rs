@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use cdg_client::verify_store;
+use cdg_client::{VerifyReport, verify_store};
 
 use super::StoreArgument;
 
@@ -19,8 +19,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let report = verify_store(&arguments.store.open_store()?.0)?;
     if arguments.json {
         println!("{}", serde_json::to_string(&report)?);
-        return Ok(ExitCode::SUCCESS);
+    } else {
+        print_report(&report);
     }
+    let missing_count = report.missing_blobs.len();
+    anyhow::ensure!(
+        missing_count == 0,
+        "the store lacks {missing_count} blobs of its history; sync to download them"
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_report(report: &VerifyReport) {
     match report.hash {
         Some(hash) => println!("Replayed {} deltas; state hash {hash}", report.delta_count),
         None => println!(
@@ -38,5 +48,4 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     for delta in &report.invalid_deltas {
         println!("Delta {delta} is invalid, and has no effect on any replica");
     }
-    Ok(ExitCode::SUCCESS)
 }

@@ -81,7 +81,7 @@ struct Threads {
 }
 
 pub fn run_blame(arguments: BlameArguments) -> Result<()> {
-    let worktree = super::open_recorded_worktree();
+    let worktree = super::open_worktree_for_reading(Worktree::record_changes);
     if let Err(cdg_worktree::Error::NotInitialized(_)) = worktree
         && let Ok(checkout) = GitCheckout::find_current()
         && let Some(config) = ServerConfig::find(None)?

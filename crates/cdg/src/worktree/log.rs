@@ -55,7 +55,7 @@ struct LogEntry {
 }
 
 pub fn run_log(arguments: LogArguments) -> Result<()> {
-    let mut worktree = super::open_settled_worktree()?;
+    let mut worktree = super::open_worktree_for_reading(Worktree::record_settled_changes)?;
     let (versions, filter) = split_revisions(&mut worktree, &arguments.revisions, arguments.paths)?;
     let version = if arguments.all {
         worktree.get_document().get_graph().get_frontier()

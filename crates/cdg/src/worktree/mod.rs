@@ -23,6 +23,7 @@ mod sync;
 mod watch;
 
 use std::io::ErrorKind;
+use std::io::Write;
 use std::path::Path;
 use std::process::ExitCode;
 
@@ -130,6 +131,22 @@ fn open_recorded_worktree() -> cdg_worktree::Result<Worktree> {
     let mut worktree = Worktree::open(discover_layout()?)?;
     worktree.record_changes()?;
     Ok(worktree)
+}
+
+/// For commands that only read: runs `record` first, unless the disk is too full for that.
+fn open_worktree_for_reading(
+    record: fn(&mut Worktree) -> cdg_worktree::Result<Vec<String>>,
+) -> cdg_worktree::Result<Worktree> {
+    let mut worktree = Worktree::open(discover_layout()?)?;
+    match record(&mut worktree) {
+        Err(error) if error.is_disk_full() => {
+            let warning =
+                "warning: the disk is full, so the latest changes are neither recorded nor shown";
+            writeln!(std::io::stderr(), "{warning}").ok();
+            Ok(worktree)
+        }
+        result => result.map(|_| worktree),
+    }
 }
 
 /// For commands that need not see the latest disk change: leaves one in the spool while a running

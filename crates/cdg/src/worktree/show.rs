@@ -38,7 +38,7 @@ struct Edit {
 }
 
 pub fn run_show(arguments: ShowArguments) -> Result<()> {
-    let mut worktree = super::open_settled_worktree()?;
+    let mut worktree = super::open_worktree_for_reading(Worktree::record_settled_changes)?;
     let object = &arguments.object;
     // A delta ID, a branch name and a path can each contain a colon.
     for (index, _) in object.match_indices(':') {

@@ -66,7 +66,10 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
         find_enabled_project(".".as_ref())?,
         list_setup_warnings(".".as_ref())?,
     );
-    let mut worktree = match (super::open_settled_worktree(), &project) {
+    let mut worktree = match (
+        super::open_worktree_for_reading(cdg_worktree::Worktree::record_settled_changes),
+        &project,
+    ) {
         (Err(Error::NotInitialized(_)), Some(project)) => {
             let status =
                 json!({ "thread": null, "project": project, "setup_warnings": setup_warnings });

@@ -258,3 +258,50 @@ fn a_sync_sends_or_names_a_file_that_is_open_for_writing() {
         .exists();
     assert_ne!(is_named, is_sent);
 }
+
+#[test]
+fn prune_keeps_a_store_that_another_process_has_open() {
+    let (_cluster, checkout) = start_host();
+    let replica = checkout.open_replica();
+    let directory = replica.get_store().get_directory().to_owned();
+    checkout.run_cdg("init --thread shop/second");
+    let prune_thread = || checkout.run_json("sync --prune")["previous_threads"][0]["pruned"].take();
+    assert_eq!(prune_thread(), false);
+    assert!(directory.exists());
+    drop(replica);
+    assert_eq!(prune_thread(), true);
+}
+
+#[test]
+fn a_redaction_deletes_the_copies_of_an_interrupted_prune_or_collection() {
+    let (_cluster, checkout) = start_host();
+    checkout.write_file("key.bin", b"\xffexample-credential");
+    checkout.run_cdg("sync");
+    checkout.run_shell("cd .git/cdg; mkdir -p .tmpabc/0; for name in blobs.new discarded-1 .tmpabc/0/store; do cp -R blobs $name; done");
+    checkout.run_cdg("redact --text example-credential");
+    assert_eq!(
+        checkout.run_shell("grep -rl example-credential .git/cdg || true"),
+        ""
+    );
+}
+
+#[test]
+fn a_sync_restores_the_blobs_that_the_shared_blob_store_has_lost() {
+    // Without a watermark, the loss is noticed at once. Otherwise a command must miss a blob first.
+    for detecting_command in [None, Some("verify"), Some("show HEAD:image.bin")] {
+        let (_cluster, checkout) = start_host();
+        checkout.run_cdg("sync");
+        checkout.run_shell("cp -R .git/cdg/blobs ../backup");
+        checkout.write_file("image.bin", b"\xffimage");
+        checkout.run_cdg("sync");
+        checkout.run_shell("rm -r .git/cdg/blobs; mv ../backup .git/cdg/blobs");
+        match detecting_command {
+            Some(command) => assert!(checkout.run_failing(command).contains("sync to download")),
+            None => checkout.remove_file(".git/cdg/blobs/watermark"),
+        }
+        checkout.run_cdg("sync");
+        checkout.run_cdg("verify");
+        let path = checkout.create_fork("subagent").root.join("image.bin");
+        assert_eq!(std::fs::read(path).unwrap(), b"\xffimage");
+    }
+}
