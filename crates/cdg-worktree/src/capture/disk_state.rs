@@ -17,6 +17,8 @@ pub struct DiskState {
     pub unsettled_paths: BTreeSet<String>,
     /// Files and directories whose text stays out of the thread, and that may have changed.
     pub ignored_paths: Vec<String>,
+    /// Those of them that the scan left out by name.
+    pub(super) excluded_paths: Vec<String>,
     /// The files that were read or found absent.
     pub(super) inspected_paths: Vec<String>,
     pub(super) created_paths: HashSet<String>,

@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 use super::Capture;
 use super::index_editor::IndexEditor;
 use crate::disk::content::FileContent;
-use crate::disk::ignore_rules::{IgnoreRules, is_ignored_by_default, update_ignore_texts};
-use crate::disk::index::IndexEntry;
+use crate::disk::ignore_rules::{
+    IGNORE_FILE_NAME, IgnoreRules, is_ignored_by_default, update_ignore_texts,
+};
 use crate::disk::{is_recordable_path, list_ancestors, split_path};
 use crate::error::{IoContext, Result};
 use crate::git::{ATTRIBUTES_FILE_NAME, Conversion, ConversionReport, Settings};
@@ -27,7 +28,7 @@ const PREEXISTING_FILES_KEY: &str = "preexisting_files";
 const ADMITTED_PATHS_KEY: &str = "admitted_paths";
 
 /// The inode number and the creation time, which a rename keeps.
-type FileIdentity = (u64, SystemTime);
+pub(super) type FileIdentity = (u64, SystemTime);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct FileRules {
@@ -49,10 +50,10 @@ impl Capture {
     /// Returns the current rules, and a listing if they are not the cached ones.
     fn load_rules(&self) -> Result<(FileRules, Option<IndexListing>)> {
         let repository = self.repository.as_ref();
-        let fingerprint = Settings::get_fingerprint(repository);
-        let cached: Option<FileRules> = self.database.get_value(RULES_KEY)?;
-        if let Some(rules) = cached.filter(|rules| rules.fingerprint == fingerprint) {
-            return Ok((rules, None));
+        let cached: FileRules = self.database.get_value(RULES_KEY)?.unwrap_or_default();
+        let fingerprint = cached.settings.get_fingerprint(repository);
+        if cached.fingerprint == fingerprint {
+            return Ok((cached, None));
         }
         let mut settings = Settings::read(repository)?;
         let (mut hidden_paths, mut listing) = (BTreeSet::new(), IndexListing::default());
@@ -110,14 +111,14 @@ impl Capture {
                 index.remove_entry(path)?;
             }
         }
-        let mut added_paths = self.list_preexisting_paths()?;
-        if let Some(repository) = self.get_checkout() {
-            added_paths.append(&mut repository.list_forced_paths()?);
-        }
-        added_paths
-            .retain(|path| listing.visible_paths.contains(path) && !is_ignored_by_default(path));
+        self.request_excluded_entries(&mut index)?;
+        self.add_sparse_ignore_rules(&mut index, &listing.absent_paths)?;
+        let added_paths = self.list_paths_added_by_git(&mut index, &listing.visible_paths)?;
         self.database.run_transaction(|| {
             self.force_paths(&mut index, &added_paths)?;
+            self.update_forced_flags(&mut index, |path| {
+                listing.visible_paths.contains(path) || rules.hidden_paths.contains(path)
+            })?;
             self.migrate_filtered_files(&mut index, &rules.settings)?;
             self.database.set_value(RULES_KEY, &rules)?;
             index.save()
@@ -125,30 +126,28 @@ impl Capture {
         Ok(rules)
     }
 
-    /// Exempts `paths` from the ignore rules, and makes the next scan read those that are new.
-    fn force_paths(&self, index: &mut IndexEditor<'_>, paths: &BTreeSet<String>) -> Result<()> {
-        let mut new_paths = Vec::new();
-        for path in paths
+    /// Git reads a `.gitignore` that is outside a sparse checkout from its objects.
+    fn add_sparse_ignore_rules(
+        &self,
+        index: &mut IndexEditor<'_>,
+        absent_paths: &BTreeSet<String>,
+    ) -> Result<()> {
+        let paths = absent_paths
             .iter()
-            .filter(|path| is_recordable_path(path) && self.has_file(path))
-        {
-            let entry = index.get_entry(path)?.unwrap_or(IndexEntry::UNREAD);
-            if !entry.is_forced {
-                index.insert_entry(
-                    path,
-                    IndexEntry {
-                        is_forced: true,
-                        ..entry
-                    },
-                )?;
-                new_paths.push(path.clone());
-            }
+            .filter(|path| split_path(path).1 == IGNORE_FILE_NAME);
+        let paths = BTreeSet::from_iter(paths.cloned());
+        let Some(repository) = self.get_checkout().filter(|_| !paths.is_empty()) else {
+            return Ok(());
+        };
+        for (path, content) in repository.read_paths("HEAD", &paths)? {
+            let texts = &mut index.get_directory(split_path(&path).0)?.ignore_texts;
+            let text = content.map(|content| String::from_utf8_lossy(&content.bytes).into_owned());
+            texts.extend(text.filter(|text| !texts.contains(text)));
         }
-        self.request_scan(new_paths)?;
-        self.admit_preexisting_paths(index, paths)
+        Ok(())
     }
 
-    fn has_file(&self, path: &str) -> bool {
+    pub(super) fn has_file(&self, path: &str) -> bool {
         self.layout
             .get_root()
             .join(path)
@@ -182,7 +181,7 @@ impl Capture {
         self.database.set_value(PREEXISTING_PATHS_KEY, &paths)
     }
 
-    fn identify_file(&self, path: &str) -> Option<FileIdentity> {
+    pub(super) fn identify_file(&self, path: &str) -> Option<FileIdentity> {
         let metadata = self.layout.get_root().join(path).symlink_metadata().ok()?;
         Some((metadata.ino(), metadata.created().ok()?))
     }
@@ -210,12 +209,19 @@ impl Capture {
         if created_paths.is_empty() {
             return Ok(false);
         }
+        self.add_preexisting_paths(created_paths.into_iter().cloned())?;
+        Ok(true)
+    }
+
+    pub(super) fn add_preexisting_paths(
+        &self,
+        new_paths: impl IntoIterator<Item = String>,
+    ) -> Result<()> {
         let mut paths = self.list_preexisting_paths()?;
-        paths.extend(created_paths.into_iter().cloned());
+        paths.extend(new_paths);
         // Git may have added a new path already.
         self.invalidate_rules()?;
-        self.database.set_value(PREEXISTING_PATHS_KEY, &paths)?;
-        Ok(true)
+        self.database.set_value(PREEXISTING_PATHS_KEY, &paths)
     }
 
     /// Keeps a fork from recording copies of the files that predate the thread in its `parent`.
@@ -244,6 +250,7 @@ impl Capture {
             }
             if preexisting_paths.remove(path) {
                 index.get_directory(split_path(path).0)?.fingerprint = Default::default();
+                self.forget_excluded_entry(path)?;
                 admitted_paths.extend(self.has_file(path).then(|| path.clone()));
             }
         }
@@ -272,7 +279,7 @@ impl Capture {
         })
     }
 
-    pub(super) fn create_ignore_rules(&self, settings: &Settings) -> Arc<IgnoreRules> {
+    pub(super) fn create_ignore_rules(&self, settings: &Settings) -> Result<Arc<IgnoreRules>> {
         let user_file = settings
             .excludes_file
             .iter()
@@ -281,17 +288,18 @@ impl Capture {
             .repository
             .iter()
             .map(|repository| repository.get_exclude_path());
-        IgnoreRules::create_base(
+        Ok(IgnoreRules::create_base(
             user_file.chain(repository_file).collect(),
             settings.ignores_case,
-        )
+            self.list_private_paths()?,
+        ))
     }
 
     /// Returns whether the text of the file at `path`, which need not exist, stays out of the thread:
     /// a scan skips the file, or records only the output of its filter.
     pub fn is_ignored(&self, path: &str) -> Result<bool> {
         let (rules, _) = self.load_rules()?;
-        if self.is_skipped(&rules, path)? {
+        if self.is_skipped(&rules, path)? || self.list_filtered_paths()?.contains(path) {
             return Ok(true);
         }
         match &self.repository {
@@ -342,11 +350,12 @@ impl Capture {
         path: &str,
     ) -> Result<Arc<IgnoreRules>> {
         let root = self.open_root()?;
-        let mut ignore_rules = self.create_ignore_rules(&rules.settings);
+        let mut ignore_rules = self.create_ignore_rules(&rules.settings)?;
         for directory in list_ancestors(path) {
             let texts = &mut index.get_directory(directory)?.ignore_texts;
             if let Ok(Some(handle)) = root.open_descendant(directory, false) {
-                update_ignore_texts(&handle, texts);
+                update_ignore_texts(&handle, texts)
+                    .add_context("read the ignore rules of", directory)?;
             }
             ignore_rules = ignore_rules.enter_directory(directory, texts);
         }
@@ -358,12 +367,22 @@ impl Capture {
         &self,
         settings: &Settings,
         conversion: Conversion,
-        files: Vec<(&str, &mut FileContent)>,
+        mut files: Vec<(&str, &mut FileContent)>,
     ) -> Result<ConversionReport> {
-        match &self.repository {
-            Some(repository) => repository.convert_files(settings, conversion, files),
-            None => Ok(ConversionReport::default()),
-        }
+        let Some(repository) = self.repository.as_ref().filter(|_| !files.is_empty()) else {
+            return Ok(ConversionReport::default());
+        };
+        let inputs = Vec::from_iter(files.iter().map(|(_, content)| content.bytes.clone()));
+        let borrowed = files
+            .iter_mut()
+            .map(|(path, content)| (*path, &mut **content));
+        let mut report = repository.convert_files(settings, conversion, borrowed.collect())?;
+        let results = files
+            .iter()
+            .zip(inputs)
+            .map(|((path, content), input)| (*path, content.bytes != input));
+        self.check_filters(conversion, results, &mut report)?;
+        Ok(report)
     }
 
     /// Returns the stored form of `content`, which was at `path`, unless it may not be recorded.
@@ -416,7 +435,8 @@ impl Capture {
         check_file().add_context("add", path)?;
         let mut index = IndexEditor::new(&self.database);
         self.database.run_transaction(|| {
-            self.force_paths(&mut index, &[path.to_owned()].into())?;
+            self.add_named_path(&mut index, path)?;
+            self.forget_filter(path)?;
             index.save()
         })
     }
@@ -430,7 +450,11 @@ impl Capture {
             record.ignore_texts.clear();
             record.fingerprint = Default::default();
         }
-        self.database.run_transaction(|| index.save())
+        self.database.run_transaction(|| {
+            self.clear_private_paths()?;
+            self.invalidate_rules()?;
+            index.save()
+        })
     }
 
     /// Adds the ignore rules that `other` has retained.
@@ -447,6 +471,9 @@ impl Capture {
                 }
             }
         }
-        self.database.run_transaction(|| index.save())
+        self.database.run_transaction(|| {
+            self.inherit_private_paths(other)?;
+            index.save()
+        })
     }
 }

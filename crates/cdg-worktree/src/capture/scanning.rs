@@ -170,7 +170,7 @@ impl Capture {
                 scope.clone()
             };
             let exclusions = Exclusions {
-                ignore_rules: self.create_ignore_rules(&rules.settings),
+                ignore_rules: self.create_ignore_rules(&rules.settings)?,
                 paths: self.list_preexisting_paths()?,
             };
             let scan = scan_tree(
@@ -186,7 +186,10 @@ impl Capture {
                 .changes
                 .iter()
                 .filter(|change| change.old_entry.is_none() && change.file.is_some());
-            if self.follow_preexisting_files(creations.map(|change| &change.path).collect())? {
+            if self.follow_preexisting_files(creations.map(|change| &change.path).collect())?
+                || self.follow_excluded_entries(&scan, written_paths)?
+                || self.admit_moved_files(&scan, &exclusions.paths)?
+            {
                 continue;
             }
             if scan
@@ -329,7 +332,13 @@ impl Capture {
             self.list_unsettled_moves(&scan, is_urgent)?,
             BTreeSet::new(),
         );
-        for copy in list_temporary_copies(self.layout.get_root(), &scan, written_paths) {
+        let filtered_paths = self.follow_filtered_files(&scan)?;
+        for copy in list_temporary_copies(
+            self.layout.get_root(),
+            &scan,
+            &filtered_paths,
+            written_paths,
+        ) {
             if copy.age_ms < OPEN_FILE_IDLE_MS {
                 unsettled_paths.insert(copy.path);
             } else if copy.is_certain {
@@ -350,6 +359,7 @@ impl Capture {
             unsettled_paths,
             inspected_paths: scan.inspected_paths,
             skipped: scan.skipped,
+            excluded_paths: scan.ignored_paths.clone(),
             ignored_paths: scan.ignored_paths,
             ..DiskState::default()
         };
@@ -548,6 +558,7 @@ impl Capture {
 
     /// Call this inside the database transaction that spools the changes of `state`.
     pub(super) fn save_index(&self, mut state: DiskState) -> Result<()> {
+        self.save_excluded_entries(&state)?;
         if state.is_complete {
             self.database.set_value(GIT_STATE_KEY, &state.new_git)?;
             let old_counts = self.load_delay_counts()?;

@@ -49,6 +49,16 @@ fn has_temporary_name(name: &str) -> bool {
         || extension.parse::<u32>().is_ok()
 }
 
+/// Returns whether `name` is `original` with a suffix that does not denote a template.
+fn is_backup_name(name: &str, original: &str) -> bool {
+    name.strip_prefix(original).is_some_and(|suffix| {
+        suffix.starts_with(|character: char| !character.is_alphanumeric())
+            && !["example", "sample", "template", "dist"]
+                .iter()
+                .any(|word| suffix.ends_with(word))
+    })
+}
+
 fn read_sample(path: &Path) -> Option<FileContent> {
     // Opening a FIFO would block.
     let (file, mut bytes) = (path.is_file().then(|| File::open(path))?.ok()?, Vec::new());
@@ -59,15 +69,19 @@ fn read_sample(path: &Path) -> Option<FileContent> {
     })
 }
 
-/// Lists the new files in `scan`, other than `written_paths`, that may be a copy of an ignored sibling.
+/// Lists the new files in `scan`, other than `written_paths`, that may be a copy of an ignored or filtered sibling.
 pub fn list_temporary_copies(
     root: &Path,
     scan: &Scan,
+    filtered_paths: &BTreeSet<String>,
     written_paths: &[String],
 ) -> Vec<TemporaryCopy> {
-    let removals = scan.changes.iter().filter(|change| change.file.is_none());
-    let removed_digests =
-        BTreeSet::from_iter(removals.filter_map(|change| Some(change.old_entry?.disk_digest)));
+    let removed_digests = BTreeSet::from_iter(scan.list_removals().map(|(_, digest)| digest));
+    let mut private_names = HashMap::<&str, Vec<&str>>::new();
+    for path in scan.ignored_paths.iter().chain(filtered_paths) {
+        let (directory, name) = split_path(path);
+        private_names.entry(directory).or_default().push(name);
+    }
     let mut samples_by_directory = HashMap::new();
     let copies = scan.changes.iter().filter_map(|change| {
         let (None, Some((_, metadata))) = (&change.old_entry, &change.file) else {
@@ -75,7 +89,9 @@ pub fn list_temporary_copies(
         };
         let (directory, name) = split_path(&change.path);
         let entry = scan.records.get(directory)?.files.get(name)?;
-        if (get_alphanumeric_suffix(name).is_none() && !has_temporary_name(name))
+        let siblings = private_names.get(directory)?;
+        let has_backup_name = siblings.iter().any(|original| is_backup_name(name, original));
+        if (get_alphanumeric_suffix(name).is_none() && !has_temporary_name(name) && !has_backup_name)
             || written_paths.contains(&change.path)
             // Both halves of a move must be in one scan, and its content is already recorded.
             || removed_digests.contains(&entry.disk_digest)
@@ -83,20 +99,24 @@ pub fn list_temporary_copies(
             return None;
         }
         let ignored_samples = samples_by_directory.entry(directory).or_insert_with(|| {
-            let siblings =
-                (scan.ignored_paths.iter()).filter(|path| split_path(path).0 == directory);
-            Vec::from_iter(siblings.filter_map(|path| read_sample(&root.join(path))))
+            let read_sibling = |&name| Some((name, read_sample(&root.join(directory).join(name))?));
+            Vec::from_iter(siblings.iter().filter_map(read_sibling))
         });
         ignored_samples.first()?;
         let sample = read_sample(&root.join(&change.path))?;
-        let is_similar = (ignored_samples.iter()).any(|ignored| !is_unrelated(ignored, &sample));
+        let is_similar = (ignored_samples.iter()).any(|(_, ignored)| !is_unrelated(ignored, &sample));
+        // The backup of a short file may share only the start of a line with it.
+        let is_backup = ignored_samples.iter().any(|(original, ignored)| {
+            is_backup_name(name, original)
+                && (!is_unrelated(ignored, &sample) || sample.bytes.first_chunk::<4>().is_some_and(|start| ignored.bytes.starts_with(start)))
+        });
         // The output of sed may share no line with its input.
         let has_sed_name =
             (name.strip_prefix("sed")).is_some_and(|suffix| suffix.len() == RANDOM_SUFFIX_BYTES);
-        (is_similar || has_sed_name).then(|| TemporaryCopy {
+        (is_similar || is_backup || has_sed_name).then(|| TemporaryCopy {
             path: change.path.clone(),
             age_ms: get_time_ms().abs_diff(metadata.get_change_time_ms()),
-            is_certain: has_random_suffix(name)
+            is_certain: is_backup || has_random_suffix(name)
                 || (is_similar && (has_sed_name || has_temporary_name(name))),
         })
     });

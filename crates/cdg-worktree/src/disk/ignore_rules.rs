@@ -3,15 +3,20 @@
 //! Recording is automatic, so checking out a commit from before the rule for `.env`, or receiving
 //! a remote edit that removes it, would otherwise upload the file.
 
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock, OnceLock};
 
+use cdg_delta::FileMode;
 use gix_ignore::glob::Pattern;
 use gix_ignore::glob::pattern::Case;
 use gix_ignore::glob::wildmatch::Mode;
 
 use super::handle::DirectoryHandle;
+use crate::error::{IoContext, Result};
 
+pub const IGNORE_FILE_NAME: &str = ".gitignore";
 /// Credential files, agent settings and editors' temporary files. Any `.gitignore` overrides them.
 const DEFAULT_RULES: &str = "\
 .env\n.env.*\n!.env.example\n!.env.sample\n!.env.template\n\
@@ -27,23 +32,36 @@ pub struct IgnoreRules {
     case: Case,
     matchers: OnceLock<Vec<Vec<Pattern>>>,
     is_directory_ignored: OnceLock<bool>,
+    /// Files and directories that are ignored whatever the rules say.
+    private_paths: Arc<BTreeSet<String>>,
 }
 
 enum RuleSource {
     /// The defaults, and then these files: `core.excludesFile` and `info/exclude`.
-    Base(Vec<PathBuf>),
+    Base {
+        files: Vec<PathBuf>,
+        read_failure: OnceLock<(PathBuf, String)>,
+    },
     Versions(Vec<String>),
 }
 
 impl IgnoreRules {
     /// Returns the rules that have a lower priority than the root's `.gitignore`.
-    pub fn create_base(files: Vec<PathBuf>, ignores_case: bool) -> Arc<Self> {
+    pub fn create_base(
+        files: Vec<PathBuf>,
+        ignores_case: bool,
+        private_paths: BTreeSet<String>,
+    ) -> Arc<Self> {
         let case = if ignores_case {
             Case::Fold
         } else {
             Case::Sensitive
         };
-        Self::new(None, "", RuleSource::Base(files), case)
+        let source = RuleSource::Base {
+            files,
+            read_failure: OnceLock::new(),
+        };
+        Self::new(None, "", source, case, private_paths.into())
     }
 
     pub fn enter_directory(self: &Arc<Self>, directory: &str, texts: &[String]) -> Arc<Self> {
@@ -52,7 +70,18 @@ impl IgnoreRules {
             directory,
             RuleSource::Versions(texts.to_vec()),
             self.case,
+            self.private_paths.clone(),
         )
+    }
+
+    /// Fails if these base rules have ignored every path, because one of their files could not be read.
+    pub fn check_reads(&self) -> Result<()> {
+        if let RuleSource::Base { read_failure, .. } = &self.source
+            && let Some((path, message)) = read_failure.get()
+        {
+            return Err(io::Error::other(message.clone())).add_context("read", path);
+        }
+        Ok(())
     }
 
     fn new(
@@ -60,6 +89,7 @@ impl IgnoreRules {
         directory: &str,
         source: RuleSource,
         case: Case,
+        private_paths: Arc<BTreeSet<String>>,
     ) -> Arc<Self> {
         Arc::new(Self {
             parent,
@@ -68,6 +98,7 @@ impl IgnoreRules {
             case,
             matchers: OnceLock::new(),
             is_directory_ignored: OnceLock::new(),
+            private_paths,
         })
     }
 
@@ -79,6 +110,7 @@ impl IgnoreRules {
         });
         let mut levels = std::iter::successors(Some(self), |rules| rules.parent.as_deref());
         *is_directory_ignored
+            || self.private_paths.contains(path)
             || levels.find_map(|rules| rules.match_path(path, is_directory)) == Some(true)
     }
 
@@ -100,10 +132,29 @@ impl RuleSource {
     fn compile(&self) -> Vec<Vec<Pattern>> {
         match self {
             Self::Versions(texts) => texts.iter().map(|text| compile_rules(text)).collect(),
-            Self::Base(files) => {
+            Self::Base {
+                files,
+                read_failure,
+            } => {
                 let mut text = DEFAULT_RULES.to_owned();
-                for bytes in files.iter().filter_map(|file| std::fs::read(file).ok()) {
-                    text.push_str(String::from_utf8_lossy(&bytes).trim_start_matches('\u{feff}'));
+                for file in files {
+                    match std::fs::read(file) {
+                        Ok(bytes) => text.push_str(
+                            String::from_utf8_lossy(&bytes).trim_start_matches('\u{feff}'),
+                        ),
+                        // Git applies no such file either.
+                        Err(error)
+                            if matches!(
+                                error.kind(),
+                                ErrorKind::NotFound
+                                    | ErrorKind::NotADirectory
+                                    | ErrorKind::PermissionDenied
+                            ) => {}
+                        Err(error) => {
+                            read_failure.get_or_init(|| (file.clone(), error.to_string()));
+                            return vec![compile_rules("*")];
+                        }
+                    }
                     text.push('\n');
                 }
                 vec![compile_rules(&text)]
@@ -149,18 +200,28 @@ fn list_rules(text: &str) -> impl Iterator<Item = &str> {
 
 /// Appends the directory's current `.gitignore` to `texts`, and drops the versions that ignore
 /// nothing more than it does. Returns whether `texts` changed.
-pub fn update_ignore_texts(directory: &DirectoryHandle, texts: &mut Vec<String>) -> bool {
-    const NAME: &str = ".gitignore";
-    let metadata = directory.get_child_metadata(NAME).ok().flatten();
-    let content = metadata.and_then(|metadata| directory.read_file(NAME, &metadata).ok());
-    let bytes = content.map(|content| content.bytes).unwrap_or_default();
+pub fn update_ignore_texts(
+    directory: &DirectoryHandle,
+    texts: &mut Vec<String>,
+) -> io::Result<bool> {
+    // Git does not follow a symlink of that name.
+    let metadata = (directory.get_child_metadata(IGNORE_FILE_NAME)?).filter(|metadata| {
+        metadata
+            .get_mode()
+            .is_some_and(|mode| mode != FileMode::Symlink)
+    });
+    let bytes = match metadata {
+        Some(metadata) => directory.read_file(IGNORE_FILE_NAME, &metadata)?.bytes,
+        None if texts.is_empty() => return Ok(false),
+        None => Default::default(),
+    };
     let current = String::from_utf8_lossy(&bytes);
-    if texts.last().map_or("", String::as_str) == current {
-        return false;
+    if texts.last().is_some_and(|last| *last == current) {
+        return Ok(false);
     }
     texts.retain(|old| !is_superseded(old, &current));
     texts.push(current.into_owned());
-    true
+    Ok(true)
 }
 
 /// Returns whether `new` is `old` with only non-negated rules inserted.

@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use super::aliases::{Alias, classify_aliases};
 use super::content::FileContent;
 use super::handle::{DirectoryHandle, Fingerprint, Metadata};
-use super::ignore_rules::{IgnoreRules, update_ignore_texts};
+use super::ignore_rules::{IGNORE_FILE_NAME, IgnoreRules, update_ignore_texts};
 use super::index::{DirectoryRecord, IndexEntry};
 use super::{STATE_DIRECTORY_NAME, is_reserved_name, join_path, list_ancestors};
 use crate::clock::get_time_ms;
@@ -85,6 +85,14 @@ pub struct Scan {
     pub has_concurrent_rename: bool,
 }
 
+impl Scan {
+    /// Lists the path and the last disk digest of each removed file.
+    pub fn list_removals(&self) -> impl Iterator<Item = (&String, u64)> {
+        let removals = self.changes.iter().filter(|change| change.file.is_none());
+        removals.filter_map(|change| Some((&change.path, change.old_entry?.disk_digest)))
+    }
+}
+
 /// What a scan leaves out when it finds a new name.
 pub struct Exclusions {
     pub ignore_rules: Arc<IgnoreRules>,
@@ -113,6 +121,7 @@ pub fn scan_tree(
     }
     let pool = needs_pool.then(|| builder.build().ok()).flatten();
     let scanner = Scanner {
+        root,
         is_parallel: pool.is_some(),
         scope,
         records,
@@ -122,6 +131,7 @@ pub fn scan_tree(
     };
     let scan_root = || scanner.scan_directory("", &handle, &exclusions.ignore_rules);
     pool.map_or_else(scan_root, |pool| pool.install(scan_root))?;
+    exclusions.ignore_rules.check_reads()?;
     let mut scan = scanner.scan.into_inner();
     scan.changes
         .sort_unstable_by(|left, right| left.path.cmp(&right.path));
@@ -130,6 +140,7 @@ pub fn scan_tree(
 }
 
 struct Scanner<'a> {
+    root: &'a Path,
     scope: &'a Scope,
     records: &'a HashMap<String, Vec<u8>>,
     excluded_paths: &'a BTreeSet<String>,
@@ -156,8 +167,23 @@ impl Scanner<'_> {
         let mut record = self.decode_record(path)?;
         let metadata = handle.get_metadata().add_context("inspect", path)?;
         let should_list = metadata.get_fingerprint() != record.fingerprint;
-        let has_new_rules = (should_list || !record.ignore_texts.is_empty())
-            && update_ignore_texts(handle, &mut record.ignore_texts);
+        let may_have_rules = should_list
+            || !record.ignore_texts.is_empty()
+            || record.files.contains_key(IGNORE_FILE_NAME);
+        let has_new_rules = may_have_rules
+            && match update_ignore_texts(handle, &mut record.ignore_texts) {
+                Ok(has_changed) => has_changed,
+                Err(error) if path.is_empty() => {
+                    return Err(error).add_context("read", IGNORE_FILE_NAME);
+                }
+                Err(error) => {
+                    self.skip_path(
+                        path.to_owned(),
+                        format!("cannot read its {IGNORE_FILE_NAME}: {error}"),
+                    );
+                    return Ok(());
+                }
+            };
         let rules = parent_rules.enter_directory(path, &record.ignore_texts);
         let mut directory = DirectoryScanner {
             scanner: self,
@@ -209,6 +235,41 @@ impl Scanner<'_> {
             self.scan.lock().records.insert(path.to_owned(), record);
         }
         Ok(())
+    }
+
+    /// Returns whether the directory `path` is in another checkout. To git, a directory with tracked
+    /// files is an ordinary one, even if it has a `.git` entry.
+    fn is_in_nested_checkout(&self, path: &str) -> Result<bool> {
+        for directory in list_ancestors(path)
+            .chain([path])
+            .filter(|path| !path.is_empty())
+        {
+            let has_entry = |name: &str| {
+                self.root
+                    .join(directory)
+                    .join(name)
+                    .symlink_metadata()
+                    .is_ok()
+            };
+            if has_entry(STATE_DIRECTORY_NAME)
+                || has_entry(".git")
+                    && (has_entry(".git/cdg") || !self.has_forced_file(directory)?)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn has_forced_file(&self, directory: &str) -> Result<bool> {
+        let record = self.decode_record(directory)?;
+        let has_own = record.files.values().any(|entry| entry.is_forced);
+        record
+            .subdirectories
+            .iter()
+            .try_fold(has_own, |is_found, name| {
+                Ok(is_found || self.has_forced_file(&join_path(directory, name))?)
+            })
     }
 
     fn remove_directory(&self, path: &str) -> Result<()> {
@@ -340,9 +401,7 @@ impl DirectoryScanner<'_> {
             }
         }
         self.reconcile_names(record, &mut names)?;
-        let is_nested_checkout = !self.path.is_empty()
-            && (names.contains(".git") || names.contains(STATE_DIRECTORY_NAME));
-        if is_nested_checkout {
+        if self.scanner.is_in_nested_checkout(self.path)? {
             return Ok(());
         }
         for name in names {

@@ -60,7 +60,11 @@ impl Repository {
     /// hooks a git process.
     fn may_transform(&self, settings: &Settings, path: &str) -> bool {
         let mentions_transformation = |file: PathBuf| {
-            let text = String::from_utf8_lossy(&fs::read(file).ok()?).into_owned();
+            let text = match fs::read(file) {
+                Ok(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => return None,
+                Err(_) => return Some(true),
+            };
             Some(ATTRIBUTE_NAMES[..3].iter().any(|name| text.contains(name)))
         };
         let Some(outer_files) = settings.attribute_files.clone() else {

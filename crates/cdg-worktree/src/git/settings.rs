@@ -11,6 +11,7 @@ use super::{Repository, compute_fingerprint, split_fields};
 use crate::error::Result;
 
 const SETTING_PATTERN: &str = r"^(core\.(ignorecase|filemode|symlinks|autocrlf|eol|sparsecheckout)|filter\..*\.(clean|process))$";
+const INCLUDE_PATTERN: &str = r"^include(if\..*)?\.path$";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Settings {
@@ -28,6 +29,9 @@ pub struct Settings {
     pub attribute_files: Option<Vec<PathBuf>>,
     /// Git reads these from its index while they are missing from the disk.
     pub tracked_attribute_paths: BTreeSet<String>,
+    /// The files that git's configuration includes. They need not exist.
+    #[serde(default)]
+    included_files: Vec<PathBuf>,
 }
 
 impl Settings {
@@ -53,7 +57,25 @@ impl Settings {
             .collect();
         let has_value = |key, value| values.get(key) == Some(&value);
         let excludes_file = query(&["--path", "core.excludesFile"])?;
+        let includes = query(&[
+            "-z",
+            "--show-origin",
+            "--path",
+            "--get-regexp",
+            INCLUDE_PATTERN,
+        ])?
+        .unwrap_or_default();
+        let root = repository
+            .map(|repository| repository.root.clone())
+            .unwrap_or_default();
+        // Each include gives two fields: "file:ORIGIN" and "KEY\nPATH".
+        let fields = Vec::from_iter(includes.split('\0'));
+        let included_files = fields.chunks_exact(2).filter_map(|fields| {
+            let origin = root.join(fields[0].strip_prefix("file:").unwrap_or_default());
+            Some(origin.parent()?.join(fields[1].split_once('\n')?.1))
+        });
         Ok(Self {
+            included_files: included_files.collect(),
             attribute_files: repository.and_then(Repository::list_attribute_files),
             tracked_attribute_paths: BTreeSet::new(),
             ignores_case: has_value("core.ignorecase", "true"),
@@ -82,19 +104,30 @@ impl Settings {
     }
 
     /// Returns a value that changes with git's configuration and index. Starts no process.
-    pub fn get_fingerprint(repository: Option<&Repository>) -> u64 {
+    pub fn get_fingerprint(&self, repository: Option<&Repository>) -> u64 {
         let user_files = [
             std::env::home_dir().map(|home| home.join(".gitconfig")),
             get_user_file("config"),
+            std::env::var_os("GIT_CONFIG_GLOBAL").map(PathBuf::from),
+            Some(
+                std::env::var_os("GIT_CONFIG_SYSTEM")
+                    .map_or("/etc/gitconfig".into(), PathBuf::from),
+            ),
         ];
         let repository_files = repository.into_iter().flat_map(|repository| {
-            let own_files =
-                ["index", "config.worktree"].map(|name| repository.git_directory.join(name));
+            let own_files = ["index", "config.worktree", "HEAD"]
+                .map(|name| repository.git_directory.join(name));
             own_files
                 .into_iter()
                 .chain([repository.get_common_directory().join("config")])
         });
-        compute_fingerprint(user_files.into_iter().flatten().chain(repository_files))
+        compute_fingerprint(
+            user_files
+                .into_iter()
+                .flatten()
+                .chain(repository_files)
+                .chain(self.included_files.iter().cloned()),
+        )
     }
 }
 

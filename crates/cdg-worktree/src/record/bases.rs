@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use cdg_client::Document;
 use cdg_core::{HistoryFilter, MAIN_BRANCH};
-use cdg_delta::Operation;
+use cdg_delta::{FileId, Operation};
 use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
@@ -239,7 +239,9 @@ impl Recorder<'_> {
                 old => index.insert_entry(
                     path,
                     IndexEntry {
-                        is_forced: old.is_none_or(|old| old.is_forced),
+                        is_forced: old.map_or(matches!(file.file, FileId::Imported(_)), |old| {
+                            old.is_forced
+                        }),
                         ..entry
                     },
                 )?,

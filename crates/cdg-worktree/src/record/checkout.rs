@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_client::Document;
-use cdg_delta::FileMode;
+use cdg_delta::{FileId, FileMode};
 use cdg_graph::Frontier;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,7 @@ struct CheckoutProgress<'a> {
     checkout: &'a PendingCheckout,
     root: &'a DirectoryHandle,
     is_bulk: bool,
+    has_creations: bool,
     index: IndexEditor<'a>,
     journal: Vec<JournalBatch>,
     markers: BTreeMap<String, MarkerAction>,
@@ -145,6 +146,7 @@ impl Recorder<'_> {
             checkout: &checkout,
             root: &self.capture.open_root()?,
             is_bulk: paths.len() > MAX_FSYNC_COUNT,
+            has_creations: false,
             index: IndexEditor::new(database),
             journal: self.load_journal()?,
             markers,
@@ -152,6 +154,7 @@ impl Recorder<'_> {
         };
         self.write_files(&paths, &mut progress)?;
         let CheckoutProgress {
+            has_creations,
             index,
             mut journal,
             markers,
@@ -187,6 +190,9 @@ impl Recorder<'_> {
         database.run_transaction(|| {
             database.set_value(RESULT_KEY, &result)?;
             self.save_journal(&journal)?;
+            if has_creations {
+                self.capture.invalidate_rules()?;
+            }
             index.save()
         })?;
         if !self.state.base.is_empty() {
@@ -342,6 +348,12 @@ impl Recorder<'_> {
         while byte_count < MAX_BATCH_BYTES && !paths.is_empty() {
             for (path, content) in read_next_contents(document, target, paths)? {
                 let mut write = FileWrite::new(path, progress.index.get_entry(path)?, content);
+                if write.expected.is_none() {
+                    // The next refresh of the rules clears this, unless git tracks the file.
+                    let file = document.find_file(target, path)?.map(|entry| entry.file);
+                    write.entry.is_forced = matches!(file, Some(FileId::Imported(_)));
+                    progress.has_creations = true;
+                }
                 let is_current = write
                     .expected
                     .is_some_and(|expected| expected.has_same_content(&write.entry));

@@ -6,17 +6,17 @@ use serde_json::json;
 use crate::fixture::{Checkout, THREAD};
 use crate::syncing::start_host;
 
-const PLAINTEXT: &str = "swordfish";
+pub const PLAINTEXT: &str = "swordfish";
 
 /// The cipher shifts each lowercase letter, so applying it twice does not restore the text.
-fn configure_cipher(checkout: &Checkout) {
+pub fn configure_cipher(checkout: &Checkout) {
     checkout.run_shell(
         "git config filter.shift.clean 'tr a-z b-za'; git config filter.shift.smudge 'tr b-za a-z'",
     );
 }
 
 #[track_caller]
-fn assert_not_stored(checkout: &Checkout) {
+pub fn assert_not_stored(checkout: &Checkout) {
     let mut replica = checkout.open_replica();
     assert!(
         replica
@@ -31,7 +31,7 @@ fn assert_not_stored(checkout: &Checkout) {
     assert!(search_files(&checkout.root.join(".git/cdg"), &[PLAINTEXT]).is_empty());
 }
 
-fn list_recorded_paths(checkout: &Checkout) -> Vec<String> {
+pub fn list_recorded_paths(checkout: &Checkout) -> Vec<String> {
     let mut replica = checkout.open_replica();
     let head = replica.switch_branch(&checkout.get_branch()).unwrap();
     let files = replica.get_document().list_files(&head).unwrap();

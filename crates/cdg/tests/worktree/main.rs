@@ -22,6 +22,7 @@ mod markers;
 mod migration;
 mod nested_worktrees;
 mod owners;
+mod private_files;
 mod project_index;
 mod random_sessions;
 mod random_workflows;

@@ -1,0 +1,126 @@
+//! Which files are recorded although an ignore rule matches them: those that git tracks now, and
+//! those that `cdg add` has named. One that a built-in rule matches must also come from the import.
+
+use std::collections::BTreeSet;
+
+use super::Capture;
+use super::index_editor::IndexEditor;
+use crate::disk::ignore_rules::is_ignored_by_default;
+use crate::disk::index::{DirectoryRecord, IndexEntry};
+use crate::disk::scan::Scope;
+use crate::disk::{is_recordable_path, join_path, list_ancestors, split_path};
+use crate::error::Result;
+
+const NAMED_PATHS_KEY: &str = "named_paths";
+/// The tracked paths that a built-in rule matches, and that are or were recorded.
+const TRACKED_DEFAULT_PATHS_KEY: &str = "tracked_default_paths";
+
+impl Capture {
+    /// Exempts `paths` from the ignore rules, and makes the next scan read those that are new.
+    pub(super) fn force_paths(
+        &self,
+        index: &mut IndexEditor<'_>,
+        paths: &BTreeSet<String>,
+    ) -> Result<()> {
+        let mut new_paths = Vec::new();
+        for path in paths
+            .iter()
+            .filter(|path| is_recordable_path(path) && self.has_file(path))
+        {
+            let entry = index.get_entry(path)?.unwrap_or(IndexEntry::UNREAD);
+            if !entry.is_forced {
+                index.insert_entry(
+                    path,
+                    IndexEntry {
+                        is_forced: true,
+                        ..entry
+                    },
+                )?;
+                new_paths.push(path.clone());
+            }
+        }
+        self.request_scan(new_paths)?;
+        self.admit_preexisting_paths(index, paths)
+    }
+
+    pub(super) fn add_named_path(&self, index: &mut IndexEditor<'_>, path: &str) -> Result<()> {
+        self.add_paths(NAMED_PATHS_KEY, [path.to_owned()])?;
+        self.force_paths(index, &[path.to_owned()].into())
+    }
+
+    /// Lists those of `tracked_paths` that a scan would leave out, and that git's index admits.
+    pub(super) fn list_paths_added_by_git(
+        &self,
+        index: &mut IndexEditor<'_>,
+        tracked_paths: &BTreeSet<String>,
+    ) -> Result<BTreeSet<String>> {
+        let (mut paths, private_paths) =
+            (self.list_preexisting_paths()?, self.list_private_paths()?);
+        if let Some(repository) = self.get_checkout() {
+            paths.append(&mut repository.list_forced_paths()?);
+            let is_private = |path: &&String| {
+                list_ancestors(path)
+                    .chain([path.as_str()])
+                    .any(|path| private_paths.contains(path))
+            };
+            paths.extend(tracked_paths.iter().filter(is_private).cloned());
+        }
+        paths.retain(|path| tracked_paths.contains(path) && !is_ignored_by_default(path));
+        let known_paths = self.load_paths(TRACKED_DEFAULT_PATHS_KEY)?;
+        paths.extend(known_paths.intersection(tracked_paths).cloned());
+        let mut moved_digests = Vec::new();
+        for path in known_paths
+            .difference(tracked_paths)
+            .filter(|path| !self.has_file(path))
+        {
+            moved_digests.extend(index.get_entry(path)?.map(|entry| entry.disk_digest));
+        }
+        let is_moved = |path: &&String| {
+            !moved_digests.is_empty()
+                && is_ignored_by_default(path)
+                && self
+                    .read_disk_digest(path)
+                    .is_some_and(|digest| moved_digests.contains(&digest))
+        };
+        paths.extend(tracked_paths.iter().filter(is_moved).cloned());
+        Ok(paths)
+    }
+
+    /// Returns `None` for a file that is unreadable or empty, and so cannot be identified.
+    pub(super) fn read_disk_digest(&self, path: &str) -> Option<u64> {
+        let (directory, metadata) = self.open_root().ok()?.find_file(path)?;
+        let content = directory.read_file(split_path(path).1, &metadata).ok()?;
+        (!content.bytes.is_empty()).then(|| IndexEntry::new(&content).disk_digest)
+    }
+
+    /// Call this inside a database transaction. Without a repository, the import's flags stay.
+    pub(super) fn update_forced_flags(
+        &self,
+        index: &mut IndexEditor<'_>,
+        is_tracked: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        if self.repository.is_none() {
+            return Ok(());
+        }
+        let (named_paths, mut default_paths) = (self.load_paths(NAMED_PATHS_KEY)?, Vec::new());
+        for (directory, bytes) in self.database.read_directories(&Scope::All)? {
+            for (name, stored) in DirectoryRecord::decode(&bytes)?.files {
+                let path = join_path(&directory, &name);
+                let is_forced = match is_tracked(&path) {
+                    true if is_ignored_by_default(&path) => {
+                        default_paths.extend(stored.is_forced.then(|| path.clone()));
+                        stored.is_forced
+                    }
+                    true => true,
+                    false => stored.is_forced && named_paths.contains(&path),
+                };
+                if is_forced != stored.is_forced
+                    && let Some(entry) = index.get_entry(&path)?
+                {
+                    index.insert_entry(&path, IndexEntry { is_forced, ..entry })?;
+                }
+            }
+        }
+        self.add_paths(TRACKED_DEFAULT_PATHS_KEY, default_paths)
+    }
+}
