@@ -1,0 +1,1 @@
+//! `cdg export git` onto commits that differ from the thread.

@@ -1,0 +1,1 @@
+//! Files whose form on disk differs from the one that git commits.
