@@ -1,8 +1,8 @@
-# Comments are listed in random order
-- Status: open
+# Comments on one line are listed in random order
+- Status: fixed
 - Scripts: `comments_in_random_order`
-- Finder: a model that tested the viewer in a browser
-- Symptom: Comments that were written with no edit between them are listed in random order, also by `cdg comment`.
-- Cause: They are ordered by their random IDs. No fix has confirmed this.
-- Fix: none yet.
-- Test: `crates/cdg-web/browser-tests/known-issues/comments_in_random_order.test.js`, an expected failure
+- Finder: a model that tested the viewer
+- Symptom: Comments with no edit between them had the order of their IDs.
+- Cause: Each was written at the version on disk, which lacks the earlier ones, so they were concurrent.
+- Fix: A new comment also descends from the last earlier one that needs no other file contents. Existing comments keep their order.
+- Test: `crates/cdg/tests/worktree/commands.rs::comments_on_one_line_are_listed_in_the_order_of_writing`

@@ -215,10 +215,16 @@ impl Worktree {
         })
     }
 
-    /// Returns the fork marker of this branch, or else the thread's first import.
+    /// Returns the fork marker of this branch, or else the thread's first import. A branch that a git
+    /// command led to starts where the one before it did.
     pub fn get_start_version(&mut self) -> Result<Frontier> {
         let head = self.get_head()?;
-        let (branch, document) = (self.get_branch().to_owned(), self.replica.get_document());
+        let (layout, document) = (self.capture.get_layout(), self.replica.get_document());
+        let mut names =
+            (document.list_branch_ancestry(&head, &[])?.into_iter()).map(|(name, _)| name);
+        let branch = names
+            .find(|name| !layout.is_automatic_branch(name))
+            .unwrap_or_default();
         find_start_version(document, &branch, &head)
     }
 

@@ -4,6 +4,7 @@
 //! concurrent merge would then produce a third. Replacing whole lines would give unchanged
 //! characters a new origin. Tokens avoid both.
 
+mod binary_patch;
 mod segments;
 mod words;
 
@@ -12,6 +13,7 @@ use std::ops::Range;
 use imara_diff::{Algorithm, Diff, InternedInput};
 use rustc_hash::FxHashSet;
 
+pub use binary_patch::format_binary_patch;
 use segments::diff_in_segments;
 pub(crate) use words::{
     hash_line, is_word_character, list_line_ranges, list_word_ranges, list_words, mentions_name,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use cdg_client::Authorship;
 use cdg_core::Unit;
-use cdg_graph::DeltaId;
+use cdg_graph::{DeltaId, Frontier};
 use cdg_worktree::{Worktree, is_within_path};
 use serde::Serialize;
 use serde_json::json;
@@ -67,6 +67,7 @@ pub fn run_comment(arguments: CommentArguments) -> Result<()> {
     let length = arguments
         .length
         .unwrap_or(line.text.chars().skip(index).count() as u64);
+    let version = add_earlier_comments(&mut worktree, version)?;
     let comment = worktree.write_at(Some(&version), |transaction| {
         Ok(transaction.add_comment(&location.path, offset, length, message, Unit::Scalar)?)
     })?;
@@ -74,6 +75,26 @@ pub fn run_comment(arguments: CommentArguments) -> Result<()> {
     arguments.format.print_result(&result, |printer| {
         printer.print_line(format!("Added comment {comment}."))
     })
+}
+
+/// Returns `version` with the last comment that changes none of its files. Comments are listed in
+/// causal order, and the version on disk lacks those that were written since its checkout.
+fn add_earlier_comments(worktree: &mut Worktree, version: Frontier) -> Result<Frontier> {
+    let head = worktree.get_head()?;
+    let document = worktree.get_document();
+    for comment in document
+        .list_comments_since(&head, &version, None, Unit::Scalar)?
+        .iter()
+        .rev()
+    {
+        let union = document
+            .get_graph()
+            .reduce_frontier(&[&version[..], &[comment.comment]].concat());
+        if document.list_changed_files(&version, &union)?.is_empty() {
+            return Ok(union);
+        }
+    }
+    Ok(version)
 }
 
 fn print_comments(

@@ -1,5 +1,6 @@
 //! `cdg diff` and `cdg restore`.
 
+use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
@@ -48,8 +49,8 @@ pub fn run_diff(arguments: DiffArguments) -> Result<()> {
         [from, to] => (from.clone(), to.clone()),
         _ => bail!("expected at most 2 revisions, but got {}", versions.len()),
     };
-    let patches =
-        PatchBuilder::default().build_patches(worktree.get_document(), &from, &to, &filter)?;
+    let mut builder = PatchBuilder::new(!arguments.stat && !io::stdout().is_terminal());
+    let patches = builder.build_patches(worktree.get_document(), &from, &to, &filter)?;
     arguments.format.print_result(
         &json!({ "from": from, "to": to, "files": patches }),
         |printer| {

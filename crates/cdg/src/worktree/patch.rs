@@ -8,9 +8,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use cdg_client::Document;
 use cdg_core::{FileDiff, FileEntry, Unit};
-use cdg_delta::FileId;
+use cdg_delta::{FileId, FileMode};
 use cdg_graph::DeltaId;
-use cdg_worktree::diff::{Replacement, diff_lines};
+use cdg_worktree::diff::{Replacement, diff_lines, format_binary_patch};
 use cdg_worktree::encode_mode;
 use ropey::Rope;
 use serde::Serialize;
@@ -18,6 +18,7 @@ use serde::Serialize;
 use super::arguments::PathFilter;
 use super::output::{Printer, Style};
 
+const SHA1_DIGIT_COUNT: usize = 40;
 const CONTEXT_LINE_COUNT: usize = 3;
 /// The unchanged lines on each side of the splices, within which the diff may move a hunk.
 const MARGIN_LINE_COUNT: usize = 100;
@@ -39,13 +40,44 @@ pub struct PatchBuilder {
     version: Vec<DeltaId>,
     /// Text files at `version`.
     texts: HashMap<FileId, Rope>,
+    has_binary_content: bool,
 }
 
 fn select_text_entry(entry: &Option<FileEntry>) -> Option<&FileEntry> {
     entry.as_ref().filter(|entry| entry.blob.is_none())
 }
 
+/// Git expresses a change between a symlink and a file as a removal and a creation.
+fn split_type_change(
+    diff: FileDiff,
+    [old_text, new_text]: [Rope; 2],
+) -> Vec<(FileDiff, [Rope; 2])> {
+    let is_symlink = |entry: &FileEntry| entry.mode == FileMode::Symlink;
+    if (diff.old.as_ref().zip(diff.new.as_ref()))
+        .is_none_or(|(old, new)| is_symlink(old) == is_symlink(new))
+    {
+        return vec![(diff, [old_text, new_text])];
+    }
+    let create_diff = |old, new| FileDiff {
+        old,
+        new,
+        splices: Vec::new(),
+    };
+    vec![
+        (create_diff(diff.old, None), [old_text, Rope::new()]),
+        (create_diff(None, diff.new), [Rope::new(), new_text]),
+    ]
+}
+
 impl PatchBuilder {
+    /// Without `has_binary_content`, a patch only says that binary files differ, and git refuses it.
+    pub fn new(has_binary_content: bool) -> Self {
+        Self {
+            has_binary_content,
+            ..Self::default()
+        }
+    }
+
     pub fn build_patches(
         &mut self,
         document: &mut Document,
@@ -72,10 +104,20 @@ impl PatchBuilder {
             document.map_paths(from, &paths, |reader| reader.read_text().map(Rope::from))?;
         self.texts.extend(files.into_iter().zip(texts));
         self.version = to.to_vec();
-        let mut patches = Vec::from_iter(diffs.iter().filter_map(|diff| {
-            let [old_text, new_text] = self.apply_diff(diff);
-            build_patch(diff, &old_text, &new_text)
-        }));
+        let mut patches = Vec::new();
+        for diff in diffs {
+            let texts = self.apply_diff(&diff);
+            for (diff, [old_text, new_text]) in split_type_change(diff, texts) {
+                let binary_patch = (self.has_binary_content && has_blob_change(&diff))
+                    .then(|| read_binary_patch(document, [from, to], &diff));
+                patches.extend(build_patch(
+                    &diff,
+                    &old_text,
+                    &new_text,
+                    binary_patch.transpose()?,
+                ));
+            }
+        }
         patches.sort_by(|left, right| left.path.cmp(&right.path));
         Ok(patches)
     }
@@ -98,8 +140,38 @@ impl PatchBuilder {
     }
 }
 
+fn has_blob_change(diff: &FileDiff) -> bool {
+    let [old, new] = [&diff.old, &diff.new].map(|entry| entry.as_ref()?.blob);
+    old != new
+}
+
+fn read_binary_patch(
+    document: &mut Document,
+    [from, to]: [&[DeltaId]; 2],
+    diff: &FileDiff,
+) -> Result<String> {
+    let [old, new] = [(from, &diff.old), (to, &diff.new)].map(|(version, entry)| {
+        (entry
+            .as_ref()
+            .map(|entry| document.read_file_bytes(version, &entry.path)))
+        .transpose()
+    });
+    let digit_count =
+        (document.get_import_commit(to)?).map_or(SHA1_DIGIT_COUNT, |commit| commit.len());
+    Ok(format_binary_patch(
+        old?.as_deref(),
+        new?.as_deref(),
+        digit_count,
+    ))
+}
+
 /// Returns `None` if neither the content nor the metadata differs.
-fn build_patch(diff: &FileDiff, old_text: &Rope, new_text: &Rope) -> Option<FilePatch> {
+fn build_patch(
+    diff: &FileDiff,
+    old_text: &Rope,
+    new_text: &Rope,
+    binary_patch: Option<String>,
+) -> Option<FilePatch> {
     let (old, new) = (diff.old.as_ref(), diff.new.as_ref());
     let (source, target) = (old.or(new)?, new.or(old)?);
     let (status, metadata) = describe_metadata(old, new);
@@ -122,8 +194,11 @@ fn build_patch(diff: &FileDiff, old_text: &Rope, new_text: &Rope) -> Option<File
         ),
     };
     let changes = list_line_changes(diff, old_text, new_text);
-    if old.and_then(|entry| entry.blob) != new.and_then(|entry| entry.blob) {
-        patch.patch += &format!("Binary files {old_name} and {new_name} differ\n");
+    if has_blob_change(diff) {
+        // Without an `index` line, git would skip the file silently.
+        patch.patch += &binary_patch.unwrap_or_else(|| {
+            format!("index 0000000..0000000\nBinary files {old_name} and {new_name} differ\n")
+        });
     } else if !changes.is_empty() {
         patch.patch += &format!("--- {old_name}\n+++ {new_name}\n");
         patch.append_hunks(old_text, new_text, &changes);

@@ -261,3 +261,50 @@ fn control_characters_are_printed_as_text() {
         text
     );
 }
+
+#[test]
+fn git_applies_a_diff_of_binary_files_and_symlinks() {
+    let checkout = Checkout::create_repository();
+    checkout.run_shell(r"for name in edited removed to_text; do printf '\377%s' $name > $name; done; echo x > to_link; ln -s tax.py to_file");
+    checkout.commit_all();
+    let target = checkout.clone_repository("target", "");
+    checkout.init_thread();
+    checkout.run_shell(
+        r"seq 999 >> edited; rm removed to_link to_file; echo text > to_text; printf 'gr\374n\n' | tee added >> tax.py
+          ln -s edited to_link; echo y > to_file",
+    );
+    std::fs::write(
+        checkout.root.with_file_name("patch"),
+        checkout.run_cdg("diff"),
+    )
+    .unwrap();
+    target.run_shell("git apply ../patch; diff -r --no-dereference -x '.*' . ../shop");
+}
+
+#[test]
+fn a_diff_covers_the_edits_before_a_new_git_branch() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    agent.run_edit("t1", "tax.py", "7", "9");
+    agent.run_shell("t2", "git switch -qc topic");
+    agent.run_shell("t3", "echo pass > new.py");
+    assert_eq!(
+        checkout.run_json("diff")["files"].as_array().unwrap().len(),
+        2
+    );
+}
+
+#[test]
+fn comments_on_one_line_are_listed_in_the_order_of_writing() {
+    let checkout = Checkout::create_thread();
+    let expected = Vec::from_iter((0..8).map(|number| json!(number.to_string())));
+    for number in 0..8 {
+        checkout.run_cdg(&format!("comment tax.py:1 -m {number}"));
+    }
+    let result = checkout.run_json("comment");
+    let comments = result["comments"].as_array().unwrap().iter();
+    assert_eq!(
+        Vec::from_iter(comments.map(|comment| comment["text"].clone())),
+        expected
+    );
+}

@@ -169,6 +169,10 @@ fn what_git_has_merged_is_not_merged_again_unless_git_undid_it() {
         ];
         run_subagent(&checkout, "HEAD~", &commands);
         run_calls(&checkout, &["git merge -q --no-edit subagent", command]);
+        run_calls(
+            &checkout,
+            &["echo x >> tax.py", "git stash -q", "git stash pop -q"],
+        );
         assert_eq!(merge_task(&checkout), [""; 0]);
         let text = checkout.read_file("numbers");
         assert!(text.ends_with("40\nlater\n"));

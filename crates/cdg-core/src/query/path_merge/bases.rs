@@ -43,18 +43,17 @@ fn is_merged_by_git(
     changed: &Option<FileVersion>,
 ) -> bool {
     let has_change = |version| contains_changes([base, changed, version]);
-    let mut unmerged_version = None;
-    for write in writes {
-        if has_change(&write.new) {
-            unmerged_version =
-                unmerged_version.or_else(|| Some(&write.old).filter(|old| !has_change(old)));
-        } else if unmerged_version
-            .is_some_and(|version| *version == write.new || has_change(&write.old))
-        {
-            unmerged_version = None;
-        }
+    // The result before each write. Returning to that version, as a reset or `git stash pop` does, restores it.
+    let (mut earlier_results, mut is_merged) = (Vec::new(), false);
+    for GitWrite { old, new, .. } in writes {
+        earlier_results.push((old, is_merged));
+        is_merged = match earlier_results.iter().rfind(|(version, _)| *version == new) {
+            Some(&(_, result)) => result,
+            None if has_change(old) == has_change(new) => is_merged,
+            None => has_change(new),
+        };
     }
-    unmerged_version.is_some()
+    is_merged
 }
 
 impl<S: Source> BaseFinder<'_, S> {
