@@ -60,3 +60,13 @@ def create_user(cluster, name, role="web=write"):
 def replace_text(path, old_text, new_text):
     assert old_text in path.read_text(), f"{path} lacks {old_text!r}"
     path.write_text(path.read_text().replace(old_text, new_text))
+
+
+def read_metrics(cluster, node_id):
+    status, body = request_http(cluster, node_id, "/metrics")
+    lines = body.splitlines() if status == 200 else []
+    return {
+        line.rsplit(" ", 1)[0]: float(line.rsplit(" ", 1)[1])
+        for line in lines
+        if not line.startswith("#")
+    }
