@@ -159,6 +159,19 @@ impl<S: Source> Document<S> {
         offset: u64,
         length: u64,
     ) -> Result<Occurrences> {
+        self.search_file_range_with(version, path, offset, length, false)
+    }
+
+    /// As [`Self::search_file_range`]. With `keeps_replacements`, it omits the characters that a
+    /// replacement of the range has reused, as a search for text does.
+    pub fn search_file_range_with(
+        &mut self,
+        version: &[DeltaId],
+        path: &str,
+        offset: u64,
+        length: u64,
+        keeps_replacements: bool,
+    ) -> Result<Occurrences> {
         let clock = self.check_out(version)?;
         let state = self.tree.get_file(path)?;
         let mut occurrences = Occurrences::default();
@@ -183,7 +196,11 @@ impl<S: Source> Document<S> {
                 .iter()
                 .any(|(_, head)| *head == clock);
             let secret = SecretForms::from_range(&text, is_head.then_some(clock));
-            self.resolve_selection(selection, &secret, &mut occurrences)?;
+            self.resolve_selection(
+                selection,
+                keeps_replacements.then_some(&secret),
+                &mut occurrences,
+            )?;
             return Ok(occurrences);
         };
         occurrences.paths.insert(state.entry.path);

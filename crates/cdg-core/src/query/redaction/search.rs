@@ -34,7 +34,11 @@ impl<S: Source> Document<S> {
         self.search_messages(text, &mut occurrences)?;
         let mut selection = self.search_histories(text, &mut occurrences)?;
         self.search_blobs(text, skipped_blobs, &mut selection, &mut occurrences)?;
-        self.resolve_selection(selection, &SecretForms::from_text(text), &mut occurrences)?;
+        self.resolve_selection(
+            selection,
+            Some(&SecretForms::from_text(text)),
+            &mut occurrences,
+        )?;
         let names = self
             .list_names()
             .into_iter()

@@ -101,13 +101,18 @@ impl<S: Source> Document<S> {
     pub(super) fn resolve_selection(
         &mut self,
         mut selection: Selection,
-        secret: &SecretForms<'_>,
+        secret: Option<&SecretForms<'_>>,
         occurrences: &mut Occurrences,
     ) -> Result<()> {
         selection.0.values_mut().for_each(join_ranges);
         self.follow_origins(&mut selection)?;
         self.check_out(&self.index.graph.get_frontier())?;
-        let mut reused = self.find_reused_characters(&selection, secret, &mut occurrences.gaps)?;
+        let mut reused = match secret {
+            Some(secret) => {
+                self.find_reused_characters(&selection, secret, &mut occurrences.gaps)?
+            }
+            None => Selection::default(),
+        };
         for ((file, splice), ranges) in selection.0 {
             let reused_ranges = reused.0.remove(&(file, splice)).unwrap_or_default();
             let ranges = subtract_ranges(&ranges, &reused_ranges);

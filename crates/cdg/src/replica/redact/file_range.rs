@@ -104,11 +104,13 @@ impl Arguments {
             "the range of {path:?} at offset {offset} is empty"
         );
         let is_whole_blob = is_binary && (offset, length) == (0, file_length);
-        Ok(document.search_file_range(
+        Ok(document.search_file_range_with(
             version,
             path,
             offset,
             if is_whole_blob { 0 } else { length },
+            // A program that names a store gets exactly its range.
+            self.store.store.is_none(),
         )?)
     }
 }
