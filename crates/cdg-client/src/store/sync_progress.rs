@@ -76,7 +76,25 @@ impl Store {
         }
     }
 
-    fn update_initial_state(&self, state: &SyncState) -> Result<()> {
+    fn read_own_state(&self) -> super::error::Result<SyncState> {
+        let state = self
+            .get_metadata(STATE_KEY)?
+            .map(|bytes| SyncState::from_bytes(&bytes));
+        let state = state.unwrap_or(Ok(SyncState::default()));
+        state.map_err(|error| StoreError::new_corrupt("sync state", error))
+    }
+
+    /// Returns whether the store has synced in format 1 and not since, and so lacks its cluster's ID.
+    pub fn awaits_cluster_id(&self) -> super::error::Result<bool> {
+        Ok(self.read_own_state()?.is_from_format_1())
+    }
+
+    /// Binds the unsynced threads that share this store's blobs to its cluster. Format 2 did not.
+    pub fn share_cluster(&self) -> super::error::Result<()> {
+        self.update_initial_state(&self.read_own_state()?)
+    }
+
+    fn update_initial_state(&self, state: &SyncState) -> super::error::Result<()> {
         if let Some(blob_store) = &self.shared.blob_store
             && let Some(bytes) = state.create_initial_state().map(|state| state.to_bytes())
             && blob_store.get_metadata(INITIAL_STATE_KEY)?.as_deref() != Some(&bytes)

@@ -68,6 +68,11 @@ impl SyncState {
         }
     }
 
+    /// Returns whether the store has synced in format 1, and not since.
+    pub fn is_from_format_1(&self) -> bool {
+        matches!(self.cluster, ExpectedCluster::HolderOf(_))
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut output = vec![FORMAT_VERSION];
         write_varint(&mut output, self.generation);

@@ -276,9 +276,7 @@ impl Host {
         let shard = context.thread.shard;
         let is_expected_cluster = match request.cluster {
             ExpectedCluster::Any => true,
-            ExpectedCluster::HolderOf(id) => {
-                cluster.timeline != 0 || context.thread.index.is_committed(id)
-            }
+            ExpectedCluster::HolderOf(id) => context.thread.index.is_committed(id),
             ExpectedCluster::Id(id) => id == cluster.id,
         };
         // A match with committed entries is true even on a deposed leader. A mismatch is not.

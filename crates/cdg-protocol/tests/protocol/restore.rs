@@ -59,10 +59,19 @@ fn another_cluster_is_refused_until_it_is_adopted() {
 fn migrated_store_negotiates_quietly_with_its_own_cluster_only() {
     let messages = [1, 2].map(|actor| Writer::new(actor).write_message("line"));
     // The store's delta is a prefix of the log, is later in the log, or is absent.
-    for (log_indexes, is_own_cluster) in [(&[0, 1][..], true), (&[1, 0], true), (&[1], false)] {
+    for (log_indexes, is_own_cluster, is_restored) in [
+        (&[0, 1][..], true, false),
+        (&[1, 0], true, false),
+        (&[1], false, false),
+        (&[1], false, true),
+    ] {
         let mut world = World::new();
         for &index in log_indexes {
             upload_runs(&mut world, WRITER_TOKEN, vec![messages[index].clone()]);
+        }
+        if is_restored {
+            let backup = world.nodes[0].shards.clone();
+            world.restore_backup(&backup);
         }
         let acknowledged = vec![(ActorId(1), 1)];
         let (state, mut store) = (
