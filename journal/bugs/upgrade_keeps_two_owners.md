@@ -1,8 +1,9 @@
-# A thread name that 0.1 never synced is not checked after the upgrade
-- Status: open
+# A thread name that 0.1 never synced was not checked after the upgrade
+- Status: fixed
 - Scripts: `upgrade_keeps_two_owners`
 - Finder: a model that tested the documented limits
-- Symptom: Two checkouts that started one thread name under 0.1, and first sync after the upgrade, both own one mixed thread.
-- Cause: The migration registers every thread as claimed, and every directory as an owner. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/general/upgrade_keeps_two_owners.py`, an expected failure
+- Symptom: Two unrelated threads became one, or a second checkout stayed an owner.
+- Cause: The migration registered every name as claimed.
+- Fix: A migrated thread without an acknowledged delta claims its name at its first sync.
+- Test: `crates/cdg/tests/worktree/upgrades.rs::a_thread_that_never_synced_takes_a_free_name`
+- Scenario: keep

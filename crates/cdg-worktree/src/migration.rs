@@ -21,14 +21,14 @@ use serde::Deserialize;
 use crate::digest::compute_digest;
 use crate::disk::STATE_DIRECTORY_NAME;
 use crate::error::{Error, IoContext, Result};
-use crate::git::get_common_directory;
+use crate::git::{Repository, get_common_directory};
 use crate::json::{decode_json, read_json_file, write_json_file};
 use crate::layout::{
     Directory, GIT_STATE_DIRECTORY_NAME, MEMBERSHIP_FILE_NAME, Membership, acquire_setup_lock,
-    list_pointer_directories, resolve_path,
+    get_repository_directory, list_pointer_directories, resolve_path,
 };
 use crate::state_files::{create_private_directory, list_names, lock_file};
-use crate::threads::LocalThread;
+use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
 
 const CONFIG_FILE_NAME: &str = "config.json";
 /// It exists in the repository's state until all of its directories are migrated.
@@ -122,23 +122,35 @@ pub fn migrate_directory(root: &Path) -> Result<bool> {
         migrate_root(root)?;
         has_migrated = true;
     }
+    if !has_migrated && Repository::open(root).is_some() && Directory::find(root)?.is_none() {
+        // The thread that `root` is about to join may be in another worktree's format 1 state.
+        // `Worktree::open` repeats this call, and reports its error.
+        finish_migration(&get_repository_directory(root)?).ok();
+    }
     Ok(has_migrated)
 }
 
 /// Migrates the directories that [`migrate_directory`] has left: the forks, which only the stores name,
-/// and any others if it was interrupted. After an error, the next call tries again.
+/// all worktrees if its `root` had no state, and any others if it was interrupted. After an error, the next call tries again.
 pub fn finish_migration(repository_directory: &Path) -> Result<()> {
     let pending_path = repository_directory.join(PENDING_FILE_NAME);
-    if !pending_path.exists() {
-        return Ok(());
+    if !pending_path
+        .try_exists()
+        .add_context("inspect", &pending_path)?
+    {
+        if list_unmigrated_worktrees(repository_directory)?.is_empty() {
+            return Ok(());
+        }
+        create_private_directory(repository_directory)?;
+        write_json_file(&pending_path, &true)?;
     }
     migrate_worktrees(repository_directory)?;
     let mut results = Vec::new();
     for thread in LocalThread::list_all(repository_directory)? {
-        match thread
-            .open_store()
-            .and_then(|store| list_recorded_roots(&store))
-        {
+        match thread.open_store().and_then(|store| {
+            confirm_synced_name(&thread, &store)?;
+            list_recorded_roots(&store)
+        }) {
             Ok(roots) => results.extend(
                 roots
                     .iter()
@@ -161,11 +173,58 @@ fn migrate_worktrees(repository_directory: &Path) -> Result<()> {
     if let Some(root) = parent.ancestors().nth(parent.ends_with(".git").into()) {
         migrate_root(root)?;
     }
-    for name in list_names(&parent.join("worktrees"))? {
-        let git_directory = parent.join("worktrees").join(name);
-        let link = fs::read_to_string(git_directory.join("gitdir")).unwrap_or_default();
-        if let Some(root) = resolve_path(&git_directory.join(link.trim()))?.parent() {
-            migrate_root(root)?;
+    // A damaged worktree must not keep the others from being migrated.
+    let worktrees = list_unmigrated_worktrees(repository_directory)?.into_iter();
+    let results = Vec::from_iter(worktrees.map(|(root, state_directory)| {
+        migrate_root(&root)?;
+        // The worktree may have been moved or deleted without git.
+        migrate_state(&root, &state_directory, None)
+    }));
+    results.into_iter().collect()
+}
+
+/// Lists the last known root and the state directory of each git worktree that has format 1 state.
+fn list_unmigrated_worktrees(repository_directory: &Path) -> Result<Vec<(PathBuf, PathBuf)>> {
+    let mut worktrees = Vec::new();
+    let Some(common_directory) = repository_directory
+        .parent()
+        .filter(|_| repository_directory.ends_with(GIT_STATE_DIRECTORY_NAME))
+    else {
+        return Ok(worktrees);
+    };
+    if let Some(root) = common_directory.parent()
+        && common_directory.ends_with(".git")
+        && Config::read(repository_directory)?.is_some()
+    {
+        worktrees.push((root.to_owned(), repository_directory.to_owned()));
+    }
+    for name in list_names(&common_directory.join("worktrees"))? {
+        let git_directory = common_directory.join("worktrees").join(name);
+        let state_directory = git_directory.join(GIT_STATE_DIRECTORY_NAME);
+        // A nested worktree has a link, and is migrated with its parent.
+        if git_directory.is_file()
+            || state_directory.is_symlink()
+            || Config::read(&state_directory)?.is_none()
+        {
+            continue;
+        }
+        let link_path = git_directory.join("gitdir");
+        let link = fs::read_to_string(&link_path).add_context("read", &link_path)?;
+        let mut root = resolve_path(&git_directory.join(link.trim()))?;
+        root.pop();
+        worktrees.push((root, state_directory));
+    }
+    Ok(worktrees)
+}
+
+/// A thread of which the host has acknowledged a delta need not claim its name.
+fn confirm_synced_name(thread: &LocalThread, store: &Store) -> Result<()> {
+    let counts = store.get_counts()?;
+    if counts.unacknowledged_count < counts.delta_count {
+        let _lock = lock_file(&thread.get_directory().join("claim.lock"))?;
+        if !thread.is_claimed() {
+            let marker = thread.get_directory().join(UNCLAIMED_FILE_NAME);
+            fs::remove_file(&marker).add_context("remove", &marker)?;
         }
     }
     Ok(())
@@ -249,8 +308,10 @@ fn migrate_state(root: &Path, state_directory: &Path, parent: Option<&Directory>
         write_json_file(&marker_path, &true)?;
         fs::remove_file(link).add_context("remove", link)?;
     }
-    // A nested worktree without a link has been removed, or has moved to another thread.
-    if parent.is_none() || marker_path.exists() {
+    if state_directory.ends_with(GIT_STATE_DIRECTORY_NAME) {
+        directory.save_links(state_directory)?;
+    } else if parent.is_none() || marker_path.exists() {
+        // A nested worktree without a link has been removed, or has moved to another thread.
         directory.register()?;
     }
     write_json_file(&state_directory.join(CONFIG_FILE_NAME), &REFUSAL)
@@ -266,7 +327,15 @@ fn migrate_thread(
         return Ok(());
     };
     let store = config.locate_store(state_directory)?;
-    let thread = LocalThread::create(&store.repository_directory, &store.key, &config.thread)?;
+    // The thread may have taken another name since its first directory was migrated.
+    let thread = match LocalThread::load(&store.repository_directory, &store.key)? {
+        Some(thread) => thread,
+        None => LocalThread::create(&store.repository_directory, &store.key, &config.thread)?,
+    };
+    if (store.old_directory.try_exists()).add_context("inspect", &store.old_directory)? {
+        // Format 1 did not ask the host whether a name was free.
+        write_json_file(&thread.get_directory().join(UNCLAIMED_FILE_NAME), &true)?;
+    }
     move_directory(&store.old_directory, &thread.get_store_directory())?;
     for id in list_names(&old_directory.join("nested"))? {
         let nested_state = old_directory.join("nested").join(id);
@@ -294,7 +363,7 @@ fn move_directory(from: &Path, to: &Path) -> Result<()> {
     let parent = to
         .parent()
         .expect("the path is inside the repository's state");
-    if from.exists() {
+    if from.try_exists().add_context("inspect", from)? {
         create_private_directory(parent)?;
         fs::rename(from, to)
             .and_then(|()| File::open(parent)?.sync_all())

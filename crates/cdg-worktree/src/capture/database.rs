@@ -53,6 +53,8 @@ impl Drop for Database {
 impl Database {
     pub fn open(path: &Path) -> Result<Self> {
         let connection = Connection::open(path)?;
+        // A checkpoint after a failed migration would write pages without the checksums of format 1.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         connection.busy_handler(Some(|attempt_count| {
             lock_timeout::wait_for_retry(attempt_count as u32, BUSY_TIMEOUT)
         }))?;
@@ -60,6 +62,7 @@ impl Database {
             "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;",
         )?;
         migrate_database(&connection, path)?;
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
         let mut log_path = path.to_owned();
         log_path.as_mut_os_string().push("-wal");
         Ok(Self {

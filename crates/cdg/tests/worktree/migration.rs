@@ -9,7 +9,7 @@ use crate::fixture::{BINARY, Checkout};
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/checkouts");
 
 /// Unpacks the fixture of `release`, and corrects the absolute paths in it.
-fn unpack_checkout(release: &str) -> Checkout {
+pub fn unpack_checkout(release: &str) -> Checkout {
     let checkout = Checkout::create_repository();
     checkout.run_shell(&format!(
         r#"cd ..; rm -rf shop; tar -xzf '{ARCHIVES}/{release}.tar.gz' --no-same-owner
