@@ -1,8 +1,8 @@
-# A one-line edit of a file that was committed with CRLF rewrites all its lines
-- Status: open
+# An edit of a file that was committed with CRLF rewrote all its lines
+- Status: fixed
 - Scripts: `committed_crlf_file_is_rewritten`
 - Finder: a model that tested git and operating system settings
-- Symptom: With `core.autocrlf` or `text=auto`, a fork or export rewrites all lines of an edited file that was committed with CRLF.
-- Cause: Git decides on conversion from the blob in its index, and forks and exports convert without that index. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/environment/committed_crlf_file_is_rewritten.py`, an expected failure
+- Symptom: With `core.autocrlf` or `text=auto`, a fork and an export converted the whole file.
+- Cause: Git decides this from the index's blob, and both converted with an empty index.
+- Fix: Every conversion gets the index entries of its files. That costs up to two more git processes for each batch.
+- Test: `crates/cdg/tests/worktree/filters.rs::a_file_that_was_committed_with_crlf_keeps_it`

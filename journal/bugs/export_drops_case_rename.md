@@ -1,8 +1,8 @@
-# `cdg export git` omits a case-only rename under `core.ignoreCase`
-- Status: open
+# An export omitted a case-only rename under `core.ignoreCase`
+- Status: fixed
 - Scripts: `export_drops_case_rename`
 - Finder: a model that tested git and operating system settings
-- Symptom: `cdg export git` omits a case-only rename under `core.ignoreCase`.
-- Cause: `git fast-import` inherits the setting, and reuses the old entry. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/environment/export_drops_case_rename.py`, an expected failure
+- Symptom: The commit kept the old name.
+- Cause: `git fast-import` compares names without case under that setting.
+- Fix: It runs with `core.ignoreCase=false`.
+- Test: `crates/cdg/tests/worktree/exports.rs::an_export_replaces_a_file_by_a_directory_and_changes_the_case_of_a_name`

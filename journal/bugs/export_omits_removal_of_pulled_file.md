@@ -1,8 +1,8 @@
-# An export omits the removal of a pulled file
-- Status: open
+# An export omitted the removal or rename of a pulled file
+- Status: fixed
 - Scripts: `export_omits_removal_of_pulled_file`
 - Finder: a model that tested the clients and checkouts
-- Symptom: `cdg export git` omits the removal or rename of a file that was pulled during the thread.
-- Cause: The export lists only the paths that differ between the import and the version, and this path is in neither. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/worktree/export_omits_removal_of_pulled_file.py`, an expected failure
+- Symptom: Exit status 0, and the commit still had the old path.
+- Cause: Only the paths that differ between the import and the version were merged.
+- Fix: The paths that git changed up to the base, and that the thread has written, are merged too. Finding them reads the thread's runs since the import or the last export.
+- Test: `crates/cdg/tests/worktree/exports.rs::undoing_a_pulled_change_is_exported`

@@ -1,8 +1,8 @@
-# In a git-annex repository, cdg hangs after an edit of any file
-- Status: open
+# In a git-annex repository, cdg hung after an edit
+- Status: fixed
 - Scripts: `filter_hangs_without_flush`
 - Finder: a model that tested git and operating system settings
-- Symptom: In a git-annex repository, cdg hangs after an edit of any file.
-- Cause: The filter's own git commands inherit `GIT_FLUSH=0`, and never flush their answers. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/environment/filter_hangs_without_flush.py`, an expected failure
+- Symptom: No answer from any command.
+- Cause: A filter's own git commands inherited `GIT_FLUSH=0`. They also inherited the temporary index and object directory, so the objects that they wrote were deleted.
+- Fix: Conversions do not set `GIT_FLUSH`, and each filter's command first unsets the other variables. That costs one more git process for each batch with a filter.
+- Test: `crates/cdg/tests/worktree/filters.rs::a_filter_has_the_environment_of_a_git_command`

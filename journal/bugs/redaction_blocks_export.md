@@ -1,8 +1,8 @@
-# After a committed secret is redacted, `cdg export git` cannot export its removal
-- Status: open
+# The removal of a redacted, committed secret could not be exported
+- Status: fixed
 - Scripts: `redaction_blocks_export`
 - Finder: a model that tested redaction and access control
-- Symptom: After a committed secret is redacted, `cdg export git` cannot export its removal.
-- Cause: The merge base is read from the thread, with placeholders, and the target from git, so git seems to have changed the line. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/secrets/redaction_blocks_export.py`, an expected failure
+- Symptom: A conflict with the thread's own first commit.
+- Cause: The base had placeholders and the target had the secret, so git seemed to have changed the line.
+- Fix: The lines that the imported or exported commit has in place of redacted ones are masked in the target before the merge, and restored in its result.
+- Test: `crates/cdg/tests/worktree/exports.rs::a_redaction_is_neither_a_conflict_nor_a_change`

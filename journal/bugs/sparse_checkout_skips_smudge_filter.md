@@ -1,8 +1,8 @@
-# A sparse checkout without `.gitattributes` gets ciphertext, and its next edit corrupts the file for everyone
-- Status: open
+# A sparse checkout without `.gitattributes` got ciphertext
+- Status: fixed
 - Scripts: `sparse_checkout_skips_smudge_filter`
 - Finder: a model that tested git and operating system settings
-- Symptom: A sparse checkout without `.gitattributes` gets ciphertext, and its next edit corrupts the file for everyone.
-- Cause: Git reads a missing `.gitattributes` from the index, but `smudge_files` uses an empty index. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/environment/sparse_checkout_skips_smudge_filter.py`, an expected failure
+- Symptom: A remote edit was written in its stored form, and the next edit was encrypted twice.
+- Cause: Git reads an absent attributes file from the index, and smudging used an empty one.
+- Fix: Every conversion gets the index entries of the attributes files that are not on disk.
+- Test: `crates/cdg/tests/worktree/filters.rs::attributes_outside_a_sparse_checkout_select_the_smudge_filter`

@@ -4,6 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use cdg_delta::FileMode;
+
 use super::Capture;
 use super::disk_state::DiskState;
 use super::file_rules::FileRules;
@@ -18,7 +20,7 @@ use crate::disk::index::IndexEntry;
 use crate::disk::scan::{DiskChange, Exclusions, Scan, Scope, scan_tree};
 use crate::disk::split_path;
 use crate::error::Result;
-use crate::git::{Conversion, GitState, RemovalTime, Repository};
+use crate::git::{Conversion, GitState, RemovalTime, Repository, Settings};
 use crate::watch::change_log::query_changed_paths;
 
 const GIT_STATE_KEY: &str = "git";
@@ -401,6 +403,7 @@ impl Capture {
         let mut report = self.convert_files(&rules.settings, Conversion::Clean, files.collect())?;
         state.ignored_paths.append(&mut report.filtered_paths);
         let (root, mut marked_files) = (self.open_root()?, self.load_marked_files()?);
+        let indexed_modes = self.read_indexed_modes(&changes, &rules.settings)?;
         // Git removes files before it writes the index that explains why.
         let is_git_running = self.get_checkout().is_some_and(Repository::is_index_locked);
         for (change, disk_content) in changes.into_iter().zip(disk_contents) {
@@ -427,9 +430,9 @@ impl Capture {
                         }
                         entry.blob = IndexEntry::new(content).blob;
                     }
-                    content.mode = rules
-                        .settings
-                        .get_stored_mode(content.mode, change.old_entry.map(|old| old.mode));
+                    let old_mode = change.old_entry.map(|old| old.mode);
+                    let old_mode = old_mode.or(indexed_modes.get(&path).copied());
+                    content.mode = rules.settings.get_stored_mode(content.mode, old_mode);
                     entry.mode = content.mode;
                     index.insert_entry(&path, entry)?;
                     if change
@@ -459,6 +462,24 @@ impl Capture {
             }
         }
         Ok(())
+    }
+
+    /// Reads from git's index the modes of the new files in `changes`, if the disk cannot hold modes.
+    fn read_indexed_modes(
+        &self,
+        changes: &[DiskChange],
+        settings: &Settings,
+    ) -> Result<BTreeMap<String, FileMode>> {
+        let lacks_modes = settings.ignores_executable_bit || settings.lacks_symlinks;
+        let Some(repository) = self.get_checkout().filter(|_| lacks_modes) else {
+            return Ok(BTreeMap::new());
+        };
+        let creations = changes.iter().filter(|change| change.old_entry.is_none());
+        let paths = creations.map(|change| change.path.as_str()).collect();
+        let entries = repository.list_index_entries(&paths)?.into_iter();
+        Ok(BTreeMap::from_iter(
+            entries.filter_map(|entry| Some((entry.path, entry.mode?))),
+        ))
     }
 
     /// Removes from `state` what git has changed, and returns it.

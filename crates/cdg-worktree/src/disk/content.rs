@@ -6,6 +6,18 @@ use cdg_delta::{FileMode, limits};
 /// Larger UTF-8 files are stored as blobs, so that the splices of any edit fit in one run.
 const MAX_TEXT_BYTES: usize = limits::MAX_RUN_BYTES / 2;
 
+const LFS_POINTER_PREFIX: &str = "version https://git-lfs.github.com/spec/v1\n";
+/// The output of these clean filters is text, but no combination of two outputs is valid: git-lfs,
+/// git-annex, `openssl enc -a` as in transcrypt, PGP, age and Ansible Vault.
+const INDIVISIBLE_PREFIXES: [&str; 6] = [
+    LFS_POINTER_PREFIX,
+    "/annex/objects/",
+    "U2FsdGVkX1",
+    "-----BEGIN PGP MESSAGE-----",
+    "-----BEGIN AGE ENCRYPTED FILE-----",
+    "$ANSIBLE_VAULT;",
+];
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct FileContent {
     pub mode: FileMode,
@@ -26,6 +38,23 @@ impl FileContent {
     pub fn as_text(&self) -> Option<&str> {
         let is_small = self.bytes.len() <= MAX_TEXT_BYTES;
         is_small.then(|| std::str::from_utf8(&self.bytes).ok())?
+    }
+
+    /// Returns `None` for content that is recorded as a blob, so that concurrent writes are not merged.
+    pub fn as_mergeable_text(&self) -> Option<&str> {
+        let text = self.as_text()?;
+        let is_indivisible = INDIVISIBLE_PREFIXES
+            .iter()
+            .any(|prefix| text.starts_with(prefix));
+        (!is_indivisible).then_some(text)
+    }
+
+    /// Returns the SHA-256 hash in an LFS pointer.
+    pub fn parse_lfs_object_id(&self) -> Option<&str> {
+        let fields = self.bytes.strip_prefix(LFS_POINTER_PREFIX.as_bytes())?;
+        let mut lines = std::str::from_utf8(fields).ok()?.lines();
+        let id = lines.find_map(|line| line.strip_prefix("oid sha256:"))?;
+        (id.len() == 64 && id.bytes().all(|byte| byte.is_ascii_hexdigit())).then_some(id)
     }
 }
 

@@ -4,8 +4,7 @@
 //! endings, `ident` and `working-tree-encoding` behave as in `git add` and `git checkout`.
 
 use std::collections::HashMap;
-use std::fs::{self, File, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::fs;
 use std::path::PathBuf;
 
 use cdg_delta::FileMode;
@@ -53,7 +52,7 @@ pub struct ConversionReport {
     pub failures: HashMap<String, String>,
 }
 
-type NamedContent<'a> = (&'a str, &'a mut FileContent);
+pub(super) type NamedContent<'a> = (&'a str, &'a mut FileContent);
 
 impl Repository {
     /// Returns `false` if no attributes file for `path` mentions a transformation. That spares most
@@ -139,7 +138,12 @@ impl Repository {
                     }
             })
         });
-        self.convert_or_bisect(conversion, &mut files, &mut report.failures);
+        let mut repository = self.clone();
+        if !report.filtered_paths.is_empty() {
+            // Outside the working tree, a filter may fail that works inside it.
+            repository.isolate_filters(matches!(conversion, Conversion::CleanDetached))?;
+        }
+        repository.convert_or_bisect(conversion, &mut files, &mut report.failures);
         Ok(report)
     }
 
@@ -167,68 +171,42 @@ impl Repository {
     }
 
     fn convert_batch(&self, conversion: Conversion, files: &mut [NamedContent<'_>]) -> Result<()> {
-        let (scratch, directory) = self.create_scratch()?;
-        let entries = match conversion {
-            Conversion::Smudge => return scratch.smudge_files(&directory, files),
-            Conversion::Clean => scratch.add_files(&directory, files)?,
-            Conversion::CleanDetached => files
-                .iter()
-                .map(|file| scratch.add_content(file))
-                .collect::<Result<_>>()?,
-        };
-        for ((_, content), cleaned) in files.iter_mut().zip(scratch.read_files(&entries)?) {
-            content.bytes = cleaned
-                .ok_or_else(|| create_error("cat-file", "the converted file is too large"))?
-                .bytes;
+        let (mut scratch, directory) = self.create_scratch()?;
+        let paths = Vec::from_iter(files.iter().map(|(path, _)| *path));
+        match conversion {
+            Conversion::Smudge => {
+                self.restore_lfs_objects(files.iter().map(|(_, content)| &**content))?;
+                self.copy_index_entries(&scratch, &paths, false)?;
+                return scratch.smudge_files(&directory, files);
+            }
+            Conversion::Clean if !self.is_borrowed => self.copy_index(&directory)?,
+            Conversion::Clean => self.copy_index_entries(&scratch, &paths, true)?,
+            Conversion::CleanDetached => {
+                self.copy_index_entries(&scratch, &paths, true)?;
+                scratch.replace_working_tree(&directory, files)?;
+            }
+        }
+        let cleaned_files = scratch.read_files(&scratch.add_files(files)?)?;
+        let cleaned_files = Option::<Vec<_>>::from_iter(cleaned_files)
+            .ok_or_else(|| create_error("cat-file", "the converted file is too large"))?;
+        self.retain_lfs_objects(&cleaned_files)?;
+        for ((_, content), cleaned) in files.iter_mut().zip(cleaned_files) {
+            content.bytes = cleaned.bytes;
         }
         Ok(())
     }
 
-    /// The copy of the index lets git skip unchanged files, whose filter need not be deterministic.
-    fn add_files(&self, directory: &TempDir, files: &[NamedContent<'_>]) -> Result<Vec<TreeEntry>> {
-        if let (false, Ok(mut index)) = (
-            self.is_borrowed,
-            File::open(self.git_directory.join("index")),
-        ) {
-            let mut copy_index = || {
-                let mut copy = File::create(directory.path().join("index"))?;
-                std::io::copy(&mut index, &mut copy)?;
-                // Git distrusts the entries that are as new as the index file.
-                copy.set_modified(index.metadata()?.modified()?)
-            };
-            copy_index().add_context("copy git's index to", directory)?;
-        }
+    fn add_files(&self, files: &[NamedContent<'_>]) -> Result<Vec<TreeEntry>> {
         let input = join_fields(files.iter().map(|(path, _)| *path));
         self.run(
             &["update-index", "--add", "--replace", "-z", "--stdin"],
             &input,
         )?;
-        let output = self.run(&["ls-files", "--stage", "-z"], b"")?;
-        // Each field is "MODE OBJECT STAGE\tPATH".
-        let fields = split_fields(&output)
-            .into_iter()
-            .filter_map(|field| field?.split_once('\t'));
-        let descriptions: HashMap<_, _> = fields
-            .map(|(description, path)| (path, description))
-            .collect();
-        let find_entry = |path: &str| {
-            let mut words = descriptions.get(path)?.split(' ');
-            TreeEntry::parse(path, words.next()?, words.next()?)
-        };
+        let entries = self.list_index_entries(&files.iter().map(|(path, _)| *path).collect())?;
+        let entries: HashMap<_, _> = entries.iter().map(|entry| (&*entry.path, entry)).collect();
+        let find_entry = |path: &str| entries.get(path).copied().cloned();
         let entries: Option<_> = files.iter().map(|(path, _)| find_entry(path)).collect();
         entries.ok_or_else(|| create_error("update-index", "it skipped the file"))
-    }
-
-    fn add_content(&self, (path, content): &NamedContent<'_>) -> Result<TreeEntry> {
-        let output = self.run(
-            &["hash-object", "-w", "--stdin", "--path", path],
-            &content.bytes,
-        )?;
-        Ok(TreeEntry {
-            path: (*path).to_owned(),
-            mode: Some(content.mode),
-            object: String::from_utf8_lossy(&output).trim().to_owned(),
-        })
     }
 
     fn smudge_files(&self, directory: &TempDir, files: &mut [NamedContent<'_>]) -> Result<()> {
@@ -250,7 +228,8 @@ impl Repository {
         self.run(&["update-index", "-z", "--index-info"], input.as_bytes())?;
         let output_directory = directory.path().join("output");
         let prefix = format!("--prefix={}/", output_directory.display());
-        self.run(&["checkout-index", "--all", &prefix], b"")?;
+        let input = join_fields(files.iter().map(|(path, _)| *path));
+        self.run(&["checkout-index", &prefix, "-z", "--stdin"], &input)?;
         let paths = files.iter().map(|(path, _)| output_directory.join(path));
         let outputs = paths
             .map(|path| fs::read(&path).add_context("read", &path))
@@ -259,29 +238,6 @@ impl Repository {
             content.bytes = bytes.into();
         }
         Ok(())
-    }
-
-    /// Returns this repository with an empty index, and with its new objects in a temporary directory.
-    fn create_scratch(&self) -> Result<(Self, TempDir)> {
-        let create_directory = || {
-            let directory = create_private_directory()?;
-            let info_directory = directory.path().join("objects/info");
-            fs::create_dir_all(&info_directory)?;
-            let objects = self.get_common_directory().join("objects");
-            fs::write(
-                info_directory.join("alternates"),
-                objects.as_os_str().as_encoded_bytes(),
-            )?;
-            std::io::Result::Ok(directory)
-        };
-        let directory =
-            create_directory().add_context("create a directory in", std::env::temp_dir())?;
-        let scratch = Self {
-            index_path: Some(directory.path().join("index")),
-            object_directory: Some(directory.path().join("objects")),
-            ..self.clone()
-        };
-        Ok((scratch, directory))
     }
 
     fn list_attributes<'a>(
@@ -314,10 +270,4 @@ impl Repository {
             .map(parse_attributes)
             .collect())
     }
-}
-
-pub(super) fn create_private_directory() -> std::io::Result<TempDir> {
-    tempfile::Builder::new()
-        .permissions(Permissions::from_mode(0o700))
-        .tempdir()
 }

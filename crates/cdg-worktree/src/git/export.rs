@@ -1,11 +1,12 @@
 //! Writes a commit with `git fast-import`, which touches neither the index nor the working tree.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::process::{Child, ChildStdin};
 
 use bytes::Bytes;
 
-use super::conversion::create_private_directory;
+use super::scratch::create_private_directory;
 use super::{Repository, check_status, create_error};
 use crate::disk::content::{FileContent, encode_mode};
 use crate::error::{IoContext, Result};
@@ -45,6 +46,11 @@ impl CommitBuilder {
         let committer = repository
             .query(&["var", "GIT_COMMITTER_IDENT"])?
             .unwrap_or_default();
+        // Otherwise a rename that changes only the case would keep the old name.
+        let mut repository = repository.clone();
+        repository
+            .overrides
+            .push("core.ignoreCase=false".to_owned());
         let mut process = repository
             .create_command(&ARGUMENTS)
             .spawn()
@@ -129,12 +135,40 @@ impl Repository {
         &self,
         tip: &str,
         excluded_commits: impl Iterator<Item = &'a String>,
-    ) -> Vec<String> {
-        let bases = excluded_commits.filter_map(|commit| self.find_merge_base(commit, tip));
-        bases
-            .map(|base| format!("^{base}"))
-            .chain([tip.to_owned()])
-            .collect()
+    ) -> Result<Vec<String>> {
+        let mut range = vec![tip.to_owned()];
+        for commit in excluded_commits {
+            range.extend(
+                self.query_merge_base(commit, tip)?
+                    .map(|base| format!("^{base}")),
+            );
+        }
+        Ok(range)
+    }
+
+    /// Lists the paths that differ between two commits.
+    pub(crate) fn list_changed_paths(&self, from: &str, to: &str) -> Result<BTreeSet<String>> {
+        self.list_paths(&[
+            "diff-tree",
+            "-r",
+            "-z",
+            "--name-only",
+            "--no-renames",
+            from,
+            to,
+        ])
+    }
+
+    /// Lists the files, symlinks and submodules of `commit`.
+    pub(crate) fn list_tree_paths(&self, commit: &str) -> Result<BTreeSet<String>> {
+        self.list_paths(&["ls-tree", "-r", "-z", "--name-only", commit])
+    }
+
+    /// A path that is not UTF-8 gets replacement characters.
+    fn list_paths(&self, arguments: &[&str]) -> Result<BTreeSet<String>> {
+        let output = self.run(arguments, b"")?;
+        let output = String::from_utf8_lossy(&output);
+        Ok(output.split_terminator('\0').map(str::to_owned).collect())
     }
 
     /// Lists the latest commits of `range` that change `path`, newest first.
@@ -171,8 +205,24 @@ impl Repository {
 
     /// Returns `None` if a commit is unknown or the two have no common ancestor.
     pub(crate) fn find_merge_base(&self, first: &str, second: &str) -> Option<String> {
+        self.query_merge_base(first, second).ok()?
+    }
+
+    /// Returns `None` if the two commits have no common ancestor.
+    pub(crate) fn query_merge_base(&self, first: &str, second: &str) -> Result<Option<String>> {
         self.query(&["merge-base", "--end-of-options", first, second])
-            .ok()?
+    }
+
+    /// A commit is its own ancestor.
+    pub(crate) fn is_ancestor(&self, ancestor: &str, commit: &str) -> Result<bool> {
+        let arguments = [
+            "merge-base",
+            "--is-ancestor",
+            "--end-of-options",
+            ancestor,
+            commit,
+        ];
+        Ok(self.query(&arguments)?.is_some())
     }
 }
 

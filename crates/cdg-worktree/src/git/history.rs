@@ -265,7 +265,15 @@ impl Repository {
             arguments.extend(paths);
         }
         let selected_paths: HashSet<_> = paths.iter().collect();
-        for fields in split_fields(&self.run(&arguments, &commits)?).chunks_exact(2) {
+        let output = match self.run(&arguments, &commits) {
+            // Git stops at the first tree that it has not fetched, and has written no file from it.
+            Err(_) if self.is_partial_clone()? => {
+                let commits = self.select_fetched_commits(&commits)?;
+                self.capture_output(&arguments, &commits)?.stdout
+            }
+            result => result?,
+        };
+        for fields in split_fields(&output).chunks_exact(2) {
             if let [Some(description), Some(path)] = fields
                 && selected_paths.contains(path)
             {
@@ -277,6 +285,28 @@ impl Repository {
             }
         }
         Ok(objects)
+    }
+
+    fn is_partial_clone(&self) -> Result<bool> {
+        let pattern = r"^(extensions\.partialclone|remote\..*\.promisor)$";
+        Ok(self.query(&["config", "--get-regexp", pattern])?.is_some())
+    }
+
+    /// Returns input for `git diff-tree --stdin` that compares each of `commits` whose tree is
+    /// present with the next such commit. `commits` has one on each line.
+    fn select_fetched_commits(&self, commits: &[u8]) -> Result<Vec<u8>> {
+        let arguments = [
+            "log",
+            "--stdin",
+            "--no-walk=unsorted",
+            "--no-show-signature",
+            "--format=%T %H",
+        ];
+        let trees = self.run(&arguments, commits)?;
+        let output = self.run(&["cat-file", "--batch-check=%(objecttype) %(rest)"], &trees)?;
+        let output = String::from_utf8_lossy(&output);
+        let fetched = Vec::from_iter(output.lines().filter_map(|line| line.strip_prefix("tree ")));
+        Ok(String::from_iter(fetched.windows(2).map(|pair| pair.join(" ") + "\n")).into_bytes())
     }
 
     /// Returns the tree, with its conflict markers, that the last merge, rebase step, cherry-pick

@@ -5,7 +5,9 @@ mod clean;
 mod conversion;
 mod export;
 mod history;
+mod lfs;
 mod objects;
+mod scratch;
 mod settings;
 
 use std::fs;
@@ -24,16 +26,6 @@ pub(crate) use settings::Settings;
 use crate::disk::handle::Metadata;
 use crate::error::{Error, IoContext, Result};
 
-/// With a temporary index, git must neither run the user's hooks nor write into the git directory.
-const SCRATCH_SETTINGS: [&str; 6] = [
-    "core.hooksPath=/dev/null",
-    "core.fsmonitor=",
-    "core.splitIndex=false",
-    "core.sparseCheckout=false",
-    "core.safecrlf=false",
-    "core.looseCompression=0",
-];
-
 #[derive(Clone, Default)]
 pub struct Repository {
     root: PathBuf,
@@ -44,6 +36,8 @@ pub struct Repository {
     index_path: Option<PathBuf>,
     /// Receives new objects instead of the repository.
     object_directory: Option<PathBuf>,
+    /// `KEY=VALUE` items that override git's configuration.
+    overrides: Vec<String>,
 }
 
 impl Repository {
@@ -143,8 +137,10 @@ impl Repository {
 
     fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new("git");
-        if self.index_path.is_some() {
-            command.args(SCRATCH_SETTINGS.iter().flat_map(|setting| ["-c", setting]));
+        command.args(self.overrides.iter().flat_map(|setting| ["-c", setting]));
+        // A filter inherits the environment, and may wait for the answers of its own git commands.
+        if self.index_path.is_none() {
+            command.env("GIT_FLUSH", "0");
         }
         for (name, path) in [
             ("GIT_DIR", self.is_borrowed.then_some(&self.git_directory)),
@@ -164,7 +160,6 @@ impl Repository {
             .env("GIT_LITERAL_PATHSPECS", "1")
             .env("GIT_NO_LAZY_FETCH", "1")
             .env("GIT_OPTIONAL_LOCKS", "0")
-            .env("GIT_FLUSH", "0")
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped());

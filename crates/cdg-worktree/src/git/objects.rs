@@ -53,6 +53,28 @@ impl Repository {
             .collect())
     }
 
+    /// Lists the entries of git's index at `paths`. That of an unmerged path is the one of `HEAD`.
+    pub(crate) fn list_index_entries(&self, paths: &BTreeSet<&str>) -> Result<Vec<TreeEntry>> {
+        if paths.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut arguments = vec!["ls-files", "--stage", "-z", "--"];
+        if paths.len() <= MAX_PATH_ARGUMENT_COUNT {
+            arguments.extend(paths);
+        }
+        let output = self.run(&arguments, b"")?;
+        // Each field is "MODE OBJECT STAGE\tPATH".
+        let parse_field = |field: Option<&str>| {
+            let (description, path) = field?.split_once('\t')?;
+            let mut words = description.split(' ');
+            let entry = TreeEntry::parse(path, words.next()?, words.next()?)?;
+            (paths.contains(path) && matches!(words.next()?, "0" | "2")).then_some(entry)
+        };
+        Ok(Vec::from_iter(
+            split_fields(&output).into_iter().filter_map(parse_field),
+        ))
+    }
+
     /// Reads the content of each entry. It is `None` if the entry is not a file, is too large, or
     /// is missing from a partial clone.
     pub(crate) fn read_files(&self, entries: &[TreeEntry]) -> Result<Vec<Option<FileContent>>> {

@@ -85,7 +85,10 @@ impl FileUpdate {
             .old
             .as_ref()
             .and_then(|(_, content)| str::from_utf8(&content.bytes).ok());
-        let new = self.new.as_ref().and_then(|(_, content)| content.as_text());
+        let new = self
+            .new
+            .as_ref()
+            .and_then(|(_, content)| content.as_mergeable_text());
         let old = old.filter(|_| !self.was_blob && (new.is_some() || self.new.is_none()));
         (old.unwrap_or_default(), new.unwrap_or_default())
     }
@@ -276,7 +279,7 @@ fn write_content(
     update: &FileUpdate,
     new: &FileContent,
 ) -> cdg_core::Result<()> {
-    let is_text = new.as_text().is_some();
+    let is_text = new.as_mergeable_text().is_some();
     match &update.old {
         None if is_text => transaction.create_file(path, "", new.mode)?,
         None => transaction.create_binary_file(path, new.bytes.clone(), new.mode)?,

@@ -1,0 +1,198 @@
+//! Finds the git commits that decide the base of an export.
+
+use std::collections::HashMap;
+
+use cdg_client::Document;
+use cdg_graph::{DeltaId, Frontier};
+
+use super::VERSION_TRAILER;
+use crate::error::Result;
+use crate::git::Repository;
+use crate::record::{find_first_import, list_git_changes};
+
+/// The latest state that both the exported version and the target commit have.
+pub enum Base {
+    /// [`SharedHistory::start`].
+    Start,
+    Commit(String),
+    /// [`SharedHistory::start`] with the changes from `old_commit` to `new_commit`.
+    Rebased {
+        old_commit: String,
+        new_commit: String,
+    },
+    /// The thread has moved to this commit, which has no known ancestor in common with the start or
+    /// the target, as in a shallow clone. It and the start must give the same result.
+    Ambiguous(String),
+}
+
+pub struct SharedHistory {
+    /// The latest version that was exported to the target, or else the import.
+    pub start: Frontier,
+    /// The commit of that export or import, if the repository has it.
+    pub start_commit: Option<String>,
+    pub is_exported: bool,
+    pub base: Base,
+    /// The version at which the thread reached `base`. It contains `start`.
+    pub base_version: Frontier,
+    /// The commit on which `start` was, and the thread's last one, if only the target has the former.
+    pub diverged_commits: Option<[String; 2]>,
+}
+
+impl SharedHistory {
+    pub fn find(
+        document: &mut Document,
+        version: &[DeltaId],
+        repository: &Repository,
+        target: Option<&str>,
+    ) -> Result<Self> {
+        let import = find_first_import(document, version)?;
+        let import_version: Frontier = import.iter().map(|(delta, _)| *delta).collect();
+        let commits = list_thread_commits(document, version, repository, import)?;
+        let exported = match target {
+            Some(target) => find_exported_version(document, version, repository, target)?,
+            None => None,
+        };
+        let (export_commit, exported_version) = exported.unzip();
+        let start = exported_version.unwrap_or(import_version);
+        let (mut old_commit, mut later_commits) = (None, Vec::new());
+        for (delta, commit) in commits {
+            match document.contains_version(&start, &[delta])? {
+                true => old_commit = Some(commit),
+                false => later_commits.push((delta, commit)),
+            }
+        }
+        let mut history = Self {
+            base_version: start.clone(),
+            start,
+            is_exported: export_commit.is_some(),
+            start_commit: export_commit.clone().or(old_commit.clone()),
+            base: Base::Start,
+            diverged_commits: None,
+        };
+        let (Some(target), Some((_, last_commit))) = (target, later_commits.last()) else {
+            return Ok(history);
+        };
+        let find_shared = |commit| find_shared_commit(repository, commit, target, &old_commit);
+        let shared_commit = find_shared(last_commit)?;
+        let mut first_index = later_commits.len() - 1;
+        while first_index > 0 && find_shared(&later_commits[first_index - 1].1)? == shared_commit {
+            first_index -= 1;
+        }
+        if first_index > 0 || shared_commit != old_commit {
+            let tips = [&history.start[..], &[later_commits[first_index].0]].concat();
+            history.base_version = document.get_graph().reduce_frontier(&tips);
+        }
+        if let Some(old_commit) = &old_commit
+            && !repository.is_ancestor(old_commit, last_commit)?
+            && (history.is_exported || repository.is_ancestor(old_commit, target)?)
+        {
+            history.diverged_commits = Some([old_commit.clone(), last_commit.clone()]);
+        }
+        history.base = match (shared_commit, export_commit, old_commit) {
+            (None, ..) => Base::Ambiguous(last_commit.clone()),
+            (shared, _, old) if shared == old => Base::Start,
+            (Some(shared), None, _) => Base::Commit(shared),
+            (Some(shared), Some(export), _) if repository.is_ancestor(&export, &shared)? => {
+                Base::Commit(shared)
+            }
+            (Some(shared), Some(_), None) => Base::Ambiguous(shared),
+            (Some(new_commit), Some(_), Some(old)) => Base::Rebased {
+                old_commit: match history.diverged_commits {
+                    Some(_) => old,
+                    None => (repository.query_merge_base(&old, &new_commit)?).unwrap_or(old),
+                },
+                new_commit,
+            },
+        };
+        Ok(history)
+    }
+
+    /// Returns the commit that `base` has in addition to the start, or instead of it.
+    pub fn get_base_commit(&self) -> Option<&String> {
+        match &self.base {
+            Base::Start => None,
+            Base::Commit(commit) | Base::Ambiguous(commit) => Some(commit),
+            Base::Rebased { new_commit, .. } => Some(new_commit),
+        }
+    }
+}
+
+/// Lists the commits of `repository` on which `version` has been, oldest first, each with the
+/// delta that moved the thread there.
+fn list_thread_commits(
+    document: &mut Document,
+    version: &[DeltaId],
+    repository: &Repository,
+    import: Option<(DeltaId, String)>,
+) -> Result<Vec<(DeltaId, String)>> {
+    let ancestry = document.list_branch_ancestry(version, &[])?;
+    let changes = list_git_changes(document, version)?.into_iter();
+    let changes = changes.map(|(delta, commit)| (delta, commit.to_string()));
+    let (mut commits, mut resolved_names) = (Vec::<(DeltaId, String)>::new(), HashMap::new());
+    for (delta, name) in import.into_iter().chain(changes) {
+        // Another replica supplies the names, so they must not be taken for revision expressions.
+        if !resolved_names.contains_key(&name) && name.bytes().all(|byte| byte.is_ascii_hexdigit())
+        {
+            resolved_names.insert(name.clone(), repository.resolve_commit(&name)?);
+        }
+        let Some(Some(commit)) = resolved_names.get(&name) else {
+            continue;
+        };
+        if let Some((_, previous)) = commits.last() {
+            let branch = document.get_run_structure(delta)?.branch;
+            // The merge of another branch can add commits, but removes none.
+            let is_merged = ancestry.iter().all(|(name, _)| *name != branch);
+            if previous == commit || (is_merged && !repository.is_ancestor(previous, commit)?) {
+                continue;
+            }
+        }
+        commits.push((delta, commit.clone()));
+    }
+    Ok(commits)
+}
+
+/// Returns the latest ancestor of `commit` that `target` has. Those of `old_commit` count too, so
+/// that an export to an older branch does not add the commits that preceded the thread.
+fn find_shared_commit(
+    repository: &Repository,
+    commit: &str,
+    target: &str,
+    old_commit: &Option<String>,
+) -> Result<Option<String>> {
+    let old_base = match old_commit {
+        Some(old_commit) => repository.query_merge_base(commit, old_commit)?,
+        None => None,
+    };
+    Ok(
+        match (repository.query_merge_base(commit, target)?, old_base) {
+            (Some(base), Some(old_base)) if repository.is_ancestor(&base, &old_base)? => {
+                Some(old_base)
+            }
+            (base, old_base) => base.or(old_base),
+        },
+    )
+}
+
+/// Returns the latest export of an ancestor of `version` in the history of `commit`, and that ancestor.
+fn find_exported_version(
+    document: &mut Document,
+    version: &[DeltaId],
+    repository: &Repository,
+    commit: &str,
+) -> Result<Option<(String, Frontier)>> {
+    let parse_version = |value: String| {
+        value
+            .split(',')
+            .map(|id| id.parse().ok())
+            .collect::<Option<Frontier>>()
+    };
+    let mut exported = repository
+        .list_trailers(commit, VERSION_TRAILER)?
+        .into_iter()
+        .filter_map(|(commit, value)| Some((commit, parse_version(value)?)));
+    Ok(exported.find(|(_, exported)| {
+        document
+            .contains_version(version, exported)
+            .unwrap_or(false)
+    }))
+}

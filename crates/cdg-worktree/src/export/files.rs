@@ -1,0 +1,262 @@
+//! Reads the sides of each file that an export may change.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cdg_client::Document;
+use cdg_graph::DeltaId;
+
+use super::commits::{Base, SharedHistory};
+use super::redacted_lines::RedactedLines;
+use super::{Files, merge_file};
+use crate::disk::content::FileContent;
+use crate::error::Result;
+use crate::git::{Repository, Settings, compute_object_id};
+use crate::record::read_content;
+
+pub struct FileSides {
+    pub path: String,
+    pub own: Option<FileContent>,
+    /// `None` if the file cannot be read.
+    pub target: Option<Option<FileContent>>,
+    /// It has several items if none is known to be the latest, and none if the base cannot be read.
+    pub bases: Vec<Option<FileContent>>,
+    pub redacted_lines: RedactedLines,
+}
+
+/// Reads the files that `version` has changed, and those at their paths in the commit `target`.
+pub fn read_file_sides(
+    document: &mut Document,
+    version: &[DeltaId],
+    repository: &Repository,
+    settings: &Settings,
+    target: Option<&str>,
+) -> Result<Vec<FileSides>> {
+    let history = SharedHistory::find(document, version, repository, target)?;
+    let (start, base_commit) = (&history.start, history.get_base_commit());
+    let mut committed_files = Files::new();
+    if let Some(target) = target {
+        let range =
+            repository.format_range(target, history.start_commit.iter().chain(base_commit))?;
+        committed_files =
+            find_committed_files(document, &history.base_version, version, repository, &range)?;
+    }
+    let mut paths = list_changed_paths(document, version, repository, &history)?;
+    paths.extend(committed_files.keys().cloned());
+
+    // Alternating between the two versions would move the file tree for each path.
+    let own_files = read_contents(document, version, &paths)?;
+    let start_files = read_contents(document, start, &paths)?;
+    let read_commit = |commit: Option<&str>| match commit {
+        Some(commit) => read_commit_files(repository, commit, &paths, [&own_files, &start_files]),
+        None => Ok(paths.iter().map(|path| (path.clone(), None)).collect()),
+    };
+    let mut target_files = read_commit(target)?;
+    let start_commit_files = read_commit(history.start_commit.as_deref())?;
+    let base_files = read_commit(base_commit.map(String::as_str))?;
+    let old_files = match &history.base {
+        Base::Rebased { old_commit, .. } => read_commit(Some(old_commit))?,
+        _ => Files::new(),
+    };
+    let diverged_paths = match &history.diverged_commits {
+        Some([old, last]) => Some(repository.list_changed_paths(old, last)?),
+        None => None,
+    };
+    let redacted_paths = BTreeSet::from_iter(document.list_redacted_paths(start)?);
+
+    let mut sides = Vec::new();
+    for path in &paths {
+        let (mut own, mut start_file) = (own_files[path].clone(), start_files[path].clone());
+        let committed_start = start_commit_files.get(path).cloned().flatten();
+        let mut redacted_lines = RedactedLines::default();
+        match (&start_file, &committed_start) {
+            // The import of a partial clone lacks the files that it has not fetched.
+            (None, _) if own.is_some() && !history.is_exported => start_file = committed_start,
+            (Some(masked), Some(original)) if redacted_paths.contains(path.as_str()) => {
+                let ranges = document.list_redacted_ranges(start, path)?;
+                redacted_lines = RedactedLines::find(&masked.bytes, &ranges, &original.bytes);
+            }
+            _ => {}
+        }
+        let is_unchanged_by_git =
+            (diverged_paths.as_ref()).is_some_and(|paths| !paths.contains(path));
+        let bases = match (&history.base, base_files.get(path)) {
+            _ if let Some(committed) = committed_files.remove(path) => vec![committed],
+            _ if is_unchanged_by_git => vec![start_file.clone()],
+            (Base::Start, _) => vec![start_file.clone()],
+            (_, None) => Vec::new(),
+            (Base::Commit(_), Some(base)) => vec![base.clone()],
+            (_, Some(base)) => {
+                let rebased = match old_files.get(path) {
+                    Some(old) => merge_file(repository, [old, &start_file, base])?,
+                    None => None,
+                };
+                rebased.map_or_else(|| vec![start_file.clone(), base.clone()], |base| vec![base])
+            }
+        };
+        // Such a checkout does not record a change of mode that git has made.
+        if settings.ignores_executable_bit
+            && let (Some(own), Some(start_file), [Some(base)]) = (&mut own, &start_file, &bases[..])
+            && own.mode == start_file.mode
+        {
+            own.mode = settings.get_stored_mode(own.mode, Some(base.mode));
+        }
+        sides.push(FileSides {
+            path: path.clone(),
+            own,
+            target: target_files.remove(path),
+            bases,
+            redacted_lines,
+        });
+    }
+    Ok(sides)
+}
+
+/// Lists the paths at which the thread has made `version` differ from the start or the base of `history`.
+fn list_changed_paths(
+    document: &mut Document,
+    version: &[DeltaId],
+    repository: &Repository,
+    history: &SharedHistory,
+) -> Result<BTreeSet<String>> {
+    let diffs = document.list_changed_files(&history.start, version)?;
+    let entries = diffs.into_iter().flat_map(|diff| [diff.old, diff.new]);
+    let mut paths = BTreeSet::from_iter(entries.flatten().map(|entry| entry.path.to_string()));
+    let Some(base_commit) = history.get_base_commit() else {
+        return Ok(paths);
+    };
+    let git_paths = match (&history.base, &history.start_commit) {
+        (Base::Rebased { old_commit, .. }, _) | (_, Some(old_commit)) => {
+            repository.list_changed_paths(old_commit, base_commit)?
+        }
+        (_, None) => BTreeSet::new(),
+    };
+    // The commit of an export may have changes that its version lacks.
+    let is_start_committed = history.start_commit.is_some() && !history.is_exported;
+    if !is_start_committed || !git_paths.is_subset(&paths) {
+        // The thread has either undone git's change, or never had it, as outside a sparse checkout.
+        let written_paths = list_deltas_by_path(document, &history.start, version)?.into_keys();
+        paths.extend(written_paths.filter(|path| !is_start_committed || git_paths.contains(path)));
+    }
+    Ok(paths)
+}
+
+/// As [`Repository::read_paths`], but takes a blob that a partial clone lacks from `known_files`.
+fn read_commit_files(
+    repository: &Repository,
+    commit: &str,
+    paths: &BTreeSet<String>,
+    known_files: [&Files; 2],
+) -> Result<Files> {
+    let mut files = repository.read_paths(commit, paths)?;
+    let missing_paths = paths.iter().filter(|path| !files.contains_key(*path));
+    let missing_paths = Vec::from_iter(missing_paths.map(String::as_str));
+    if missing_paths.is_empty() {
+        return Ok(files);
+    }
+    for entry in repository.list_tree(commit, &missing_paths)? {
+        let mut candidates = known_files
+            .iter()
+            .filter_map(|files| files.get(&entry.path)?.as_ref());
+        if let (false, Some(mode)) = (files.contains_key(&entry.path), entry.mode)
+            && let Some(known) = candidates
+                .find(|known| compute_object_id(&known.bytes, entry.object.len()) == entry.object)
+        {
+            let bytes = known.bytes.clone();
+            files.insert(entry.path, Some(FileContent { mode, bytes }));
+        }
+    }
+    Ok(files)
+}
+
+/// As [`read_content`] for each of `paths`. Edited files share chunks, so they are read together.
+fn read_contents(
+    document: &mut Document,
+    version: &[DeltaId],
+    paths: &BTreeSet<String>,
+) -> Result<Files> {
+    let mut edited_paths = Vec::new();
+    for path in paths {
+        let entry = document.find_file(version, path)?;
+        if entry.is_some_and(|entry| entry.blob.or(entry.imported_blob).is_none()) {
+            edited_paths.push(path.as_str());
+        }
+    }
+    let contents = document.map_paths(version, &edited_paths, |reader| {
+        Ok(FileContent {
+            mode: reader.get_entry().mode,
+            bytes: reader.read_text()?.into(),
+        })
+    })?;
+    let mut edited_files = BTreeMap::from_iter(edited_paths.into_iter().zip(contents));
+    let contents = paths
+        .iter()
+        .map(|path| match edited_files.remove(path.as_str()) {
+            None => Ok((path.clone(), read_content(document, version, path)?)),
+            content => Ok((path.clone(), content)),
+        });
+    contents.collect()
+}
+
+/// Returns each file's latest content in the commits of `range` that it also had in the thread,
+/// after `start` and up to `version`. `git commit` changes no file, so the thread has no record of it.
+fn find_committed_files(
+    document: &mut Document,
+    start: &[DeltaId],
+    version: &[DeltaId],
+    repository: &Repository,
+    range: &[String],
+) -> Result<Files> {
+    let mut files = Files::new();
+    if repository.list_path_commits(range, ".")?.is_empty() {
+        return Ok(files);
+    }
+    for (path, deltas) in list_deltas_by_path(document, start, version)? {
+        let mut contents = Vec::new();
+        for commit in repository.list_path_commits(range, &path)? {
+            contents.extend(
+                repository
+                    .read_paths(&commit, &[path.clone()].into())?
+                    .into_values(),
+            );
+        }
+        for delta in deltas {
+            if contents.is_empty() {
+                break;
+            }
+            let content = read_content(document, &[delta], &path)?;
+            if let Some(index) = contents.iter().position(|committed| *committed == content) {
+                contents.truncate(index);
+                files.insert(path.clone(), content);
+            }
+        }
+    }
+    Ok(files)
+}
+
+/// Lists the deltas of `version` that `start` lacks under the paths that they change.
+fn list_deltas_by_path(
+    document: &mut Document,
+    start: &[DeltaId],
+    version: &[DeltaId],
+) -> Result<BTreeMap<String, Vec<DeltaId>>> {
+    let mut deltas_by_path = BTreeMap::<_, Vec<_>>::new();
+    let (mut pending, mut visited) = (version.to_vec(), BTreeSet::new());
+    while let Some(last) = pending.pop() {
+        if !visited.insert(last) || document.contains_version(start, &[last])? {
+            continue;
+        }
+        let header = document.get_run_structure(last)?;
+        let offsets = (0..=last.sequence - header.id.sequence).rev();
+        let deltas = offsets.map(|offset| header.id.advance_by(offset));
+        let diffs = document.list_changed_files(&header.parents, &[header.id])?;
+        let entries = diffs.into_iter().flat_map(|diff| [diff.old, diff.new]);
+        for path in BTreeSet::from_iter(entries.flatten().map(|entry| entry.path.to_string())) {
+            deltas_by_path
+                .entry(path)
+                .or_default()
+                .extend(deltas.clone());
+        }
+        pending.extend(header.parents.iter());
+    }
+    Ok(deltas_by_path)
+}
