@@ -1,8 +1,8 @@
 # A rename to a formerly untracked name deletes the file elsewhere
-- Status: open
+- Status: fixed
 - Scripts: `rename_to_former_untracked_name_deletes_file`
 - Finder: a model that tested checkouts
-- Symptom: A rename to a formerly untracked name deletes the file elsewhere.
-- Cause: The exclusion of an older untracked file is by path and outlives the file, so only the removal half of the rename is recorded. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/worktree/rename_to_former_untracked_name_deletes_file.py`, an expected failure
+- Symptom: Only the removal of the old path was recorded.
+- Cause: The new path was excluded as older than the thread.
+- Fix: It is admitted if its file is new there and equals one that the same scan found removed. Dropping the exclusion of an absent file would upload it after a stash.
+- Test: `private_files::a_recorded_file_may_move_to_the_path_of_an_older_untracked_file`

@@ -1,8 +1,8 @@
-# Undoing a prompt undoes an earlier stale save
-- Status: open
+# Undoing a prompt also undoes an earlier stale save
+- Status: fixed
 - Scripts: `restore_of_prompt_undoes_earlier_save`
-- Finder: a model that tested the clients and checkouts
-- Symptom: Undoing a prompt also undoes a person's earlier save, if that save was stale.
-- Cause: The save is recorded on a path base, and the prompt does not descend from it. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/worktree/restore_of_prompt_undoes_earlier_save.py`, an expected failure
+- Finder: a model that tested clients and connectors
+- Symptom: A person's edit from before the prompt was reverted.
+- Cause: The prompt did not descend from edits on a file's own base.
+- Fix: A prompt first merges those bases into the directory's (`complete_base`).
+- Test: `unrelated_files::undoing_a_prompt_keeps_an_earlier_stale_save`

@@ -1,8 +1,8 @@
-# A second attempt after `cdg restore` counts as a stale save
-- Status: open
+# After an undone prompt, the next attempt's lines are deleted
+- Status: fixed
 - Scripts: `retry_after_restore_taken_for_stale_save`
-- Finder: a model that tested the clients and checkouts
-- Symptom: If lines that `cdg restore` removed are written again with another edit, the next sync deletes them.
-- Cause: A requested restore also notes an older base, so the save is recorded before the restore, whose deletion applies again. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/worktree/retry_after_restore_taken_for_stale_save.py`, an expected failure
+- Finder: a model that tested clients and connectors
+- Symptom: Writing the same lines again, with one more edit, left only that edit.
+- Cause: The save counted as a stale edit of the version that the restore had replaced.
+- Fix: That version is not kept as a possible base.
+- Test: `unrelated_files::a_second_attempt_after_an_undone_prompt_is_not_a_stale_save`

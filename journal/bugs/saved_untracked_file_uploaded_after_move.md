@@ -1,8 +1,8 @@
-# A move uploads an older untracked file
-- Status: open
+# A save and a move upload an older untracked file
+- Status: fixed
 - Scripts: `saved_untracked_file_uploaded_after_move`
-- Finder: a model that tested the clients and checkouts
-- Symptom: An untracked file that predates the thread is uploaded if it is saved and then moved.
-- Cause: Moves are followed by inode, and the inodes of such files are collected only once. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/worktree/saved_untracked_file_uploaded_after_move.py`, an expected failure
+- Finder: a model that tested clients and connectors
+- Symptom: After `sed -i` or a stash, a directory rename uploaded the file.
+- Cause: Moves were followed only by the inode that the file had when the thread began.
+- Fix: They are followed by its latest inode or its name, as for ignored files.
+- Test: `private_files::an_older_untracked_file_stays_private_after_a_save_and_a_move`

@@ -1,8 +1,8 @@
-# A stale save after a shell call deletes a remote change
-- Status: open
+# After a shell call touches a file, a stale save deletes a remote change
+- Status: fixed
 - Scripts: `stale_save_after_shell_edit_deletes_remote_change`
-- Finder: a model that tested the clients and checkouts
-- Symptom: After an agent's shell call touches a file, a stale save deletes a teammate's change, even with `cdg lsp`.
-- Cause: The call's change counts as a person's save, which discards the file's older bases. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/worktree/stale_save_after_shell_edit_deletes_remote_change.py`, an expected failure
+- Finder: a model that tested clients and connectors
+- Symptom: An agent's `echo >>` or `chmod` made the next stale save an ordinary edit.
+- Cause: Every change without an informed call counted as the editor's save, and dropped the file's older versions.
+- Fix: A change of mode, or one during a shell call, keeps them. A change by git still drops them.
+- Test: `stale_saves::a_stale_save_keeps_a_remote_change_after_a_shell_call_changed_the_file`

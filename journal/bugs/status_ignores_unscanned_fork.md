@@ -1,8 +1,8 @@
-# `cdg status` says "all acknowledged" while a fork has an edit that `cdg sync` would upload
-- Status: open
+# Status omits a fork's unscanned edit
+- Status: fixed
 - Scripts: `status_ignores_unscanned_fork`
-- Finder: a model that tested the documented limits
-- Symptom: `cdg status` says "all acknowledged" while a fork has an edit that `cdg sync` would upload.
-- Cause: Status scans only its own directory. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/general/status_ignores_unscanned_fork.py`, an expected failure
+- Finder: a model that followed up leads
+- Symptom: It said "all acknowledged" although `cdg sync` had an edit to upload.
+- Cause: It scanned only its own directory.
+- Fix: It records the other directories as `cdg sync` does. Cost: one scan for each.
+- Test: `repository::status_counts_the_unscanned_edit_of_a_fork`

@@ -1,8 +1,8 @@
-# New files are silently omitted in a tracked directory that has a `.git` entry
-- Status: open
+# New files are omitted in a tracked directory with a `.git` entry
+- Status: fixed
 - Scripts: `tracked_directory_with_git_entry`
-- Finder: a model that tested git and operating system settings
-- Symptom: New files are silently omitted in a tracked directory that has a `.git` entry.
-- Cause: The scan admits no new name beside a `.git` entry, whatever git's index says. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/environment/tracked_directory_with_git_entry.py`, an expected failure
+- Finder: a model that tested environments
+- Symptom: Git added a new file there, but cdg did not record it.
+- Cause: Any `.git` entry marked a nested checkout, for that directory alone.
+- Fix: As in git, a directory with tracked files is an ordinary one. Otherwise its subdirectories are excluded too.
+- Test: `private_files::a_git_entry_excludes_only_a_directory_without_tracked_files`

@@ -3,8 +3,9 @@
 use std::fs;
 
 use cdg_client::Store;
+use cdg_client::sync::SyncError;
 
-use crate::error::{IoContext, Result};
+use crate::error::{Error, IoContext, Result};
 use crate::origins::record_rename;
 use crate::state_files::lock_file;
 use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
@@ -24,13 +25,22 @@ impl LocalThread {
         let probe_directory =
             tempfile::tempdir_in(&directory).add_context("create a directory in", &directory)?;
         let remote_store = self.open_store_at(&probe_directory.path().join("store"))?;
-        download(&remote_store)?;
+        let is_deleted = match download(&remote_store) {
+            Err(Error::Sync(SyncError::NotFound(_))) => true,
+            result => result.map(|()| false)?,
+        };
         let _lock = lock_file(&directory.join("claim.lock"))?;
         let mut thread = reload()?;
         if !marker.exists() {
             return Ok(thread);
         }
-        if remote_store.get_counts()?.delta_count > 0 {
+        let counts = thread.open_store()?.get_counts()?;
+        // A store that another program has uploaded is the deleted thread itself, and stays deleted.
+        if is_deleted && counts.unacknowledged_count == counts.delta_count {
+            thread.select_free_name();
+            thread.save_description()?;
+            thread.open_store()?;
+        } else if remote_store.get_counts()?.delta_count > 0 {
             thread.resolve_collision(remote_store)?;
             thread.open_store()?;
         }

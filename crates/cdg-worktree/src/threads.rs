@@ -31,6 +31,7 @@ const BLOB_PROJECT_FILE_NAME: &str = "blobs.json";
 const DESCRIPTION_FILE_NAME: &str = "thread.json";
 const HOST_FILE_NAME: &str = "host.json";
 const TIMELINE_FILE_NAME: &str = "timeline.json";
+const UNKNOWN_TIMELINE: u64 = u64::MAX;
 pub(crate) const UNCLAIMED_FILE_NAME: &str = "unclaimed";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -124,6 +125,18 @@ impl LocalThread {
         Ok(unsynced)
     }
 
+    /// Call this before adopting another cluster. Each thread then counts as unsynced until its next sync.
+    pub fn mark_all_unsynced(repository_directory: &Path) -> Result<()> {
+        Self::list_all(repository_directory)?
+            .iter()
+            .try_for_each(|thread| {
+                write_json_file(
+                    &thread.get_directory().join(TIMELINE_FILE_NAME),
+                    &UNKNOWN_TIMELINE,
+                )
+            })
+    }
+
     fn read_timeline(&self) -> Result<u64> {
         Ok(read_json_file(&self.get_directory().join(TIMELINE_FILE_NAME))?.unwrap_or_default())
     }
@@ -214,7 +227,7 @@ impl LocalThread {
         Ok(thread)
     }
 
-    fn select_free_name(&mut self) {
+    pub(crate) fn select_free_name(&mut self) {
         let Description {
             name,
             requested_name,
@@ -227,7 +240,7 @@ impl LocalThread {
         );
     }
 
-    fn save_description(&self) -> Result<()> {
+    pub(crate) fn save_description(&self) -> Result<()> {
         write_json_file(
             &self.get_directory().join(DESCRIPTION_FILE_NAME),
             &self.description,

@@ -32,6 +32,8 @@ pub struct Worktree {
     pub(crate) author: String,
     /// Whether the next checkout writes changes that the user has asked for, such as a merge.
     pub(crate) is_checkout_requested: bool,
+    /// The files in which the next checkout writes the result of a restore.
+    pub(crate) restored_paths: BTreeSet<String>,
     /// The files that the last recording left out because they were being written.
     unsettled_paths: BTreeSet<String>,
 }
@@ -68,6 +70,7 @@ impl Worktree {
             replica,
             author,
             is_checkout_requested: false,
+            restored_paths: BTreeSet::new(),
             unsettled_paths: BTreeSet::new(),
         })
     }
@@ -318,6 +321,14 @@ impl Worktree {
             if !report.has_unrecorded_changes {
                 break;
             }
+        }
+        let restored_paths = std::mem::take(&mut self.restored_paths);
+        if !restored_paths.is_empty() {
+            let paths = report
+                .updated_paths
+                .iter()
+                .filter(|path| restored_paths.contains(*path));
+            self.open_recorder()?.remove_restored_bases(paths)?;
         }
         Ok(report)
     }

@@ -176,6 +176,14 @@ impl Capture {
                 paths.insert(path);
             }
         }
+        if let Some(previous) = previous {
+            let mut absent_paths = previous.list_preexisting_paths()?;
+            absent_paths.retain(|path| !self.has_file(path));
+            // `git stash pop` may bring them back.
+            if !absent_paths.is_empty() && repository.resolve_commit("refs/stash")?.is_some() {
+                paths.append(&mut absent_paths);
+            }
+        }
         let files = Vec::from_iter(paths.iter().filter_map(|path| self.identify_file(path)));
         self.database.set_value(PREEXISTING_FILES_KEY, &files)?;
         self.database.set_value(PREEXISTING_PATHS_KEY, &paths)

@@ -200,6 +200,42 @@ impl Recorder<'_> {
         reconcile_changes(self.replica, &base, &tips)
     }
 
+    /// Makes the directory's base contain all that the disk shows, as the version of a prompt must.
+    pub(super) fn complete_base(&mut self) -> Result<()> {
+        if self.state.branches.list_deferred_paths().next().is_some() {
+            self.create_deferred_branch()?;
+        }
+        if self.state.path_bases.is_empty() || self.state.branches.is_deferred() {
+            return Ok(());
+        }
+        let (base, version) = (self.state.base.clone(), self.merge_path_bases()?);
+        if version == base {
+            return Ok(());
+        }
+        let paths = self.list_outdated_paths(&version)?;
+        self.update_state(|state| {
+            for path in paths {
+                state.path_bases.entry(path).or_insert(base.clone());
+            }
+            state.base = version;
+        })
+    }
+
+    /// Returns the union of the directory's base and those bases of its files that are on its branch.
+    fn merge_path_bases(&mut self) -> Result<Frontier> {
+        let path_bases = self
+            .state
+            .path_bases
+            .values()
+            .cloned()
+            .collect::<BTreeSet<_>>()
+            .into_iter();
+        let bases = path_bases
+            .map(|base| self.restrict_to_branch(base))
+            .collect::<Result<Vec<_>>>()?;
+        self.merge_bases(&bases)
+    }
+
     fn is_owner(&self) -> bool {
         let branch = self.replica.get_branch();
         let is_second_start = branch == MAIN_BRANCH
@@ -538,17 +574,7 @@ impl Recorder<'_> {
                 });
             })?;
         }
-        let path_bases = self
-            .state
-            .path_bases
-            .values()
-            .cloned()
-            .collect::<BTreeSet<_>>()
-            .into_iter();
-        let bases = path_bases
-            .map(|base| self.restrict_to_branch(base))
-            .collect::<Result<Vec<_>>>()?;
-        let local_version = self.merge_bases(&bases)?;
+        let local_version = self.merge_path_bases()?;
         let Some(pinned_version) = self.state.branches.pinned_version.clone() else {
             return reconcile_changes(self.replica, &local_version, &head).map(Some);
         };

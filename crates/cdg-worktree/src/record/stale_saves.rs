@@ -60,6 +60,22 @@ impl Recorder<'_> {
             .run_transaction(|| paths.try_for_each(|path| database.remove_value(&format_key(path))))
     }
 
+    /// Drops the version that a restore has just replaced. A save that resembles it is a second
+    /// attempt, from which the restore must not delete anything.
+    pub fn remove_restored_bases<'p>(
+        &self,
+        mut paths: impl Iterator<Item = &'p String>,
+    ) -> Result<()> {
+        let database = self.capture.get_database();
+        database.run_transaction(|| {
+            paths.try_for_each(|path| {
+                let mut bases = self.load_older_bases(path)?;
+                bases.pop();
+                database.set_value(&format_key(path), &bases)
+            })
+        })
+    }
+
     /// Returns the older base of which `saved` is an edit, unless it is one of the file's current base.
     pub(super) fn find_stale_base(
         &mut self,

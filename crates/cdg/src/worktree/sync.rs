@@ -129,23 +129,8 @@ impl Transfer {
     }
 }
 
-pub fn run_sync(arguments: SyncArguments) -> Result<()> {
-    let mut worktree = Worktree::open(super::discover_layout()?)?;
-    let sync_store = |store: &Store| arguments.sync_store(store);
-    let (old_name, old_branch) = (
-        worktree.get_layout().get_thread().to_owned(),
-        worktree.get_branch_status()?,
-    );
-    if worktree.is_copy()? {
-        // The second sync reports a failure, after the changes are saved.
-        worktree.sync_thread(sync_store).ok();
-    }
-    for path in worktree.record_after_writes(WRITE_TIMEOUT)? {
-        eprintln!(
-            "warning: {} is still being written; a later sync will send it",
-            escape_controls(path)
-        );
-    }
+/// Records the pending changes of the repository's other directories. A failure there is a warning.
+pub fn record_other_worktrees(worktree: &Worktree) -> Result<()> {
     for layout in worktree.list_other_worktrees()? {
         let root = layout.get_root().to_owned();
         if let Err(error) =
@@ -161,10 +146,42 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
             );
         }
     }
+    Ok(())
+}
+
+pub fn run_sync(arguments: SyncArguments) -> Result<()> {
+    let mut worktree = Worktree::open(super::discover_layout()?)?;
+    let sync_store = |store: &Store| arguments.sync_store(store);
+    let (old_name, old_branch) = (
+        worktree.get_layout().get_thread().to_owned(),
+        worktree.get_branch_status()?,
+    );
+    if arguments.adopt_cluster {
+        LocalThread::mark_all_unsynced(worktree.get_layout().get_repository_directory())?;
+    }
+    if worktree.is_copy()? {
+        // The second sync reports a failure, after the changes are saved.
+        worktree.sync_thread(sync_store).ok();
+    }
+    for path in worktree.record_after_writes(WRITE_TIMEOUT)? {
+        eprintln!(
+            "warning: {} is still being written; a later sync will send it",
+            escape_controls(path)
+        );
+    }
+    record_other_worktrees(&worktree)?;
     let result = worktree.sync_thread(sync_store);
     // A failed sync may have downloaded deltas, and a fork's sync shares this store.
     let mut checkout = worktree.update_files()?;
     let context = "cannot sync; all changes are saved locally";
+    if let Err(cdg_worktree::Error::Sync(SyncError::NotFound(_) | SyncError::Unauthorized(_))) =
+        &result
+    {
+        // The host may refuse only this thread.
+        for previous in sync_previous_threads(worktree.get_layout(), &arguments)? {
+            eprintln!("{}", escape_controls(&previous.format_outcome()));
+        }
+    }
     let mut report = result.context(context)?;
     for thread in worktree.get_layout().list_threads()? {
         // Its new name may add a delta to other threads. Its own sync reports a failure.
@@ -209,22 +226,8 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
         for notice in departure.map(ToString::to_string).chain(rename_notice) {
             printer.print_styled(Style::Yellow, notice)?;
         }
-        for PreviousThread {
-            thread,
-            pruned,
-            error,
-            ..
-        } in &previous_threads
-        {
-            printer.print_line(match error {
-                Some(error) => {
-                    format!("warning: cannot sync thread {thread}: {error}")
-                }
-                None if *pruned => {
-                    format!("Deleted the local copy of thread {thread}.")
-                }
-                None => format!("Synced thread {thread}."),
-            })?;
+        for previous in &previous_threads {
+            printer.print_line(previous.format_outcome())?;
         }
         Ok(())
     })?;
@@ -257,6 +260,17 @@ struct PreviousThread {
     /// The host has deleted the thread, so no later sync can succeed.
     #[serde(skip)]
     is_deleted: bool,
+}
+
+impl PreviousThread {
+    fn format_outcome(&self) -> String {
+        let thread = &self.thread;
+        match &self.error {
+            Some(error) => format!("warning: cannot sync thread {thread}: {error}"),
+            None if self.pruned => format!("Deleted the local copy of thread {thread}."),
+            None => format!("Synced thread {thread}."),
+        }
+    }
 }
 
 /// Syncs the repository's other threads, and deletes idle ones.

@@ -166,3 +166,14 @@ fn a_git_entry_excludes_only_a_directory_without_tracked_files() {
         ["config/main.py", "config/new", "other/inner/old", "tax.py"]
     );
 }
+
+#[test]
+fn an_older_untracked_file_that_is_stashed_stays_private_in_the_next_thread() {
+    let checkout = Checkout::create_repository();
+    checkout.write_file("notes", PLAINTEXT);
+    checkout.init_thread();
+    checkout.run_git("stash -qu");
+    checkout.run_cdg("init --thread shop/next");
+    checkout.run_git("stash pop -q");
+    assert_not_stored(&checkout);
+}

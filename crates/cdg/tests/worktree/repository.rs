@@ -220,3 +220,48 @@ fn pruning_a_thread_deletes_the_blobs_that_no_other_thread_uses() {
         "{BINARY} fork ../fork; cmp kept.bin ../fork/kept.bin"
     ));
 }
+
+#[test]
+fn an_unfinished_adoption_is_not_reported_as_acknowledged() {
+    let (_cluster, mut checkout) = start_host();
+    checkout.run_cdg("init --thread other/second");
+    checkout.run_cdg("sync");
+    let other_cluster = Cluster::start(BINARY, 1).unwrap();
+    checkout.endpoint = Some(other_cluster.get_endpoint());
+    let token = checkout.run_json("token create --user joelle --role other=write")["token"].take();
+    let mut limited = checkout.clone();
+    limited.endpoint = Some(
+        other_cluster
+            .get_endpoint()
+            .with_token(token.as_str().unwrap()),
+    );
+    limited.run_failing("sync --adopt-cluster");
+    assert_eq!(checkout.run_json("status")["unsynced_threads"][0], THREAD);
+    checkout.run_cdg("sync --adopt-cluster");
+    assert!(checkout.run_cdg("status").contains("all acknowledged"));
+}
+
+#[test]
+fn a_deleted_thread_blocks_neither_other_threads_nor_a_new_one_of_its_name() {
+    let (_cluster, checkout) = start_host();
+    checkout.run_cdg("sync");
+    checkout.run_cdg("init --thread shop/second");
+    checkout.init_thread();
+    checkout.run_cdg(&format!("threads delete {THREAD} --yes"));
+    assert!(checkout.run_failing("sync").contains("was deleted"));
+    assert!(checkout.run_cdg("threads").contains("shop/second"));
+
+    let other = checkout.clone_repository("other", "");
+    other.init_thread();
+    let name = other.run_json("sync")["thread"].take();
+    assert!(name.as_str().unwrap().starts_with(&format!("{THREAD}-")));
+}
+
+#[test]
+fn status_counts_the_unscanned_edit_of_a_fork() {
+    let (_cluster, checkout) = start_host();
+    let fork = checkout.create_fork("fork");
+    checkout.run_cdg("sync");
+    fork.write_file("discount.py", "RATE = 5\n");
+    assert_ne!(checkout.run_json("status")["unacknowledged_count"], 0);
+}

@@ -161,3 +161,35 @@ fn a_redaction_fills_no_sparse_checkout_and_drops_no_late_write() {
     assert!(!local.root.join("excluded").exists());
     assert_eq!(local.run_shell(&format!("grep -rl {SECRET} . || true")), "");
 }
+
+#[test]
+fn a_second_attempt_after_an_undone_prompt_is_not_a_stale_save() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("First attempt");
+    agent.run_shell("t1", "seq -f line%g 8 >> tax.py");
+    undo_prompt(&checkout, "tax.py:5:1");
+    checkout.run_shell("seq -f line%g 8 >> tax.py; sed -i '1i import os' tax.py");
+    assert_eq!(
+        checkout.run_cdg("show HEAD:tax.py"),
+        checkout.read_file("tax.py")
+    );
+}
+
+#[test]
+fn undoing_a_prompt_keeps_an_earlier_stale_save() {
+    let checkout = Checkout::create_thread();
+    checkout
+        .create_fork("fork")
+        .run_shell("echo merged >> tax.py");
+    checkout.run_cdg("merge fork");
+    checkout.write_file("tax.py", format!("typed\n{TAX_SOURCE}"));
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("Add a helper");
+    agent.run_shell("t1", "echo pass > helper.py");
+    undo_prompt(&checkout, "helper.py:1:1");
+    assert_eq!(
+        checkout.read_file("tax.py"),
+        format!("typed\n{TAX_SOURCE}merged\n")
+    );
+}

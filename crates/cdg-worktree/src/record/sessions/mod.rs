@@ -44,11 +44,8 @@ impl Recorder<'_> {
         later: &[SpoolEntry],
     ) -> Result<()> {
         let text = self.capture.get_database().read_text(entry.sequence)?;
-        if matches!(event.kind, EventKind::Prompt)
-            && self.state.branches.list_deferred_paths().next().is_some()
-        {
-            // The version of a prompt must have the files that were on disk.
-            self.create_deferred_branch()?;
+        if matches!(event.kind, EventKind::Prompt) {
+            self.complete_base()?;
         }
         let previous_nonce = self.state.recorded_nonce.replace(entry.nonce);
         let result = self.write_sessions(entry.time_ms, |writer| {
