@@ -1,8 +1,8 @@
-# A redaction overwrites committed text in other threads
-- Status: open
+# A redaction overwrites committed text in threads that never held the secret
+- Status: fixed
 - Scripts: `redaction_erases_template_in_other_threads`
 - Finder: a model that tested the operator's tools
-- Symptom: Redacting a text that is partly committed, such as a URL with a new password, erases the committed part in all threads.
-- Cause: The imported parts of a match become blob ranges, which apply to the whole project. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/operations/redaction_erases_template_in_other_threads.py`, an expected failure
+- Symptom: After a password was written into a committed URL and that URL was redacted, the rest of the URL became `*` in every thread.
+- Cause: The imported parts of a match became ranges of a blob that the project shares, although the blob had no occurrence.
+- Fix: Imported text is erased only where it holds the whole secret. If fewer than 8 characters of a match were inserted, the imported part may be the real secret, so the command names the file and exits with status 1.
+- Test: `crates/cdg-core/tests/behavior/redaction.rs::search_keeps_the_imported_template_of_a_secret_and_reports_a_doubtful_one`

@@ -1,4 +1,7 @@
 //! Finds a text, and the prefixes from which it was typed, in every version of a file.
+//!
+//! Where an edit has completed imported text to the secret, only the inserted characters are selected.
+//! The imported ones are a template, which other threads share.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -111,24 +114,30 @@ impl ChangeObserver for Scanner<'_> {
     }
 }
 
+#[derive(Default)]
+pub(super) struct HistoryMatches {
+    pub selection: Selection,
+    /// The imported parts of the matches whose inserted part is too short to be the whole secret.
+    pub doubtful_templates: Selection,
+}
+
 impl<S: Source> Document<S> {
     /// Selects `pattern` wherever a splice or a merge has produced it.
     pub(super) fn search_histories(
         &mut self,
         pattern: &str,
         occurrences: &mut Occurrences,
-    ) -> Result<Selection> {
-        let mut selection = Selection::default();
+    ) -> Result<HistoryMatches> {
+        let mut result = HistoryMatches::default();
         self.visit_edited_files(&mut occurrences.gaps, |document, file, clocks| {
-            if document.search_history(file, pattern, clocks, &mut selection)? && pattern.is_ascii()
-            {
+            if document.search_history(file, pattern, clocks, &mut result)? && pattern.is_ascii() {
                 // ASCII in UTF-16 without a byte-order mark is also valid UTF-8.
                 let wide_pattern = Vec::from_iter(pattern.chars().map(String::from)).join("\0");
-                document.search_history(file, &wide_pattern, clocks, &mut selection)?;
+                document.search_history(file, &wide_pattern, clocks, &mut result)?;
             }
             Ok(())
         })?;
-        Ok(selection)
+        Ok(result)
     }
 
     /// Searches the versions around each splice, and `clocks`. Returns whether a splice inserts NUL.
@@ -137,7 +146,7 @@ impl<S: Source> Document<S> {
         file: &EditedFile<'_>,
         pattern: &str,
         clocks: &[Clock],
-        selection: &mut Selection,
+        result: &mut HistoryMatches,
     ) -> Result<bool> {
         let mut scanner = Scanner {
             pattern: &Vec::from_iter(pattern.chars()),
@@ -148,12 +157,9 @@ impl<S: Source> Document<S> {
         let has_nul = self.replay_history(file, clocks, &mut scanner)?;
         let (state, file) = (file.state, file.state.entry.file);
         for (delta, range) in scanner.unapplied_matches {
-            selection.add_range((file, Some(delta)), range);
+            result.selection.add_range((file, Some(delta)), range);
         }
-        for matches in scanner
-            .matches
-            .chunk_by(|first, second| first.0 == second.0)
-        {
+        let mut select_matches = |matches: &[Match]| {
             let (clock, mut ranges) = (matches[0].0, Vec::new());
             for (_, range) in matches {
                 let offsets = range
@@ -163,13 +169,29 @@ impl<S: Source> Document<S> {
                 ranges.extend(offsets.map(|(offset, _)| offset..offset + 1));
             }
             join_ranges(&mut ranges);
-            let found = self.map_weave(state, &[clock], |index, weave, _| {
+            self.map_weave(state, &[clock], |index, weave, _| {
                 let mut found = Selection::default();
                 found.add_visible_text(weave, &index.graph, clock, file, &ranges)?;
                 Ok(found)
-            })?;
-            for (key, mut ranges) in found.0 {
-                selection.0.entry(key).or_default().append(&mut ranges);
+            })
+        };
+        for matches in (scanner.matches).chunk_by(|first, second| first.0 == second.0) {
+            let mut found = select_matches(matches)?;
+            let has_imported_text = found.0.remove(&(file, None)).is_some();
+            result.selection.append(found);
+            let is_complete = |single: &&[Match]| single[0].1.len() == scanner.pattern.len();
+            for single in matches
+                .chunks(1)
+                .filter(|_| has_imported_text)
+                .filter(is_complete)
+            {
+                let mut imported = select_matches(single)?;
+                let inserted = imported.0.extract_if(.., |(_, splice), _| splice.is_some());
+                match inserted.flat_map(|(_, ranges)| ranges).flatten().count() {
+                    0 => result.selection.append(imported),
+                    1..MIN_PREFIX_LENGTH => result.doubtful_templates.append(imported),
+                    _ => {}
+                }
             }
         }
         Ok(has_nul)

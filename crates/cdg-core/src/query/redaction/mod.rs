@@ -97,6 +97,10 @@ pub enum SearchGap {
         "file {path:?} on branch {branch:?} has part of the text in the value that replaced it, so that part was kept; --path erases it"
     )]
     ReusedFragment { path: Arc<str>, branch: Arc<str> },
+    #[error(
+        "file {0:?} was imported with most of the text, and other threads may share it, so that part was kept; --text erases it if you pass only that part"
+    )]
+    ImportedFragment(Arc<str>),
 }
 
 /// Lists the occurrences of `pattern` in `text`, in Unicode scalar values.

@@ -18,12 +18,14 @@ use crate::query::join_ranges;
 use crate::{Document, Error, Result, Source};
 
 /// A shorter part of a secret is neither erased as a prefix nor reported.
-const MIN_FRAGMENT_LENGTH: usize = 8;
+pub(super) const MIN_FRAGMENT_LENGTH: usize = 8;
 
 /// The forms in which selected characters are still the secret.
 #[derive(Default)]
 pub(super) struct SecretForms<'a> {
     text: &'a str,
+    /// Whether the selection already has every occurrence of `text` in an imported file.
+    pub is_searched_in_blobs: bool,
     /// The selected characters of `text` in each encoding.
     encodings: BTreeSet<String>,
     lines: BTreeSet<&'a str>,
@@ -39,6 +41,7 @@ impl<'a> SecretForms<'a> {
             encodings: (encodings.map(|encoding| encoding.replace('\0', "")))
                 .filter(|encoding| !encoding.is_empty())
                 .collect(),
+            is_searched_in_blobs: true,
             ..Self::default()
         }
     }
@@ -51,6 +54,7 @@ impl<'a> SecretForms<'a> {
             encodings: BTreeSet::from([text.to_owned()]),
             lines: lines.filter(|_| selected_head.is_some()).collect(),
             selected_head,
+            is_searched_in_blobs: false,
         }
     }
 
@@ -72,12 +76,15 @@ impl<'a> SecretForms<'a> {
                 .map(|range| String::from_iter(&text[range.start as usize..range.end as usize])),
         );
         // Text that was only inserted into the secret does not replace it.
-        let joined_text = fragments.concat();
-        let mut matches = Vec::from_iter(
-            (self.encodings.iter()).flat_map(|encoding| find_occurrences(&joined_text, encoding)),
-        );
+        // Only the whole text has the secrets whose template is not selected.
+        let [mut matches, mut secret_ranges] =
+            [fragments.concat(), String::from_iter(text)].map(|text| {
+                Vec::from_iter(
+                    (self.encodings.iter()).flat_map(|encoding| find_occurrences(&text, encoding)),
+                )
+            });
         join_ranges(&mut matches);
-        let (mut secret_ranges, mut joined_offset) = (Vec::new(), 0);
+        let mut joined_offset = 0;
         for (range, fragment) in ranges.iter().zip(&fragments) {
             let window = joined_offset..joined_offset + range.len() as u32;
             joined_offset = window.end;

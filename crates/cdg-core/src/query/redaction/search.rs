@@ -5,8 +5,13 @@ use std::sync::Arc;
 use cdg_delta::Run;
 use cdg_graph::DeltaId;
 
-use super::replacements::SecretForms;
-use super::{Occurrences, Redaction, SearchGap, SearchedBlobs, clip_ranges, find_occurrences};
+use super::history_search::HistoryMatches;
+use super::replacements::{MIN_FRAGMENT_LENGTH, SecretForms};
+use super::{
+    Occurrences, Redaction, SearchGap, SearchedBlobs, clip_ranges, find_occurrences,
+    subtract_ranges,
+};
+use crate::query::join_ranges;
 use crate::{Document, Error, Result, Source};
 
 impl<S: Source> Document<S> {
@@ -32,8 +37,25 @@ impl<S: Source> Document<S> {
             return Ok(occurrences);
         }
         self.search_messages(text, &mut occurrences)?;
-        let mut selection = self.search_histories(text, &mut occurrences)?;
+        let HistoryMatches {
+            mut selection,
+            doubtful_templates,
+        } = self.search_histories(text, &mut occurrences)?;
         self.search_blobs(text, skipped_blobs, &mut selection, &mut occurrences)?;
+        selection.0.values_mut().for_each(join_ranges);
+        for (key, mut ranges) in doubtful_templates.0 {
+            join_ranges(&mut ranges);
+            let kept_ranges =
+                subtract_ranges(&ranges, selection.0.get(&key).map_or(&[], Vec::as_slice));
+            if kept_ranges
+                .iter()
+                .any(|range| range.len() >= MIN_FRAGMENT_LENGTH)
+            {
+                let state = self.tree.find_last_state(key.0, &self.index);
+                (occurrences.gaps)
+                    .extend(state.map(|state| SearchGap::ImportedFragment(state.entry.path)));
+            }
+        }
         self.resolve_selection(
             selection,
             Some(&SecretForms::from_text(text)),

@@ -64,6 +64,12 @@ impl Selection {
         Ok(spans)
     }
 
+    pub fn append(&mut self, other: Self) {
+        for (key, mut ranges) in other.0 {
+            self.0.entry(key).or_default().append(&mut ranges);
+        }
+    }
+
     pub fn add_range(&mut self, key: TextKey, range: Range<u32>) {
         self.0.entry(key).or_default().push(range);
     }
@@ -105,7 +111,14 @@ impl<S: Source> Document<S> {
         occurrences: &mut Occurrences,
     ) -> Result<()> {
         selection.0.values_mut().for_each(join_ranges);
+        let mut imported = selection.0.clone();
+        imported.retain(|(_, splice), _| splice.is_none());
         self.follow_origins(&mut selection)?;
+        if secret.is_some_and(|secret| secret.is_searched_in_blobs) {
+            // Imported text that is only the origin of a part of the secret is a template.
+            selection.0.retain(|(_, splice), _| splice.is_some());
+            selection.0.append(&mut imported);
+        }
         self.check_out(&self.index.graph.get_frontier())?;
         let mut reused = match secret {
             Some(secret) => {
