@@ -1,8 +1,8 @@
-# A paused index worker stops the redaction scan
-- Status: open
+# A paused index worker stops the erasure of later copies of a secret
+- Status: fixed
 - Scripts: `paused_index_worker_stops_redaction_scan`
 - Finder: a model that tested the operator's tools
-- Symptom: While a node's index worker is paused, later copies of a redacted secret are not erased.
-- Cause: The loop that waits for the worker is also the scan's only source of changes. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/operations/paused_index_worker_stops_redaction_scan.py`, an expected failure
+- Symptom: A later copy of a redacted secret was still served after 60 s.
+- Cause: The loop that waits for the index worker was the scan's only source of changes.
+- Fix: A separate task passes the changes to the scan, and buffers them for the index worker.
+- Test: `crates/cdg/tests/rpc/redaction.rs::a_paused_index_worker_does_not_stop_the_scan`

@@ -17,6 +17,17 @@ pub struct ThreadChanges {
 }
 
 impl ThreadChanges {
+    pub fn append(&mut self, mut later: Self) {
+        for (thread, revision) in later.threads {
+            (self.threads.entry(thread))
+                .and_modify(|known| known.merge(revision))
+                .or_insert(revision);
+        }
+        self.replaced_shards.append(&mut later.replaced_shards);
+        self.written_bytes += later.written_bytes;
+        self.has_fingerprint_changes |= later.has_fingerprint_changes;
+    }
+
     pub(crate) fn record_put(&mut self, key: &[u8], value: &[u8]) {
         self.written_bytes += value.len();
         self.has_fingerprint_changes |= FingerprintSet::is_storage_key(key);

@@ -9,8 +9,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cdg_index::{Answer, Query, Scope, WorkerInput, WorkerOutput};
+use cdg_node::ThreadChanges;
 use cdg_protocol::host::{ThreadRevision, read_log_page};
 use cdg_protocol::{ShardId, ThreadName, get_thread_shard};
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{ChildStdin, ChildStdout, Command};
 use tokio::sync::{mpsc, oneshot};
@@ -57,6 +59,40 @@ pub fn run_index_worker() -> io::Result<()> {
     cdg_index::run_worker(&directory, client, config.shard_count).map_err(io::Error::other)
 }
 
+/// Passes changes to the redaction scan at once, and keeps them until the index worker is ready.
+struct ChangeBuffer {
+    redaction: Arc<RedactionService>,
+    /// `None` if storage has been opened since the worker's last poll.
+    changes: Mutex<Option<ThreadChanges>>,
+    /// The node counts as busy until then.
+    idle_time: Mutex<Instant>,
+}
+
+impl ChangeBuffer {
+    fn add_changes(&self, changes: Option<ThreadChanges>) {
+        if let Some(changes) = &changes {
+            self.redaction
+                .handle_changes(changes, *self.idle_time.lock());
+        }
+        match (&mut *self.changes.lock(), changes) {
+            (Some(buffered), Some(changes)) => buffered.append(changes),
+            (buffered, _) => *buffered = None,
+        }
+    }
+
+    /// Returns when the node has stopped.
+    async fn poll_node(self: Arc<Self>, inbox: Arc<Inbox>) {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let buffer = self.clone();
+            let poll = inbox.call_node(move |node| buffer.add_changes(node.take_thread_changes()));
+            if poll.await.is_err() && Arc::strong_count(&self) == 1 {
+                return;
+            }
+        }
+    }
+}
+
 pub(super) async fn supervise_worker(
     config: Config,
     inbox: Arc<Inbox>,
@@ -66,13 +102,19 @@ pub(super) async fn supervise_worker(
     mut queries: mpsc::Receiver<QueuedQuery>,
 ) {
     cdg_index::clear_attempts(&config.data_directory.join(INDEX_DIRECTORY));
+    let buffer = Arc::new(ChangeBuffer {
+        redaction,
+        changes: Mutex::new(None),
+        idle_time: Mutex::new(Instant::now()),
+    });
+    tokio::spawn(buffer.clone().poll_node(inbox.clone()));
     loop {
         let Err(error) = serve_worker(
             create_command().into(),
             &config,
             &inbox,
             &counters,
-            &redaction,
+            &buffer,
             &mut queries,
         )
         .await;
@@ -90,7 +132,7 @@ async fn serve_worker(
     config: &Config,
     inbox: &Inbox,
     counters: &Counters,
-    redaction: &RedactionService,
+    buffer: &Arc<ChangeBuffer>,
     queries: &mut mpsc::Receiver<QueuedQuery>,
 ) -> io::Result<Infallible> {
     // A panic message can quote a thread's text, which must not reach the node's log.
@@ -115,7 +157,7 @@ async fn serve_worker(
     let output = child.stdout.take().expect("stdout is piped");
     let result = tokio::select! {
         result = dispatch_outputs(output, counters, answer_sender, read_sender) => result,
-        result = worker.run_event_loop(config, inbox, redaction, queries) => result,
+        result = worker.run_event_loop(config, inbox, buffer, queries) => result,
     };
     // The worker exits at the end of its input.
     drop(worker);
@@ -167,7 +209,7 @@ impl WorkerProcess {
         &mut self,
         config: &Config,
         inbox: &Inbox,
-        redaction: &RedactionService,
+        buffer: &Arc<ChangeBuffer>,
         queries: &mut mpsc::Receiver<QueuedQuery>,
     ) -> io::Result<Infallible> {
         let token = config.get_member_secrets().derive_node_token();
@@ -184,7 +226,7 @@ impl WorkerProcess {
                 }
             };
             let step = async {
-                let has_listed = self.report_changes(inbox, redaction).await?;
+                let has_listed = self.report_changes(inbox, buffer).await?;
                 poll_time = Instant::now() + POLL_INTERVAL * u32::from(!has_listed);
                 match query.filter(|query| !query.reply.is_closed()) {
                     Some(query) => self.run_query(query).await,
@@ -219,12 +261,14 @@ impl WorkerProcess {
     async fn report_changes(
         &mut self,
         inbox: &Inbox,
-        redaction: &RedactionService,
+        buffer: &Arc<ChangeBuffer>,
     ) -> io::Result<bool> {
         let (shard_count, mut listed_shards) =
             (self.shard_count, std::mem::take(&mut self.listed_shards));
+        let node_buffer = buffer.clone();
         let poll = inbox.call_node(move |node| {
-            let changes = node.take_thread_changes();
+            node_buffer.add_changes(node.take_thread_changes());
+            let changes = node_buffer.changes.lock().replace(ThreadChanges::default());
             listed_shards.retain(|shard| {
                 changes
                     .as_ref()
@@ -252,7 +296,7 @@ impl WorkerProcess {
         if changes.threads.len() >= BUSY_THREAD_COUNT || byte_count >= BUSY_BYTES {
             self.idle_time = Instant::now() + BUSY_TIME;
         }
-        redaction.handle_changes(&changes, self.idle_time);
+        *buffer.idle_time.lock() = self.idle_time;
         for shard in &absent_shards - &self.absent_shards {
             self.send_input(WorkerInput::Listing(shard, Vec::new()))
                 .await?;

@@ -433,3 +433,40 @@ fn later_copies_are_redacted_in_every_form_and_after_a_failover_until_they_are_a
     assert!(laptop.read_text().starts_with(&format!("{TEXT} *")));
     assert_erased_from_nodes(&cluster);
 }
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+fn a_paused_index_worker_does_not_stop_the_scan() {
+    use cdg_testkit::{Signal, send_signal};
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let endpoint = cluster.get_endpoint();
+    let (directory, mut replica) = create_replica(Some(&endpoint));
+    replica.append_prompt(SECRET);
+    run_redact(directory.path(), Some(&endpoint), &["--text", SECRET]);
+    replica.append_prompt(SECRET);
+    sync_until_erased(&mut replica, directory.path(), SECRET);
+
+    let read_text = |path: std::path::PathBuf| std::fs::read_to_string(path).unwrap_or_default();
+    let tasks = std::fs::read_dir(format!("/proc/{}/task", cluster.get_node(0).pid)).unwrap();
+    let children = String::from_iter(
+        tasks
+            .flatten()
+            .map(|task| read_text(task.path().join("children"))),
+    );
+    let is_worker =
+        |pid: &&str| read_text(format!("/proc/{pid}/cmdline").into()).contains("serve-index");
+    let worker_pid = children
+        .split_whitespace()
+        .find(is_worker)
+        .unwrap()
+        .parse()
+        .unwrap();
+    send_signal(worker_pid, Signal::Stop);
+    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        cluster.create_command().arg("threads").output().unwrap();
+        replica.append_prompt(SECRET);
+        sync_until_erased(&mut replica, directory.path(), SECRET);
+    }));
+    send_signal(worker_pid, Signal::Continue);
+    assert!(result.is_ok());
+}
