@@ -1,0 +1,1 @@
+//! The hooks that cdg adds to the settings of agents.

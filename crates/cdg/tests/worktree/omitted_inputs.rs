@@ -1,0 +1,1 @@
+//! The input of a call that may hold a private file is not recorded.

@@ -1,0 +1,1 @@
+//! Prompts and running calls survive faults, limits, and changes of the thread or directory.
