@@ -1,8 +1,8 @@
-# Forks with equal names share a branch
-- Status: open
+# `cdg merge NAME` merges a teammate's fork of that name
+- Status: fixed
 - Scripts: `equal_fork_names_merge_teammates_work`
-- Finder: a model that tested the clients and checkouts
-- Symptom: If two checkouts name a fork or worktree equally, `cdg merge` takes the teammate's unmerged work, and may omit your own.
-- Cause: The branch name is the bare directory name, and equal names are one branch. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/worktree/equal_fork_names_merge_teammates_work.py`, an expected failure
+- Finder: a model that tested clients
+- Symptom: A teammate's unmerged removal reached `main`, and a file of the user's own subagent did not.
+- Cause: Equal names are one branch, and forks are named after their directories.
+- Fix: A fork leaves a branch that another directory has created too, as a git checkout did. The merge moves this repository's fork first, and takes its new branch.
+- Test: `crates/cdg/tests/worktree/git_merges.rs::the_fork_of_a_teammate_is_not_merged_because_it_has_the_same_name`

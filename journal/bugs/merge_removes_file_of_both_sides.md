@@ -1,8 +1,8 @@
 # A merge removes a file that both sides have
-- Status: open
+- Status: fixed
 - Scripts: `merge_removes_file_of_both_sides`
-- Finder: a model that tested the core
-- Symptom: After two branches create an equal file, a later merge can remove it although both its sides have it.
-- Cause: Deduplication records no link to the kept copy, so each side has removed the copy that the other shows. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/engine/merge_removes_file_of_both_sides.py`, an expected failure
+- Finder: a model that tested the merge engine
+- Symptom: A file with equal text on both sides was gone, without a conflict.
+- Cause: Each side had removed the copy that the other showed.
+- Fix: Such files are merged by path, which undoes the removal of one copy.
+- Test: `crates/cdg-core/tests/behavior/merges.rs::a_file_stays_if_each_side_removed_the_copy_that_the_other_shows`

@@ -1,8 +1,8 @@
-# Parallel merges report no conflict
-- Status: open
+# Two parallel merges both report no conflict
+- Status: fixed
 - Scripts: `parallel_merges_report_no_conflict`
-- Finder: a model that tested the clients and checkouts
-- Symptom: Two parallel `cdg merge` commands both exit 0, although their result has a conflict.
-- Cause: `Worktree::write_at` holds no lock, and does not build its batch again after a race. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/worktree/parallel_merges_report_no_conflict.py`, an expected failure
+- Finder: a model that tested clients
+- Symptom: Both commands exited 0, and the file had text that nobody wrote.
+- Cause: Both merged into the same head.
+- Fix: A merge holds the directory's recording lock. Merges in different directories stay concurrent, as on different machines.
+- Test: `crates/cdg/tests/worktree/git_merges.rs::one_of_two_parallel_merges_reports_their_conflict`

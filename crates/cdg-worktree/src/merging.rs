@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cdg_core::{GitBases, MAIN_BRANCH};
-use cdg_graph::DeltaId;
+use cdg_core::{Conflict, GitBases, HistoryFilter, MAIN_BRANCH, Unit};
+use cdg_delta::Operation;
+use cdg_graph::{DeltaId, Frontier};
 
 use crate::error::Result;
-use crate::layout::Layout;
+use crate::layout::{Layout, LockKind};
 use crate::record::state::RecorderState;
 use crate::worktree::Worktree;
 
@@ -93,6 +94,15 @@ impl Worktree {
             {
                 continue;
             }
+            let is_ambiguous = self.count_forks(branch)? > 1;
+            if is_ambiguous {
+                let mut fork = Self::open(listed.layout.clone())?;
+                if fork.get_branch() == branch {
+                    fork.open_recorder()?.leave_foreign_branch()?;
+                    fork.get_store().flush()?;
+                    self.replica.refresh()?;
+                }
+            }
             let state = RecorderState::load(self.get_store(), &listed.layout)?;
             let document = self.get_document();
             let names = document.list_branches().into_iter();
@@ -104,7 +114,7 @@ impl Worktree {
                 }
                 let branch_head = document.get_head(branch)?;
                 if state.branches.current.as_deref() == Some(&name)
-                    && document.contains_version(&head, &branch_head)?
+                    && (is_ambiguous || document.contains_version(&head, &branch_head)?)
                 {
                     current = name.to_string();
                 }
@@ -113,6 +123,35 @@ impl Worktree {
         }
         others.retain(|name| **name != *current);
         Ok((current, others))
+    }
+
+    /// Returns how many directories have created `branch`, each without knowing of the others.
+    fn count_forks(&mut self, branch: &str) -> Result<usize> {
+        let (document, mut count) = (self.get_document(), 0);
+        let version = document.get_graph().get_frontier();
+        for marker in document.list_history(&version, HistoryFilter::ForksAndMerges)? {
+            let header = document.get_run_structure(marker)?;
+            count += usize::from(header.operation == Operation::Fork && *header.branch == *branch);
+        }
+        Ok(count)
+    }
+
+    /// Merges `branch` after any other merge in this directory. Returns its conflicts and its version.
+    pub fn merge_branch(
+        &mut self,
+        branch: &str,
+        git_bases: &GitBases,
+    ) -> Result<(Vec<Conflict>, Frontier)> {
+        self.open_recorder()?.create_deferred_branch()?;
+        let _lock = self.get_layout().acquire_lock(LockKind::Record)?;
+        self.is_checkout_requested = true;
+        self.replica.refresh()?;
+        let result = self.replica.write_at(None, |transaction| {
+            transaction.merge_branch_with_git(branch, git_bases)?;
+            transaction.list_merge_conflicts(None, Unit::Scalar)
+        })?;
+        self.get_store().flush()?;
+        Ok(result)
     }
 
     /// Lists the repository's other threads in which a directory started on `branch`.

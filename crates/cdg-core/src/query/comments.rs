@@ -175,10 +175,14 @@ impl<S: Source> Document<S> {
         after.map_or(Ok(()), |after| self.index.check_delta(after))?;
         let (since, mut states) = (self.get_clock(since)?, self.list_commented_files(version)?);
         if let Some(path) = path {
+            let clock = self.get_clock(version)?;
             let visible_file = self.tree.paths.find_file(path);
             states.retain(|state| {
                 *state.entry.path == *path
-                    && visible_file.is_none_or(|file| file == state.entry.file)
+                    && visible_file.is_none_or(|file| {
+                        file == state.entry.file
+                            || self.find_duplicate_removal(clock, state).is_some()
+                    })
             });
             if visible_file.is_none() && states.is_empty() {
                 return Err(Error::FileNotFound(path.to_owned()));
@@ -245,12 +249,23 @@ impl<S: Source> Document<S> {
             .zip(self.locate_comments(version, clock, &files)?)
         {
             let offsets = self.build_result_offset_map(state, clock, unit)?;
-            for &comment in ids {
-                let location = locations.remove(&comment).expect("the comment was located");
-                let (offset, length) = offsets.convert_to_units(location.range);
+            let anchors = list_comment_ranges(&self.index, state, clock);
+            for anchor in Vec::from_iter(anchors.filter(|anchor| ids.contains(&anchor.delta))) {
+                let (comment, mut path) = (anchor.delta, state.entry.path.clone());
+                let mut location = locations.remove(&comment).expect("the comment was located");
+                let (mut offset, mut length) = offsets.convert_to_units(location.range.clone());
+                if location.deleted_text.is_some()
+                    && let Some((copy, range)) =
+                        self.find_comment_copy(clock, state, anchor, location.range.start)?
+                {
+                    location.deleted_text.take_if(|_| !range.is_empty());
+                    (offset, length) =
+                        (self.build_result_offset_map(&copy, clock, unit)?).convert_to_units(range);
+                    path = copy.entry.path;
+                }
                 comments.push(Comment {
                     comment,
-                    path: state.entry.path.clone(),
+                    path,
                     offset,
                     length,
                     text: String::new(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cdg_delta::{FileId, Operation};
-use cdg_graph::{Clock, DeltaId, Frontier};
+use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
@@ -60,6 +60,23 @@ pub struct ConflictPaths {
     pub conflicted: BTreeSet<Arc<str>>,
     /// Their conflicts depend on keystroke times in the pending transcript of a chunk of version 2.
     pub unchecked: BTreeSet<Arc<str>>,
+}
+
+impl FileRecord {
+    /// Lists the records of the three-way checks that wrote `delta`: it precedes them, but neither side.
+    pub(super) fn list_writing_merges(
+        &self,
+        graph: &Graph,
+        delta: DeltaId,
+    ) -> impl Iterator<Item = DeltaId> {
+        let records = self.conflict_records.iter().filter(move |(id, record)| {
+            let mut tips = record.sides.iter().flat_map(|side| side.iter());
+            decode_tree_conflict(record).is_none()
+                && graph.is_ancestor(delta, *id)
+                && !tips.any(|&tip| graph.is_ancestor(delta, tip))
+        });
+        records.map(|(id, _)| *id)
+    }
 }
 
 /// Finds the conflicts of one version that need no text.
@@ -176,12 +193,7 @@ impl ConflictFinder<'_> {
     fn is_merge_splice(self, file: &FileRecord, change: DeltaId) -> bool {
         let (graph, run) = (&self.index.graph, self.index.runs.find_record(change));
         run.is_some_and(|run| run.kind == RunKind::Splices)
-            && file.conflict_records.iter().any(|(id, record)| {
-                let mut tips = record.sides.iter().flat_map(|side| side.iter());
-                decode_tree_conflict(record).is_none()
-                    && graph.is_ancestor(change, *id)
-                    && !tips.any(|&tip| graph.is_ancestor(change, tip))
-            })
+            && file.list_writing_merges(graph, change).next().is_some()
     }
 
     fn find_edit_remove(self, record: &FileRecord) -> Option<Vec<DeltaId>> {

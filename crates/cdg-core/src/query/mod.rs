@@ -3,6 +3,7 @@
 mod anchors;
 mod blame;
 mod characters;
+mod comment_copies;
 mod comments;
 mod conflicts;
 mod diff;

@@ -189,3 +189,99 @@ fn the_removal_of_a_deduplicated_file_is_merged_or_is_a_conflict() {
         }
     }
 }
+
+/// Returns a fixture for each order of IDs, in which `main` and `fork` have both run `write`.
+fn create_equal_branches(write: impl Fn(&mut Fixture)) -> [Fixture; 2] {
+    [["main", "fork"], ["fork", "main"]].map(|branches| {
+        let mut fixture = Fixture::with_fork("os\nLIMIT = 1\n\nmain\n");
+        for (actor, branch) in (1..).zip(branches) {
+            fixture.writer = Writer::new(ActorId(actor << 32), "joelle", branch);
+            write(&mut fixture);
+        }
+        fixture.writer.set_branch("main");
+        fixture
+    })
+}
+
+fn create_second_file(fixture: &mut Fixture) {
+    let mode = cdg_delta::FileMode::Regular;
+    (fixture.write(|writes| writes.create_file("b", "os\nimport re\n", mode))).unwrap();
+}
+
+#[test]
+fn a_file_stays_if_each_side_removed_the_copy_that_the_other_shows() {
+    for mut fixture in create_equal_branches(create_second_file) {
+        fixture.create_branch("integration");
+        fixture.merge_into("integration", "fork");
+        fixture.writer.set_branch("main");
+        fixture.write(|writes| writes.remove_file("b")).unwrap();
+        fixture.merge_into("main", "fork");
+        assert_eq!(fixture.merge_into("main", "integration"), []);
+        assert_eq!(fixture.list_paths(), ["a", "b"]);
+        assert_eq!(fixture.list_conflicts(), []);
+    }
+}
+
+#[test]
+fn a_later_edit_of_a_duplicate_applies_to_the_copy_that_stayed() {
+    let write = |fixture: &mut Fixture| {
+        fixture.edit_head((3, 0, "import re\n"));
+        create_second_file(fixture);
+    };
+    for mut fixture in create_equal_branches(write) {
+        fixture.merge_into("main", "fork");
+        fixture.writer.set_branch("fork");
+        let expected = ["a", "b"].map(|path| {
+            (fixture.write(|writes| writes.edit_file(path, &[(12, 0, "gex")], Unit::Scalar)))
+                .unwrap();
+            fixture.read_text(path)
+        });
+        assert_eq!(fixture.merge_into("main", "fork"), []);
+        assert_eq!(["a", "b"].map(|path| fixture.read_text(path)), expected);
+        assert_eq!(fixture.list_conflicts(), []);
+    }
+}
+
+#[test]
+fn an_insertion_beside_a_merged_equal_replacement_is_no_conflict() {
+    for mut fixture in
+        create_equal_branches(|fixture| _ = fixture.edit_head((3, 10, "LIMIT = 2\n")))
+    {
+        fixture.merge_into("main", "fork");
+        fixture.edit_branch("fork", &[(13, 0, "RETRIES = 3\n")]);
+        assert_eq!(fixture.merge_into("main", "fork"), []);
+        assert_eq!(fixture.list_conflicts(), []);
+    }
+}
+
+#[test]
+fn a_comment_on_a_duplicate_covers_the_copy_that_stayed() {
+    let write = |fixture: &mut Fixture| {
+        fixture.edit_head((3, 0, "import re\n"));
+        create_second_file(fixture);
+        for path in ["a", "b"] {
+            (fixture.write(|writes| writes.add_comment(path, 10, 2, "slow", Unit::Scalar)))
+                .unwrap();
+        }
+    };
+    for mut fixture in create_equal_branches(write) {
+        fixture.merge_into("main", "fork");
+        for (splice, expected) in [((3, 0, "# "), (12, 2, false)), ((3, 12, ""), (3, 0, true))] {
+            for path in ["a", "b"] {
+                (fixture.write(|writes| writes.edit_file(path, &[splice], Unit::Scalar))).unwrap();
+                let head = fixture.get_head();
+                let comments = fixture
+                    .document
+                    .list_comments(&head, Some(path), Unit::Scalar);
+                let ranges = (comments.unwrap().into_iter()).map(|comment| {
+                    (
+                        comment.offset,
+                        comment.length,
+                        comment.deleted_text.is_some(),
+                    )
+                });
+                assert_eq!(Vec::from_iter(ranges), [expected; 2], "{path}");
+            }
+        }
+    }
+}

@@ -586,6 +586,15 @@ impl Recorder<'_> {
         Ok(Some(self.replica.get_head()?))
     }
 
+    /// Moves to a branch of its own at once, if the next checkout would stop following this one.
+    pub fn leave_foreign_branch(&mut self) -> Result<()> {
+        let head = self.replica.get_head()?;
+        if !self.state.branches.is_deferred() {
+            self.state.branches.pinned_version = self.find_foreign_git_change(&head)?;
+        }
+        self.create_deferred_branch()
+    }
+
     /// If another directory's git has changed this branch, returns the version before that.
     pub(super) fn find_foreign_git_change(&mut self, head: &Frontier) -> Result<Option<Frontier>> {
         let known = self.join_versions([
@@ -605,7 +614,7 @@ impl Recorder<'_> {
                 .filter(|(_, commit)| Some(&**commit) != own_commit.as_deref())
                 .map(|(delta, _)| delta),
         );
-        if is_checkout && branch != MAIN_BRANCH {
+        if (is_checkout || self.state.branches.owned.contains(&branch)) && branch != MAIN_BRANCH {
             deltas.extend(document.list_history(head, HistoryFilter::ForksAndMerges)?);
         }
         let changes = list_git_changes(document, head)?;

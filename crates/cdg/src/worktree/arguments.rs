@@ -20,6 +20,11 @@ pub struct LinkArguments {
 /// Resolves `HEAD`, a branch name or comma-separated delta IDs. A `^` after one delta selects its
 /// parents.
 pub fn resolve_revision(worktree: &mut Worktree, revision: &str) -> Result<Frontier> {
+    if revision != worktree.get_branch() && worktree.get_document().get_head(revision).is_ok() {
+        for mut source in worktree.open_source_directories(revision)? {
+            source.record_changes()?;
+        }
+    }
     let head = worktree.get_head()?;
     let document = worktree.get_document();
     if revision == "HEAD" {

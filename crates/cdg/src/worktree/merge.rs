@@ -64,13 +64,7 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
             None,
         )
     } else {
-        let (conflicts, merged) = worktree.write_at(None, |transaction| {
-            transaction.merge_branch_with_git(&branch, &git_bases)?;
-            Ok((
-                transaction.list_merge_conflicts(None, Unit::Scalar)?,
-                transaction.get_version().clone(),
-            ))
-        })?;
+        let (conflicts, merged) = worktree.merge_branch(&branch, &git_bases)?;
         let mut report = worktree.update_files()?;
         // The conflicts are printed in full.
         report
@@ -146,7 +140,7 @@ fn record_source_branch(
         if worktree.get_layout().is_linked_to(&layout) {
             let mut source = Worktree::open(layout)?;
             record_source_directory(&mut source)?;
-            return Ok((source.get_branch().to_owned(), Vec::new()));
+            return Ok(worktree.find_source_branches(source.get_branch())?);
         }
         if layout.get_thread() != worktree.get_layout().get_thread() {
             bail!(format_thread_error(&argument, layout.get_thread()));

@@ -286,3 +286,51 @@ fn a_merge_waits_for_a_file_that_is_open_in_the_fork() {
     checkout.run_cdg("merge task");
     assert_eq!(list_changed_lines(&checkout), "+saved");
 }
+
+#[test]
+fn the_fork_of_a_teammate_is_not_merged_because_it_has_the_same_name() {
+    let (_cluster, origin) = create_origin();
+    for (name, is_nested, is_synced) in [("a", true, true), ("b", false, true), ("c", false, false)]
+    {
+        let checkouts = create_pair(&origin, name);
+        let forks = [0, 1].map(|index| match is_nested {
+            true => run_subagent(&checkouts[index], "HEAD", &[]),
+            false => checkouts[index].create_fork(&format!("{name}{index}/task")),
+        });
+        run_calls(&forks[0], &["echo 1 > first.py"]);
+        run_calls(&forks[1], &["rm notes.txt"]);
+        sync_all(&checkouts);
+        sync_all(&forks[..usize::from(is_synced)]);
+        run_calls(&forks[0], &["echo 2 > second.py"]);
+        checkouts[0].run_cdg("merge task");
+        assert_eq!(
+            checkouts[0].run_shell("echo *"),
+            "first.py new.py notes.txt second.py tax.py\n"
+        );
+    }
+}
+
+#[test]
+fn the_revision_of_a_fork_has_its_pending_changes() {
+    let checkout = Checkout::create_thread();
+    checkout.create_fork("task").write_file("tax.py", "saved\n");
+    assert_eq!(checkout.run_cdg("show task:tax.py"), "saved\n");
+}
+
+#[test]
+fn one_of_two_parallel_merges_reports_their_conflict() {
+    let checkout = Checkout::create_thread();
+    checkout.run_shell("for index in $(seq 200); do seq $index 300 > $index.txt; done");
+    for (name, line) in [("first", 10), ("second", 20)] {
+        (checkout.create_fork(name))
+            .run_shell(&format!("sed -i {line}d *.txt; sed -i s/7/{name}/ tax.py"));
+    }
+    checkout.run_shell("sed -i 1d *.txt");
+    let merges = ["merge first", "merge second"].map(|command| {
+        let mut command = checkout.create_command(BINARY, command);
+        command.stdout(std::process::Stdio::null()).spawn().unwrap()
+    });
+    let mut codes = merges.map(|mut merge| merge.wait().unwrap().code());
+    codes.sort();
+    assert_eq!(codes, [Some(0), Some(1)]);
+}

@@ -17,6 +17,8 @@ pub(super) struct FileGroup {
     pub path: Arc<str>,
     /// The visible file in the target, the source and their common ancestors, with its claimed path.
     pub states: [Option<FileState>; 3],
+    /// Whether a side shows another file than the base.
+    pub is_replaced: bool,
 }
 
 impl FileGroup {
@@ -24,13 +26,7 @@ impl FileGroup {
         (self.states[version_index].as_ref()).map(|state| state.entry.file)
     }
 
-    /// Returns whether a side shows another file than the base.
-    pub fn is_replaced(&self) -> bool {
-        let mut files = (0..2).filter_map(|side| self.get_file(side));
-        (self.get_file(2)).is_some_and(|base| files.any(|file| file != base))
-    }
-
-    pub fn has_both_sides(&self) -> bool {
+    fn has_both_sides(&self) -> bool {
         self.states[..2].iter().all(Option::is_some)
     }
 }
@@ -59,14 +55,22 @@ impl<S: Source> Document<S> {
         for (path, parts) in groups_by_path {
             let list_states =
                 |index: usize| (parts.iter()).filter_map(move |part| part.states[index].clone());
-            if (0..3).any(|index| list_states(index).count() > 1) {
+            let counts = [0, 1, 2].map(|index| list_states(index).count());
+            // Each side may have kept another of several files. None of them is then the base.
+            if counts[..2] != [1, 1] && counts.iter().any(|&count| count > 1) {
                 groups.extend(parts);
                 continue;
             }
             groups.push(FileGroup {
                 files: parts.iter().map(|part| part.files[0]).collect(),
                 path,
-                states: [0, 1, 2].map(|index| list_states(index).next()),
+                states: [0, 1, 2]
+                    .map(|index| list_states(index).next().filter(|_| counts[index] == 1)),
+                is_replaced: list_states(2).any(|base| {
+                    (0..2)
+                        .flat_map(list_states)
+                        .any(|side| side.entry.file != base.entry.file)
+                }),
             });
         }
         Ok(groups)
@@ -88,6 +92,7 @@ impl<S: Source> Document<S> {
                     files: vec![file],
                     path: last_state.entry.path,
                     states: Default::default(),
+                    is_replaced: false,
                 });
                 group.states[index] = self.tree.find_claim(file).cloned();
             }

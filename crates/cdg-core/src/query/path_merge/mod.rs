@@ -22,6 +22,7 @@ pub use self::git_changes::{GitBases, GitChange};
 use self::groups::FileGroup;
 pub(crate) use self::writes::{FileWrites, decode_tree_conflict};
 use super::merge_sides::{MergeSides, intersect_clocks};
+use crate::index::{FileRecord, Index, RunKind};
 use crate::{Document, Result, Source};
 
 pub(super) struct PathMerge {
@@ -29,6 +30,25 @@ pub(super) struct PathMerge {
     base: Option<FileVersion>,
     /// The target and the source.
     sides: [Option<FileVersion>; 2],
+}
+
+/// Returns whether only one of `sides` has a merge that edited `file`, whose old text the other has.
+fn has_unshared_merge_splices(index: &Index, file: &FileRecord, sides: MergeSides) -> bool {
+    let graph = &index.graph;
+    file.conflict_records.iter().any(|(id, record)| {
+        let other_side = match [sides.target, sides.source].map(|side| graph.includes(side, *id)) {
+            [true, false] => sides.source,
+            [false, true] => sides.target,
+            _ => return false,
+        };
+        let previous = index
+            .runs
+            .find_record(DeltaId::new(id.actor, id.sequence.saturating_sub(1)));
+        decode_tree_conflict(record).is_none()
+            && previous.is_some_and(|run| run.kind == RunKind::Splices)
+            && (record.sides.iter())
+                .any(|side| side.iter().all(|&tip| graph.includes(other_side, tip)))
+    })
 }
 
 impl<S: Source> Document<S> {
@@ -43,14 +63,24 @@ impl<S: Source> Document<S> {
         };
         let index = &self.index;
         let git_records = index.git_records.iter().map(|(id, _)| *id);
-        let inclusions = git_records
+        let has_new_git_change = git_records
             .filter(|&id| index.get_cause(id) != id)
-            .map(|id| [sides.target, sides.source].map(|clock| index.graph.includes(clock, id)));
-        let has_git_change = inclusions.clone().any(|[first, second]| first || second);
-        let has_new_git_change = inclusions.clone().any(|[first, second]| first != second);
-        let [_, source_files] = index.diff_files(sides.target, sides.source);
+            .any(|id| {
+                index.graph.includes(sides.target, id) != index.graph.includes(sides.source, id)
+            });
+        let [target_files, source_files] = index.diff_files(sides.target, sides.source);
+        let common_records = target_files
+            .intersection(&source_files)
+            .map(|&file| &index.files[file]);
+        let rewritten_records =
+            common_records.filter(|record| has_unshared_merge_splices(index, record, sides));
+        let rewritten_files = FxHashSet::from_iter(rewritten_records.map(|record| record.id));
         let records = source_files.into_iter().map(|file| &index.files[file]);
-        let records = records.filter(|record| has_new_git_change || !record.removals.is_empty());
+        let records = records.filter(|record| {
+            has_new_git_change
+                || !record.removals.is_empty()
+                || rewritten_files.contains(&record.id)
+        });
         let files = FxHashSet::from_iter(records.map(|record| record.id));
         if files.is_empty() {
             return Ok(Vec::new());
@@ -64,9 +94,12 @@ impl<S: Source> Document<S> {
             .zip(self.list_git_writes(&groups, &source_changes)?);
         let mut groups = Vec::from_iter(groups.into_iter().zip(writes));
         groups.retain(|(group, (target_writes, source_writes))| {
-            // Two visible files are already a conflict, which only git's writes make a common one.
             !(target_writes.is_empty() && source_writes.is_empty())
-                || (group.is_replaced() && (has_git_change || !group.has_both_sides()))
+                || group.is_replaced
+                || group
+                    .files
+                    .iter()
+                    .any(|file| rewritten_files.contains(file))
         });
         if groups.is_empty() {
             return Ok(Vec::new());

@@ -76,36 +76,28 @@ fn restore_offset(mut offset: u32, deletions: &[Replacement]) -> u32 {
 }
 
 impl FileChecker<'_> {
-    /// Returns `None` if only one side changed the text. `smaller` and `larger` are the two sides.
+    /// `smaller` and `larger` are the two sides.
     fn check_file(
         &mut self,
         state: &FileState,
         [smaller, larger]: [Clock; 2],
-    ) -> Result<Option<FileCheck>> {
-        let changes = self.list_changes(smaller, larger, usize::MAX)?;
+    ) -> Result<FileCheck> {
+        let changes = self.list_changes(smaller, larger)?;
         let mut check = FileCheck::new(state.clone());
-        let (mut has_both_sides, mut deleted_count) = (false, 0);
+        let mut deleted_count = 0;
         for (excerpt, windows) in self.read_windows(&changes)? {
             let excerpt_lines = Lines::with_start(&excerpt.text, excerpt.range.start);
             for window in windows {
                 let lines = Lines::with_start(excerpt_lines.get_text(window.clone()), window.start);
-                has_both_sides |=
-                    self.check_window(&excerpt, &lines, &mut deleted_count, &mut check)?;
+
+                self.check_window(&excerpt, &lines, &mut deleted_count, &mut check)?;
             }
         }
-        let is_needed = has_both_sides
-            || !(changes.is_empty() || self.list_changes(larger, smaller, 1)?.is_empty());
-        Ok(is_needed.then_some(check))
+        Ok(check)
     }
 
-    /// Lists the sorted ranges of the merged text at which `side` differs from the base. It may stop
-    /// after `limit` of them.
-    fn list_changes(
-        &mut self,
-        side: Clock,
-        other_side: Clock,
-        limit: usize,
-    ) -> Result<Vec<Range<u32>>> {
+    /// Lists the sorted ranges of the merged text at which `side` differs from the base.
+    fn list_changes(&mut self, side: Clock, other_side: Clock) -> Result<Vec<Range<u32>>> {
         let (graph, mut changes) = (self.graph, Vec::new());
         let mut ranges = self
             .weave
@@ -126,9 +118,6 @@ impl FileChecker<'_> {
                         });
                     }
                 })?;
-            if changes.len() >= limit {
-                break;
-            }
         }
         join_ranges(&mut changes);
         Ok(changes)
@@ -176,14 +165,14 @@ impl FileChecker<'_> {
     }
 
     /// Adds the duplicates and the conflicts of `window` to `check`, and the length of the duplicates to
-    /// `deleted_count`. Returns whether both sides changed the window.
+    /// `deleted_count`.
     fn check_window(
         &mut self,
         excerpt: &Excerpt,
         lines: &Lines<'_>,
         deleted_count: &mut u32,
         check: &mut FileCheck,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let (graph, window) = (self.graph, lines.get_range(&(0..lines.get_count())));
         let replacements = [0, 1, 2].map(|index| {
             let mut selected = select_replacements(&excerpt.replacements[index], &window);
@@ -201,7 +190,7 @@ impl FileChecker<'_> {
             replacements.map(|list| apply_replacements(lines, &window, list));
         let base = self.base_text.unwrap_or(&base);
         if (source == base && target == lines.text) || (target == base && source == lines.text) {
-            return Ok(false);
+            return Ok(());
         }
         let [_, side_replacements @ ..] = replacements;
         let list_insertions = |range| self.list_insertions(range);
@@ -267,7 +256,7 @@ impl FileChecker<'_> {
             .map(|range| range.len() as u32)
             .sum::<u32>();
         check.duplicates.extend(duplicates);
-        Ok(true)
+        Ok(())
     }
 
     fn list_insertions(&mut self, range: Range<u32>) -> Result<Insertions> {
@@ -383,7 +372,22 @@ impl<S: Source> Document<S> {
         sides: MergeSides,
         clock: Clock,
     ) -> Result<Vec<FileCheck>> {
-        states.retain(|state| self.may_have_overlaps(state));
+        let index = &self.index;
+        let has_splices = |state: &FileState, side, other_side| {
+            let runs = index
+                .files
+                .find_record(state.entry.file)
+                .into_iter()
+                .flat_map(|record| record.splice_runs.iter().rev());
+            let mut ids =
+                runs.filter_map(|&run| index.get_last_included_id(&index.runs[run], side));
+            ids.any(|id| !index.graph.includes(other_side, id))
+        };
+        states.retain(|state| {
+            self.may_have_overlaps(state)
+                && has_splices(state, sides.source, sides.target)
+                && has_splices(state, sides.target, sides.source)
+        });
         if states.is_empty() {
             return Ok(Vec::new());
         }
@@ -398,7 +402,7 @@ impl<S: Source> Document<S> {
         let mut sorted_sides = [sides.source, sides.target];
         sorted_sides.rotate_left(usize::from(source_surplus > 0));
         let base = intersect_clocks(&mut self.index.graph, &sorted_sides)?;
-        let checks = self.map_text_files(states, clock, |reader| {
+        self.map_text_files(states, clock, |reader| {
             let state = reader.state;
             let mut checker = FileChecker {
                 length: reader.get_length()?,
@@ -411,7 +415,6 @@ impl<S: Source> Document<S> {
                 base_text: None,
             };
             checker.check_file(state, sorted_sides)
-        })?;
-        Ok(checks.into_iter().flatten().collect())
+        })
     }
 }
