@@ -246,7 +246,7 @@ mod tests {
 
     #[test]
     fn nested_rules_override_outer_rules_but_not_ignored_directories() {
-        let base = IgnoreRules::create_base(Vec::new(), false);
+        let base = IgnoreRules::create_base(Vec::new(), false, BTreeSet::new());
         let root = base.enter_directory("", &["\u{feff}*.log\r\n/build/\r\n".into()]);
         let source = root.enter_directory("src", &["!keep.log".into()]);
         let build = root.enter_directory("build", &["!keep.log".into()]);
