@@ -30,6 +30,7 @@ const DESCRIPTIVE_WORDS: &str = "file path dir url uri name id length len size c
     timeout limit regex pattern field header prefix enabled required bytes ms seconds";
 const KEYWORD_VALUES: &str = "none null nil undefined true false string str &str bytes bool int \
     any text await new self | > |- >-";
+const QUOTES: [char; 2] = ['"', '\''];
 const RECEIVER_NAMES: &str =
     "self this args config settings options os process env request req var";
 
@@ -110,6 +111,7 @@ fn find_value(text: &str, name_range: Range<usize>) -> Option<Range<usize>> {
     static SEPARATOR: LazyLock<Regex> = LazyLock::new(|| {
         compile_pattern(concat!(
             r#"^(?:[\\"']*,?\s+[\\"']*value[\\"']*[:=]|: *[&\w'\[\]<> ]{1,24} = "#,
+            r"|(?:\[\w*\]| +(?:string|\[\]byte)) *=+",
             r#"|[\\"'\]]*[ \t]*(?::=|=>|\?=|=+|:+))[ \t]*"#,
         ))
     });
@@ -120,10 +122,19 @@ fn find_value(text: &str, name_range: Range<usize>) -> Option<Range<usize>> {
         || ["ENV ", "set ", "setenv "]
             .iter()
             .any(|command| before.ends_with(command) && name.contains('_'));
-    let separator = if before.ends_with('<') && rest.starts_with('>') {
+    let before_namespace = (before.strip_suffix(':')).map_or(before, |before| {
+        before.trim_end_matches(is_identifier_character)
+    });
+    let separator = if before_namespace.ends_with('<')
+        && rest.starts_with(['>', ' '])
+        && !SEPARATOR.is_match(rest.as_bytes())
+    {
         let length = rest.find(['<', '\n'])?;
-        let is_element = rest[length..].starts_with("</") && length > 1;
-        return is_element.then(|| name_range.end + 1..name_range.end + length);
+        let start = rest[..length].find('>')? + 1;
+        let is_element = rest[length..].starts_with("</") && length > start;
+        return is_element.then(|| name_range.end + start..name_range.end + length);
+    } else if let Some(length) = measure_argument_separator(before, rest, kind) {
+        &rest[..length]
     } else if let Some(found) = SEPARATOR.find(rest.as_bytes()) {
         &rest[..found.end()]
     } else if is_argument && rest.starts_with(' ') {
@@ -135,22 +146,71 @@ fn find_value(text: &str, name_range: Range<usize>) -> Option<Range<usize>> {
         return None;
     }
     let rest = &rest[separator.len()..];
-    let range = match find_quoted_value(rest) {
-        Some(range) => {
-            let value = &rest[range.clone()];
-            let is_plausible = kind != NameKind::Ambiguous || resembles_token(value);
-            (is_plausible && !is_reference(value)).then_some(range)?
-        }
-        None if is_argument && rest.starts_with('-') => return None,
-        None => 0..measure_unquoted_value(rest, name, kind)?,
-    };
+    let range =
+        match find_quoted_value(rest).or_else(|| find_continued_value(before, separator, rest)) {
+            Some(range) => {
+                let value = &rest[range.clone()];
+                let is_plausible = kind != NameKind::Ambiguous || resembles_token(value);
+                (is_plausible && !is_reference(value)).then_some(range)?
+            }
+            None if is_argument && rest.starts_with('-') => return None,
+            None => 0..measure_unquoted_value(rest, name, separator, kind)?,
+        };
     let start = name_range.end + separator.len();
     (!range.is_empty()).then(|| start + range.start..start + range.end)
 }
 
+/// In a call such as `define('NAME', 'value')`, returns the length of the text between the name and
+/// the value's literal. `before` and `rest` surround the name.
+fn measure_argument_separator(before: &str, rest: &str, kind: NameKind) -> Option<usize> {
+    let callee = before.strip_suffix(QUOTES)?.trim_end().strip_suffix('(')?;
+    let function =
+        callee[callee.trim_end_matches(is_identifier_character).len()..].to_ascii_lowercase();
+    let value = rest.strip_prefix(QUOTES)?.strip_prefix(',')?.trim_start();
+    let is_setter = ["define", "set", "put", "add"]
+        .iter()
+        .any(|prefix| function.starts_with(prefix));
+    let is_assignment = is_setter || (kind == NameKind::Variable && !function.is_empty());
+    (is_assignment && value.starts_with(QUOTES)).then_some(rest.len() - value.len())
+}
+
+/// Returns a value that starts on the second line of `text`: a string literal, or a YAML block scalar.
+/// `before` precedes the name.
+fn find_continued_value(before: &str, separator: &str, text: &str) -> Option<Range<usize>> {
+    let body = text
+        .trim_start_matches(['|', '>', '+', '-', '(', '\\', ' ', '\r'])
+        .strip_prefix('\n')?;
+    let start = text.len() - body.trim_start().len();
+    if text.starts_with(['|', '>']) {
+        let measure_indent = |line: &str| line.len() - line.trim_start_matches(' ').len();
+        let name_indent = measure_indent(before.rsplit('\n').next()?);
+        let lines = (body.split_inclusive('\n'))
+            .take_while(|line| line.trim().is_empty() || measure_indent(line) > name_indent);
+        let block = body[..lines.map(str::len).sum()].trim();
+        return Some(start..start + block.len());
+    }
+    let range = find_quoted_value(&text[start..])?;
+    // After a colon, the literal may be a docstring or the key of a nested mapping.
+    let is_key = text[start + range.end..]
+        .trim_start_matches(QUOTES)
+        .starts_with(':');
+    let is_value = separator.contains('=') || (range.start == 1 && !is_key);
+    is_value.then(|| start + range.start..start + range.end)
+}
+
 /// Returns the content of the string literal that starts `text`. Its quotes may be escaped.
 fn find_quoted_value(text: &str) -> Option<Range<usize>> {
-    let literal = text.strip_prefix(['b', 'r']).unwrap_or(text);
+    let prefix = text
+        .bytes()
+        .take(2)
+        .take_while(|byte| b"bBrRfFuULN8@$#".contains(byte));
+    let literal = &text[prefix.count()..];
+    for quote in ["\"\"\"", "'''"] {
+        if let Some(content) = literal.strip_prefix(quote) {
+            let start = text.len() - content.len();
+            return Some(start..start + content.find(quote).unwrap_or(content.len()));
+        }
+    }
     let content = literal.trim_start_matches('\\');
     let content = content.strip_prefix(['"', '\'', '`'])?;
     let quote = &literal[..literal.len() - content.len()];
@@ -164,7 +224,12 @@ fn find_quoted_value(text: &str) -> Option<Range<usize>> {
 }
 
 /// Returns the length of the value that starts `text`, unless it is a type or an expression.
-fn measure_unquoted_value(text: &str, name: &str, kind: NameKind) -> Option<usize> {
+fn measure_unquoted_value(
+    text: &str,
+    name: &str,
+    separator: &str,
+    kind: NameKind,
+) -> Option<usize> {
     /// Bounds the time for each name in a long line without delimiters.
     const MAX_VALUE_BYTES: usize = 8192;
     let text = &text[..text.floor_char_boundary(MAX_VALUE_BYTES)];
@@ -176,7 +241,7 @@ fn measure_unquoted_value(text: &str, name: &str, kind: NameKind) -> Option<usiz
                 || text[offset + 1..]
                     .chars()
                     .next()
-                    .is_none_or(|next| !next.is_alphanumeric())
+                    .is_none_or(|next| next.is_whitespace() || "&;\"'`\\)]}".contains(next))
         };
         character.is_ascii_whitespace()
             || "\"'`\\".contains(*character)
@@ -193,7 +258,13 @@ fn measure_unquoted_value(text: &str, name: &str, kind: NameKind) -> Option<usiz
         .all(|character| ")]}:".contains(character));
     let is_same_name = kind != NameKind::Variable && identifier == name;
     let receiver = identifier.split_once('.');
-    let is_code = operators.starts_with(['(', '[', '<', '{'])
+    // In `NAME=a(b`, the bracket is part of a password.
+    let is_literal = kind == NameKind::Variable
+        && separator == "="
+        && !value.ends_with(['(', '[', '{', ')', ']', '}', '>', '='])
+        && !text[value.len()..].starts_with(',')
+        && !identifier.is_empty();
+    let is_code = (operators.starts_with(['(', '[', '<', '{']) && !is_literal)
         || (is_whole && (is_same_name || contains_word(KEYWORD_VALUES, identifier)))
         || receiver.is_some_and(|(receiver, _)| contains_word(RECEIVER_NAMES, receiver));
     let is_plausible = kind != NameKind::Ambiguous || resembles_token(value);

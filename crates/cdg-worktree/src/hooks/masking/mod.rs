@@ -12,6 +12,8 @@ const PLACEHOLDER: &str = "[masked]";
 const MIN_COMBINED_SEARCH_BYTES: usize = 1 << 20;
 /// Replaces the word `VALUE` in a pattern: one shell argument that is not a variable.
 const VALUE: &str = r#"(?:'([^'\n]+)'|"([^"$\n][^"\n]*)"|([^\s"'$-][^\s"']*))"#;
+/// Replaces the word `ARGUMENTS`: any part of one shell command, which may have continuation lines.
+const ARGUMENTS: &str = r"(?:[^\n|;&]|\\\r?\n)*?";
 
 /// `(literals, pattern)`. Each hook is a new process, so a pattern is compiled only if the lowercase
 /// text contains one of its literals. The group that matched is masked, else the whole match.
@@ -19,6 +21,14 @@ const RULES: &[(&[&str], &str)] = &[
     (
         &["private key"],
         r"-----BEGIN [A-Z ]*PRIVATE KEY[A-Z ]*-----((?:[\w+/=\s\\:,]|\b-\b){32,})",
+    ),
+    // The same after any header, or in concatenated string literals.
+    (
+        &["private key"],
+        concat!(
+            r"-----BEGIN [A-Z ]*PRIVATE KEY[A-Z ]*-----((?:[^-]|-[^-]){0,200}?[A-Za-z0-9+/]{40,}=*",
+            r"(?:[^\w-]{1,80}[A-Za-z0-9+/=]+)*)",
+        ),
     ),
     (&["akia", "asia"], r"\b(?:AKIA|ASIA)[A-Z0-9]{16}\b"),
     (
@@ -60,7 +70,18 @@ const RULES: &[(&[&str], &str)] = &[
         &["authorization"],
         r#"(?i)authorization[\\"'\]]* *[:=] *[\\"']*(?:basic|bearer|token|apikey) +([\w.~+/-]+=*)"#,
     ),
-    (&["cookie:"], r#"Cookie: *[\w.-]+=([^\r\n"'$][^\r\n"']*)"#),
+    // With any scheme or none, a value that does not resemble an identifier, or a list of parameters.
+    (
+        &["authorization"],
+        concat!(
+            r#"(?i)authorization(?:[\\"'\]]* *[:=]|["'],) *[\\"']*(?:[a-z][\w-]* +(\w+=[^\s=][^\r\n']*)|(?:[a-z][\w-]* +)?"#,
+            r"([\w.~+/:-]*\d[\w.~+/:=-]{5,}|[\w.~+/:-]{7,}\d[\w.~+/:=-]*|[a-z+/]{24,}=*))",
+        ),
+    ),
+    (
+        &["cookie"],
+        r#"(?i)cookie(?:[\\"'\]]*: *[\\"']*|[\\"'\]]+ *(?:=>|[=,]) *[\\"']+)[\w.-]+=([^\r\n"'$][^\r\n"']*)"#,
+    ),
     (
         &["curl", "wget"],
         concat!(
@@ -71,14 +92,14 @@ const RULES: &[(&[&str], &str)] = &[
     // Programs that take a password in an option of one letter.
     (
         &["mysql", "mariadb"],
-        r"\b(?:mysql|mariadb)[^\n|;&]*? -pVALUE",
+        r"\b(?:mysql|mariadb)ARGUMENTS\s-pVALUE",
     ),
     (
         &["sshpass", " login", "mongo"],
-        r"(?:\bsshpass| login|\bmongo(?:sh|dump|restore)) (?:[^\n|;&]*? )??-p *VALUE",
+        r"(?:\bsshpass| login|\bmongo(?:sh|dump|restore)) (?:ARGUMENTS\s)??-p(?: |\\\r?\n)*VALUE",
     ),
-    (&["redis-cli"], r"\bredis-cli[^\n|;&]*? -a +VALUE"),
-    (&["sqlcmd"], r"\bsqlcmd[^\n|;&]*? -P *VALUE"),
+    (&["redis-cli"], r"\bredis-cliARGUMENTS\s-a +VALUE"),
+    (&["sqlcmd"], r"\bsqlcmdARGUMENTS\s-P *VALUE"),
     // SQL, .netrc and prose.
     (
         &["identified ", "password"],
@@ -120,7 +141,13 @@ pub fn mask_credentials(text: &str) -> Cow<'_, str> {
     let mut ranges = assignments::find_secret_values(text, &lowercase);
     for ((literals, pattern), regex) in RULES.iter().zip(&REGEXES) {
         if literals.iter().any(contains_literal) {
-            let regex = regex.get_or_init(|| compile_pattern(&pattern.replace("VALUE", VALUE)));
+            let regex = regex.get_or_init(|| {
+                compile_pattern(
+                    &pattern
+                        .replace("VALUE", VALUE)
+                        .replace("ARGUMENTS", ARGUMENTS),
+                )
+            });
             let matches = regex.captures_iter(text.as_bytes());
             ranges
                 .extend(matches.filter_map(|groups| Some(groups.iter().flatten().last()?.range())));
