@@ -3,28 +3,55 @@
 
 use super::event::Notification;
 
-/// Such a prompt starts with an element whose name has one of these endings.
-const ELEMENT_ENDINGS: [&str; 10] = [
-    "notification",
+/// The elements with which Claude Code and Codex start such a prompt.
+const GENERATED_ELEMENTS: [&str; 14] = [
+    "task-notification",
+    "subagent_notification",
+    "agent_message_board_notification",
     "agent-message",
     "teammate-message",
-    "session-message",
-    "channel",
-    "-stdout",
-    "-stderr",
+    "cross-session-message",
+    "bash-stdout",
+    "bash-stderr",
+    "local-command-stdout",
+    "local-command-stderr",
+    "daemon-stderr",
     "system-reminder",
     "user_shell_command",
     "hook_prompt",
 ];
+/// The endings of the names that other releases may use.
+const ELEMENT_ENDINGS: [&str; 5] = [
+    "notification",
+    "agent-message",
+    "session-message",
+    "-stdout",
+    "-stderr",
+];
+
+fn starts_with_generated_element(prompt: &str) -> bool {
+    let Some((tag, content)) = prompt
+        .strip_prefix('<')
+        .and_then(|rest| rest.split_once('>'))
+    else {
+        return false;
+    };
+    let (name, attributes) = tag.split_once(char::is_whitespace).unwrap_or((tag, ""));
+    let closing_tag = format!("</{name}>");
+    if GENERATED_ELEMENTS.contains(&name) || (name == "channel" && attributes.contains("source=")) {
+        return content.starts_with('\n') || content.contains(&closing_tag);
+    }
+    // A person adds a request to pasted markup.
+    ELEMENT_ENDINGS.iter().any(|ending| name.ends_with(ending))
+        && content.trim_end().ends_with(&closing_tag)
+        && content.matches(&closing_tag).count() == 1
+}
 
 /// Returns `None` for a prompt that a person wrote.
 pub fn parse_notification(prompt: &str) -> Option<Notification> {
     let prompt = prompt.trim_start();
-    let element = prompt
-        .strip_prefix('<')
-        .and_then(|rest| rest.split([' ', '>']).next());
-    let is_generated = prompt.starts_with("[SYSTEM NOTIFICATION")
-        || element.is_some_and(|name| ELEMENT_ENDINGS.iter().any(|ending| name.ends_with(ending)));
+    let is_generated =
+        prompt.starts_with("[SYSTEM NOTIFICATION") || starts_with_generated_element(prompt);
     // The output follows the summary, and may hold any markup.
     let header = prompt.split("<summary>").next().filter(|_| is_generated)?;
     let read_element = |name: &str| {
