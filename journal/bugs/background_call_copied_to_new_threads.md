@@ -1,8 +1,8 @@
-# A running background call loses its command, and its prompt is copied into every later thread
-- Status: open
+# A background call loses its command, and its prompt enters every later thread
+- Status: fixed
 - Scripts: `background_call_copied_to_new_threads`
 - Finder: a model that tested the links from edits to prompts
-- Symptom: A running background call loses its command, and its prompt is copied into every later thread.
-- Cause: `continue_conversations` clears open calls without writing their input, and copies their prompts, which the index takes for new prompts. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/links/background_call_copied_to_new_threads.py`, an expected failure
+- Symptom: Four messages held only `Bash`, and search found one prompt in four threads.
+- Cause: A thread change copied each open call with its prompt, and dropped the spool entry with its input.
+- Fix: The spool entry and the evidence of private writes move to the next thread. The input is written, when the call ends, to each thread that has its message. A shell call and its prompt are copied only when it is a candidate for a change that no edit call names; search then lists that copy too.
+- Test: `crates/cdg/tests/worktree/pending_events.rs::a_background_call_gets_its_command_and_is_copied_only_as_a_cause`, `crates/cdg/tests/worktree/pending_events.rs::a_private_write_before_a_thread_change_still_omits_the_input`

@@ -1,8 +1,8 @@
-# Hooks name the symlink target of the executable; after an upgrade they exit 127, and `cdg status` has no warning
-- Status: open
+# Hooks name the symlink target of the executable
+- Status: fixed
 - Scripts: `hook_program_path_is_stale`
 - Finder: a model that tested git and operating system settings
-- Symptom: Hooks name the symlink target of the executable; after an upgrade they exit 127, and `cdg status` has no warning.
-- Cause: `current_exe()` resolves symlinks, and the health check does not test the saved path. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/environment/hook_program_path_is_stale.py`, an expected failure
+- Symptom: After an upgrade removed that target, hooks exited 127 and `cdg status` had no warning.
+- Cause: `current_exe` resolves symlinks.
+- Fix: Hooks name the path by which cdg was started. `cdg status` reports a hook program that does not exist.
+- Test: `crates/cdg/tests/worktree/hook_settings.rs::hooks_name_the_symlink_of_the_program_and_status_reports_its_absence`

@@ -1,8 +1,9 @@
-# After one failed fsync, later hooks exit 0 but their prompts are not durable
-- Status: open
+# After one failed fsync, later prompts are not durable
+- Status: fixed
 - Scripts: `prompt_lost_after_failed_fsync`
 - Finder: a model that tested disk faults
-- Symptom: After one failed fsync, later hooks exit 0 but their prompts are not durable.
-- Cause: The failed frames of the SQLite log stay in the page cache as clean. Later hooks append after them, and after a restart the log ends at the gap. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/disks/prompt_lost_after_failed_fsync.py`, an expected failure
+- Symptom: Three hooks exited 0 after another's fsync had failed. A power loss lost their prompts.
+- Cause: They appended to a write-ahead log with an unwritten gap, and did not sync their event files.
+- Fix: Each hook syncs its own event file first. Cost: two more fsyncs for each hook. Only the scenario can inject the fault.
+- Test: `crates/cdg/tests/worktree/pending_events.rs::a_prompt_survives_a_hook_that_is_killed_during_its_scan`
+- Scenario: keep

@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 use crate::capture::Capture;
 use crate::error::{IoContext, Result};
@@ -14,9 +15,19 @@ use crate::record::{Timeouts, find_first_import};
 use crate::setup::load_commit;
 use crate::worktree::Worktree;
 
+type SetupStep<'a> = &'a (dyn Fn(&Capture) -> Result<()> + Sync);
+
 /// Returns the working directory that records `path`: a git worktree inside the checkout that
 /// `layout` belongs to, that checkout, or else `layout`.
-pub fn select_layout(layout: &Layout, path: &Path) -> Result<Layout> {
+///
+/// `call_start_ms` is the start of the call that has just ended, if that was in another directory.
+/// `before_setup` is called with the root of a worktree whose state must be created.
+pub fn select_layout(
+    layout: &Layout,
+    path: &Path,
+    call_start_ms: Option<u64>,
+    before_setup: &dyn Fn(&Path) -> Result<()>,
+) -> Result<Layout> {
     let outer_directory = layout.get_root().parent().filter(|_| layout.is_nested());
     let parent = outer_directory.and_then(|directory| Layout::discover(directory).ok());
     let parent = parent.as_ref().unwrap_or(layout);
@@ -40,16 +51,27 @@ pub fn select_layout(layout: &Layout, path: &Path) -> Result<Layout> {
     if let Some(layout) = load_current()? {
         return Ok(layout);
     }
+    before_setup(root)?;
     let _lock = acquire_setup_lock(parent.get_repository_directory())?;
     match load_current()? {
         Some(layout) => Ok(layout),
-        None => create_fork(parent, root, &repository),
+        None => create_fork(parent, root, &repository, call_start_ms),
     }
 }
 
 /// Starts from the thread's first import, because a git worktree lacks the parent's uncommitted
 /// edits. If its `HEAD` is another commit, the first scan records the difference.
-fn create_fork(parent: &Layout, root: &Path, repository: &Repository) -> Result<Layout> {
+fn create_fork(
+    parent: &Layout,
+    root: &Path,
+    repository: &Repository,
+    call_start_ms: Option<u64>,
+) -> Result<Layout> {
+    let previous = Layout::load(root)?;
+    let is_created_by_call = call_start_ms.is_some_and(|start_ms| {
+        let creation_time = root.metadata().and_then(|metadata| metadata.created());
+        creation_time.is_ok_and(|time| time >= UNIX_EPOCH + Duration::from_millis(start_ms))
+    });
     let name = root.file_name().unwrap_or_default().to_string_lossy();
     let layout = Directory::prepare(root)?.join_thread(
         parent.get_local_thread().clone(),
@@ -72,11 +94,19 @@ fn create_fork(parent: &Layout, root: &Path, repository: &Repository) -> Result<
             .map(|(_, commit)| commit);
         load_commit(&capture, None, repository, commit.as_deref(), None)?;
     }
+    let note_preexisting_paths = |capture: &Capture| {
+        if is_created_by_call {
+            // Only a copy of one of the parent's files can predate the thread.
+            return capture.inherit_preexisting_paths(&Capture::open(parent.clone())?);
+        }
+        let previous = previous.clone().map(Capture::open).transpose()?;
+        capture.note_preexisting_paths(previous.as_ref())
+    };
     // Each step waits for its own git processes, and the agent waits for all of them.
-    let steps: [fn(&Capture) -> Result<()>; 3] = [
-        |capture| capture.note_preexisting_paths(None),
-        |capture| capture.refresh_rules().map(drop),
-        Capture::confirm_seeded_head,
+    let steps: [SetupStep<'_>; 3] = [
+        &note_preexisting_paths,
+        &|capture| capture.refresh_rules().map(drop),
+        &Capture::confirm_seeded_head,
     ];
     std::thread::scope(|scope| {
         let layout = &layout;
@@ -86,6 +116,10 @@ fn create_fork(parent: &Layout, root: &Path, repository: &Repository) -> Result<
             .into_iter()
             .try_for_each(|thread| thread.join().expect("the step has not panicked"))
     })?;
+    if let Some(previous) = previous.map(Capture::open).transpose()? {
+        capture.inherit_ignore_rules(&previous)?;
+        capture.inherit_marked_files(&previous)?;
+    }
     layout.activate()?;
     if parent.try_acquire_lock(LockKind::Record)?.is_some() {
         Worktree::open(layout.clone())?.start_nested_branch()?;

@@ -9,6 +9,7 @@ use cdg_client::{Document, Replica, Store, TracedSpan, Transaction};
 
 use cdg_graph::{DeltaId, Frontier};
 
+use crate::capture::event_files::EventFiles;
 use crate::capture::{Capture, Warning};
 use crate::clock::get_time_ms;
 use crate::disk::scan::Scope;
@@ -244,6 +245,7 @@ impl Worktree {
     /// Makes the recorder's state and the file index valid. Call it before the first scan.
     pub(crate) fn prepare_recording(&mut self) -> Result<()> {
         self.start_nested_branch()?;
+        EventFiles::adopt_deferred_after_setup(self.get_layout())?;
         self.open_recorder()?.verify_index()
     }
 

@@ -14,9 +14,10 @@ use super::{AutomaticSettings, Recording, find_recording, start_watcher};
 use crate::digest::compute_digest;
 use crate::error::{IoContext, Result};
 use crate::git::Repository;
-use crate::hooks::Agent;
+use crate::hooks::failures::log_error;
+use crate::hooks::{Agent, LOCK_TIMEOUT, SETUP_TIMEOUT};
 use crate::json::{read_json_file, write_json_file};
-use crate::layout::{Layout, LockKind, get_repository_directory};
+use crate::layout::{Layout, LockKind, acquire_setup_lock, get_repository_directory};
 use crate::lock_timeout::run_with_timeout;
 use crate::setup::init_worktree;
 use crate::state_files::{generate_id, list_names, lock_file};
@@ -35,6 +36,14 @@ pub(crate) struct HookContext<'a> {
     pub is_user_hook: bool,
     pub event_name: &'a str,
     pub session: &'a str,
+    /// Saves the event for whichever thread the directory with the given root will be on.
+    pub defer_event: &'a dyn Fn(&Path) -> Result<()>,
+}
+
+impl HookContext<'_> {
+    fn is_prompt(&self) -> bool {
+        self.event_name == "UserPromptSubmit"
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -59,7 +68,16 @@ pub(crate) fn prepare_hook<'a>(
     for &directory in &candidates {
         match find_recording(directory)? {
             Some((root, Recording::Enabled(settings))) => {
-                join_conversation(context, &root, &settings)?;
+                if let Err(error) = join_conversation(context, &root, &settings) {
+                    // A deferred prompt can wait for its thread, but a tool call needs a scan now.
+                    match Layout::load(&root)? {
+                        Some(layout) if !error.is_lock_timeout() => {
+                            log_error(&layout, context.agent, error)?
+                        }
+                        Some(_) if !context.is_prompt() => {}
+                        _ => return Err(error),
+                    }
+                }
                 return Ok(vec![directory]);
             }
             Some((_, Recording::Disabled)) => return Ok(Vec::new()),
@@ -84,9 +102,10 @@ fn join_conversation(
     };
     let (layout, phase) = match find_conversation(root, &name)? {
         Some(found) => found,
-        None if new_phase == Some(Phase::InTurn) => {
-            (start_conversation(root, &name, settings)?, Phase::InTurn)
-        }
+        None if new_phase == Some(Phase::InTurn) => (
+            start_conversation(context, root, &name, settings)?,
+            Phase::InTurn,
+        ),
         None => return Ok(()),
     };
     save_conversation(&layout, &name, new_phase.unwrap_or(phase))?;
@@ -137,20 +156,44 @@ fn save_conversation(layout: &Layout, name: &str, phase: Phase) -> Result<()> {
         .add_context("update", &path)
 }
 
-fn start_conversation(root: &Path, name: &str, settings: &AutomaticSettings) -> Result<Layout> {
-    let _lock = lock_file(&get_repository_directory(root)?.join("conversations.lock"))?;
+fn start_conversation(
+    context: &HookContext<'_>,
+    root: &Path,
+    name: &str,
+    settings: &AutomaticSettings,
+) -> Result<Layout> {
+    (context.defer_event)(root)?;
+    // The files that a call creates before the directory has a thread would not be recorded.
+    let timeout = match context.is_prompt() || Layout::load(root)?.is_some() {
+        true => LOCK_TIMEOUT,
+        false => SETUP_TIMEOUT,
+    };
+    let directory = get_repository_directory(root)?;
+    let _lock = run_with_timeout(timeout, || lock_file(&directory.join("conversations.lock")))?;
     let layout = match Layout::load(root)? {
         Some(layout) if !needs_new_thread(&layout)? => layout,
         _ => {
+            // A timeout inside `init_worktree` would leave an unused thread.
+            drop(run_with_timeout(timeout, || {
+                acquire_setup_lock(&directory)
+            })?);
             let time = jiff::Timestamp::now().strftime("%Y%m%d-%H%M");
-            let (worktree, _) = init_worktree(
-                root,
-                &format!("{}/{time}-{:.10}", settings.project, generate_id()),
-            )?;
-            worktree.get_layout().clone()
+            let thread = format!("{}/{time}-{:.10}", settings.project, generate_id());
+            match init_worktree(root, &thread) {
+                Ok((worktree, _)) => worktree.get_layout().clone(),
+                Err(error) => match Layout::load(root)? {
+                    Some(layout) => log_error(&layout, context.agent, error).map(|()| layout)?,
+                    None => return Err(error),
+                },
+            }
         }
     };
     save_conversation(&layout, name, Phase::InTurn)?;
+    if settings.registered_path.as_deref() != Some(layout.get_repository_directory()) {
+        run_with_timeout(LOCK_TIMEOUT, || {
+            Recording::update_registry(layout.get_repository_directory(), None)
+        })?;
+    }
     Ok(layout)
 }
 

@@ -44,6 +44,8 @@ pub(crate) struct AutomaticSettings {
     project: String,
     idle_timeout_seconds: u64,
     enabled_time_ms: u64,
+    /// The entry in `repositories.json`. It is outdated after the repository is moved or copied.
+    registered_path: Option<PathBuf>,
 }
 
 impl Recording {
@@ -51,10 +53,27 @@ impl Recording {
         read_json_file(&repository_directory.join(SETTINGS_FILE_NAME))
     }
 
-    /// Returns whether any repository is enabled afterwards.
-    fn save(&self, repository_directory: &Path) -> Result<bool> {
+    /// Returns whether any repository may be enabled afterwards.
+    fn save(self, repository_directory: &Path) -> Result<bool> {
         create_private_directory(repository_directory)?;
-        write_json_file(&repository_directory.join(SETTINGS_FILE_NAME), self)?;
+        Self::update_registry(repository_directory, Some(self))
+    }
+
+    /// Saves `replacement`, if any, and lists the repository under its current path if it is enabled.
+    /// Returns whether any repository remains listed.
+    fn update_registry(repository_directory: &Path, replacement: Option<Self>) -> Result<bool> {
+        let _settings_lock = lock_file(&repository_directory.join("automatic.lock"))?;
+        let current = Self::load(repository_directory);
+        let old_path = match &current {
+            Ok(Some(Self::Enabled(settings))) => settings.registered_path.clone(),
+            _ => None,
+        };
+        if let Some(mut recording) = replacement.map_or(current, |new| Ok(Some(new)))? {
+            if let Self::Enabled(settings) = &mut recording {
+                settings.registered_path = Some(repository_directory.to_owned());
+            }
+            write_json_file(&repository_directory.join(SETTINGS_FILE_NAME), &recording)?;
+        }
         let directory = cdg_client::get_config_directory().ok_or(Error::NoHomeDirectory)?;
         create_private_directory(&directory)?;
         let (_lock, path) = (
@@ -63,8 +82,12 @@ impl Recording {
         );
         let mut repositories: BTreeSet<PathBuf> = read_json_file(&path)?.unwrap_or_default();
         repositories.insert(repository_directory.to_owned());
-        repositories
-            .retain(|directory| matches!(Self::load(directory), Ok(Some(Self::Enabled(_)))));
+        repositories.retain(|directory| match Self::load(directory) {
+            Ok(Some(Self::Disabled)) => false,
+            // An absent repository may have been moved, or its volume may not be mounted.
+            Ok(None) => !directory.exists() && Some(directory) != old_path.as_ref(),
+            Ok(Some(Self::Enabled(_))) | Err(_) => true,
+        });
         write_json_file(&path, &repositories)?;
         Ok(!repositories.is_empty())
     }
@@ -93,6 +116,7 @@ pub fn enable_repository(
         project: project.clone(),
         idle_timeout_seconds,
         enabled_time_ms: get_time_ms(),
+        registered_path: None,
     };
     Recording::Enabled(settings).save(&get_repository_directory(&root)?)?;
     Ok(project)

@@ -4,6 +4,9 @@
 //! download. The index and the spool change in one transaction, which is fsynced.
 
 use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -28,6 +31,9 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct Database {
     connection: Connection,
+    path: PathBuf,
+    /// That of the open file. `None` for a database in memory.
+    inode: Option<u64>,
     log_path: PathBuf,
     pub(super) large_values: LargeValues,
     pub(super) event_files: EventFiles,
@@ -50,9 +56,37 @@ impl Drop for Database {
     }
 }
 
+fn read_inode(path: &Path) -> Option<u64> {
+    Some(path.metadata().ok()?.ino())
+}
+
+/// A new database must not share its log with a process that has the deleted one open.
+fn open_connection(path: &Path) -> Result<Connection> {
+    let directory = path
+        .parent()
+        .filter(|directory| !path.exists() && directory.is_dir());
+    let _lock = directory
+        .map(|directory| -> io::Result<File> {
+            let lock = File::open(directory)?;
+            lock_timeout::lock_file(&lock)?;
+            for suffix in ["-wal", "-shm"] {
+                let mut log_path = path.to_owned();
+                log_path.as_mut_os_string().push(suffix);
+                if !path.try_exists()? && log_path.try_exists()? {
+                    fs::remove_file(log_path)?;
+                }
+            }
+            Ok(lock)
+        })
+        .transpose()
+        .add_context("create", path)?;
+    Ok(Connection::open(path)?)
+}
+
 impl Database {
     pub fn open(path: &Path) -> Result<Self> {
-        let connection = Connection::open(path)?;
+        let connection = open_connection(path)?;
+        let inode = read_inode(path);
         // A checkpoint after a failed migration would write pages without the checksums of format 1.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         connection.busy_handler(Some(|attempt_count| {
@@ -67,12 +101,23 @@ impl Database {
         log_path.as_mut_os_string().push("-wal");
         Ok(Self {
             connection,
+            path: path.to_owned(),
+            inode,
             log_path,
             event_files: EventFiles::new(path),
             large_values: LargeValues {
                 directory: path.with_file_name(""),
             },
         })
+    }
+
+    /// Fails if the file was deleted or replaced, so that other processes no longer see this database.
+    pub fn check_file(&self) -> Result<()> {
+        if self.inode == read_inode(&self.path) {
+            return Ok(());
+        }
+        let error = io::Error::new(ErrorKind::NotFound, "it was deleted while it was open");
+        Err(error).add_context("use", &self.path)
     }
 
     /// Creates or replaces a copy of this database at `path`, atomically.
@@ -94,6 +139,7 @@ impl Database {
     }
 
     pub fn run_transaction<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.check_file()?;
         let transaction =
             Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
         let value = write()?;

@@ -1,24 +1,30 @@
 //! One file for each hook event that is not recorded yet.
 //!
-//! Nothing repeats an event, so it must outlast a database that is locked or damaged. A hook that
-//! reaches the database writes the file as an unsynced second copy. Any other hook writes only the
-//! file, durably and without a lock. The next writer adds each file without a row to the spool.
+//! Nothing repeats an event, so it must outlast a killed hook, and a database that is locked or
+//! damaged. A hook first writes the file durably, and locks it while it scans. The next writer adds
+//! each unlocked file without a row to the spool.
+//!
+//! A hook that must first create a thread or a directory's state defers its event: it writes the file
+//! to `REPOSITORY/deferred-HASH(ROOT)`, from which the directory's current thread takes it.
 //!
 //! ```text
 //! name    = TIME_US "_" NONCE
 //! content = JSON(event) "\n" text  checksum
 //! ```
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use super::checksum::{compute_checksum, remove_checksum};
+use crate::digest::compute_digest;
 use crate::disk::handle::Metadata;
 use crate::error::{IoContext, Result};
 use crate::hooks::event::HookEvent;
 use crate::json::{decode_json, encode_json};
+use crate::layout::{Layout, acquire_setup_lock, get_repository_directory};
+use crate::lock_timeout::run_with_timeout;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EventId {
@@ -62,34 +68,86 @@ impl EventFiles {
         }
     }
 
-    /// Returns the time of the write by the file system's clock, which may lag the system's.
-    pub fn write_event(
-        &self,
-        id: EventId,
-        event: &HookEvent,
-        text: &str,
-        is_durable: bool,
-    ) -> Result<u64> {
+    /// Returns the deferred events of the working directory at `root`.
+    pub fn locate_deferred(root: &Path) -> Result<Self> {
+        let name = format!("deferred-{}", compute_digest(&root.to_string_lossy()));
+        Ok(Self {
+            directory: get_repository_directory(root)?.join(name),
+        })
+    }
+
+    /// Moves the deferred events of finished hooks to `layout`, if its directory is on that thread.
+    pub fn adopt_deferred(layout: &Layout) -> Result<()> {
+        let source = Self::locate_deferred(layout.get_root())?;
+        let ids = source.list_unlocked_events()?;
+        if ids.is_empty() || Layout::load(layout.get_root())?.as_ref() != Some(layout) {
+            return Ok(());
+        }
+        let target = Self::new(&layout.get_database_path());
+        let move_files = || {
+            target.create_directory()?;
+            for name in ids.iter().map(|id| id.format_name()) {
+                match fs::rename(source.directory.join(&name), target.directory.join(&name)) {
+                    // Another process has moved it.
+                    Err(error) if error.kind() == ErrorKind::NotFound => {}
+                    result => result?,
+                }
+            }
+            File::open(&target.directory)?.sync_all()?;
+            File::open(&source.directory)?.sync_all()
+        };
+        move_files().add_context("move the events in", &source.directory)
+    }
+
+    /// As [`Self::adopt_deferred`], but leaves the events for a thread that may be being created.
+    pub fn adopt_deferred_after_setup(layout: &Layout) -> Result<()> {
+        if Self::locate_deferred(layout.get_root())?
+            .list_events()?
+            .is_empty()
+        {
+            return Ok(());
+        }
+        let directory = layout.get_repository_directory();
+        match run_with_timeout(Duration::ZERO, || acquire_setup_lock(directory).map(drop)) {
+            Err(error) if error.is_lock_timeout() => Ok(()),
+            result => result.and_then(|()| Self::adopt_deferred(layout)),
+        }
+    }
+
+    fn create_directory(&self) -> std::io::Result<()> {
+        if fs::create_dir(&self.directory).is_ok() {
+            File::open(self.directory.with_file_name(""))?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the current time by the file system's clock, which may lag the system's.
+    pub fn touch_event(&self, id: EventId) -> Result<u64> {
+        let path = self.directory.join(id.format_name());
+        let touch = || {
+            File::open(&path)?.set_modified(SystemTime::now())?;
+            Metadata::read(&path)
+        };
+        Ok(touch().add_context("update", &path)?.get_change_time_ms())
+    }
+
+    /// Writes the event durably. No other process spools it until the returned lock is dropped.
+    pub fn write_event(&self, id: EventId, event: &HookEvent, text: &str) -> Result<File> {
         let name = id.format_name();
         let path = self.directory.join(&name);
         let parts = [&encode_json(event), &b"\n"[..], text.as_bytes()];
-        let write = || {
-            if fs::create_dir(&self.directory).is_ok() {
-                File::open(self.directory.with_file_name(""))?.sync_all()?;
-            }
+        let write = || -> std::io::Result<File> {
+            self.create_directory()?;
             let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
             parts.iter().try_for_each(|part| file.write_all(part))?;
             file.write_all(&compute_checksum(&name, &parts))?;
-            if is_durable {
-                file.as_file().sync_all()?;
-            }
-            file.persist(&path)?;
-            if is_durable {
-                File::open(&self.directory)?.sync_all()?;
-            }
-            Metadata::read(&path)
+            file.as_file().lock()?;
+            file.as_file().sync_all()?;
+            let file = file.persist(&path)?;
+            File::open(&self.directory)?.sync_all()?;
+            Ok(file)
         };
-        Ok(write().add_context("write", &path)?.get_change_time_ms())
+        write().add_context("write", &path)
     }
 
     pub fn read_event(&self, id: EventId) -> Result<(HookEvent, String)> {
@@ -102,6 +160,19 @@ impl EventFiles {
             decode_json(event.as_bytes(), path.display())?,
             text.to_owned(),
         ))
+    }
+
+    /// Lists the events whose hooks have ended, oldest first.
+    pub fn list_unlocked_events(&self) -> Result<Vec<EventId>> {
+        let mut ids = self.list_events()?;
+        ids.retain(
+            |id| match File::open(self.directory.join(id.format_name())) {
+                Ok(file) => !matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)),
+                // Reading the event reports any other error.
+                Err(error) => error.kind() != ErrorKind::NotFound,
+            },
+        );
+        Ok(ids)
     }
 
     /// Lists the events, oldest first.

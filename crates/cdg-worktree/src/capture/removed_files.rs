@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use crate::diff::list_words;
 use crate::disk::{join_path, list_ancestors, split_path};
 use crate::error::Result;
 use crate::hooks::event::Agent;
+use crate::hooks::shell_paths::{expand_path, list_directories};
 
 const DIRECTORY_CHANGES_KEY: &str = "directory_changes";
 const MAX_DIRECTORY_COUNT: usize = 256;
@@ -24,6 +26,13 @@ const WRITE_WORDS: &str =
     "tee cp dd open write write_text write_bytes writeFile writeFileSync file_put_contents";
 const REMOVAL_WORDS: &str =
     "rm rmSync rm_f rm_rf rmtree unlink unlinkSync shred delete remove clean";
+/// The programs whose command line shows every file to which they write an argument.
+const TRANSPARENT_PROGRAMS: &str = "awk cat cd cdg chmod cp cut diff done echo fi find for git grep head ln ls \
+    mkdir mv printf rg rm rmdir sed sleep sort tail tee test touch tr wc";
+const INTERPRETERS: &str =
+    "sh bash dash zsh source python python3 node deno bun tsx ruby perl php run";
+const MAX_SCRIPT_BYTES: u64 = 256 << 10;
+const MIN_TOKEN_LENGTH: usize = 8;
 const SHELL_METACHARACTERS: [char; 9] = ['$', '`', '*', '?', '[', '{', '\\', '\'', '"'];
 
 /// What scans have found in a directory. Each time is a modification time of the directory.
@@ -59,14 +68,88 @@ fn has_new_entry(directory: &Path, time_ms: u64) -> bool {
         })
 }
 
+fn has_any_word(text: &str, words: &str) -> bool {
+    list_words(text).any(|word| words.split(' ').any(|other| other == word))
+}
+
+pub(super) fn mentions_removal(input: &str) -> bool {
+    has_any_word(input, REMOVAL_WORDS)
+}
+
+/// Returns whether `input` runs a separate program that may have put part of it in a temporary file:
+/// a script that writes and removes files, or any program with an argument that resembles a key.
+/// Relative paths start at one of `directories`.
+fn may_use_temporary_file(input: &str, directories: &[PathBuf]) -> bool {
+    let find_path = |word: &str| {
+        (directories
+            .iter()
+            .map(|directory| directory.join(expand_path(word))))
+        .find(|path| path.exists())
+    };
+    let resembles_key = |token: &str| {
+        token.len() >= MIN_TOKEN_LENGTH
+            && token.contains(char::is_numeric)
+            && token.contains(char::is_alphabetic)
+    };
+    // The other checks read inline code and here-documents.
+    let command_lines = input.split_once("\ncommand:").unwrap_or_default().1;
+    let command_lines = command_lines
+        .split("\ndescription:")
+        .next()
+        .unwrap_or_default();
+    let commands = list_commands(command_lines).flat_map(|command| command.split('|'));
+    for command in commands {
+        let words = Vec::from_iter(command.split_whitespace());
+        let program = words
+            .iter()
+            .find(|word| !word.contains('=') && !["do", "then", "if"].contains(word));
+        if program.is_none_or(|program| {
+            TRANSPARENT_PROGRAMS
+                .split(' ')
+                .any(|name| name == program.trim_start_matches('('))
+        }) {
+            continue;
+        }
+        let arguments = words.iter().take_while(|word| !["-c", "-e"].contains(word));
+        let is_interpreted = words
+            .iter()
+            .any(|word| has_any_word(word, INTERPRETERS) && !word.contains('.'));
+        if arguments.clone().any(|word| match find_path(word) {
+            Some(path) => (is_interpreted || Some(word) == program) && is_removing_script(&path),
+            None => word
+                .split(|character: char| !character.is_alphanumeric())
+                .any(resembles_key),
+        }) {
+            return true;
+        }
+        if command.contains("<<") || arguments.count() < words.len() {
+            break;
+        }
+    }
+    false
+}
+
+/// Returns whether the text file at `path` has code that writes a file, and code that removes one.
+fn is_removing_script(path: &Path) -> bool {
+    let mut bytes = Vec::new();
+    if !path.is_file() {
+        return false;
+    }
+    let result =
+        fs::File::open(path).and_then(|file| file.take(MAX_SCRIPT_BYTES).read_to_end(&mut bytes));
+    let text = String::from_utf8_lossy(&bytes);
+    result.is_err()
+        || (!bytes.contains(&0)
+            && mentions_removal(&text)
+            && (list_redirection_targets(&text).next().is_some()
+                || has_any_word(&text, WRITE_WORDS)))
+}
+
 /// Returns whether the shell command `input` writes a file, and removes one that it does not name.
 fn may_remove_computed_path(input: &str) -> bool {
-    let has_any_word = |text: &str, words: &str| {
-        list_words(text).any(|word| words.split(' ').any(|other| other == word))
-    };
     let is_unnamed_removal = |command: &str| match command.trim().strip_prefix("rm ") {
         Some(arguments) => arguments.contains(SHELL_METACHARACTERS),
-        None => !command.contains("git commit") && has_any_word(command, REMOVAL_WORDS),
+        None => !command.contains("git commit") && mentions_removal(command),
     };
     let has_redirection = list_redirection_targets(input).next().is_some();
     // A here-document can also be a script, which the call runs and removes.
@@ -192,6 +275,10 @@ impl Capture {
         input: &str,
     ) -> Result<Option<String>> {
         let mut changes = self.load_directory_changes()?.into_iter();
+        let may_remove_file = std::cell::LazyCell::new(|| {
+            let directories = list_directories(self.layout.get_root().join(call_directory), input);
+            may_remove_computed_path(input) || may_use_temporary_file(input, &directories)
+        });
         Ok(changes.find_map(|(directory, change)| {
             if let Some((_, path)) =
                 (change.ignored_removal).filter(|(time_ms, _)| *time_ms >= start_time_ms)
@@ -206,9 +293,8 @@ impl Capture {
                     || removes_named_path(input)
                     || has_new_entry(&self.layout.get_root().join(&directory), start_time_ms)
             };
-            (change.time_ms >= start_time_ms
-                && (may_remove_computed_path(input) || !is_explained()))
-            .then(|| join_path(&directory, "(a removed file)"))
+            (change.time_ms >= start_time_ms && (*may_remove_file || !is_explained()))
+                .then(|| join_path(&directory, "(a removed file)"))
         }))
     }
 }

@@ -86,8 +86,13 @@ impl Database {
         Ok(())
     }
 
+    /// The file of the event `id` must exist.
     pub fn append_event(&self, id: EventId, event: &HookEvent, text: &str) -> Result<()> {
-        let time_ms = self.event_files.write_event(id, event, text, false)?;
+        // The file predates the inspection, whose evidence may be gone when the database is lost.
+        if matches!(&event.kind, EventKind::ToolEnd(call) if call.unrecorded_path.is_some()) {
+            self.event_files.write_event(id, event, text)?;
+        }
+        let time_ms = self.event_files.touch_event(id)?;
         self.insert_entry(
             id.nonce,
             time_ms,
@@ -130,7 +135,8 @@ impl Database {
     /// Lists the events that are only in files: their hook could not use the database, or damage to
     /// the write-ahead log has undone its transaction.
     pub fn list_unspooled_events(&self) -> Result<Vec<EventId>> {
-        let mut ids = self.event_files.list_events()?;
+        self.check_file()?;
+        let mut ids = self.event_files.list_unlocked_events()?;
         if !ids.is_empty() {
             let nonces: HashSet<i64> =
                 self.query_rows("SELECT nonce FROM spool", [], |row| Ok(row.get(0)?))?;
@@ -228,6 +234,31 @@ impl Database {
         Ok(CallInput::default())
     }
 
+    /// Copies the recorded entry `nonce` of `source`, which holds the input of an open call.
+    pub fn copy_retained_entry(&self, source: &Database, nonce: i64) -> Result<()> {
+        let Some(entry) = source.query_entries("nonce = ?", [nonce])?.pop() else {
+            return Ok(());
+        };
+        let text = source.read_text(entry.sequence)?;
+        self.run_transaction(|| {
+            self.execute("DELETE FROM spool WHERE nonce = ?", [nonce])?;
+            self.insert_entry(nonce, entry.time_ms, &entry.observation, &text)?;
+            self.execute("UPDATE spool SET is_recorded = 1 WHERE nonce = ?", [nonce])
+        })
+    }
+
+    /// Returns whether a call of the session of `event` is open, or is not recorded yet.
+    pub fn has_session_calls(&self, event: &HookEvent) -> Result<bool> {
+        let entries = self.query_entries("1", [])?;
+        Ok(entries
+            .iter()
+            .filter_map(SpoolEntry::get_event)
+            .any(|other| {
+                matches!(other.kind, EventKind::ToolStart(_) | EventKind::ToolEnd(_))
+                    && other.conversation.has_same_session(&event.conversation)
+            }))
+    }
+
     /// Lists the text of each event, and the texts of the edits that it states.
     pub fn list_event_texts(&self) -> Result<Vec<String>> {
         let mut texts = Vec::new();
@@ -310,7 +341,7 @@ impl Database {
     }
 
     /// Returns the time of the opening hook of a call that has not ended.
-    pub(super) fn find_start_time(&self, call_key: &str) -> Result<Option<u64>> {
+    pub fn find_start_time(&self, call_key: &str) -> Result<Option<u64>> {
         let sql = "SELECT time_ms FROM spool WHERE call_key = ? ORDER BY sequence DESC";
         self.query_row(sql, [call_key], |row| Ok(row.get::<_, i64>(0)? as u64))
     }

@@ -4,6 +4,8 @@
 //! counts as written by it. The closing hook inspects a bounded number of entries, and the recorder
 //! the rest.
 
+mod outside;
+
 use std::collections::{BTreeSet, BinaryHeap, HashSet};
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
@@ -18,6 +20,7 @@ use crate::disk::handle::Metadata;
 use crate::disk::{join_path, split_path};
 use crate::error::Result;
 use crate::hooks::event::{Agent, ToolCall};
+use crate::hooks::shell_paths::list_directories;
 use crate::platform::is_open_for_writing;
 
 /// How many entries a hook inspects in the ignored directories that the input does not name.
@@ -64,6 +67,9 @@ impl Capture {
                 !is_written
             },
         )?;
+        if call.unrecorded_path.is_none() {
+            call.unrecorded_path = self.find_outside_write(call, start_time_ms, input)?;
+        }
         if call.unrecorded_path.is_none() {
             call.unrecorded_path = self.find_removed_file(&call.directory, start_time_ms, input)?;
         }
@@ -185,18 +191,7 @@ impl Capture {
         start_time_ms: u64,
         input: &str,
     ) -> Result<Option<String>> {
-        let mut bases = vec![self.layout.get_root().join(current_directory)];
-        for suffix in input.split("cd ").skip(1) {
-            let argument = suffix
-                .split([' ', '\n', ';', '&', '"', '\''])
-                .find(|word| !word.is_empty());
-            let base = bases[bases.len() - 1].join(argument.unwrap_or_default());
-            bases.extend(
-                base.canonicalize()
-                    .ok()
-                    .filter(|base| !bases.contains(base)),
-            );
-        }
+        let bases = list_directories(self.layout.get_root().join(current_directory), input);
         let (arguments, mut candidates) = (list_arguments(input, "./-"), BTreeSet::new());
         for base in bases {
             let (nested, names): (Vec<&str>, Vec<&str>) = arguments

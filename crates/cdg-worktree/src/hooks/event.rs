@@ -104,7 +104,7 @@ pub struct ToolCall {
     pub unrecorded_path: Option<String>,
     /// The closing hook has not inspected every ignored file.
     pub has_unsearched_files: bool,
-    /// The agent's current directory.
+    /// The agent's current directory. It is absolute if it is outside the root.
     pub directory: String,
 }
 

@@ -4,8 +4,9 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
 
+use super::Agent;
 use super::masking::mask_credentials;
-use crate::error::{IoContext, Result};
+use crate::error::{Error, IoContext, Result};
 use crate::layout::Layout;
 
 /// The log stops growing at this size, until `cdg status --clear-warnings`.
@@ -16,6 +17,12 @@ const UNLOGGED_FAILURE: &str = "a hook failed and could not log why; the disk ma
 /// An empty file, which a full disk usually still accepts.
 fn get_marker_path(layout: &Layout) -> PathBuf {
     layout.get_failure_log_path().with_extension("unlogged")
+}
+
+/// Logs `error` for `cdg status`, or returns it if that is impossible.
+pub fn log_error(layout: &Layout, agent: Agent, error: Error) -> Result<()> {
+    let message = format!("{} hook failed: {}", agent.get_name(), error.format_chain());
+    log_failure(layout, &message).map_err(|_| error)
 }
 
 pub fn log_failure(layout: &Layout, message: &str) -> io::Result<()> {

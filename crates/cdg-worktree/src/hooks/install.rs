@@ -10,18 +10,20 @@ use super::Agent;
 use crate::error::{Error, IoContext, Result};
 use crate::git::Repository;
 use crate::json::{decode_json, write_json_file};
+use crate::layout::resolve_path;
 
-const COMMON_EVENTS: [&str; 8] = [
+const COMMON_EVENTS: [&str; 7] = [
     "UserPromptSubmit",
     "PreToolUse",
     "PostToolUse",
     "SubagentStart",
     "SubagentStop",
     "Stop",
-    "Interrupt",
     "SessionEnd",
 ];
-const CLAUDE_EVENTS: [&str; 2] = ["PostToolUseFailure", "StopFailure"];
+/// Before 2.1.101, Claude Code skips a whole settings file, with its deny rules, if it has an unknown
+/// event. Some of those releases lack these events, which cdg 0.3 installed.
+const UNSUPPORTED_CLAUDE_EVENTS: [&str; 2] = ["Interrupt", "StopFailure"];
 
 /// Marks the hooks in a user's settings, which run in every repository.
 pub const USER_HOOK_OPTION: &str = "--if-enabled";
@@ -32,6 +34,7 @@ pub fn install_hooks(root: &Path, agent: Agent, program: &Path) -> Result<PathBu
         root.join(get_settings_path(agent)),
         agent,
         Some(&format_command(agent, program)),
+        false,
     )?;
     if let Some(repository) = Repository::open(root) {
         add_exclude_rule(&repository, &format!("/{}", get_settings_path(agent)))?;
@@ -41,14 +44,86 @@ pub fn install_hooks(root: &Path, agent: Agent, program: &Path) -> Result<PathBu
 
 /// Removes what [`install_hooks`] added. Returns the settings file.
 pub fn uninstall_hooks(root: &Path, agent: Agent) -> Result<PathBuf> {
-    update_settings(root.join(get_settings_path(agent)), agent, None)
+    update_settings(root.join(get_settings_path(agent)), agent, None, false)
 }
 
 /// Makes `agent` run `program` in every repository or, with `None`, removes those hooks.
 pub fn install_user_hooks(agent: Agent, program: Option<&Path>) -> Result<()> {
     let command =
         program.map(|program| format!("{} {USER_HOOK_OPTION}", format_command(agent, program)));
-    update_settings(get_user_settings_path(agent)?, agent, command.as_deref()).map(drop)
+    update_settings(
+        get_user_settings_path(agent)?,
+        agent,
+        command.as_deref(),
+        true,
+    )
+    .map(drop)
+}
+
+/// Lists the agent's settings files for the project at `root`, and for the user.
+pub fn list_settings_paths(root: &Path, agent: Agent) -> impl Iterator<Item = PathBuf> {
+    let project_path = root.join(get_settings_path(agent));
+    [project_path]
+        .into_iter()
+        .chain(get_user_settings_path(agent))
+}
+
+/// Removes cdg's handlers of [`UNSUPPORTED_CLAUDE_EVENTS`] from the settings that apply in `root`.
+pub fn repair_settings(root: &Path) -> Result<()> {
+    let repair_file = |path: PathBuf| {
+        let mut settings = read_settings(&path)?;
+        let Some(hooks) = settings.get_mut("hooks").and_then(Value::as_object_mut) else {
+            return Ok(());
+        };
+        let original = hooks.clone();
+        hooks.retain(|event, groups| match groups.as_array_mut() {
+            Some(groups) if UNSUPPORTED_CLAUDE_EVENTS.contains(&&**event) && !groups.is_empty() => {
+                remove_handlers(groups, |line| parse_program(line, Agent::Claude).is_some());
+                !groups.is_empty()
+            }
+            _ => true,
+        });
+        if *hooks == original {
+            return Ok(());
+        }
+        write_settings(&path, &settings)
+    };
+    let results = Vec::from_iter(list_settings_paths(root, Agent::Claude).map(repair_file));
+    results.into_iter().collect()
+}
+
+/// Returns a cdg executable that the settings at `path` run, and that does not exist.
+pub fn find_missing_program(path: &Path, agent: Agent) -> Result<Option<PathBuf>> {
+    let settings = read_settings(path)?;
+    let events = settings["hooks"].as_object().into_iter().flatten();
+    let groups = events.filter_map(|(_, groups)| groups.as_array()).flatten();
+    let handlers = groups
+        .filter_map(|group| group["hooks"].as_array())
+        .flatten();
+    Ok(handlers
+        .filter_map(|handler| parse_program(handler["command"].as_str()?, agent))
+        .find(|program| program.is_absolute() && !program.exists()))
+}
+
+/// Returns the path by which this program was started. A symlink is not resolved, because an upgrade
+/// may remove its target.
+pub fn find_program_path() -> Result<PathBuf> {
+    let program = std::env::current_exe().add_context("find", "cdg")?;
+    let (target, name) = (
+        resolve_path(&program)?,
+        PathBuf::from(std::env::args_os().next().unwrap_or_default()),
+    );
+    let directories = match name.components().count() {
+        1 => Vec::from_iter(std::env::split_paths(
+            &std::env::var_os("PATH").unwrap_or_default(),
+        )),
+        _ => vec![PathBuf::new()],
+    };
+    let found = (directories.iter())
+        .filter_map(|directory| std::path::absolute(directory.join(&name)).ok())
+        .filter(|path| path.ends_with("cdg") && path.iter().all(|name| name != ".."))
+        .find(|path| path.canonicalize().is_ok_and(|path| path == target));
+    Ok(found.unwrap_or(program))
 }
 
 pub fn read_user_settings(agent: Agent) -> Result<Value> {
@@ -80,6 +155,30 @@ fn format_command(agent: Agent, program: &Path) -> String {
     format!("'{escaped}' hook {}", agent.get_name())
 }
 
+/// Returns the executable of the command `line`, if that is one of cdg's hooks.
+fn parse_program(line: &str, agent: Agent) -> Option<PathBuf> {
+    let line = line.trim_end_matches(USER_HOOK_OPTION).trim_end();
+    let quoted = line.strip_suffix(&format!(" hook {}", agent.get_name()))?;
+    let program = PathBuf::from(quoted.trim_matches('\'').replace(r"'\''", "'"));
+    program.ends_with("cdg").then_some(program)
+}
+
+/// Removes the handlers of one event whose command `should_remove` accepts.
+fn remove_handlers(groups: &mut Vec<Value>, should_remove: impl Fn(&str) -> bool) {
+    groups.retain_mut(|group| {
+        let handlers = group.get_mut("hooks").and_then(Value::as_array_mut);
+        handlers.is_none_or(|handlers| {
+            handlers.retain(|handler| !handler["command"].as_str().is_some_and(&should_remove));
+            !handlers.is_empty()
+        })
+    });
+}
+
+fn write_settings(path: &Path, settings: &Value) -> Result<()> {
+    // A settings file can be a symlink into a dotfiles repository.
+    write_json_file(&resolve_path(path)?, settings)
+}
+
 fn get_settings_path(agent: Agent) -> &'static str {
     match agent {
         Agent::Claude => ".claude/settings.local.json",
@@ -98,49 +197,51 @@ fn read_settings(path: &Path) -> Result<Value> {
     }
 }
 
-fn update_settings(path: PathBuf, agent: Agent, command: Option<&str>) -> Result<PathBuf> {
+fn update_settings(
+    path: PathBuf,
+    agent: Agent,
+    command: Option<&str>,
+    is_user_scope: bool,
+) -> Result<PathBuf> {
     let original = read_settings(&path)?;
     let mut settings = original.clone();
-    if replace_handlers(&mut settings, agent, command).is_none() {
+    if replace_handlers(&mut settings, agent, command, is_user_scope).is_none() {
         let reason = "\"hooks\" must be an object that maps each event to an array";
         return Err(Error::InvalidSettings { path, reason });
     }
     if settings != original {
-        // A settings file can be a symlink into a dotfiles repository.
-        write_json_file(&crate::layout::resolve_path(&path)?, &settings)?;
+        write_settings(&path, &settings)?;
     }
     Ok(path)
 }
 
 /// Returns `None` if `settings` does not have the documented structure.
-fn replace_handlers(settings: &mut Value, agent: Agent, command: Option<&str>) -> Option<()> {
+fn replace_handlers(
+    settings: &mut Value,
+    agent: Agent,
+    command: Option<&str>,
+    is_user_scope: bool,
+) -> Option<()> {
     let settings = settings.as_object_mut()?;
     let hooks = settings
         .entry("hooks")
         .or_insert(json!({}))
         .as_object_mut()?;
-    let suffix = format!(" hook {}", agent.get_name());
-    let is_own_handler = |handler: &Value| {
-        let line = handler["command"].as_str().unwrap_or_default();
-        let program = line
-            .trim_end_matches(USER_HOOK_OPTION)
-            .trim_end()
-            .strip_suffix(&suffix)
-            .map(|program| program.trim_matches('\''));
-        Some(line) == command || program.is_some_and(|program| Path::new(program).ends_with("cdg"))
+    // In a repository at the home directory, one file has the hooks of the project and of the user.
+    let is_replaced = |line: &str| {
+        Some(line) == command
+            || (parse_program(line, agent).is_some()
+                && (is_user_scope || !line.ends_with(USER_HOOK_OPTION)))
     };
     for groups in hooks.values_mut() {
-        groups.as_array_mut()?.retain_mut(|group| {
-            let handlers = group.get_mut("hooks").and_then(Value::as_array_mut);
-            handlers.is_none_or(|handlers| {
-                handlers.retain(|handler| !is_own_handler(handler));
-                !handlers.is_empty()
-            })
-        });
+        remove_handlers(groups.as_array_mut()?, is_replaced);
     }
     if let Some(command) = command {
-        let extra_events = CLAUDE_EVENTS.iter().filter(|_| agent == Agent::Claude);
-        for event in COMMON_EVENTS.iter().chain(extra_events) {
+        let extra_event = match agent {
+            Agent::Claude => "PostToolUseFailure",
+            Agent::Codex => "Interrupt",
+        };
+        for event in COMMON_EVENTS.iter().chain([&extra_event]) {
             // Codex allows these two events at most 3 s.
             let timeout = if matches!(*event, "Interrupt" | "SessionEnd") {
                 3

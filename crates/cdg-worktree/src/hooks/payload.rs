@@ -4,22 +4,24 @@
 use std::borrow::Cow;
 use std::path::{Path, PathBuf};
 
+use cdg_delta::Role;
 use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::event::{Agent, Conversation, EventKind, HookEvent, ToolCall, ToolEffect};
 use super::notification::parse_notification;
+use super::shell_paths::{expand_path, is_special_path, list_directories};
 use super::tools;
 use crate::digest::compute_digest;
 use crate::error::Result;
 use crate::json::decode_json;
-use crate::layout::{Layout, resolve_path};
+use crate::layout::resolve_path;
 
 /// A longer ID is replaced by its hash, so that an external ID stays within its limit.
 const MAX_ID_BYTES: usize = 200;
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct Payload {
     pub hook_event_name: String,
     pub session_id: Option<String>,
@@ -48,12 +50,12 @@ impl Payload {
     }
 
     /// Returns the event and its message text, or `None` for an event that is not recorded.
-    /// `is_unrecorded` says whether the content of the file at a thread path must stay local.
+    /// `is_unrecorded` says whether the content of the file at an absolute path must stay local.
     pub fn create_event(
         &self,
         agent: Agent,
-        layout: &Layout,
-        is_unrecorded: &dyn Fn(&str) -> bool,
+        root: &Path,
+        is_unrecorded: &dyn Fn(&Path) -> bool,
     ) -> Option<(HookEvent, Cow<'_, str>)> {
         let (kind, text) = match self.hook_event_name.as_str() {
             "UserPromptSubmit" => match self.prompt.as_deref().and_then(parse_notification) {
@@ -61,11 +63,11 @@ impl Payload {
                 None => (EventKind::Prompt, self.prompt.as_deref().map(Cow::from)),
             },
             "PreToolUse" => {
-                let (call, text) = self.describe_call(layout, is_unrecorded);
+                let (call, text) = self.describe_call(root, is_unrecorded);
                 (EventKind::ToolStart(call), Some(text.into()))
             }
             "PostToolUse" | "PostToolUseFailure" => {
-                let (call, text) = self.describe_call(layout, is_unrecorded);
+                let (call, text) = self.describe_call(root, is_unrecorded);
                 (EventKind::ToolEnd(call), Some(text.into()))
             }
             "SubagentStart" => (EventKind::SubagentStart, None),
@@ -77,11 +79,7 @@ impl Payload {
             _ => return None,
         };
         let event = HookEvent {
-            conversation: Conversation {
-                agent,
-                session: normalize_id(&self.session_id).unwrap_or_default(),
-                subagent: normalize_id(&self.agent_id),
-            },
+            conversation: self.get_conversation(agent),
             turn: normalize_id(&self.prompt_id).or_else(|| normalize_id(&self.turn_id)),
             transcript: self
                 .transcript_path
@@ -98,6 +96,43 @@ impl Payload {
         Some((event, text.unwrap_or_default()))
     }
 
+    fn get_conversation(&self, agent: Agent) -> Conversation {
+        Conversation {
+            agent,
+            session: normalize_id(&self.session_id).unwrap_or_default(),
+            subagent: normalize_id(&self.agent_id),
+        }
+    }
+
+    pub fn get_effect(&self) -> ToolEffect {
+        tools::classify_tool(self.tool_name.as_deref().unwrap_or_default())
+    }
+
+    /// For a closing hook, returns the external ID of its call's message.
+    pub fn format_closed_call_key(&self, agent: Agent) -> Option<String> {
+        let id = normalize_id(&self.tool_use_id)?;
+        (self.hook_event_name.starts_with("PostToolUse")).then(|| {
+            self.get_conversation(agent)
+                .format_external_id(Role::Tool, &id)
+        })
+    }
+
+    pub fn copy_without_reply(&self) -> Self {
+        Self {
+            last_assistant_message: None,
+            ..self.clone()
+        }
+    }
+
+    /// For the opening hook of a shell call, lists the directories that the command changes to.
+    pub fn list_entered_directories(&self) -> Vec<PathBuf> {
+        if self.hook_event_name != "PreToolUse" || self.get_effect() != ToolEffect::WritesAnyPath {
+            return Vec::new();
+        }
+        let command = tools::get_command(&self.tool_input);
+        list_directories(self.make_absolute(Path::new(".")), command).split_off(1)
+    }
+
     /// Returns the first file that the call names, or else the agent's current directory.
     pub fn resolve_target_path(&self) -> Result<PathBuf> {
         let name = self.tool_name.as_deref().unwrap_or_default();
@@ -107,8 +142,8 @@ impl Payload {
 
     fn describe_call(
         &self,
-        layout: &Layout,
-        is_unrecorded: &dyn Fn(&str) -> bool,
+        root: &Path,
+        is_unrecorded: &dyn Fn(&Path) -> bool,
     ) -> (ToolCall, String) {
         let (name, input) = (
             self.tool_name.as_deref().unwrap_or("unknown tool"),
@@ -119,18 +154,29 @@ impl Payload {
         let response = self.tool_response.as_deref();
         let response = response.filter(|_| effect != ToolEffect::WritesNamedPaths);
         let response = response.and_then(tools::parse_response).unwrap_or_default();
+        // A tool writes through a symlink, so the file that changes is its target.
+        let resolve_target = |path: &Path| resolve_path(&self.make_absolute(path)).ok();
         let convert_path = |path: &str| {
-            // A tool writes through a symlink, so the file that changes is its target.
-            let absolute = resolve_path(&self.make_absolute(Path::new(path))).ok()?;
-            layout.get_thread_path(&absolute).ok()
+            let absolute = resolve_target(Path::new(path))?;
+            Some(
+                absolute
+                    .strip_prefix(root)
+                    .ok()?
+                    .to_string_lossy()
+                    .into_owned(),
+            )
+        };
+        let is_private = |path: &Path| {
+            !is_special_path(path)
+                && resolve_target(path).is_none_or(|path| !path.is_dir() && is_unrecorded(&path))
         };
 
-        let shell_targets = tools::list_shell_targets(input);
-        let unrecorded_path = named_paths.iter().chain(&shell_targets).find(|path| {
-            convert_path(path).map_or(effect == ToolEffect::WritesNamedPaths, |path| {
-                is_unrecorded(&path)
-            })
-        });
+        let mut targets = tools::list_shell_targets(input);
+        if effect == ToolEffect::WritesAnyPath {
+            targets.extend(tools::list_path_parameters("", input));
+        }
+        let unrecorded_path = (named_paths.iter().find(|path| is_private(Path::new(path))))
+            .or_else(|| targets.iter().find(|path| is_private(&expand_path(path))));
         let text = match unrecorded_path {
             Some(_) => name.to_owned(),
             None => tools::format_call(name, input),
@@ -148,7 +194,15 @@ impl Payload {
             spawned_subagent: normalize_id(&subagent)
                 .filter(|_| effect == ToolEffect::SpawnsSubagent),
             unrecorded_path: unrecorded_path.map(|path| (*path).to_owned()),
-            directory: convert_path(".").unwrap_or_default(),
+            directory: convert_path(".")
+                .or_else(|| {
+                    Some(
+                        resolve_target(Path::new("."))?
+                            .to_string_lossy()
+                            .into_owned(),
+                    )
+                })
+                .unwrap_or_default(),
             ..ToolCall::default()
         };
         if self.hook_event_name != "PostToolUseFailure" {
@@ -165,7 +219,8 @@ impl Payload {
             call.edits = tools::list_stated_edits(name, input);
             call.edits.retain_mut(|edit| {
                 let path = convert_path(&edit.path);
-                let path = path.filter(|path| unrecorded_path.is_none() || !is_unrecorded(path));
+                let path = path
+                    .filter(|path| unrecorded_path.is_none() || !is_unrecorded(&root.join(path)));
                 path.map(|path| edit.path = path).is_some()
             });
         }

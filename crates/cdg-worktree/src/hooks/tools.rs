@@ -133,7 +133,35 @@ fn parse_patch(patch: &str) -> Vec<StatedEdit> {
     edits
 }
 
-fn get_command(input: &Value) -> &str {
+/// Lists the values of an unknown tool's parameters whose names suggest a file.
+pub fn list_path_parameters<'a>(name: &str, value: &'a Value) -> Vec<&'a str> {
+    const NAME_ENDINGS: [&str; 7] = [
+        "path",
+        "paths",
+        "file",
+        "files",
+        "filename",
+        "file_name",
+        "destination",
+    ];
+    match value {
+        Value::Object(object) => (object.iter())
+            .flat_map(|(name, value)| list_path_parameters(name, value))
+            .collect(),
+        Value::Array(items) => (items.iter())
+            .flat_map(|item| list_path_parameters(name, item))
+            .collect(),
+        // The note that replaces the input quotes the path, so it must not be a file's content.
+        Value::String(path) if !path.contains(['\n', '=']) => {
+            let name = name.to_ascii_lowercase();
+            let is_path = NAME_ENDINGS.iter().any(|ending| name.ends_with(ending));
+            Vec::from_iter(is_path.then_some(path.as_str()))
+        }
+        _ => Vec::new(),
+    }
+}
+
+pub fn get_command(input: &Value) -> &str {
     input["command"]
         .as_str()
         .or(input.as_str())
@@ -151,6 +179,12 @@ pub fn list_shell_targets(input: &Value) -> Vec<&str> {
     };
     let lines = get_command(input).lines().filter(has_literal);
     let suffixes = lines.flat_map(|line| line.split('>').skip(1).chain(line.split("tee ").skip(1)));
+    // `>&2` duplicates a descriptor, and `></` is markup.
+    let suffixes = suffixes.filter(|suffix| {
+        !["&1", "&2", "</"]
+            .iter()
+            .any(|start| suffix.starts_with(start))
+    });
     let targets = suffixes.filter_map(|suffix| {
         let mut words = suffix.split([' ', '\t', ';', '&', '|', '<', ')', '"', '\'']);
         words.find(|word| !word.is_empty() && !word.starts_with('-'))

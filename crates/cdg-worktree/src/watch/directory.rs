@@ -113,6 +113,11 @@ impl DirectoryWatcher {
         self.worktree.get_layout()
     }
 
+    /// Returns `false` after `capture.sqlite` was deleted. Hooks then write to a new one.
+    pub fn has_current_database(&self) -> bool {
+        self.worktree.capture.get_database().check_file().is_ok()
+    }
+
     /// Returns whether the store has changed.
     pub fn run_tick(&mut self, driver: Option<&SyncDriver>, report: Reporter<'_>) -> bool {
         if Instant::now() < self.retry_time || !self.get_layout().get_root().exists() {

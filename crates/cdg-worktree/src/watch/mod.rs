@@ -84,6 +84,8 @@ pub fn watch_repository(
             layout.acquire_lock(LockKind::Watch)?
         }
     };
+    // `cdg status` reports a failure.
+    crate::hooks::repair_settings(layout.get_root()).ok();
     if let Err(error) = layout.collect_blobs() {
         report(WatchEvent::Failed(&error.format_chain()));
     }
@@ -174,8 +176,9 @@ impl RepositoryWatcher<'_> {
 
     fn update_directories(&mut self, layouts: &[Layout], report: Reporter<'_>) {
         let old_count = self.directories.len();
-        self.directories
-            .retain(|directory| layouts.contains(directory.get_layout()));
+        self.directories.retain(|directory| {
+            layouts.contains(directory.get_layout()) && directory.has_current_database()
+        });
         if self.directories.len() < old_count {
             self.next_thread_check_time = Instant::now();
         }

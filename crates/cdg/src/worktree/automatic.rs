@@ -78,7 +78,7 @@ fn read_token() -> std::io::Result<String> {
 }
 
 pub fn run_enable(arguments: EnableArguments) -> Result<()> {
-    let program = std::env::current_exe().context("cannot find the path of this program")?;
+    let program = cdg_worktree::hooks::find_program_path()?;
     let project = enable_repository(
         Path::new("."),
         arguments.project,

@@ -61,7 +61,7 @@ fn update_settings(arguments: &InstallArguments, should_install: bool) -> Result
     if should_install {
         layout.resume_hooks()?;
     }
-    let program = std::env::current_exe().context("cannot find the path of this program")?;
+    let program = cdg_worktree::hooks::find_program_path()?;
     let (mut paths, mut lines) = (Vec::new(), Vec::new());
     for agent in AGENTS {
         let name = agent.get_name();

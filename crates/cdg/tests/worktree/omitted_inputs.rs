@@ -1,1 +1,121 @@
 //! The input of a call that may hold a private file is not recorded.
+
+use serde_json::json;
+
+use crate::fixture::Checkout;
+
+const SECRET: &str = "Qm7xT2pLw9Rk4ZsB";
+
+fn create_checkout() -> Checkout {
+    let checkout = Checkout::create_repository();
+    checkout.write_file(".gitignore", ".env\n*.key\n.claude/worktrees/\nplugin/\n");
+    checkout.write_file(
+        "deploy/sign.sh",
+        "echo $1 > deploy/a.key\nrm deploy/a.key\ntouch deploy/$2\n",
+    );
+    checkout.write_file("release.sh", "sh deploy/sign.sh $1 $2\n");
+    checkout.commit_all();
+    checkout.init_thread();
+    checkout
+}
+
+#[track_caller]
+fn assert_inputs_omitted(checkout: &Checkout, commands: &[&str]) {
+    let agent = checkout.start_agent("claude");
+    for (index, command) in commands.iter().enumerate() {
+        agent.run_shell(&format!("t{index}"), &command.replace('%', SECRET));
+        let log = checkout.run_cdg("log");
+        assert_eq!(log.matches("Input omitted").count(), index + 1, "{log}");
+        assert!(!log.contains(SECRET), "{log}");
+    }
+}
+
+#[test]
+fn a_write_outside_the_thread_omits_the_input() {
+    let checkout = create_checkout();
+    checkout.create_fork("fork");
+    assert_inputs_omitted(
+        &checkout,
+        &[
+            "echo db:% >> ~/.pgpass",
+            "sed -i s/db/%/ \"$HOME\"/.pgpass",
+            "cd .. && sed -i 1a% .pgpass",
+            "cat > '../my file' <<END\n%\nEND",
+            "sed -i 1a% '../my file'",
+            "expr % > ../scratch; rm ../scratch",
+            "echo DSN=% >> ../fork/.env",
+            "sed -i 1a% ../fork/.env",
+        ],
+    );
+    let agent = checkout.start_agent("claude");
+    let input = json!({ "path": checkout.root.with_file_name("denied"), "content": SECRET });
+    (agent.with_call("m1", "mcp__filesystem__write_file", input)).run_call(|| {});
+    assert!(!checkout.run_cdg("log").contains(SECRET));
+    for command in [
+        "echo a > /dev/null; echo b >&2",
+        "wc ~/.pgpass",
+        "echo c >> ../fork/tax.py",
+    ] {
+        agent.run_shell(command, command);
+        assert!(checkout.run_cdg("log").contains(command), "{command}");
+    }
+}
+
+#[test]
+fn a_private_write_in_a_nested_checkout_omits_the_input() {
+    let checkout = create_checkout();
+    checkout.run_shell(
+        "git worktree add -q .claude/worktrees/task; git init -q plugin
+         echo DSN=none | tee .claude/worktrees/task/.env plugin/.env",
+    );
+    assert_inputs_omitted(
+        &checkout,
+        &[
+            "sed -i 1a% .claude/worktrees/task/.env",
+            "sed -i 1a% plugin/.env",
+            "cd plugin; sed -i 1a% .e?v",
+            "cd .claude/worktrees/task; sed -i 1a% .e?v",
+        ],
+    );
+}
+
+#[test]
+fn a_new_file_does_not_hide_the_temporary_file_of_a_program() {
+    assert_inputs_omitted(
+        &create_checkout(),
+        &["sh deploy/sign.sh phrase first", "sh release.sh % second"],
+    );
+}
+
+#[test]
+fn common_spellings_of_credentials_are_masked() {
+    let checkout = Checkout::create_thread();
+    let templates = [
+        "curl -H 'cookie: session=%' host",
+        r#"{"Cookie": "session=%"}"#,
+        "Authorization: %",
+        "Authorization: Bot %",
+        r#"Authorization: Digest username="a", response="%""#,
+        "const apiKey =\n  \"%\";",
+        "password: |\n  first\n  %",
+        "password = \"\"\"\n%\"\"\"",
+        r#"password = f"%""#,
+        r#"string password = @"%";"#,
+        r#"var password string = "%""#,
+        r#"char password[] = "%";"#,
+        "define('DB_PASSWORD', '%');",
+        "DB_PASSWORD=Xk(%",
+        "DB_PASSWORD=ab&!%",
+        r#"<wsse:Password Type="text">%</wsse:Password>"#,
+        "mysql -u root \\\n  -p%",
+        "docker login -u app \\\n  -p % registry",
+        "-----BEGIN PGP PRIVATE KEY BLOCK-----\nVersion: GnuPG v2.0.22\n\n%%%\n%",
+        "\"-----BEGIN PRIVATE KEY-----\\n\" +\n\"%%%\\n\" +\n\"%\\n\"",
+    ];
+    for template in templates {
+        (checkout.start_agent("claude")).submit_prompt(&template.replace('%', SECRET));
+    }
+    let log = checkout.run_cdg("log --all --json");
+    assert!(!log.contains(SECRET), "{log}");
+    assert_eq!(log.matches("[masked]").count(), templates.len(), "{log}");
+}

@@ -89,8 +89,11 @@ impl Recorder<'_> {
         {
             self.record_unopened_call(next, event, call)?;
         }
+        let foreign_messages = self.localize_calls(entry)?;
+        let mut candidates = self.list_candidates(entry, later)?;
+        candidates.retain(|candidate| !foreign_messages.contains(&candidate.message));
         Ok(Attribution {
-            candidates: self.list_candidates(entry, later)?,
+            candidates,
             ..self.create_attribution(entry.time_ms)
         })
     }

@@ -2,12 +2,14 @@
 
 use super::SessionWriter;
 use super::messages::open_transcript;
-use super::state::{CallPhase, InputStatus, OpenCall, push_recent};
+use super::state::{CallPhase, InputStatus, OpenCall};
 use crate::capture::spool::SpoolEntry;
 use crate::capture::{ASSUMED_CALL_DURATION_MS, Capture};
 use crate::clock::get_time_ms;
 use crate::error::Result;
 use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
+
+const LOST_INPUT_NOTE: &str = "\nInput omitted: the spool no longer holds it.";
 
 impl OpenCall {
     /// Returns the first event in `later` that closes this call or ends its turn.
@@ -20,7 +22,7 @@ impl OpenCall {
     }
 
     /// Returns the call as a closing hook would describe it now.
-    fn inspect_files(&self, capture: &Capture) -> Result<ToolCall> {
+    pub(super) fn inspect_files(&self, capture: &Capture) -> Result<ToolCall> {
         let mut call = self.call.clone();
         if call.unrecorded_path.is_none() {
             capture.inspect_call(
@@ -133,6 +135,7 @@ impl SessionWriter<'_, '_> {
             unsettled_paths: event.unsettled_paths.clone(),
             nonce: event.get_scope().map(|_| entry.nonce),
             phase: CallPhase::Running,
+            earlier_messages: Vec::new(),
             input: if is_final {
                 InputStatus::Final
             } else {
@@ -141,7 +144,7 @@ impl SessionWriter<'_, '_> {
         };
         self.note_delegation(event, call, message)?;
         if call.effect != ToolEffect::ReadsOnly {
-            push_recent(&mut self.sessions.open_calls, open_call);
+            self.sessions.open_calls.push_back(open_call);
         }
         Ok(())
     }
@@ -169,11 +172,13 @@ impl SessionWriter<'_, '_> {
             writer.note_delegation(event, call, open.message)?;
             open.call = ToolCall {
                 edits: Vec::new(),
+                unrecorded_path: (open.call.unrecorded_path.take())
+                    .or(call.unrecorded_path.clone()),
                 ..call.clone()
             };
             let may_write = event.is_unscanned || call.effect == ToolEffect::WritesAnyPath;
             // A redaction may have changed the input of the opening hook.
-            if open.input == InputStatus::Final || open.nonce.is_none() {
+            if open.input == InputStatus::Final || open.read_input(writer.capture)?.is_empty() {
                 open.nonce = may_write.then_some(entry.nonce);
             }
             open.phase = match call.effect {
@@ -265,10 +270,12 @@ impl SessionWriter<'_, '_> {
         let path =
             self.capture
                 .find_unrecorded_write(call, [open.start_time_ms, end_time_ms], &text)?;
-        let (_, input) = split_call_text(&text, path.as_deref());
+        let path = path.or(open.call.unrecorded_path.clone());
+        let input = match text.is_empty() {
+            true => LOST_INPUT_NOTE.to_owned(),
+            false => split_call_text(&text, path.as_deref()).1,
+        };
         open.input = InputStatus::Final;
-        self.transaction
-            .set_author(open.conversation.agent.get_name());
-        self.extend_message(open.message, &input)
+        self.extend_call_messages(open, &input)
     }
 }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::hooks::event::{Conversation, HookEvent, ToolCall, ToolEffect};
 
-/// Each list drops its oldest item beyond this length.
-const MAX_RECENT_COUNT: usize = 128;
+/// Each list, except that of open calls, drops its oldest item beyond this length.
+const MAX_RECENT_COUNT: usize = 512;
 /// Hooks of an earlier turn can arrive after the next prompt.
 const MAX_PROMPTS_PER_CONVERSATION: usize = 4;
 /// The hooks of a killed agent never end its calls.
@@ -60,6 +60,9 @@ pub struct OpenCall {
     pub phase: CallPhase,
     #[serde(default)]
     pub input: InputStatus,
+    /// The call's message in each thread that the directory left while the input was pending.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_messages: Vec<(DeltaId, String)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -138,12 +141,18 @@ impl Sessions {
         {
             self.prompts.remove(index);
         }
-        push_recent(&mut self.prompts, prompt);
+        self.prompts.push_back(prompt);
+        evict_idle(&mut self.prompts, &self.open_calls, |prompt| {
+            &prompt.conversation
+        });
     }
 
     pub fn add_subagent(&mut self, subagent: Conversation, message: DeltaId) {
         self.subagents.retain(|(other, _)| *other != subagent);
-        push_recent(&mut self.subagents, (subagent, message));
+        self.subagents.push_back((subagent, message));
+        evict_idle(&mut self.subagents, &self.open_calls, |(subagent, _)| {
+            subagent
+        });
     }
 
     /// Returns what links the messages of another directory with the same store to their prompts.
@@ -162,6 +171,21 @@ impl Sessions {
             .filter_map(|open| open.nonce)
             .collect()
     }
+}
+
+/// Drops the items before the last [`MAX_RECENT_COUNT`], unless their conversation has an open call.
+fn evict_idle<T>(
+    items: &mut VecDeque<T>,
+    open_calls: &VecDeque<OpenCall>,
+    get_conversation: fn(&T) -> &Conversation,
+) {
+    let mut old_indexes = MAX_RECENT_COUNT..items.len();
+    items.retain(|item| {
+        old_indexes.next().is_none()
+            || open_calls
+                .iter()
+                .any(|open| open.conversation == *get_conversation(item))
+    });
 }
 
 pub fn push_recent<T>(items: &mut VecDeque<T>, item: T) {

@@ -3,15 +3,18 @@
 //! A prompt is copied only when a later message needs it as an ancestor, so a finished session
 //! leaves nothing in the new thread.
 
-use cdg_delta::Role;
+use cdg_delta::{REDACTION_PLACEHOLDER, Role};
 use cdg_graph::DeltaId;
 
 use super::SessionWriter;
-use super::state::{CallPhase, Sessions, push_recent};
+use super::state::{CallPhase, InputStatus, OpenCall, Sessions};
+use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
 use crate::digest::compute_digest;
-use crate::error::Result;
+use crate::error::{Error, Result};
+use crate::hooks::event::ToolEffect;
 use crate::other_threads::OtherThreads;
+use crate::record::{Recorder, Timeouts};
 use crate::worktree::Worktree;
 
 impl Worktree {
@@ -19,22 +22,72 @@ impl Worktree {
     pub(crate) fn continue_conversations(&mut self, previous: &mut Worktree) -> Result<()> {
         let thread = previous.get_layout().get_thread().to_owned();
         let mut recorder = previous.open_recorder()?;
+        // Hooks may have run during the import.
+        recorder.drain_spool(Timeouts::NONE)?;
         recorder.index_edited_files()?;
-        let sessions = recorder.state.sessions.clone();
+        let mut sessions = recorder.state.sessions.clone();
         drop(recorder);
-        self.open_recorder()?
-            .write_sessions(get_time_ms(), |writer| {
-                writer.inherit_sessions(&sessions, &thread)
-            })?;
+        let mut recorder = self.open_recorder()?;
+        for open in &mut sessions.open_calls {
+            if open.input == InputStatus::Pending {
+                // Only the previous capture has the evidence of the call's writes so far.
+                open.call = open.inspect_files(&previous.capture)?;
+            }
+            if let Some(nonce) = open.nonce {
+                let database = recorder.capture.get_database();
+                database.copy_retained_entry(previous.capture.get_database(), nonce)?;
+            }
+        }
+        recorder.write_sessions(get_time_ms(), |writer| {
+            writer.inherit_sessions(&sessions, &thread)
+        })?;
+        drop(recorder);
         self.get_store().flush()?;
         previous
             .open_recorder()?
             .write_sessions(get_time_ms(), |writer| {
-                // No later hook reaches this thread, so a pending input stays withheld in it.
+                // The recorder of the next thread writes the pending inputs.
                 writer.sessions.open_calls.clear();
                 Ok(())
             })?;
         previous.capture.get_database().remove_entries(0, &[])
+    }
+}
+
+impl OpenCall {
+    fn format_external_id(&self) -> String {
+        self.conversation
+            .format_external_id(Role::Tool, &self.call.id)
+    }
+}
+
+impl Recorder<'_> {
+    /// Copies the shell calls of earlier threads, unless edit calls name all files of `entry`.
+    /// Returns the messages of the calls that remain in other threads, and so cannot be causes.
+    pub(in crate::record) fn localize_calls(&mut self, entry: &SpoolEntry) -> Result<Vec<DeltaId>> {
+        let sessions = &self.state.sessions;
+        let messages = sessions.open_calls.iter().map(|open| open.message);
+        let foreign_messages =
+            Vec::from_iter(messages.filter(|message| find_thread(sessions, *message).is_some()));
+        let is_named = |path: &String| {
+            (sessions.open_calls.iter())
+                .any(|open| open.phase == CallPhase::Running && open.call.paths.contains(path))
+        };
+        let database = self.capture.get_database();
+        if foreign_messages.is_empty()
+            || database
+                .list_changed_paths(entry.sequence)?
+                .iter()
+                .all(is_named)
+        {
+            return Ok(foreign_messages);
+        }
+        self.write_sessions(entry.time_ms, |writer| {
+            writer.update_calls(|writer, open| {
+                Ok(!open.is_expired(entry.time_ms) && writer.localize_call(open)?)
+            })
+        })?;
+        Ok(Vec::new())
     }
 }
 
@@ -62,20 +115,87 @@ impl SessionWriter<'_, '_> {
             ..previous.clone()
         };
         for mut open in previous.open_calls.iter().cloned() {
-            let external_id = open
-                .conversation
-                .format_external_id(Role::Tool, &open.call.id);
-            if matches!(
+            let is_pending = open.input == InputStatus::Pending;
+            if is_pending && find_thread(previous, open.message).is_none() {
+                open.earlier_messages
+                    .push((open.message, previous_thread.to_owned()));
+            }
+            let is_running = matches!(
                 open.phase,
                 CallPhase::Running | CallPhase::Background | CallPhase::Detached
-            ) && let Some(message) = self.copy_message(open.message, Some(external_id))?
-            {
-                (open.message, open.nonce) = (message, None);
-
-                push_recent(&mut self.sessions.open_calls, open);
+            );
+            // A shell call can outlast many threads, so it is copied only when it may be a cause.
+            let is_shell = open.call.effect == ToolEffect::WritesAnyPath;
+            if is_pending || (is_running && (is_shell || self.localize_call(&mut open)?)) {
+                self.sessions.open_calls.push_back(open);
             }
         }
         Ok(())
+    }
+
+    /// Gives `open` a message in this thread. Returns `false` if its own thread has left the disk.
+    fn localize_call(&mut self, open: &mut OpenCall) -> Result<bool> {
+        let message = self.copy_message(open.message, Some(open.format_external_id()))?;
+        open.message = message.unwrap_or(open.message);
+        Ok(message.is_some())
+    }
+
+    /// Appends `input` to the message of `open` in each thread that has one.
+    pub(super) fn extend_call_messages(&mut self, open: &mut OpenCall, input: &str) -> Result<()> {
+        let author = open.conversation.agent.get_name();
+        let local_message = match find_thread(self.sessions, open.message) {
+            Some(_) => self
+                .transaction
+                .find_external_message(&open.format_external_id())?,
+            None => Some(open.message),
+        };
+        for (message, thread) in std::mem::take(&mut open.earlier_messages) {
+            // A damaged thread must not stop the recording of this one.
+            if Some(message) != local_message
+                && thread != self.capture.get_layout().get_thread()
+                && let Err(error) = self.extend_foreign_message(&thread, message, author, input)
+            {
+                let warning = format!(
+                    "cannot record a call's input in {thread}: {}",
+                    error.format_chain()
+                );
+                self.capture.get_database().add_warning(&warning, 1)?;
+            }
+        }
+        self.transaction.set_author(author);
+        local_message.map_or(Ok(()), |message| self.extend_message(message, input))
+    }
+
+    fn extend_foreign_message(
+        &self,
+        thread: &str,
+        message: DeltaId,
+        author: &str,
+        input: &str,
+    ) -> Result<()> {
+        let mut threads = OtherThreads::new(self.capture.get_layout());
+        let Some(replica) = threads.find_replica(thread, message)? else {
+            return Ok(());
+        };
+        // An interrupted recorder has written the input already, or the message was redacted.
+        if (replica.get_document().get_message(message)?.text)
+            .contains(['\n', REDACTION_PLACEHOLDER])
+        {
+            return Ok(());
+        }
+        let branch = replica.get_document().get_run_header(message)?.branch;
+        replica.switch_branch(&branch)?;
+        replica.write_batch_at(None, get_time_ms(), |transaction, _| {
+            transaction.set_author(author);
+            let mut writer = SessionWriter {
+                transaction,
+                sessions: &mut Sessions::default(),
+                capture: self.capture,
+                user: self.user,
+            };
+            writer.extend_message(message, input)
+        })?;
+        replica.get_store().flush().map_err(Error::from)
     }
 
     /// Returns `message` or, if it is in another thread, its copy in this one.

@@ -1,0 +1,173 @@
+//! Saves a hook's event in each working directory that it concerns, and then scans them.
+
+use std::fs::File;
+use std::path::Path;
+use std::time::Duration;
+
+use super::event::{EventKind, HookEvent, ToolEffect};
+use super::masking::mask_credentials;
+use super::payload::Payload;
+use super::{Agent, LOCK_TIMEOUT, SETUP_TIMEOUT};
+use crate::capture::Capture;
+use crate::capture::event_files::{EventFiles, EventId};
+use crate::error::{Error, Result};
+use crate::layout::Layout;
+use crate::lock_timeout::run_with_timeout;
+use crate::nested::select_layout;
+
+pub struct Delivery<'a> {
+    pub agent: Agent,
+    pub payload: &'a Payload,
+    pub id: EventId,
+    /// Saves the event for a root whose state does not exist yet.
+    pub defer_event: &'a dyn Fn(&Path) -> Result<()>,
+    /// Removes what `defer_event` has saved.
+    pub remove_deferred: &'a dyn Fn() -> Result<()>,
+}
+
+/// An event that is durable, but not in the spool yet.
+struct SavedEvent {
+    id: EventId,
+    event: HookEvent,
+    text: String,
+    _lock: File,
+}
+
+impl Delivery<'_> {
+    /// `current` is the working directory that contains the agent's current directory.
+    pub fn capture_payload(&self, current: &Layout) -> Result<()> {
+        let (path, capture) = (
+            self.payload.resolve_target_path()?,
+            Capture::open(current.clone()),
+        );
+        let opening = (capture.as_ref().ok()).and_then(|capture| self.find_opening(capture));
+        let start_time_ms = opening.as_ref().map(|(_, time_ms)| *time_ms);
+        let layout = run_with_timeout(SETUP_TIMEOUT, || {
+            select_layout(current, &path, start_time_ms, self.defer_event)
+        })?;
+        let capture = if layout == *current {
+            capture
+        } else {
+            Capture::open(layout.clone())
+        };
+        let Some(mut saved) = self.save_event(&layout, &capture)? else {
+            return Ok(());
+        };
+        (self.remove_deferred)()?;
+        EventFiles::adopt_deferred(&layout)?;
+        let other = opening
+            .map(|(other, _)| other)
+            .filter(|other| *other != layout);
+        let other = other.or_else(|| find_waiting_parent(&layout, &saved.event));
+        let result = other.map_or(Ok(()), |other| self.forward_event(&other, &mut saved.event));
+        saved.spool_event(capture)?;
+        // A worktree that the call enters needs its state before the call creates files there.
+        for directory in self.payload.list_entered_directories() {
+            ignore_timeout(select_layout(current, &directory, None, &|_| Ok(())).map(drop))?;
+        }
+        result
+    }
+
+    /// For the closing hook of a shell call, returns the directory in which it started, and its start time.
+    fn find_opening(&self, capture: &Capture) -> Option<(Layout, u64)> {
+        let key = (self.payload.format_closed_call_key(self.agent))
+            .filter(|_| self.payload.get_effect() == ToolEffect::WritesAnyPath)?;
+        let find_start = |capture: &Capture| {
+            let time_ms = capture.get_database().find_start_time(&key).ok()??;
+            Some((capture.get_layout().clone(), time_ms))
+        };
+        find_start(capture).or_else(|| {
+            let layouts =
+                Layout::list_active(capture.get_layout().get_repository_directory()).ok()?;
+            (layouts.into_iter()).find_map(|other| find_start(&Capture::open(other).ok()?))
+        })
+    }
+
+    /// Ends the calls in `layout` that `event` ends. A private write there also withholds its input.
+    fn forward_event(&self, layout: &Layout, event: &mut HookEvent) -> Result<()> {
+        let capture = Capture::open(layout.clone());
+        let delivery = Delivery {
+            payload: &self.payload.copy_without_reply(),
+            ..*self
+        };
+        let Some(mut saved) = delivery.save_event(layout, &capture)? else {
+            return Ok(());
+        };
+        saved.spool_event(capture)?;
+        if let (EventKind::ToolEnd(call), EventKind::ToolEnd(other)) =
+            (&mut event.kind, saved.event.kind)
+        {
+            call.unrecorded_path = call.unrecorded_path.take().or(other.unrecorded_path);
+        }
+        Ok(())
+    }
+
+    /// Returns `None` for an event that is not recorded.
+    fn save_event(&self, layout: &Layout, capture: &Result<Capture>) -> Result<Option<SavedEvent>> {
+        // Without an answer, the input is withheld.
+        let is_unrecorded = |path: &Path| {
+            let check = |capture: &Capture| match layout.get_thread_path(path) {
+                _ if self.payload.get_effect() != ToolEffect::WritesNamedPaths
+                    && capture.is_recorded_elsewhere(path)? =>
+                {
+                    Ok(false)
+                }
+                Ok(path) => {
+                    Ok(capture.report_nested_checkout(&path)? || capture.is_ignored(&path)?)
+                }
+                Err(_) => Ok::<_, Error>(true),
+            };
+            !matches!(capture.as_ref().map(check), Ok(Ok(false)))
+        };
+        let Some((event, text)) =
+            (self.payload).create_event(self.agent, layout.get_root(), &is_unrecorded)
+        else {
+            return Ok(None);
+        };
+        let (id, text) = (self.id, mask_credentials(&text).into_owned());
+        let _lock = EventFiles::new(&layout.get_database_path()).write_event(id, &event, &text)?;
+        Ok(Some(SavedEvent {
+            id,
+            event,
+            text,
+            _lock,
+        }))
+    }
+}
+
+impl SavedEvent {
+    /// After a failure, the next writer spools the event, and a later scan finds the files.
+    fn spool_event(&mut self, capture: Result<Capture>) -> Result<()> {
+        ignore_timeout(capture.and_then(|capture| {
+            // If an earlier hook timed out and nothing has been written since, the holder is still paused.
+            let is_stalled = !capture.get_database().list_unspooled_events()?.is_empty();
+            let timeout = if is_stalled {
+                Duration::ZERO
+            } else {
+                LOCK_TIMEOUT
+            };
+            run_with_timeout(timeout, || {
+                capture.observe_hook(self.id, &mut self.event, &self.text)
+            })
+        }))
+    }
+}
+
+fn ignore_timeout(result: Result<()>) -> Result<()> {
+    match result {
+        Err(error) if error.is_lock_timeout() => Ok(()),
+        result => result,
+    }
+}
+
+/// If `event` ends a main conversation's turn in the nested worktree `layout`, returns the checkout
+/// around it, unless no call of the session is open there.
+fn find_waiting_parent(layout: &Layout, event: &HookEvent) -> Option<Layout> {
+    let is_end = matches!(event.kind, EventKind::Stop | EventKind::SessionEnd);
+    if !is_end || event.conversation.subagent.is_some() {
+        return None;
+    }
+    let parent = layout.find_parent().ok()??;
+    let capture = Capture::open(parent.clone()).ok()?;
+    (capture.get_database().has_session_calls(event).ok()?).then_some(parent)
+}
