@@ -25,6 +25,11 @@ pub enum ServerError {
          delete generations/{generation}.json first"
     )]
     Pruning { generation: u64, source: Box<Self> },
+    #[error(
+        "an earlier rotation is unfinished, and current or removed nodes may have its secret: \
+         complete it with --finish, and then rotate the secret again"
+    )]
+    UnfinishedRotation,
     #[error("invalid configuration: {0}")]
     InvalidConfig(String),
     #[error("failed to listen on {address}")]

@@ -109,6 +109,8 @@ struct ClusterRecord {
     cluster_secret: ClusterSecret,
     /// Node IDs are never reused, because removed nodes may still have data under theirs.
     last_node_id: NodeId,
+    /// The value of [`ClusterDirectory::list_node_ids`] when the last rotation of the secret began.
+    rotation_node_ids: Option<Vec<NodeId>>,
     nodes: Vec<Member>,
 }
 
@@ -173,6 +175,7 @@ impl ClusterDirectory {
             tls_mode: spec.tls_mode,
             cluster_secret: ClusterSecret::generate(),
             last_node_id: nodes.len() as NodeId,
+            rotation_node_ids: None,
             nodes,
         };
         let cluster = Self {
@@ -349,8 +352,18 @@ impl ClusterDirectory {
         self.path.join(SECRET_FILE)
     }
 
-    /// Adds a new cluster secret beside the current one, unless a rotation has already begun.
-    pub fn begin_secret_rotation(&self) -> Result<(), ServerError> {
+    /// Returns the members and then the last ID, which shows a node that was added and removed.
+    fn list_node_ids(&self) -> Vec<NodeId> {
+        let member_ids = self.list_members().iter().map(|member| member.id);
+        member_ids.chain([self.record.last_node_id]).collect()
+    }
+
+    /// Adds a new cluster secret beside the current one. If a rotation has already begun, writes its files
+    /// again, and fails if its secret may have left the directory. `is_accepted` gets its node token.
+    pub fn begin_secret_rotation<E: From<ServerError>>(
+        &mut self,
+        is_accepted: impl FnOnce(String) -> Result<bool, E>,
+    ) -> Result<(), E> {
         let mut secrets = read_rotated_secrets(&self.path)?
             .unwrap_or_else(|| self.record.cluster_secret.clone().into());
         if secrets.previous_secret.is_none() {
@@ -358,8 +371,17 @@ impl ClusterDirectory {
                 &mut secrets.secret,
                 ClusterSecret::generate(),
             ));
+            self.record.rotation_node_ids = Some(self.list_node_ids());
+            self.save_record()?;
+            return Ok(self.write_secrets(&secrets)?);
         }
-        self.write_secrets(&secrets)
+        self.write_secrets(&secrets)?;
+        if self.record.rotation_node_ids != Some(self.list_node_ids())
+            || is_accepted(MemberSecrets::from(secrets.secret).derive_node_token())?
+        {
+            return Err(ServerError::UnfinishedRotation.into());
+        }
+        Ok(())
     }
 
     /// Drops the previous secret, once `check_nodes` has accepted the node token of the new one.

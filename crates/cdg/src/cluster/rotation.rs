@@ -1,8 +1,10 @@
-//! `cdg cluster rotate-secret`. Each of its two steps can be repeated.
+//! `cdg cluster rotate-secret`. Each of its two steps can be repeated until its result is deployed.
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use cdg_client::sync::ServerConfig;
+use cdg_protocol::client::SyncError;
 use cdg_protocol::split_token;
 use cdg_server::admin::AdminClient;
 use cdg_server::provision::ClusterDirectory;
@@ -35,7 +37,13 @@ pub fn rotate_secret(arguments: Arguments) -> Result<()> {
         })?;
         "The old secret then gives no access."
     } else {
-        directory.begin_secret_rotation()?;
+        directory.begin_secret_rotation(|node_token| -> Result<bool> {
+            let config = create_node_config(&connection, &node_token)?;
+            match AdminClient::new(config, connection.timeout)?.get_status() {
+                Err(SyncError::Unauthorized(_)) => Ok(false),
+                result => Ok(result.map(|_| true)?),
+            }
+        })?;
         "Then repeat this command with --finish."
     };
     println!(
@@ -45,16 +53,21 @@ pub fn rotate_secret(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+fn create_node_config(connection: &ConnectionArguments, node_token: &str) -> Result<ServerConfig> {
+    let mut config = connection.load_config()?;
+    let secret_length = split_token(&config.token).0.len();
+    config.token.replace_range(..secret_length, node_token);
+    Ok(config)
+}
+
 fn check_nodes(
     directory: &ClusterDirectory,
     connection: &ConnectionArguments,
     node_token: &str,
 ) -> Result<()> {
     for member in directory.list_members() {
-        let mut config = connection.load_config()?;
+        let mut config = create_node_config(connection, node_token)?;
         config.servers = vec![member.address.to_string()];
-        let secret_length = split_token(&config.token).0.len();
-        config.token.replace_range(..secret_length, node_token);
         AdminClient::new(config, connection.timeout)?
             .get_status()
             .with_context(|| {

@@ -3,10 +3,14 @@
 use std::fs;
 
 use cdg_server::config::Config;
-use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, Endpoint, run_command, run_json_command, wait_until};
+use cdg_testkit::{
+    Cluster, ClusterOptions, DEFAULT_TIMEOUT, Endpoint, run_command, run_json_command, wait_until,
+};
 
 use crate::failover::check_uploads_during;
-use crate::support::{create_command, expect_command_error, start_cluster, start_tls_cluster};
+use crate::support::{
+    BINARY, create_command, expect_command_error, start_cluster, start_tls_cluster,
+};
 
 fn restart_node(cluster: &Cluster, endpoint: &Endpoint, index: usize) {
     cluster.stop_node(index).unwrap();
@@ -113,4 +117,37 @@ fn cluster_secret_is_rotated_under_load_and_the_old_one_is_refused() {
         "unknown",
     );
     assert_eq!(cluster.get_status(None).unwrap()["cluster_id"], cluster_id);
+}
+
+#[test]
+fn unfinished_rotation_is_not_taken_for_a_new_one() {
+    for has_removal in [true, false] {
+        let options = ClusterOptions {
+            node_count: 4,
+            extra_arguments: vec!["--shards=8".into()],
+            ..ClusterOptions::default()
+        };
+        let cluster = Cluster::start_with(BINARY, options).unwrap();
+        let endpoint = cluster.get_endpoint();
+        let create_cluster_command = |arguments: &str| {
+            let mut command = create_command(
+                &endpoint,
+                &format!("cluster {arguments} --timeout 100s --cluster-dir"),
+            );
+            command.arg(cluster.get_data_directory());
+            command
+        };
+        for _ in 0..2 {
+            run_command(&mut create_cluster_command("rotate-secret")).unwrap();
+        }
+        if has_removal {
+            run_command(&mut create_cluster_command("remove-node 4")).unwrap();
+        } else {
+            (0..4).for_each(|index| restart_node(&cluster, &endpoint, index));
+        }
+        expect_command_error(
+            &mut create_cluster_command("rotate-secret"),
+            "an earlier rotation is unfinished",
+        );
+    }
 }
