@@ -25,6 +25,8 @@ const HANDSHAKE_WAIT_MS: u64 = 5000;
 const MAX_PROBE_COUNT: usize = 4;
 /// More consecutive redirects than this are a loop between nodes with old routes.
 const MAX_REDIRECT_COUNT: u32 = 3;
+/// A refused certificate is fatal only after this many, because an address may lead to several nodes.
+const MIN_CERTIFICATE_FAILURE_COUNT: u32 = 16;
 const MAX_SERVER_COUNT: usize = 64;
 /// A client that only listens lets the others reconnect first, for at most this long.
 const MAX_IDLE_DELAY_MS: u64 = 3000;
@@ -74,6 +76,7 @@ pub struct Dialer {
     follows_hints: bool,
     /// The servers whose certificates were refused since the last success.
     untrusted_servers: Vec<String>,
+    certificate_failure_count: u32,
     first_failure_ms: Option<u64>,
     redirect_count: u32,
     pub retry_ms: u64,
@@ -111,6 +114,7 @@ impl Dialer {
             servers,
             follows_hints: true,
             untrusted_servers: Vec::new(),
+            certificate_failure_count: 0,
             first_failure_ms: None,
             redirect_count: 0,
             retry_ms: 0,
@@ -489,6 +493,7 @@ impl Dialer {
             self.idle_delay_ms,
         ) = (None, 0, 0, 0);
         self.untrusted_servers.clear();
+        self.certificate_failure_count = 0;
     }
 
     /// Restarts or closes `socket`, and schedules the next attempt. Returns the error to report, or `None` for a
@@ -539,6 +544,7 @@ impl Dialer {
         socket: Option<Socket>,
         mut failure: Failure,
     ) -> (u64, Option<SyncError>) {
+        let mut is_untrusted = false;
         self.next_address = None;
         if let Some(socket) = socket {
             if let Some(index) = self
@@ -555,6 +561,7 @@ impl Dialer {
                     if self.mark_untrusted(&socket.address) =>
                 {
                     failure = SyncError::Unavailable(cause.clone()).into();
+                    is_untrusted = true;
                 }
                 // The relaying node has failed, and not the host.
                 (Some(_), Failure::Error(_)) => socket
@@ -577,6 +584,13 @@ impl Dialer {
                 (delay_ms.into(), refusal.into())
             }
             Failure::Refused(refusal) => (0, refusal.into()),
+            // Without a growing delay, so that a wrong token or authority is reported quickly.
+            Failure::Error(error)
+                if is_untrusted
+                    && self.certificate_failure_count < MIN_CERTIFICATE_FAILURE_COUNT =>
+            {
+                return (transport.now_ms + MIN_BACKOFF_MS, Some(error));
+            }
             Failure::Error(error) => (0, error),
         };
         let is_transient = matches!(error, SyncError::Unavailable(_));
@@ -593,16 +607,18 @@ impl Dialer {
         )
     }
 
-    /// Records that the certificate of `address` was refused. Returns whether a configured server is
+    /// Records that the certificate of `address` was refused. Returns whether another node may be
     /// left to try.
     fn mark_untrusted(&mut self, address: &String) -> bool {
         if !self.untrusted_servers.contains(address) {
             self.untrusted_servers.push(address.clone());
         }
         let configured = &self.servers[..self.configured_count];
-        configured
-            .iter()
-            .any(|server| !self.untrusted_servers.contains(server))
+        self.certificate_failure_count = self.certificate_failure_count.saturating_add(1);
+        self.certificate_failure_count < MIN_CERTIFICATE_FAILURE_COUNT
+            || configured
+                .iter()
+                .any(|server| !self.untrusted_servers.contains(server))
     }
 }
 
@@ -647,16 +663,21 @@ mod tests {
     fn bad_certificate_is_fatal_only_on_every_server() {
         let (mut dialer, mut transport) = create_dialer();
         let error = SyncError::Unauthorized("expired".into());
-        let errors = ["host", "other"].map(|expected_address| {
+        let mut addresses = Vec::new();
+        for count in 1..=MIN_CERTIFICATE_FAILURE_COUNT {
             let mut socket = dialer.open_socket(&mut transport).unwrap();
-            assert_eq!(socket.address, expected_address);
+            addresses.push(socket.address.clone());
             socket.handle_closed(error.clone());
-            dialer.handle_failure(&mut transport, Some(socket), error.clone().into())
-        });
-        assert_eq!(
-            errors,
-            [Some(SyncError::Unavailable("expired".into())), Some(error)]
-        );
+            let expected = match count {
+                MIN_CERTIFICATE_FAILURE_COUNT => error.clone(),
+                _ => SyncError::Unavailable("expired".into()),
+            };
+            assert_eq!(
+                dialer.handle_failure(&mut transport, Some(socket), error.clone().into()),
+                Some(expected)
+            );
+        }
+        assert_eq!(addresses[..2], ["host", "other"]);
     }
 
     #[test]
@@ -736,6 +757,27 @@ mod tests {
         assert!(
             delays_ms[0] <= 10 && (1500..=3000).contains(&delays_ms[59]),
             "{delays_ms:?}"
+        );
+    }
+
+    #[test]
+    fn single_address_is_dialed_again_after_a_bad_certificate() {
+        let (mut dialer, mut transport) = (
+            Dialer::new(vec!["balancer".into()], 0, ClientFrame::Ping),
+            create_dialer().1,
+        );
+        let (mut socket, error) = (
+            dialer.open_socket(&mut transport).unwrap(),
+            SyncError::Unauthorized("expired".into()),
+        );
+        socket.handle_closed(error.clone());
+        let result = dialer.handle_failure(&mut transport, Some(socket), error.into());
+        assert_eq!(
+            (result, dialer.retry_ms),
+            (
+                Some(SyncError::Unavailable("expired".into())),
+                MIN_BACKOFF_MS
+            )
         );
     }
 }

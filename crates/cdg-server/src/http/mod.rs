@@ -116,6 +116,8 @@ async fn check_readiness(State(context): State<Arc<HttpContext>>) -> HttpResult<
         .await?;
     let problem = if metrics.recovering_replica_count > 0 {
         "the node's replicas are recovering\n"
+    } else if metrics.conditions.contains(Condition::InvalidCertificate) {
+        "the node's certificate is invalid\n"
     } else if lacks_quorum || metrics.conditions.contains(Condition::BlockedClientPort) {
         "the node is cut off from its peers\n"
     } else {
