@@ -18,6 +18,7 @@ use tokio::task::{JoinHandle, JoinSet};
 
 use crate::{Endpoint, Error, Result};
 
+const MAX_SMALL_PACKET_BYTES: usize = 1400;
 const BUFFER_BYTES: usize = 64 * 1024;
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -38,6 +39,8 @@ pub enum LinkState {
     Silent,
     /// As `Silent`, but only for what the target sends.
     RequestsOnly,
+    /// A connection stalls permanently at a read of over 1,400 bytes, as in a path MTU black hole.
+    SmallPacketsOnly,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -155,6 +158,11 @@ impl Link {
             if read_result? == 0 {
                 return Ok(());
             }
+            if buffer.len() > MAX_SMALL_PACKET_BYTES
+                && *self.state.borrow() == LinkState::SmallPacketsOnly
+            {
+                return std::future::pending().await;
+            }
             self.forwarded_bytes
                 .fetch_add(buffer.len() as u64, Ordering::Relaxed);
             destination.write_all(&buffer).await?;
@@ -166,7 +174,7 @@ impl Link {
         let is_decided = |state: &LinkState| match state {
             LinkState::Silent => false,
             LinkState::RequestsOnly => direction == Direction::Request,
-            LinkState::Connected | LinkState::Refusing => true,
+            LinkState::Connected | LinkState::Refusing | LinkState::SmallPacketsOnly => true,
         };
         match self.state.subscribe().wait_for(is_decided).await {
             Ok(state) if *state != LinkState::Refusing => Ok(()),

@@ -21,6 +21,7 @@ use crate::transport::Transport;
 /// Takes the position of a packet's length. No packet is empty.
 pub(super) const PROBE_MARKER: u32 = 0;
 const PROBE_BYTES: usize = 24;
+const PADDING_PROBE_COUNT: usize = 64;
 const ECHO_BYTES: usize = PROBE_BYTES + 8;
 
 pub(super) fn write_probe(output: &mut Vec<u8>, probe: &Probe) {
@@ -28,6 +29,14 @@ pub(super) fn write_probe(output: &mut Vec<u8>, probe: &Probe) {
     output.put_u64(probe.sent_us);
     output.put_u64(probe.sent_bytes);
     output.put_u64(probe.queued_bytes);
+}
+
+/// Writes more than an Ethernet frame holds, as probes whose echoes the caller must discard.
+pub(super) fn write_padding(output: &mut Vec<u8>) {
+    for _ in 0..PADDING_PROBE_COUNT {
+        output.put_u32(PROBE_MARKER);
+        output.put_bytes(0, PROBE_BYTES);
+    }
 }
 
 /// Reads the probe that follows a marker, and sends its echo.

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cdg_node::{Lane, NodeId};
@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::PeerContext;
 use super::handshake::authenticate_outbound;
-use super::probes::{receive_echoes, write_probe};
+use super::probes::{receive_echoes, write_padding, write_probe};
 use crate::budget::ByteBudget;
 use crate::bulk_pacer::Probe;
 use crate::config::MIB;
@@ -29,6 +29,9 @@ const MAX_PACKETS_PER_WRITE: usize = 256;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The control lane carries a full-sized packet this often. Otherwise a path that drops those would
+/// pass heartbeats but no entries, and a leader would keep shards in which it cannot commit.
+const PADDING_INTERVAL: Duration = Duration::from_secs(2);
 
 enum Message {
     Packet(Bytes),
@@ -177,17 +180,29 @@ impl LinkTask {
     }
 
     async fn exchange_messages(&mut self, stream: Stream) -> io::Result<()> {
-        let (read_half, write_half) = tokio::io::split(stream);
+        let (mut read_half, write_half) = tokio::io::split(stream);
         let (peer, inbox) = (self.peer, self.context.inbox.clone());
+        let lane = self.lane;
+        let read_input = async {
+            if lane == Lane::Control {
+                tokio::io::copy(&mut read_half, &mut tokio::io::sink()).await?;
+            }
+            receive_echoes(read_half, peer, &inbox).await
+        };
         tokio::select! {
             result = self.send_batches(write_half) => result,
-            Err(error) = receive_echoes(read_half, peer, &inbox) => Err(error),
+            Err(error) = read_input => Err(error),
         }
     }
 
     async fn send_batches(&mut self, mut stream: WriteHalf<Stream>) -> io::Result<()> {
         let mut buffer = WriteBuffer::default();
+        let mut padding_time = Instant::now();
         loop {
+            if self.lane == Lane::Control && padding_time <= Instant::now() {
+                padding_time = Instant::now() + PADDING_INTERVAL;
+                write_padding(&mut buffer.inline);
+            }
             for (message, _) in &self.batch {
                 match message {
                     Message::Packet(packet) => {

@@ -220,3 +220,12 @@ fn deposed_leader_does_not_answer_searches_from_its_index() {
     cluster.resume_node(0);
     assert!(!has_secret());
 }
+
+#[test]
+fn node_whose_large_packets_are_lost_is_replaced() {
+    let (cluster, proxies) = start_with_proxies(&[(0, 1), (1, 0), (0, 2), (2, 0)], &[Port::Peer]);
+    set_state(&proxies, LinkState::SmallPacketsOnly);
+    wait_for_status(&select_node(cluster.get_endpoint(), 1), |status| {
+        status["writable"] == true && status["nodes"][0]["leader_count"] == 0
+    });
+}
