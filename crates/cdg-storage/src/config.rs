@@ -59,6 +59,12 @@ impl StorageConfig {
         self
     }
 
+    /// Returns the free space that temporary copies must leave on a disk of `total_bytes`. It exceeds
+    /// the reserve, so that they never make the node refuse uploads.
+    pub fn compute_min_free_bytes(self, total_bytes: u64) -> u64 {
+        2 * self.fit_disk(total_bytes).reserve_bytes as u64
+    }
+
     /// Returns sizes that make tests cross every boundary after a few writes.
     pub fn new_tiny() -> Self {
         Self {

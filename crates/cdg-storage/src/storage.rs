@@ -57,6 +57,8 @@ pub struct Storage {
     quarantined_files: Vec<FileName>,
     space_level: SpaceLevel,
     has_spare_space: bool,
+    /// The size of all segments at the last tick.
+    stored_bytes: u64,
     metrics: StorageMetrics,
 }
 
@@ -173,6 +175,7 @@ impl Storage {
             quarantined_files,
             space_level: SpaceLevel::Sufficient,
             has_spare_space: true,
+            stored_bytes: 0,
             metrics: StorageMetrics::default(),
         };
         storage.measure_space();
@@ -242,6 +245,27 @@ impl Storage {
         self.has_spare_space
     }
 
+    /// Returns the free space beyond [`StorageConfig::compute_min_free_bytes`].
+    pub fn get_headroom_bytes(&self) -> u64 {
+        let min_free_bytes = self
+            .config
+            .compute_min_free_bytes(self.metrics.disk_total_bytes);
+        self.metrics
+            .disk_available_bytes
+            .saturating_sub(min_free_bytes)
+    }
+
+    /// Returns whether a second copy of all segments fits in [`Self::get_headroom_bytes`].
+    pub fn has_space_for_copy(&self) -> bool {
+        self.get_headroom_bytes() > self.stored_bytes
+    }
+
+    pub fn get_pending_erasure_count(&self) -> usize {
+        self.store.layout.get_pending_erasure_count()
+            + self.obsolete_files.len()
+            + self.removing_file_count
+    }
+
     /// Returns whether background writes should pause, because [`Self::is_stalled`] is near.
     pub fn is_congested(&self) -> bool {
         self.store.get_memtable_bytes() >= self.config.memtable_bytes
@@ -279,13 +303,13 @@ impl Storage {
         let layout = &self.store.layout;
         let memtable_bytes =
             self.store.get_memtable_bytes() + self.store.get_frozen_memtable_bytes();
-        let file_count =
-            self.obsolete_files.len() + self.removing_file_count + self.quarantined_files.len();
+
         StorageMetrics {
             memtable_bytes: memtable_bytes as u64,
             segment_count: layout.list_segments().count() as u64,
             segment_bytes: layout.list_segments().map(Segment::get_byte_count).sum(),
-            pending_erasure_count: (layout.get_pending_erasure_count() + file_count) as u64,
+            pending_erasure_count: (self.get_pending_erasure_count() + self.quarantined_files.len())
+                as u64,
             is_disk_full: self.is_disk_full(),
             ..self.metrics
         }
@@ -390,9 +414,9 @@ impl Storage {
     /// Visits every segment, so it runs only once in a tick.
     fn update_spare_space(&mut self) {
         let segments = self.store.layout.list_segments();
-        let stored_bytes: u64 = segments.map(Segment::get_byte_count).sum();
+        self.stored_bytes = segments.map(Segment::get_byte_count).sum();
         let min_spare_bytes =
-            (stored_bytes / SPARE_SPACE_DIVISOR).max(2 * self.config.reserve_bytes as u64);
+            (self.stored_bytes / SPARE_SPACE_DIVISOR).max(2 * self.config.reserve_bytes as u64);
         self.has_spare_space = self.metrics.disk_available_bytes >= min_spare_bytes;
     }
 
@@ -453,7 +477,9 @@ impl Storage {
             .into_iter()
             .find_map(|is_merge| match is_merge {
                 true if may_merge => layout.poll_compaction().map(Task::Compaction),
-                _ => layout.poll_erasure().map(Task::Erasure),
+                _ => layout
+                    .poll_erasure(!may_merge && self.space_level == SpaceLevel::Low)
+                    .map(Task::Erasure),
             })
             .or_else(|| self.scrubber.poll_job(layout).map(Task::Scrub));
         if task.is_none() {

@@ -410,8 +410,46 @@ fn every_flipped_segment_byte_affects_only_the_reported_keys() {
                     Some(create_value(index))
                 );
             }
+            storage.get_store().erase_range(0, b"", None);
+            run_checkpoint(&mut storage);
+            assert!(
+                !disk.contains_bytes(b"<value-"),
+                "{name} at offset {offset}"
+            );
         }
     }
+}
+
+#[test]
+fn sealed_values_are_erased_after_the_loss_of_all_their_references() {
+    let disk = SimulatedDisk::default();
+    let (mut storage, _) = open_storage(&disk).unwrap();
+    storage
+        .get_store()
+        .put(0, create_key(0), create_value(0).repeat(40).into());
+    run_checkpoint(&mut storage);
+    let mut names = disk.list_files().unwrap();
+    names.retain(|name| name.ends_with(".segment"));
+    let [references, _sealed] = &names[..] else {
+        panic!("expected a segment and a sealed file")
+    };
+    let mut content = read_file(&disk, references);
+    content[1] ^= 1;
+    let disk = copy_with_file(&disk, references, &content);
+    let (mut storage, _) = open_storage(&disk).unwrap();
+    let Err(StorageError::Corrupt {
+        damage: Some(damage),
+        ..
+    }) = storage.run_jobs()
+    else {
+        panic!("expected damage")
+    };
+    storage.isolate_damage(&damage);
+    run_checkpoint(&mut storage);
+    assert!(disk.contains_bytes(&create_value(0)));
+    storage.get_store().erase_key(0, &create_key(0));
+    run_checkpoint(&mut storage);
+    assert!(!disk.contains_bytes(&create_value(0)));
 }
 
 #[test]
@@ -454,4 +492,35 @@ fn a_deleted_shard_is_erased_at_once_when_disk_space_is_low() {
     assert!(storage.is_checkpoint_required());
     run_checkpoint(&mut storage);
     assert!(!disk.contains_bytes(&create_value(0)));
+}
+
+#[test]
+fn a_merge_that_reaches_the_reserve_frees_what_it_has_copied() {
+    let disk = SimulatedDisk::default();
+    let config = StorageConfig {
+        sealed_value_bytes: usize::MAX,
+        ..StorageConfig::new_tiny()
+    };
+    let (mut storage, _) = Storage::open(config, Arc::new(disk.clone()), 7).unwrap();
+    disk.set_capacity(200 << 10);
+    // Each of the four layers spans all keys, so the merge frees none before its end.
+    for layer in 0..4 {
+        for index in (layer..1000).step_by(4) {
+            storage
+                .get_store()
+                .put(0, create_key(index), create_value(index));
+        }
+        run_checkpoint(&mut storage);
+    }
+    for _ in 0..10 {
+        storage.handle_tick();
+        storage.run_jobs().unwrap();
+    }
+    assert_eq!(storage.get_space_level(), SpaceLevel::Sufficient);
+    for index in 0..1000 {
+        assert_eq!(
+            storage.get_store().get(0, &create_key(index)).unwrap(),
+            Some(create_value(index))
+        );
+    }
 }

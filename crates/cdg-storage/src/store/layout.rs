@@ -263,19 +263,22 @@ impl Layout {
         self.is_changed = true;
     }
 
-    /// The layers come first, because their erasure shows which sealed files are affected.
-    pub fn poll_erasure(&mut self) -> Option<ErasureJob> {
+    /// The layers come first, so that no reference outlives its sealed value.
+    /// While merges are postponed, it also frees the parts of their inputs that they have copied.
+    pub fn poll_erasure(&mut self, are_merges_postponed: bool) -> Option<ErasureJob> {
         let due_tombstones = Vec::from_iter(
             self.list_flushed_tombstones()
                 .filter(|tombstone| tombstone.is_due),
         );
         let in_layers = self.layers.iter().flatten().find_map(|segment| {
-            let is_damaged = !segment.lost_offsets.is_empty();
-            (is_damaged
+            let is_rewrite_required = !segment.lost_offsets.is_empty()
+                || (are_merges_postponed
+                    && segment.metadata.start_key > segment.metadata.first_key);
+            (is_rewrite_required
                 || due_tombstones
                     .iter()
                     .any(|tombstone| tombstone.applies_to(segment)))
-            .then_some((segment, is_damaged, None))
+            .then_some((segment, is_rewrite_required, None))
         });
         let (segment, is_rewrite_required, sealed_id) = in_layers.or_else(|| {
             self.sealed_files.iter().find_map(|(&id, file)| {

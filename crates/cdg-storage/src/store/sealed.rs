@@ -28,10 +28,10 @@ pub(crate) struct SealedFile<S> {
 }
 
 impl SealedFile<Segment> {
-    /// Whether the file may hold values that `tombstone` deletes and no layer refers to. The erasure
-    /// of a reference makes its value garbage, so most files are never examined.
+    /// Whether the file may hold values that `tombstone` deletes. `garbage_bytes` cannot rule that
+    /// out, because it omits the references that were lost with a damaged block.
     pub(super) fn needs_erasure(&self, tombstone: &RangeTombstone) -> bool {
-        self.garbage_bytes > 0 && tombstone.applies_to(&self.segment)
+        tombstone.applies_to(&self.segment)
     }
 
     pub(super) fn needs_rewrite(&self) -> bool {
