@@ -1,8 +1,8 @@
-# A node with a new disk takes the lead of healthy shards, and then refuses all their sessions
-- Status: open
+# A node with a new disk refuses the sessions of healthy shards
+- Status: fixed
 - Scripts: `emptied_node_blocks_healthy_shards`
-- Finder: a model that tested the cluster under faults
-- Symptom: While other shards have no leader, a node with a new disk takes the lead of healthy shards, and refuses all their sessions.
-- Cause: The timeline needs the replica set of every group, which a new node learns only from each group's leader. It accepts leadership without it. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/cluster/emptied_node_blocks_healthy_shards.py`, an expected failure
+- Finder: a model that tested the cluster
+- Symptom: While other shards had no leader, the node answered that it did not know the timeline.
+- Cause: The timeline needs the replica set of every group, which only that group's leader announced.
+- Fix: A node queries all members for each set that it lacks.
+- Test: `tools/cdg-sim/tests/scenarios/recovery.rs::empty_node_learns_the_timeline_while_other_groups_have_no_leader`

@@ -1,8 +1,8 @@
-# A full node never applies a thread deletion: it stays full, and keeps the text with `cdg_pending_erasures` 0
-- Status: open
+# A full node never applies a deletion
+- Status: fixed
 - Scripts: `full_node_ignores_deletion`
-- Finder: a model that tested the cluster under faults
-- Symptom: A full node never applies a thread deletion: it stays full, and keeps the text with `cdg_pending_erasures` 0.
-- Cause: A node that must preserve disk space drops every entry with a payload, deletions and redactions included. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/cluster/full_node_ignores_deletion.py`, an expected failure
+- Finder: a model that tested the cluster
+- Symptom: A node with `full disk` kept all deleted threads, stayed full, and reported no pending erasure.
+- Cause: It refused every entry and chunk, although only those could free space.
+- Fix: The leader journals the refused entries. The full replica reads the journal ahead of its transfer and applies only the erasures, under the consistency bound of any chunk. Cost: it catches up by a transfer, reads that journal twice, and serves no fetches meanwhile.
+- Test: `crates/cdg-node/tests/node.rs::a_full_node_applies_erasures_and_resumes_once_they_have_freed_space`

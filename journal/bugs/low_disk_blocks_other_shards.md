@@ -1,8 +1,8 @@
-# Low disk space on two of five nodes stops threads that have no replica on them
-- Status: open
+# Low disk space stops threads on other nodes
+- Status: fixed
 - Scripts: `low_disk_blocks_other_shards`
-- Finder: a model that tested the cluster under faults
-- Symptom: Low disk space on two of five nodes stops threads that have no replica on them.
-- Cause: One shard without a majority that has space sets one refusal flag for its whole host. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/cluster/low_disk_blocks_other_shards.py`, an expected failure
+- Finder: a model that tested the cluster
+- Symptom: With two of five nodes low on space, healthy hosts refused all uploads.
+- Cause: One shard without a majority with space set a refusal for its whole host.
+- Fix: The host refuses uploads, blob pieces and joins only in such shards.
+- Test: `crates/cdg-protocol/tests/protocol/joining.rs::only_a_shard_without_disk_space_refuses_uploads`, `tools/cdg-sim/tests/scenarios/degradation.rs::uploads_continue_in_shards_whose_majority_has_disk_space`

@@ -1,8 +1,8 @@
 # A redaction skips an overlapping entry of a restored log
-- Status: open
+- Status: fixed
 - Scripts: `redaction_skips_restored_overlapping_entry`
-- Finder: a model that tested the operator's tools
-- Symptom: If the host joined log entries during a backup, a redaction on the restored cluster leaves the secret in an overlapping entry.
-- Cause: `find_enclosing_entries` probably looks only behind entries that can still be joined.
-- Fix: none yet.
-- Test: `tests/scenarios/operations/redaction_skips_restored_overlapping_entry.py`, an expected failure
+- Finder: a model that tested backups
+- Symptom: After a restore and a redaction, all nodes and a new backup held the secret.
+- Cause: The rewrite looked for enclosing entries only after small entries, which the restored host had joined again.
+- Fix: It looks after every entry that it rewrites.
+- Test: `crates/cdg-protocol/tests/protocol/joining.rs::redaction_reaches_a_restored_enclosing_entry_after_another_join`

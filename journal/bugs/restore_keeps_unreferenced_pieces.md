@@ -1,8 +1,8 @@
 # A restore keeps pieces that no entry names
-- Status: open
+- Status: fixed
 - Scripts: `restore_keeps_unreferenced_pieces`
-- Finder: a model that tested the operator's tools
-- Symptom: If the host joined log entries during a backup, a redaction on the restored cluster leaves the secret in unreferenced pieces.
-- Cause: `install_items` probably keeps a finished item without checking that an entry names it.
-- Fix: none yet.
-- Test: `tests/scenarios/operations/restore_keeps_unreferenced_pieces.py`, an expected failure
+- Finder: a model that tested backups
+- Symptom: After a restore and a redaction, all nodes and a new backup held the secret.
+- Cause: The backup had the pieces of a join without its entry, and the host kept every finished item.
+- Fix: Loading a thread erases each finished item that no entry names. Cost: one read for each large chunk at a load.
+- Test: `crates/cdg-protocol/tests/protocol/joining.rs::restored_pieces_stay_only_if_an_entry_names_them`

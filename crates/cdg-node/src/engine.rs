@@ -5,13 +5,13 @@
 //! - A checkpoint starts only when replication has no output left, so the frozen memtable, the
 //!   log position and the replication state describe the same instant.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cdg_protocol::host::{ConnectionId, Host, HostOutput};
+use cdg_protocol::host::{ConnectionId, DiskHeadroom, Host, HostOutput};
 
 use cdg_protocol::timeline::get_recovery_mask;
 use cdg_protocol::wire::ClientFrame;
@@ -27,7 +27,7 @@ use crate::load_meter::LoadMeter;
 use crate::routes::RouteTable;
 use crate::scans::{Scan, ScanQueue};
 use crate::shard_store::ShardStore;
-use crate::transfer::Transfers;
+use crate::transfer::{Transfers, extract_erasures};
 use crate::{
     Job, JobResult, LatencyHistogram, NodeConfig, NodeError, NodeOutput, ShardRequest,
     ShardResponse,
@@ -107,6 +107,7 @@ impl Engine {
         let replication = Replication::open(
             cdg_replication::Config {
                 recovery_mask: get_recovery_mask(config.replication.restore_id),
+                extract_erasures,
                 ..config.replication.clone()
             },
             nonce,
@@ -114,10 +115,13 @@ impl Engine {
             recovered.records,
         )?;
         let shards = 0..config.replication.shard_count;
+        let mut store = ShardStore::new(storage);
+        // A reopened engine must not repeat a version.
+        store.erasure_version = nonce / 2;
         Ok(Self {
             host: Host::new(config.host.clone()),
             replication,
-            store: ShardStore::new(storage),
+            store,
             outputs: VecDeque::new(),
             commit_latency: LatencyHistogram::default(),
             pending_damage: Vec::new(),
@@ -242,10 +246,7 @@ impl Engine {
                 .push_back(NodeOutput::RunJob(Job::Scan(job.into())));
         }
         self.host.set_overload(self.get_overload_reason());
-        let lacks_disk_space = self.replication.lacks_disk_space();
-        self.host.set_upload_refusal(
-            lacks_disk_space.then_some("the disk of a node has reached its reserve"),
-        );
+        self.report_disk_space();
         while let Some(batch) = self.host_workers.poll_batch(&mut self.host, |shard| {
             (self.replication.is_readable(shard))
                 .then(|| self.store.storage.get_store().create_snapshot(shard))
@@ -408,6 +409,7 @@ impl Engine {
                         .erase_range(shard, &keys.start, keys.end.as_deref());
                 }
                 self.store.apply_payload(shard, &payload)?;
+                self.store.erasure_version += 1;
             }
             Output::ClearShard { shard } => {
                 self.routes
@@ -529,6 +531,28 @@ impl Engine {
         replication.set_spare_disk_space(storage.has_spare_space());
         replication.set_condition(Condition::LowDiskSpace, level >= SpaceLevel::Low);
         replication.set_condition(Condition::FullDisk, level == SpaceLevel::Full);
+    }
+
+    fn report_disk_space(&mut self) {
+        let storage = &self.store.storage;
+        let (level, shards) = (
+            storage.get_space_level(),
+            BTreeSet::from_iter(self.replication.list_shards_without_space()),
+        );
+        let is_near_reserve = storage.get_headroom_bytes() == 0 || !shards.is_empty();
+        let is_erasing = storage.get_pending_erasure_count() > 0;
+        let headroom = if level == SpaceLevel::Full || (is_near_reserve && is_erasing) {
+            DiskHeadroom::Exhausted
+        } else if is_near_reserve || !storage.has_space_for_copy() {
+            DiskHeadroom::Scarce
+        } else {
+            DiskHeadroom::Ample
+        };
+        self.host.set_disk_headroom(headroom);
+        self.host.set_shards_without_space(shards);
+        self.host.set_upload_refusal(
+            (level >= SpaceLevel::Low).then_some("the disk of a node has reached its reserve"),
+        );
     }
 
     fn resume_sessions(&mut self) {

@@ -279,6 +279,11 @@ impl Node {
         self.engine.store.changes.replace(ThreadChanges::default())
     }
 
+    /// Returns a value that changes whenever local storage may have applied a redaction or a deletion.
+    pub fn get_erasure_version(&self) -> u64 {
+        self.engine.store.erasure_version
+    }
+
     /// Returns the bytes of deltas and blobs sent to clients, without the cost of [`Self::get_metrics`].
     pub fn get_downloaded_bytes(&self) -> u64 {
         self.engine.host.get_metrics().downloaded_bytes

@@ -12,6 +12,8 @@ pub(crate) struct ShardStore {
     pub storage: Storage,
     /// `None` until the driver first asks for changes.
     pub changes: Option<ThreadChanges>,
+    /// See [`crate::Node::get_erasure_version`].
+    pub erasure_version: u64,
     read_error: ReadErrorSlot,
 }
 
@@ -20,11 +22,13 @@ impl ShardStore {
         Self {
             storage,
             changes: None,
+            erasure_version: 0,
             read_error: ReadErrorSlot::default(),
         }
     }
 
     pub fn apply_batch(&mut self, shard: ShardId, batch: &WriteBatch) {
+        self.erasure_version += u64::from(batch.purge);
         let store = self.storage.get_store();
         for operation in &batch.operations {
             match operation {
@@ -48,6 +52,7 @@ impl ShardStore {
 
     /// Erases keys that a transfer replaces, or that the node no longer replicates.
     pub fn erase_range(&mut self, shard: ShardId, start: &[u8], end: Option<&[u8]>) {
+        self.erasure_version += 1;
         self.storage.get_store().erase_range(shard, start, end);
         if let Some(changes) = &mut self.changes {
             changes.replaced_shards.insert(shard);

@@ -274,6 +274,18 @@ impl ChangeGroup {
     }
 }
 
+/// See [`cdg_replication::Config::extract_erasures`]. A journal chunk expresses all of its erasures as
+/// range deletions. An invalid `payload` is returned whole, so that its application fails.
+pub(crate) fn extract_erasures(payload: &Bytes) -> Option<Bytes> {
+    let Ok(mut batch) = WriteBatch::decode(payload) else {
+        return Some(payload.clone());
+    };
+    batch
+        .operations
+        .retain(|operation| matches!(operation, WriteOperation::DeleteRange { .. }));
+    (batch.purge || !batch.operations.is_empty()).then(|| batch.encode())
+}
+
 fn decode_record(record: &Bytes) -> Result<Vec<(u64, WriteBatch)>, DecodeError> {
     let (mut reader, mut entries) = (Reader::new(record), Vec::new());
     while !reader.is_empty() {

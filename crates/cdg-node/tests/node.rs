@@ -339,3 +339,77 @@ fn busy_shards_are_separated_while_a_node_is_down() {
         count_led_shards(cluster) == Some(1)
     });
 }
+
+fn get_used_bytes(disk: &SimulatedDisk) -> u64 {
+    let names = disk.list_files().unwrap();
+    names
+        .iter()
+        .map(|name| disk.open_file(name).unwrap().get_length().unwrap())
+        .sum()
+}
+
+#[test]
+fn a_full_node_applies_erasures_and_resumes_once_they_have_freed_space() {
+    let mut cluster = start_with_entries(3, 10);
+    let full = cluster.find_leader().unwrap() % 3 + 1;
+    let disk = cluster.disks[&full].clone();
+    disk.set_capacity(get_used_bytes(&disk) + (128 << 10));
+    write_entries(&mut cluster, 0..2000);
+    let count_unapplied = |cluster: &mut Cluster| {
+        cluster
+            .get_node(full)
+            .get_replication()
+            .count_unapplied_erasures()
+    };
+    assert!(disk.contains_bytes(&create_value(20)) && !disk.contains_bytes(&create_value(1990)));
+
+    // This erasure frees too little space for the entries before it.
+    let mut batch = WriteBatch {
+        purge: true,
+        ..WriteBatch::default()
+    };
+    batch.put(create_key(20), "redacted");
+    batch.put(create_key(5), create_value(5));
+    cluster.run_request(create_write(batch));
+    cluster.wait_until("the value is erased", |cluster| {
+        assert_ne!(count_unapplied(cluster), 0);
+        !disk.contains_bytes(&create_value(20))
+    });
+    assert!(!cluster.nodes[&full].is_readable(SHARD));
+
+    let mut batch = WriteBatch::default();
+    batch.delete_range(create_key(10), create_key(2000));
+    cluster.run_request(create_write(batch));
+    wait_for_entries(&mut cluster, 10);
+    cluster.wait_until("no erasure is unapplied", |cluster| {
+        count_unapplied(cluster) == 0
+    });
+}
+
+#[test]
+fn an_acknowledged_erasure_is_pending_until_every_disk_has_applied_it() {
+    let mut cluster = start_with_entries(3, 50);
+    let mut batch = WriteBatch::default();
+    batch.delete_range(create_key(1), create_key(2));
+    cluster.run_request(create_write(batch));
+    let is_erased = |cluster: &mut Cluster| {
+        let is_pending = cluster.nodes.values_mut().any(|node| {
+            node.get_metrics().storage.pending_erasure_count > 0
+                || node.get_replication().count_unapplied_erasures() > 0
+        });
+        assert!(
+            is_pending
+                || !cluster
+                    .disks
+                    .values()
+                    .any(|disk| disk.contains_bytes(&create_value(1)))
+        );
+        !is_pending
+    };
+    cluster.wait_until("no erasure is pending", is_erased);
+
+    cluster.nodes.retain(|&id, _| id == 1);
+    cluster.wait_until("the isolated node cannot rule out an erasure", |cluster| {
+        !is_erased(cluster)
+    });
+}

@@ -28,6 +28,8 @@ pub enum Condition {
     DamagedData,
     /// No peer reaches the client port of the node, or it reaches that of no peer.
     BlockedClientPort,
+    /// The recovery of a voter has waited for a report for several heartbeats.
+    BlockedRecovery,
 }
 
 pub type Conditions = EnumSet<Condition>;
@@ -68,6 +70,7 @@ impl Condition {
             Self::DivergedHistory => "diverged_history",
             Self::DamagedData => "damaged_data",
             Self::BlockedClientPort => "blocked_client_port",
+            Self::BlockedRecovery => "blocked_recovery",
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+
 use crate::limits::{MAX_ADDRESS_BYTES, MAX_MEMBER_COUNT, MAX_ZONE_BYTES, REPLICATION_FACTOR};
 use crate::{NodeId, OpenError};
 
@@ -61,6 +63,8 @@ pub struct Config {
     pub transfer_bytes_per_tick: usize,
     /// Silence after which a node's replicas are created again on other nodes.
     pub lost_node_ticks: u64,
+    /// Returns a payload with only the erasures of an entry or a journal chunk, if it has any.
+    pub extract_erasures: fn(&Bytes) -> Option<Bytes>,
 }
 
 impl Config {
@@ -79,6 +83,7 @@ impl Config {
             transfer_chunk_bytes: 1 << 20,
             transfer_bytes_per_tick: 48 << 20,
             lost_node_ticks: 5 * 60 * 1000 / TICK_INTERVAL_MS,
+            extract_erasures: |_| None,
         }
     }
 

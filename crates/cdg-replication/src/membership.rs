@@ -155,6 +155,38 @@ impl Membership {
         remaining_count >= count_zones(self.list_active()).min(REPLICATION_FACTOR)
     }
 
+    /// Replaces `node` in the target of `group` by the eligible active node with the fewest replicas,
+    /// unless each would make the group span fewer zones.
+    pub fn replace_target(
+        &mut self,
+        group: GroupId,
+        node: NodeId,
+        is_eligible: impl Fn(NodeId) -> bool,
+    ) {
+        let target = self.get_target(group);
+        let count_zones_with = |replacement| {
+            count_zones(self.list_active().filter(|other| {
+                other.id == replacement || (other.id != node && target.contains(&other.id))
+            }))
+        };
+        let candidates = self.list_active().map(|other| other.id).filter(|&other| {
+            !target.contains(&other)
+                && is_eligible(other)
+                && count_zones_with(other) >= count_zones_with(node)
+        });
+        let count_replicas = |other: &NodeId| {
+            self.placement
+                .iter()
+                .filter(|target| target.contains(other))
+                .count()
+        };
+        if let Some(replacement) = candidates.min_by_key(count_replicas)
+            && let Some(rank) = target.iter().position(|&other| other == node)
+        {
+            self.placement[group as usize][rank] = replacement;
+        }
+    }
+
     fn add_member(&mut self, node: NodeId, mut member: Member) -> Result<(), MembershipError> {
         if node == 0
             || !is_valid_address(&member.address)

@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
-use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, MAX_PEER_COUNT};
+use crate::config::{DEMOTION_TICKS, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_PEER_COUNT};
 use crate::format::packet::{Envelope, Header, Message, Ping, write_envelope, write_header};
 use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::latency::{LatencyWindow, NodeLatency};
@@ -42,6 +42,8 @@ struct Session {
     conditions: Conditions,
     /// Since when the peer has reported a stalled disk.
     stall_tick: Option<u64>,
+    /// Since when the peer has reported a blocked recovery.
+    blocked_recovery_tick: Option<u64>,
     last_ping: Ping,
     round_trips: LatencyWindow,
 }
@@ -146,6 +148,22 @@ impl Peers {
         }
     }
 
+    /// Whether this node or a reachable peer has seen the recovery of `node` blocked for [`DEMOTION_TICKS`].
+    pub fn is_recovery_blocked(&self, node: NodeId) -> bool {
+        self.list_blocked_nodes().any(|other| other == node)
+            || self
+                .list_live_sessions()
+                .any(|session| session.last_ping.blocked_nodes.contains(&node))
+    }
+
+    fn list_blocked_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.keys().copied().filter(|&node| {
+            self.get_live_session(node)
+                .and_then(|session| session.blocked_recovery_tick)
+                .is_some_and(|tick| self.tick - tick >= DEMOTION_TICKS)
+        })
+    }
+
     pub fn is_reachable(&self, node: NodeId) -> bool {
         node == self.config.node_id || self.get_live_session(node).is_some()
     }
@@ -222,6 +240,7 @@ impl Peers {
             return;
         }
         let unreachable_nodes = self.list_unreachable_from(self.config.node_id, membership);
+        let blocked_nodes = Vec::from_iter(self.list_blocked_nodes());
         for node in self.list_nodes() {
             let is_silent = self.get_silent_ticks(node) >= ELECTION_TICKS;
             if is_silent && self.tick.is_multiple_of(ELECTION_TICKS) {
@@ -235,6 +254,7 @@ impl Peers {
                     round_trip_ms: session.and_then(|session| session.round_trips.get_median()),
                     latency,
                     unreachable_nodes: unreachable_nodes.clone(),
+                    blocked_nodes: blocked_nodes.clone(),
                 };
                 self.send(node, &Message::Ping(ping).into());
             }
@@ -289,6 +309,9 @@ impl Peers {
         session.conditions = header.conditions;
         let is_stalled = header.conditions.contains(Condition::StalledDisk);
         session.stall_tick = is_stalled.then(|| session.stall_tick.unwrap_or(self.tick));
+        let is_blocked = header.conditions.contains(Condition::BlockedRecovery);
+        session.blocked_recovery_tick =
+            is_blocked.then(|| session.blocked_recovery_tick.unwrap_or(self.tick));
         if !is_new {
             return Admission::Accepted;
         }

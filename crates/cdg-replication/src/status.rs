@@ -112,7 +112,8 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
             address: member.address.clone(),
             state: member.state,
             is_reachable: context.peers.is_reachable(id),
-            conditions: context.peers.get_conditions(id),
+            // The clients of release 0.3 cannot decode that condition, and need the status in an outage.
+            conditions: context.peers.get_conditions(id) - Condition::BlockedRecovery,
             unreachable_peers: context.peers.list_unreachable_from(id, &context.membership),
             is_drained: member.state != MemberState::Active && is_drained(context, groups, id),
             replica_count: shard_groups

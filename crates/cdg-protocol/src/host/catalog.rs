@@ -80,6 +80,16 @@ impl CatalogRecord {
         }
     }
 
+    /// Adds to `batch` the record of a log that was migrated up to `byte_count`, with deltas until `unix_ms`.
+    pub fn record_migration(&mut self, batch: &mut WriteBatch, byte_count: u64, unix_ms: u64) {
+        self.record_upload(
+            batch,
+            byte_count,
+            unix_ms.max(self.summary.last_activity_ms),
+        );
+        self.write_if_outdated(batch);
+    }
+
     pub fn write_if_outdated(&mut self, batch: &mut WriteBatch) {
         if self.stored_activity_ms.take().is_some() {
             let (mut record, summary) = (vec![FORMAT_VERSION], &self.summary);

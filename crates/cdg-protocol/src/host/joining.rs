@@ -53,11 +53,12 @@ impl Host {
         }
         while let Some(id) = self.join_queue.order.pop_front() {
             self.join_queue.members.remove(&id);
-            // The end of a running rewrite schedules the thread again.
+            // The end of a running rewrite, or the next upload, schedules the thread again.
             let Some(thread) = self
                 .threads
                 .get_mut(id)
                 .filter(|thread| !thread.rewrite.is_running)
+                .filter(|thread| !self.shards_without_space.contains(&thread.shard))
             else {
                 continue;
             };

@@ -6,7 +6,7 @@ use cdg_delta::binary::Reader;
 use cdg_delta::{Chunk, DecodeError};
 
 use super::catalog::{self, ThreadStatus};
-use super::entry::ItemNumber;
+use super::entry::{Content, ItemNumber};
 use super::index::LogIndex;
 use super::items::ItemState;
 use super::jobs::JobClass;
@@ -30,7 +30,7 @@ pub(super) struct Records {
     restorations: BTreeMap<u64, Restoration>,
     state_hashes: BTreeMap<u8, StateHashReport>,
     summary: Option<ThreadSummary>,
-    blob_erasure_offsets: Vec<u64>,
+    pub blob_erasure_offsets: Vec<u64>,
 }
 
 impl Records {
@@ -102,13 +102,47 @@ fn read_thread(
         Some(_) if is_leader => Some(LogIndex::load(log)?),
         _ => Some(LogIndex::default()),
     };
-    Ok((
-        index,
-        Records {
-            summary,
-            ..read_records(log)?
-        },
-    ))
+    let mut records = Records {
+        summary,
+        ..read_records(log)?
+    };
+    if is_leader && index.is_some() {
+        mark_unreferenced_items(log, &mut records.items)?;
+    }
+    Ok((index, records))
+}
+
+/// Marks each finished item that no entry names as part of an interrupted rewrite. A backup holds
+/// such an item if a rewrite ran after it had read the log.
+fn mark_unreferenced_items(
+    log: &mut LogReader<'_>,
+    items: &mut [(ItemNumber, ItemState)],
+) -> Result<(), ReadError> {
+    let mut unreferenced = BTreeMap::new();
+    for (number, state) in items {
+        if let ItemState::Finished { entry_offset } = *state {
+            let content = log
+                .read_entries(entry_offset, 0)?
+                .pop()
+                .map(|entry| entry.chunk.content);
+            if !matches!(content, Some(Content::Pieces(named)) if named == *number) {
+                unreferenced.insert(*number, state);
+            }
+        }
+    }
+    // An enclosing entry is not the first one at its offset.
+    if !unreferenced.is_empty() {
+        log.scan_entries(0, |entry| {
+            if let Content::Pieces(number) = entry.chunk.content {
+                unreferenced.remove(&number);
+            }
+            !unreferenced.is_empty()
+        })?;
+    }
+    unreferenced
+        .into_values()
+        .for_each(|state| *state = ItemState::Rewriting);
+    Ok(())
 }
 
 impl Host {
@@ -164,7 +198,16 @@ impl Host {
             (records.missing_transcripts, records.state_hashes);
         let continuations = thread.load_continuations.take();
         if is_leader {
+            // Releases 0.2 and 0.3 migrated a log without recording its size.
+            let lacks_size = thread.index.end_position > 0
+                && records
+                    .summary
+                    .as_ref()
+                    .is_some_and(|summary| summary.byte_count == 0);
             thread.catalog = records.summary.map(Into::into);
+            if let Some(record) = thread.catalog.as_mut().filter(|_| lacks_size) {
+                record.record_migration(&mut cleanup, thread.index.end_position, 0);
+            }
             thread.rewrite.has_redaction_work = true;
             self.install_items(id, records.items, &mut cleanup);
             if !cleanup.operations.is_empty() {
@@ -179,6 +222,7 @@ impl Host {
             continuation(self);
         }
         self.release_thread(id);
+        self.start_migration_steps();
     }
 
     pub(super) fn release_thread(&mut self, id: ThreadId) {

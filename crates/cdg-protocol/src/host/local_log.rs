@@ -4,12 +4,11 @@ use bytes::Bytes;
 use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
 
-use super::Host;
 use super::loading::read_records;
 use super::log_reader::LogReader;
 use super::migration::has_format_1_entries;
 use crate::store::{ReadError, ShardReader};
-use crate::{ShardId, ThreadName, get_thread_shard};
+use crate::{ShardId, ThreadName};
 
 /// A page ends with the first entry that reaches this size.
 const PAGE_BYTES: usize = 1 << 20;
@@ -57,15 +56,4 @@ pub fn read_log_page(
         }))
     });
     page.collect()
-}
-
-impl Host {
-    /// Starts the migration of `thread` from format 1, if this node is its host.
-    pub fn request_migration(&mut self, thread: &ThreadName) {
-        let shard = get_thread_shard(thread, self.config.shard_count);
-        if self.shards[shard as usize].is_leader {
-            // The only error is a deletion, which makes the migration unnecessary.
-            let _ = self.find_or_load_thread(shard, thread);
-        }
-    }
 }

@@ -20,6 +20,7 @@ use cdg_delta::limits::MAX_CHUNK_RUN_COUNT;
 use cdg_delta::{Chunk, DecodeError, Run, format1, join_runs};
 use rustc_hash::FxHashMap;
 
+use super::catalog::{CatalogRecord, ThreadStatus, read_status};
 use super::entry::StoredChunk;
 use super::index::LogIndex;
 use super::jobs::JobClass;
@@ -27,7 +28,7 @@ use super::keys::{ThreadKey, build_thread_key};
 use super::log_reader::LogReader;
 use super::redaction_records::write_redaction_record;
 use super::rewrite::LogWriter;
-use super::{Host, ThreadId};
+use super::{DiskHeadroom, Host, ThreadId};
 use crate::range::read_ranges;
 use crate::slicing::get_decoded_bytes;
 use crate::store::{ReadError, WriteBatch};
@@ -59,34 +60,41 @@ pub(super) fn write_format_1_erasure(batch: &mut WriteBatch, thread: &ThreadName
 
 impl Host {
     /// Runs one step for a loading thread, then loads it again.
-    pub(super) fn migrate_thread(&mut self, id: ThreadId) {
-        let max_bytes = self.config.rewrite_step_bytes;
+    pub(super) fn start_migration_step(&mut self, id: ThreadId) {
+        let (max_bytes, headroom) = (self.config.rewrite_step_bytes, self.disk_headroom);
         let run = move |log: &mut LogReader<'_>, writer: &mut LogWriter| {
-            Ok(migrate_entries(log, writer, max_bytes)?)
+            Ok(migrate_entries(log, writer, max_bytes, headroom)?)
         };
         self.start_rewrite(
             id,
             JobClass::Decode,
             run,
             move |host, result| match result {
-                Ok(()) => host.load_thread(id),
+                Ok(byte_count) => {
+                    host.migrations.copied_bytes += byte_count;
+                    host.load_thread(id)
+                }
                 Err(refusal) => host.unload_thread(id, &refusal),
             },
         );
     }
 }
 
+/// Returns the stored size of the migrated entries.
 fn migrate_entries(
     log: &mut LogReader<'_>,
     writer: &mut LogWriter,
     max_bytes: usize,
-) -> Result<(), ReadError> {
+    headroom: DiskHeadroom,
+) -> Result<usize, ReadError> {
+    let (mut keys, mut stored_bytes) = (Vec::new(), 0);
     let (mut index, mut last_batch) = (LogIndex::load(log)?, WriteBatch::default());
     let (mut runs, mut records, mut lengths, mut byte_count) =
         (Vec::new(), Vec::new(), FxHashMap::default(), 0);
     let [start, end] = build_bounds(&log.name, ENTRY_KIND, ENTRY_KIND);
     log.scan_keys(&start, &end, |key, value| {
-        last_batch.delete(key.to_vec());
+        keys.push(key.to_vec());
+        stored_bytes += value.len();
         for (run, user) in decode_entry(&value)? {
             byte_count += get_decoded_bytes(&run);
             let range = DeltaRange::from(&run.header);
@@ -105,6 +113,8 @@ fn migrate_entries(
         byte_count += key.len() + value.len();
         Ok(byte_count < max_bytes)
     })?;
+    headroom.write_deletions(&mut last_batch, keys, stored_bytes);
+    let last_time_ms = runs.iter().map(|run| run.header.time_ms).fold(0, u64::max);
     records.sort_unstable_by_key(|(range, _)| *range);
     let runs = join_runs(runs);
     let sections =
@@ -131,8 +141,15 @@ fn migrate_entries(
         ThreadKey::Checkpoint.build(&log.name, 0),
         index.take_checkpoint(),
     );
+    if let ThreadStatus::Present(summary) = read_status(log.reader, log.shard, &log.name)? {
+        CatalogRecord::from(summary).record_migration(
+            &mut last_batch,
+            index.end_position,
+            last_time_ms,
+        );
+    }
     writer.batches.push_back(last_batch);
-    Ok(())
+    Ok(stored_bytes)
 }
 
 /// Returns each run of an entry with its uploader.

@@ -29,6 +29,7 @@ mod loading;
 mod local_log;
 mod log_reader;
 mod migration;
+mod migration_queue;
 mod offers;
 mod outbox;
 mod pieces;
@@ -65,7 +66,10 @@ pub use self::keys::ERASURE_VERSION_KEY;
 pub use self::late_redactions::{append_late_redactions, find_redacted_thread};
 pub use self::local_log::{LogEntry, read_log_page};
 pub use self::log_reader::read_stored_chunks;
+pub use self::migration_queue::DiskHeadroom;
+use self::migration_queue::MigrationQueue;
 use self::outbox::{Credit, Outbox};
+pub use self::redaction::count_unfinished_redactions;
 pub use loading::read_thread_chunks;
 
 pub use self::fills::divide_chunk;
@@ -144,6 +148,10 @@ pub struct Host {
     /// While either reason is set, the node accepts no writes other than erasures.
     overload_reason: Option<&'static str>,
     upload_refusal: Option<&'static str>,
+    /// The same holds for these shards, in which no majority has disk space.
+    shards_without_space: BTreeSet<ShardId>,
+    disk_headroom: DiskHeadroom,
+    migrations: MigrationQueue,
     /// The shards with an open proposal.
     proposing_shards: Vec<ShardId>,
     jobs: JobQueues,
@@ -173,6 +181,9 @@ impl Host {
             uploaded_bytes: FxHashMap::default(),
             overload_reason: None,
             upload_refusal: None,
+            shards_without_space: BTreeSet::new(),
+            disk_headroom: DiskHeadroom::Ample,
+            migrations: MigrationQueue::default(),
             proposing_shards: Vec::new(),
             jobs: JobQueues::default(),
             cache: Cache::new(config.entry_cache_bytes),
@@ -349,11 +360,21 @@ impl Host {
         self.upload_refusal = reason;
     }
 
+    /// As [`Self::set_upload_refusal`], for `shards` only.
+    pub fn set_shards_without_space(&mut self, shards: BTreeSet<ShardId>) {
+        self.shards_without_space = shards;
+    }
+
+    fn has_disk_space(&self, shard: ShardId) -> bool {
+        self.upload_refusal.is_none() && !self.shards_without_space.contains(&shard)
+    }
+
     /// Advances the monotonic time. Call it every 10 to 100 ms.
     pub fn handle_tick(&mut self, now_ms: u64) {
         (self.now_ms, self.outbox.now_ms) = (now_ms, now_ms);
         self.expire_pieces();
         self.start_join();
+        self.start_migration_steps();
         self.run_blob_maintenance();
         self.retry_read_requests();
         self.balance_downloads();

@@ -9,17 +9,18 @@ use cdg_delta::TextRange;
 use cdg_delta::limits::TARGET_CHUNK_BYTES;
 use cdg_graph::{ActorId, DeltaId};
 
-use super::entry::{ENTRY_OVERHEAD_BYTES, Entry, is_joinable};
+use super::entry::{ENTRY_OVERHEAD_BYTES, Entry};
 use super::index::LogIndex;
 use super::jobs::JobClass;
-use super::keys::ThreadKey;
+use super::keys::{ThreadKey, WORK_BOUNDS, parse_thread_name};
+use super::loading::read_records;
 use super::log_reader::{Locator, LogReader};
 use super::migration::write_format_1_erasure;
 use super::redaction_records::Redactions;
 use super::rewrite::LogWriter;
 use super::{Host, ThreadId};
-use crate::DeltaRange;
-use crate::store::{ReadError, WriteBatch};
+use crate::store::{ReadError, ShardReader, WriteBatch};
+use crate::{DeltaRange, ShardId};
 
 impl Host {
     /// Starts to rewrite some of the entries that pending ranges name, if there are any.
@@ -59,6 +60,31 @@ impl Host {
     }
 }
 
+/// Counts the threads of `shard` whose committed redactions have not erased all stored text or blobs.
+pub fn count_unfinished_redactions(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+) -> Result<usize, ReadError> {
+    let (mut threads, mut thread_count) = (Vec::new(), 0);
+    reader.scan(shard, WORK_BOUNDS.0, WORK_BOUNDS.1, &mut |key, _| {
+        threads.extend(parse_thread_name(key));
+        true
+    })?;
+    threads.dedup();
+    for thread in threads {
+        let log = &mut LogReader::new(reader, shard, &thread);
+        let records = read_records(log)?;
+        // A range stays pending while its delta is not in the log, but then no text is stored.
+        let has_stored_text = records.redactions.has_pending_ranges()
+            && !records
+                .redactions
+                .list_targets(&LogIndex::load(log)?)
+                .is_empty();
+        thread_count += usize::from(has_stored_text || !records.blob_erasure_offsets.is_empty());
+    }
+    Ok(thread_count)
+}
+
 /// Applies all pending ranges to the entries of `locator`, until their decoded size reaches
 /// `max_bytes`. Returns the deltas of the entries that it has covered, in ascending order.
 fn rewrite_entries(
@@ -95,13 +121,13 @@ fn rewrite_entry(
 }
 
 /// Finds the later entries that repeat deltas of `entries`, which are in log order. A restored
-/// backup can have them within the span of one join.
+/// backup can have them within the span of one join, also after their small entries were joined again.
 fn find_enclosing_entries(
     log: &mut LogReader<'_>,
     entries: &[Entry],
 ) -> Result<Vec<Entry>, ReadError> {
     let (mut enclosing, mut offset, mut position) = (Vec::new(), 0, 0);
-    for entry in entries.iter().filter(|entry| is_joinable(entry)) {
+    for entry in entries {
         let max_position = entry.end_position + TARGET_CHUNK_BYTES as u64;
         if position > max_position {
             continue;

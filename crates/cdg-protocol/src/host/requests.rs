@@ -176,14 +176,16 @@ impl Host {
         });
     }
 
-    pub(super) fn check_bulk_capacity(&self) -> Result<(), Refusal> {
-        if self.has_bulk_capacity() {
+    pub(super) fn check_bulk_capacity(&self, shard: ShardId) -> Result<(), Refusal> {
+        let has_disk_space = self.has_disk_space(shard);
+        if self.has_bulk_capacity() && has_disk_space {
             return Ok(());
         }
         Err(Refusal::Retry {
             delay_ms: OVERLOAD_RETRY_DELAY_MS,
             reason: self
                 .upload_refusal
+                .or((!has_disk_space).then_some("no majority of the shard's nodes has disk space"))
                 .or(self.overload_reason)
                 .unwrap_or("the node is overloaded")
                 .into(),

@@ -88,6 +88,10 @@ impl Host {
     ) -> Result<(), Refusal> {
         let (now_ms, max_pending_bytes) = (self.now_ms, self.config.max_pending_bytes);
         let has_memory = self.pending_bytes < max_pending_bytes;
+        let shard = self
+            .get_session(connection, SessionKind::Host)?
+            .thread
+            .shard;
         let has_capacity = match &step {
             UploadStep::Digest(_) => has_memory,
             UploadStep::Upload(Upload::Valid(upload), _)
@@ -96,9 +100,9 @@ impl Host {
                 has_memory
             }
             UploadStep::Upload(Upload::Valid(upload), _) if upload.live_runs.is_some() => {
-                has_memory && self.accepts_new_data()
+                has_memory && self.accepts_new_data() && self.has_disk_space(shard)
             }
-            _ => self.has_bulk_capacity(),
+            _ => self.has_bulk_capacity() && self.has_disk_space(shard),
         };
         let SessionContext {
             identity,

@@ -2,9 +2,13 @@
 
 use cdg_delta::limits::TARGET_CHUNK_BYTES;
 use cdg_delta::{Chunk, Run, join_runs};
+use cdg_protocol::get_thread_shard;
+use cdg_protocol::host::{count_unfinished_redactions, read_stored_chunks};
+use cdg_protocol::store::{MemoryShards, ShardReader, WriteBatch};
 use cdg_protocol::wire::ServerFrame;
 
-use crate::harness::{WRITER_TOKEN, World};
+use crate::erasure::write_redaction;
+use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World, parse_name};
 use crate::validation::upload_runs;
 use crate::writer::Writer;
 
@@ -116,4 +120,112 @@ fn small_entries_stay_cached_only_while_a_session_may_read_them() {
     assert!(world.get_metrics().cached_bytes > 0);
     world.advance_time(10_000);
     assert_eq!(world.get_metrics().cached_bytes, 0);
+}
+
+fn get_shard() -> u32 {
+    get_thread_shard(&parse_name(THREAD), SHARD_COUNT)
+}
+
+/// Returns a put for each key of the thread that has `kind`.
+fn read_thread_keys(shards: &mut MemoryShards, kind: u8) -> WriteBatch {
+    let [start, end] = [kind, kind + 1].map(|kind| [b"t", THREAD.as_bytes(), &[0, kind]].concat());
+    let mut batch = WriteBatch::default();
+    shards
+        .scan(get_shard(), &start, &end, &mut |key, value| {
+            batch.put(key.to_vec(), value);
+            true
+        })
+        .unwrap();
+    batch
+}
+
+/// Uploads a secret and further small entries. Returns the shards before their join, and a redaction.
+fn join_small_entries(world: &mut World, entry_bytes: usize) -> (MemoryShards, Run) {
+    let (author, mut writer) = (world.add_replica(), Writer::new(1));
+    world.set_live(author, true);
+    let secret = writer.write_message("key=abc");
+    world.save_run(author, secret.clone());
+    for _ in 0..240 {
+        world.save_run(author, writer.write_random_message(entry_bytes));
+        world.sync_replica(author).unwrap();
+    }
+    let unjoined = world.nodes[0].shards.clone();
+    world.cut_connections();
+    world.replicas.clear();
+    world.advance_time(1000);
+    assert_eq!(world.list_host_chunks().len(), 1);
+    (
+        unjoined,
+        write_redaction(&mut writer, secret.header.id, 4, 3),
+    )
+}
+
+#[test]
+fn redaction_reaches_a_restored_enclosing_entry_after_another_join() {
+    let mut world = World::new();
+    let (mut backup, redaction) = join_small_entries(&mut world, 1000);
+    backup.apply(
+        get_shard(),
+        &read_thread_keys(&mut world.nodes[0].shards, b'l'),
+    );
+    world.restore_backup(&backup);
+    world.open_raw_session(WRITER_TOKEN);
+    world.cut_connections();
+    world.advance_time(1000);
+    assert_eq!(world.list_host_chunks().len(), 2);
+
+    world.job_duration_ms = 20;
+    let author = world.add_replica();
+    world.sync_replica(author).unwrap();
+    world.save_run(author, redaction);
+    world.start_sync(author);
+    for expected_count in [1, 0] {
+        world.wait_until(|world| {
+            count_unfinished_redactions(&mut world.nodes[0].shards.clone(), get_shard())
+                == Ok(expected_count)
+        });
+    }
+    let chunks = read_stored_chunks(&mut world.nodes[0].shards, get_shard(), &parse_name(THREAD));
+    for chunk in &chunks.unwrap()[..2] {
+        assert_eq!(chunk.decode_runs().unwrap()[0].body.get_text(), "key=***");
+    }
+}
+
+#[test]
+fn restored_pieces_stay_only_if_an_entry_names_them() {
+    for has_entry in [false, true] {
+        let mut world = World::with_config(cdg_protocol::host::HostConfig {
+            shard_count: SHARD_COUNT,
+            piece_bytes: 4096,
+            ..Default::default()
+        });
+        let (mut backup, _) = join_small_entries(&mut world, 100);
+        for kind in [b'p', b'u'].into_iter().chain(has_entry.then_some(b'l')) {
+            let batch = read_thread_keys(&mut world.nodes[0].shards, kind);
+            assert!(!batch.operations.is_empty());
+            backup.apply(get_shard(), &batch);
+        }
+        world.restore_backup(&backup);
+        let reader = world.add_replica();
+        world.sync_replica(reader).unwrap();
+        assert_eq!(world.list_replica_runs(reader).len(), 241);
+        let pieces = read_thread_keys(&mut world.nodes[0].shards, b'p').operations;
+        for piece in read_thread_keys(&mut backup, b'p').operations {
+            assert_eq!(pieces.contains(&piece), has_entry);
+        }
+    }
+}
+
+#[test]
+fn only_a_shard_without_disk_space_refuses_uploads() {
+    for shard in 0..SHARD_COUNT {
+        let mut world = World::new();
+        world.nodes[0].host.set_shards_without_space([shard].into());
+        let reply = upload_runs(&mut world, WRITER_TOKEN, write_keystrokes(1));
+        assert_eq!(
+            matches!(reply, Some(ServerFrame::Acknowledged { .. })),
+            shard != get_shard(),
+            "{reply:?}"
+        );
+    }
 }

@@ -5,7 +5,9 @@
 
 use bytes::Bytes;
 use cdg_delta::Run;
+use cdg_protocol::host::DiskHeadroom;
 use cdg_protocol::store::{MemoryShards, WriteBatch};
+use cdg_protocol::wire::{Request, Response};
 use cdg_protocol::{UploaderRecord, get_thread_shard};
 
 use crate::erasure::write_redaction;
@@ -95,4 +97,32 @@ fn migration_resumes_after_a_failover_or_a_restore_at_any_step() {
             assert_eq!(uploader, Some(&UploaderRecord::new((*user).into())));
         }
     }
+}
+
+#[test]
+fn migration_waits_for_disk_space_and_records_the_size() {
+    let (mut world, thread) = (World::new_tiny(), parse_name(THREAD));
+    for node in &mut world.nodes {
+        add_fixture(&mut node.shards);
+        node.host.set_disk_headroom(DiskHeadroom::Exhausted);
+        node.host.request_migration(&thread);
+    }
+    let run_count = write_history().0.len();
+    world.advance_time(1000);
+    assert!(world.list_stored_runs().len() < run_count);
+    for node in &mut world.nodes {
+        node.host.set_disk_headroom(DiskHeadroom::Scarce);
+    }
+    world.advance_time(1000);
+    assert_eq!(world.list_stored_runs().len(), run_count);
+
+    let request = Request::ListThreads {
+        shard: get_thread_shard(&thread, SHARD_COUNT),
+        prefix: String::new(),
+        after: String::new(),
+    };
+    let Ok(Response::Threads { threads, .. }) = world.send_request(WRITER_TOKEN, request) else {
+        panic!("expected a list of threads")
+    };
+    assert!(threads[0].byte_count > 4000, "{threads:?}");
 }

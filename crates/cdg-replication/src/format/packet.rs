@@ -172,6 +172,36 @@ pub(crate) struct Ping {
     pub round_trip_ms: Option<u64>,
     pub latency: NodeLatency,
     pub unreachable_nodes: Vec<NodeId>,
+    /// The reachable nodes whose recovery has long been blocked. Each is encoded as two adjacent entries
+    /// of `unreachable_nodes`, so release 0.3 takes it for unreachable, which also permits its demotion.
+    pub blocked_nodes: Vec<NodeId>,
+}
+
+impl Ping {
+    fn list_encoded_nodes(&self) -> Vec<NodeId> {
+        let max_count = MAX_MEMBER_COUNT.saturating_sub(self.unreachable_nodes.len()) / 2;
+        let pairs = self
+            .blocked_nodes
+            .iter()
+            .take(max_count)
+            .flat_map(|&node| [node; 2]);
+        self.unreachable_nodes
+            .iter()
+            .copied()
+            .chain(pairs)
+            .collect()
+    }
+
+    fn from_encoded_nodes(nodes: &[NodeId]) -> Self {
+        let mut ping = Self::default();
+        for entries in nodes.chunk_by(NodeId::eq) {
+            match entries {
+                [node] => ping.unreachable_nodes.push(*node),
+                _ => ping.blocked_nodes.push(entries[0]),
+            }
+        }
+        ping
+    }
 }
 
 impl Message {
@@ -287,7 +317,7 @@ pub(crate) fn write_envelope(output: &mut Vec<u8>, envelope: &Envelope) {
                     write_varint,
                 );
             }
-            write_nodes(output, &ping.unreachable_nodes);
+            write_nodes(output, &ping.list_encoded_nodes());
         }
     }
 }
@@ -417,7 +447,11 @@ fn read_message(reader: &mut Reader, packet: &Bytes, tag: u8) -> DecodeResult<Me
                 sync_ms: read_latency(reader)?,
                 round_trip_ms: read_latency(reader)?,
             },
-            unreachable_nodes: reader.read_list("member count", MAX_MEMBER_COUNT, read_node)?,
+            ..Ping::from_encoded_nodes(&reader.read_list::<_, Vec<_>>(
+                "member count",
+                MAX_MEMBER_COUNT,
+                read_node,
+            )?)
         }),
         PONG => Message::Pong {
             time_ms: reader.read_varint()?,

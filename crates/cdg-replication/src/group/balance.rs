@@ -30,6 +30,14 @@ enum ReplicaChange {
     Removal(NodeId),
 }
 
+/// Whether `receiver` reports that it receives nothing from `sender`.
+fn is_cut_from(context: &Context, sender: NodeId, receiver: NodeId) -> bool {
+    context
+        .peers
+        .list_unreachable_from(receiver, &context.membership)
+        .contains(&sender)
+}
+
 impl Group {
     pub fn can_propose_replicas(&self) -> bool {
         self.is_serving() && self.raft.store().get_proposed_set().is_none()
@@ -215,14 +223,12 @@ impl Group {
         let is_caught_up = |node| self.is_caught_up(context, node);
         let list_others = |node| voters.clone().filter(move |&other| other != node);
         // If another voter still hears the node, those two can outlive this leader.
-        let is_cut_from = |node, other| {
-            peers
-                .list_unreachable_from(other, &context.membership)
-                .contains(&node)
-        };
         if let Some(dead) = self.find_dead_voter(context)
             && list_others(dead).all(|other| {
-                is_caught_up(other) && (peers.is_reachable(dead) || is_cut_from(dead, other))
+                is_caught_up(other)
+                    && (peers.is_reachable(dead)
+                        || is_cut_from(context, dead, other)
+                        || self.is_blocked_voter(context, dead))
             })
         {
             return Some(ReplicaChange::Learner(dead));
@@ -261,7 +267,18 @@ impl Group {
         Some(ReplicaChange::Learner(*added))
     }
 
-    /// The only voter that cannot answer a query, if that has lasted long or one other is shutting down.
+    /// Whether `node` cannot finish its recovery, because its link to another voter is cut.
+    fn is_blocked_voter(&self, context: &Context, node: NodeId) -> bool {
+        let is_cut = |&other: &NodeId| {
+            is_cut_from(context, node, other) || is_cut_from(context, other, node)
+        };
+        node != self.raft.id
+            && self.get_matched_index(node) == 0
+            && context.peers.is_recovery_blocked(node)
+            && self.replicas.voters.iter().any(is_cut)
+    }
+
+    /// The only voter that cannot answer a query or recover, if that has lasted long or one other is shutting down.
     fn find_dead_voter(&self, context: &Context) -> Option<NodeId> {
         let (peers, voters) = (&context.peers, &self.replicas.voters);
         if voters.len() <= MIN_VOTER_COUNT || self.replicas.learners.len() == MAX_VOTER_COUNT {
@@ -270,7 +287,12 @@ impl Group {
         let mut failed = voters
             .iter()
             .filter_map(|&node| Some((node, peers.get_failure_ticks(node)?)));
-        let (node, failure_ticks) = failed.next()?;
+        let (node, failure_ticks) = failed.next().or_else(|| {
+            let blocked = voters
+                .iter()
+                .find(|&&node| self.is_blocked_voter(context, node));
+            Some((*blocked?, DEMOTION_TICKS))
+        })?;
         if failed.next().is_some() || context.has_any_condition(Condition::StalledDisk) {
             return None;
         }

@@ -11,6 +11,7 @@ mod balance;
 mod configuration;
 mod divergence;
 mod election;
+mod erasure;
 mod journal;
 mod leader;
 mod log;
@@ -134,6 +135,7 @@ impl Group {
             self.raft.tick();
             self.balance_replicas(context, move_budget);
             self.tick_leader(context);
+            self.journal_refused_entries(context);
         } else {
             self.tick_election(context);
         }
@@ -251,14 +253,14 @@ impl Group {
     }
 
     /// A replica with a full disk takes no data while the others can commit without it. It needs
-    /// the remaining space to erase shards that move away.
-    fn must_preserve_disk_space(&self, context: &Context) -> bool {
+    /// the remaining space for erasures.
+    fn must_preserve_disk_space(&self, context: &Context, replica: NodeId) -> bool {
         let (peers, voters) = (&context.peers, &self.replicas.voters);
         let is_full = |node| peers.has_any_condition(node, Condition::FullDisk);
         let usable = voters
             .iter()
             .filter(|&&node| peers.is_reachable(node) && !is_full(node));
-        is_full(self.raft.id) && usable.count() >= raft::majority(voters.len())
+        is_full(replica) && usable.count() >= raft::majority(voters.len())
     }
 
     fn create_envelope(&self, message: Message) -> Envelope {
@@ -275,8 +277,9 @@ impl Group {
         let unsynced_bytes = context.get_unsynced_bytes();
         let is_log_stalled = unsynced_bytes > MAX_FOLLOWER_UNSYNCED_BYTES
             || unsynced_bytes / 2 > context.config.max_pending_bytes;
-        let refuses_data =
-            context.is_store_stalled || is_log_stalled || self.must_preserve_disk_space(context);
+        let refuses_data = context.is_store_stalled
+            || is_log_stalled
+            || self.must_preserve_disk_space(context, self.raft.id);
         let mut entries = message.entries.iter();
         if self.is_replacing_log() || (refuses_data && entries.any(|entry| !entry.data.is_empty()))
         {

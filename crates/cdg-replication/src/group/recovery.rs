@@ -98,6 +98,21 @@ impl Group {
             .is_some_and(|floor| self.get_last_position() >= floor.max(self.consistency.position))
     }
 
+    /// Whether this replica is a voter that still waits for its first round of reports.
+    pub fn is_recovering_voter(&self) -> bool {
+        self.get_floor().is_none() && self.replicas.voters.contains(&self.raft.id)
+    }
+
+    /// Asks every reachable member for the replica set, if none is known. A group without a leader
+    /// announces none, and the node serves no shard until it knows the sets of all groups.
+    pub fn query_unknown_replicas(&self, context: &mut Context) {
+        if self.replicas.voters.is_empty() && context.tick.is_multiple_of(ELECTION_TICKS) {
+            context
+                .peers
+                .broadcast(&self.create_envelope(self.create_query()));
+        }
+    }
+
     /// Answers in any state, or a restart of all nodes would deadlock.
     pub fn handle_query(&mut self, context: &mut Context, peer: NodeId, query: &Query) {
         if !self.diverged_peers.contains(&peer) {
@@ -215,11 +230,14 @@ impl Group {
     }
 
     pub(super) fn send_query(&self, context: &mut Context, peer: NodeId) {
-        let query = Query {
+        self.send_message(context, peer, self.create_query());
+    }
+
+    fn create_query(&self) -> Message {
+        Message::Query(Query {
             id: self.recovery.query_id,
             replicas: self.replicas.clone(),
-        };
-        self.send_message(context, peer, Message::Query(query));
+        })
     }
 
     fn needs_floor(&self) -> bool {

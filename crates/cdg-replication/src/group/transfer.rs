@@ -24,7 +24,7 @@ use crate::context::Context;
 use crate::format::group_base::{TransferProgress, TransferTarget, create_cursor_after};
 use crate::format::packet::{Chunk, Message, TransferOffer};
 use crate::history::get_epoch;
-use crate::{KeyRange, MemberState, NodeId, Output, TransferRange};
+use crate::{JournalCursor, KeyRange, MemberState, NodeId, Output, TransferRange};
 
 /// The interval at which a receiver asks whether a requested chunk is still in transit.
 const CHUNK_POLL_TICKS: u64 = 20;
@@ -46,6 +46,8 @@ enum Stage {
         request_id: u64,
         range: TransferRange,
         poll_tick: u64,
+        /// Whether the chunk is read ahead of `progress`, only for its erasures.
+        is_erasure_only: bool,
     },
     /// All chunks for the target are applied, but they are durable only with the next checkpoint.
     Copied {
@@ -57,14 +59,25 @@ enum Stage {
 pub(super) struct Transfer {
     pub progress: TransferProgress,
     stage: Stage,
+    /// The erasures of the journal before this cursor are applied. The transfer applies them again.
+    erasure_cursor: Option<JournalCursor>,
 }
 
 impl Transfer {
     pub fn new(progress: TransferProgress) -> Self {
         Self {
             progress,
-            stage: Stage::AwaitingSource,
+            ..Self::default()
         }
+    }
+
+    fn get_next_erasure_range(&self) -> Option<TransferRange> {
+        let target = self.progress.target.as_ref()?;
+        let (start, last_index) = (
+            self.erasure_cursor.max(Some(target.cursor))?,
+            target.position.index,
+        );
+        (start.index <= last_index).then_some(TransferRange::Journal { start, last_index })
     }
 
     /// Returns whether checkpoint `id` moves the log to the target.
@@ -262,18 +275,23 @@ impl Group {
 
     /// Requests the next chunk if a transfer is waiting for that, and returns whether it did.
     pub fn request_chunk(&mut self, context: &mut Context, request_id: u64) -> bool {
-        let Some(Transfer {
-            progress,
-            stage: Stage::Queued(source),
-        }) = &self.transfer
+        let Some(
+            transfer @ Transfer {
+                progress,
+                stage: Stage::Queued(source),
+                ..
+            },
+        ) = &self.transfer
         else {
             return false;
         };
-        let Some(range) = progress
-            .get_next_range()
-            .filter(|_| !self.must_preserve_disk_space(context))
-            .filter(|_| context.has_spare_disk_space || !self.is_replacing_lost_node(context))
-        else {
+        let is_erasure_only = self.must_preserve_disk_space(context, self.raft.id)
+            || (!context.has_spare_disk_space && self.is_replacing_lost_node(context));
+        let range = match is_erasure_only {
+            true => transfer.get_next_erasure_range(),
+            false => progress.get_next_range(),
+        };
+        let Some(range) = range else {
             return false;
         };
         let source = *source;
@@ -294,6 +312,7 @@ impl Group {
                 request_id,
                 range,
                 poll_tick,
+                is_erasure_only,
             };
         }
         true
@@ -324,8 +343,10 @@ impl Group {
                     source,
                     request_id,
                     range,
+                    is_erasure_only,
                     ..
                 },
+            erasure_cursor,
         }) = &mut self.transfer
         else {
             return;
@@ -334,7 +355,19 @@ impl Group {
             return;
         }
         let (source, mut replaced_keys) = (*source, None);
+        let mut payload = chunk.payload;
+        context.metrics.transfer_bytes += payload.len() as u64;
         match (range.clone(), chunk.remainder, &mut progress.target) {
+            (TransferRange::Journal { last_index, .. }, remainder, _) if *is_erasure_only => {
+                *erasure_cursor = Some(match remainder {
+                    Some(TransferRange::Journal { start, .. }) => start,
+                    _ => create_cursor_after(last_index),
+                });
+                match (context.config.extract_erasures)(&payload) {
+                    Some(erasures) => payload = erasures,
+                    None => return self.continue_transfer(context, source),
+                }
+            }
             (TransferRange::Keys(keys), None, _) => {
                 replaced_keys = progress.is_repair.then_some(keys);
                 (progress.keys, progress.is_repair) = (None, false);
@@ -368,8 +401,7 @@ impl Group {
             source_term.min(bound.source_term)
         };
         bound.position = bound.position.max(chunk.source_position);
-        context.metrics.transfer_bytes += chunk.payload.len() as u64;
-        let (shard, payload) = (self.id, chunk.payload);
+        let shard = self.id;
         context.emit_for_shard(
             shard,
             Output::WriteChunk {

@@ -4,7 +4,7 @@ use super::Replication;
 use crate::leader_balancer::balance_leader_load;
 use crate::membership::{Member, Membership};
 use crate::status::is_drained;
-use crate::{MemberState, MembershipChange, MembershipError, NodeId, NotLeader};
+use crate::{Condition, MemberState, MembershipChange, MembershipError, NodeId, NotLeader};
 
 /// Leaders are balanced after the cluster has been stable this long, so that loads have settled.
 const LOAD_BALANCING_TICKS: u64 = 50;
@@ -58,10 +58,43 @@ impl Replication {
             .context
             .membership
             .list_peers()
-            .find_map(|(node, member)| self.plan_member_update(node, member));
+            .find_map(|(node, member)| self.plan_member_update(node, member))
+            .or_else(|| self.plan_target_replacements());
         if let Some(membership) = update {
             self.propose_membership(membership);
         }
+    }
+
+    /// Chooses other targets where the replica of an inactive member would move to a node without space.
+    fn plan_target_replacements(&self) -> Option<Membership> {
+        let (current, peers) = (&*self.context.membership, &self.context.peers);
+        let is_low = |node| peers.has_any_condition(node, Condition::LowDiskSpace);
+        let is_inactive = |node| {
+            current
+                .members
+                .get(&node)
+                .is_some_and(|member| member.state != MemberState::Active)
+        };
+        let mut updated = None;
+        for (id, group) in (0..).zip(&self.groups) {
+            let replicas = group.get_replicas();
+            if !replicas.list_nodes().any(is_inactive) {
+                continue;
+            }
+            for &node in current.get_target(id) {
+                // A copy that has started continues until the disk is full.
+                let can_copy =
+                    replicas.contains(node) && !peers.has_any_condition(node, Condition::FullDisk);
+                if is_low(node) && !replicas.voters.contains(&node) && !can_copy {
+                    updated
+                        .get_or_insert_with(|| current.clone())
+                        .replace_target(id, node, |other| {
+                            peers.is_reachable(other) && !is_low(other)
+                        });
+                }
+            }
+        }
+        updated
     }
 
     fn plan_member_update(&self, node: NodeId, member: &Member) -> Option<Membership> {

@@ -76,6 +76,8 @@ pub struct Replication {
     last_checkpoint_id: u64,
     max_handovers_per_tick: usize,
     stable_ticks: u64,
+    /// Ticks since every voter of this node was last recovered.
+    recovery_ticks: u64,
     last_membership_read: u64,
     slowness_detector: SlownessDetector,
     /// The last tick before the shutdown, or in which it still had leaderships to hand over.
@@ -120,6 +122,7 @@ impl Replication {
             last_checkpoint_id: 0,
             max_handovers_per_tick: usize::MAX,
             stable_ticks: 0,
+            recovery_ticks: 0,
             last_membership_read: 0,
             slowness_detector: SlownessDetector::default(),
             handover_tick: 0,
@@ -166,6 +169,7 @@ impl Replication {
             .filter(|group| group.is_moving_replica(context));
         let mut move_budget = MAX_CONCURRENT_MOVES.saturating_sub(moving_groups.count());
         for (id, group) in (0..).zip(&mut self.groups) {
+            group.query_unknown_replicas(context);
             if group.is_replica() || group.has_diverged_peers() {
                 group.handle_tick(context, &mut move_budget);
                 self.dirty_groups.insert(id);
@@ -206,20 +210,29 @@ impl Replication {
         self.context.peers.set_condition(condition, is_present);
     }
 
-    /// Whether further uploads to a shard that this node leads would use up a disk reserve.
-    pub fn lacks_disk_space(&self) -> bool {
+    /// Lists the shards that this node leads, and whose further uploads would use up a disk reserve.
+    pub fn list_shards_without_space(&self) -> impl Iterator<Item = ShardId> {
         let context = &self.context;
-        let is_low = |node| {
+        let is_low = |&node: &NodeId| {
             context
                 .peers
                 .has_any_condition(node, Condition::LowDiskSpace)
         };
-        is_low(context.config.node_id)
-            || (context.membership.members.keys().copied().any(is_low)
-                && self
-                    .groups
-                    .iter()
-                    .any(|group| group.is_serving() && group.lacks_disk_space(context)))
+        let has_low_node = context.membership.members.keys().any(is_low);
+        let shards = has_low_node.then_some(0..context.config.shard_count);
+        shards.into_iter().flatten().filter(|&shard| {
+            let group = &self.groups[shard as usize];
+            group.is_serving() && group.lacks_disk_space(context)
+        })
+    }
+
+    /// Counts the shards with an erasure that this node, or a follower of it, may not have applied.
+    pub fn count_unapplied_erasures(&self) -> usize {
+        let shards = &self.groups[..self.context.config.shard_count as usize];
+        shards
+            .iter()
+            .filter(|group| group.may_lack_erasures(&self.context))
+            .count()
     }
 
     /// Stops serving `shard` until its damaged `keys` have been copied from a peer.
@@ -474,6 +487,16 @@ impl Replication {
         peers.set_condition(
             Condition::DamagedData,
             self.groups.iter().any(Group::is_damaged),
+        );
+        let is_recovering = self.groups.iter().any(Group::is_recovering_voter);
+        self.recovery_ticks = if is_recovering {
+            self.recovery_ticks + 1
+        } else {
+            0
+        };
+        peers.set_condition(
+            Condition::BlockedRecovery,
+            self.recovery_ticks >= SUSPICION_TICKS,
         );
         let latency = detector.create_report(sample);
         peers.handle_tick(&context.membership, context.time_ms, latency);

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use cdg_node::NodeId;
+use cdg_node::{MembershipChange, NodeId};
 use cdg_replication::{Condition, Conditions};
-use cdg_sim::cluster::{Cluster, LinkState};
+use cdg_sim::cluster::{Cluster, ClusterOptions, LinkState, StopMode};
 use cdg_storage::Disk;
 
 use crate::support::*;
@@ -170,7 +170,8 @@ fn uploads_stop_only_when_no_majority_has_disk_space() {
             .get_node(node)
             .unwrap()
             .get_replication()
-            .lacks_disk_space()
+            .list_shards_without_space()
+            .eq([0])
     };
     set_free_space(&mut cluster, first, LOW_BYTES);
     assert_eq!(list_leaders(&mut cluster), [second]);
@@ -189,4 +190,58 @@ fn uploads_stop_only_when_no_majority_has_disk_space() {
     }
     assert!(!lacks_disk_space(&mut cluster, second));
     assert_recovers_with_keys(&mut cluster, &["revocation"]);
+}
+
+fn start_five_nodes(low_nodes: &[NodeId]) -> Cluster {
+    let mut cluster = start_cluster(ClusterOptions {
+        node_count: 5,
+        shard_count: 20,
+        ..ClusterOptions::default()
+    });
+    for &node in low_nodes {
+        set_free_space(&mut cluster, node, 56 << 10);
+    }
+    cluster
+}
+
+#[test]
+fn uploads_continue_in_shards_whose_majority_has_disk_space() {
+    let mut cluster = start_five_nodes(&[1, 2]);
+    let shards = get_status(&mut cluster, 3).shards;
+    let expected = Vec::from_iter(
+        shards
+            .iter()
+            .filter(|shard| shard.voters.contains(&1) && shard.voters.contains(&2))
+            .map(|shard| shard.shard),
+    );
+    let mut actual = Vec::new();
+    for node in 3..=5 {
+        actual.extend(
+            cluster
+                .get_node(node)
+                .unwrap()
+                .get_replication()
+                .list_shards_without_space(),
+        );
+    }
+    actual.sort_unstable();
+    assert!(!expected.is_empty());
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn replicas_of_a_removed_node_avoid_a_node_without_disk_space() {
+    for removed in 2..=5 {
+        let mut cluster = start_five_nodes(&[1]);
+        cluster.stop_node(removed, StopMode::Kill);
+        let change = MembershipChange::Remove { node: removed };
+        assert!(
+            cluster.wait_until(TIMEOUT, |cluster| cluster.change_membership(&change)
+                == Ok(true))
+        );
+        for _ in 0..30 {
+            set_free_space(&mut cluster, 1, 48 << 10);
+        }
+        assert_eq!(get_status(&mut cluster, 1).nodes.len(), 4, "node {removed}");
+    }
 }

@@ -181,3 +181,32 @@ fn forced_recovery_passes_a_replica_set_that_no_remaining_log_holds() {
     write_to_leader(&mut cluster, &[emptied, lagging], "later");
     assert_recovers_with_keys(&mut cluster, &[KEY, "later"]);
 }
+
+#[test]
+fn voter_that_cannot_recover_across_a_cut_link_is_demoted() {
+    for (blocked_rank, restarted_rank) in [(2, 0), (2, 1), (1, 0), (0, 1)] {
+        for is_disk_empty in [false, true] {
+            let (mut cluster, nodes) = start_group();
+            let (blocked, restarted) = (nodes[blocked_rank], nodes[restarted_rank]);
+            cluster.set_links(blocked, &[restarted], LinkState::Cut);
+            restart_node(&mut cluster, blocked);
+            cluster.run_for(12 * SECOND);
+            let status = get_status(&mut cluster, restarted);
+            assert_eq!(status.shards[0].learners, [blocked]);
+            assert!(
+                status
+                    .nodes
+                    .iter()
+                    .all(|node| node.id == restarted || node.unreachable_peers.is_empty())
+            );
+            write_to_leader(&mut cluster, &nodes, KEY);
+            cluster.stop_node(restarted, StopMode::PowerLoss);
+            if is_disk_empty {
+                cluster.replace_disk(restarted, SimulatedDisk::default());
+            }
+            cluster.start_node(restarted);
+            write_to_leader(&mut cluster, &nodes, "later");
+            assert_recovers_with_keys(&mut cluster, &[KEY, "later"]);
+        }
+    }
+}

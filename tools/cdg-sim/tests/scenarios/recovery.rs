@@ -292,3 +292,21 @@ fn node_that_returns_after_a_lossy_force_recover_discards_its_diverged_state() {
         assert_recovers_with_keys(&mut cluster, &["forced0"]);
     }
 }
+
+#[test]
+fn empty_node_learns_the_timeline_while_other_groups_have_no_leader() {
+    for emptied in 3..=5 {
+        let mut cluster = start_cluster(ClusterOptions {
+            node_count: 5,
+            shard_count: 20,
+            ..ClusterOptions::default()
+        });
+        for node in [1, 2, emptied] {
+            cluster.stop_node(node, StopMode::Kill);
+        }
+        restart_with_disk(&mut cluster, emptied, SimulatedDisk::default());
+        cluster.run_for(5 * SECOND);
+        assert_eq!(get_status(&mut cluster, emptied).timeline, Some(0));
+        assert_recovers_with_keys(&mut cluster, &[]);
+    }
+}

@@ -19,8 +19,8 @@ use cdg_delta::{BlobId, DecodeError};
 
 use super::Requester;
 use crate::ShardId;
-use crate::host::Host;
 use crate::host::jobs::JobClass;
+use crate::host::{DiskHeadroom, Host};
 use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::wire::blobs::{collect_batch, count_pieces};
 use crate::wire::{BlobOperation, BlobRedaction, BlobResult, MAX_ITEM_COUNT, MAX_PIECE_BYTES};
@@ -34,6 +34,8 @@ struct Step {
     requests: VecDeque<Vec<BlobOperation>>,
     /// Deletes the old keys, after the requests have succeeded.
     cleanup: Option<WriteBatch>,
+    /// The size of the old values.
+    byte_count: usize,
 }
 
 #[derive(Default)]
@@ -76,7 +78,11 @@ pub(super) fn has_blobs(
     Ok(first_key?.is_some())
 }
 
-fn read_step(reader: &mut dyn ShardReader, shard: ShardId) -> Result<Option<Step>, ReadError> {
+fn read_step(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+    headroom: DiskHeadroom,
+) -> Result<Option<Step>, ReadError> {
     let Some(first_key) = find_first_key(reader, shard, b"b", b"c")? else {
         return Ok(None);
     };
@@ -103,13 +109,15 @@ fn read_step(reader: &mut dyn ShardReader, shard: ShardId) -> Result<Option<Step
         cleanup.delete_range(build_key(&project, &[0]), build_key(&project, &[1]));
         cleanup.purge = true;
     }
+    let mut keys = Vec::new();
     for (key, value) in entries {
         let id = key
             .last_chunk()
             .ok_or(DecodeError::Invalid("blob key is too short"))?;
         operations.extend(convert_blob(BlobId(*id), &value)?);
-        cleanup.delete(key);
+        keys.push(key);
     }
+    headroom.write_deletions(&mut cleanup, keys, byte_count);
     let requests =
         std::iter::repeat_with(|| collect_batch(MAX_PIECE_BYTES, || operations.pop_front()));
     Ok(Some(Step {
@@ -119,6 +127,7 @@ fn read_step(reader: &mut dyn ShardReader, shard: ShardId) -> Result<Option<Step
             .take_while(|operations| !operations.is_empty())
             .collect(),
         cleanup: Some(cleanup),
+        byte_count,
     }))
 }
 
@@ -137,6 +146,7 @@ fn convert_blob(id: BlobId, value: &Bytes) -> Result<Vec<BlobOperation>, DecodeE
 impl Host {
     /// Starts the next job, request or write. Only one runs on a node, which bounds the memory.
     pub(super) fn continue_blob_migration(&mut self) {
+        let (may_start_step, headroom) = (self.may_start_migration_step(), self.disk_headroom);
         let migration = &mut self.blobs.migration;
         if migration.is_running || self.now_ms < migration.retry_ms {
             return;
@@ -152,6 +162,7 @@ impl Host {
                 return self.start_blob_request(Requester::Migration, project, operations);
             }
             if let (shard, Some(cleanup)) = (step.shard, step.cleanup.take()) {
+                self.migrations.copied_bytes += step.byte_count;
                 return self.propose_maintenance_batch(shard, cleanup);
             }
         }
@@ -161,11 +172,14 @@ impl Host {
         migration
             .shards
             .retain(|&shard| self.shards[shard as usize].is_leader);
-        let Some(shard) = migration.shards.pop_first() else {
+        let Some(shard) = may_start_step
+            .then(|| migration.shards.pop_first())
+            .flatten()
+        else {
             migration.is_running = false;
             return;
         };
-        let run = move |reader: &mut dyn ShardReader| read_step(reader, shard);
+        let run = move |reader: &mut dyn ShardReader| read_step(reader, shard, headroom);
         let epoch = self.shards[shard as usize].leadership_epoch;
         self.spawn_job(shard, None, JobClass::Large, run, move |host, step| {
             let migration = &mut host.blobs.migration;

@@ -376,7 +376,7 @@ impl Host {
         };
         self.spawn_job(shard, queue, class, run, move |host, outcome| {
             let admission = if is_upload {
-                host.check_bulk_capacity()
+                host.check_bulk_capacity(shard)
             } else {
                 Ok(())
             };
