@@ -42,8 +42,8 @@ pub use origins::{
 };
 pub use replica::{Replica, TranscriptFetcher, WriteRequest, get_default_author};
 pub use store::{
-    ActorState, Batch, Commit, Counts, Lease, LeaseKind, Listener, NewChunks, RequestKey, Store,
-    StoreError, Upload, register_vfs,
+    ActorState, Batch, Commit, Counts, Lease, LeaseKind, Listener, NewChunks, RequestKey,
+    SpaceCheck, Store, StoreError, Upload, register_vfs,
 };
 pub use verify::{VerifyReport, verify_store};
 

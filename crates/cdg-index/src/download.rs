@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cdg_client::SpaceCheck;
 use cdg_client::sync::{ServerConfig, SyncDriver, SyncTimeout};
 use cdg_client::{Replica, Store};
 use cdg_core::Options;
@@ -39,6 +40,7 @@ pub fn download_thread(
     config: &ServerConfig,
     thread: &str,
     directory: &Path,
+    has_space: &SpaceCheck,
     is_optional: impl Fn(&BlobId) -> bool + Send + 'static,
 ) -> Result<Replica> {
     let selection = Arc::new(Mutex::new(BlobSelection {
@@ -48,7 +50,7 @@ pub fn download_thread(
         required_blobs: FxHashSet::default(),
     }));
     let run_download = |name: &str| -> Result<Replica> {
-        let store = Store::open(&directory.join(name), thread)?;
+        let store = Store::open_temporary(&directory.join(name), thread, has_space.clone())?;
         let sparse_store = SparseStore {
             store: store.clone(),
             selection: selection.clone(),

@@ -22,6 +22,8 @@ pub enum WorkerInput {
     Query(Scope, Box<Query>),
     /// The response to [`WorkerOutput::ReadLog`]. `None` if the node cannot read the thread now.
     LogPage(Option<Vec<LogEntry>>),
+    /// The earlier inputs cover all changes up to this erasure version of the node.
+    ConfirmErasures(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +38,8 @@ pub enum WorkerOutput {
     /// Sent when it has changed.
     Backlog(Backlog),
     FailedThread(String),
+    /// The files hold nothing that the inputs before this [`WorkerInput::ConfirmErasures`] erased.
+    ErasuresConfirmed(u64),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -69,6 +69,8 @@ struct Worker {
     /// The file and the start time of the running attempt.
     attempt: Mutex<Option<(PathBuf, Instant)>>,
     compactions: SyncSender<()>,
+    /// The erasure version that the next compaction confirms.
+    unconfirmed_version: Mutex<Option<u64>>,
 }
 
 /// Forgets the unfinished attempts in `directory`, which the exit of the node may have interrupted.
@@ -120,6 +122,7 @@ fn start_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> Res
         are_documents_stale: false.into(),
         log_pages,
         attempt: None.into(),
+        unconfirmed_version: None.into(),
         compactions,
     });
     spawn_thread(&worker, move |worker| {
@@ -127,7 +130,7 @@ fn start_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> Res
         let _lock = lock;
         std::iter::once(())
             .chain(receiver)
-            .try_for_each(|()| worker.storage.compact_segments())
+            .try_for_each(|()| worker.run_compaction())
     });
     spawn_thread(&worker, |worker| {
         let node = NodeConnection {
@@ -208,6 +211,11 @@ impl Worker {
                 let answer = self.run_query(&scope, &query)?;
                 return Ok(WorkerOutput::Answer(answer.into()).send_to_node()?);
             }
+            WorkerInput::ConfirmErasures(version) => {
+                *self.unconfirmed_version.lock() = Some(version);
+                self.compactions.try_send(()).ok();
+                return Ok(());
+            }
             WorkerInput::LogPage(page) => {
                 self.log_pages.try_send(page).ok();
                 return Ok(());
@@ -216,6 +224,15 @@ impl Worker {
         if !erased_threads.is_empty() {
             self.storage.erase_threads(&erased_threads)?;
             self.compactions.try_send(()).ok();
+        }
+        Ok(())
+    }
+
+    fn run_compaction(&self) -> Result<()> {
+        let version = self.unconfirmed_version.lock().take();
+        self.storage.compact_segments()?;
+        if let Some(version) = version {
+            WorkerOutput::ErasuresConfirmed(version).send_to_node()?;
         }
         Ok(())
     }

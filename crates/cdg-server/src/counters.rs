@@ -37,4 +37,6 @@ pub(crate) struct Counters {
     pub peer_sent_bytes: Counter,
     pub index_backlog: Mutex<cdg_index::Backlog>,
     pub index_restarts: Counter,
+    /// The last erasure version of the node that the files of the index are known to reflect.
+    pub index_erasure_version: Mutex<Option<u64>>,
 }

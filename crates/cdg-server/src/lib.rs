@@ -21,6 +21,7 @@ mod cluster_id;
 pub mod config;
 mod counters;
 mod descriptors;
+mod erasures;
 mod error;
 pub mod files;
 mod forwarding;

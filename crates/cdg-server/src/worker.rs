@@ -9,9 +9,10 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use cdg_client::SpaceCheck;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -29,6 +30,25 @@ pub(crate) struct WorkerSettings<T> {
     rotated_secrets: Option<MemberSecrets>,
     pub store_directory: PathBuf,
     pub argument: T,
+}
+
+impl<T> WorkerSettings<T> {
+    /// Returns the check that keeps a temporary store away from the node's disk reserve.
+    pub fn create_space_check(&self) -> SpaceCheck {
+        let (directory, storage) = (
+            self.store_directory.clone(),
+            self.config.create_node_config().storage,
+        );
+        Arc::new(move |byte_count| {
+            rustix::fs::statvfs(&directory).is_ok_and(|status| {
+                let [total_bytes, free_bytes] = [status.f_blocks, status.f_bavail]
+                    .map(|count| count.saturating_mul(status.f_frsize));
+                // Some virtual file systems report no size.
+                total_bytes == 0
+                    || free_bytes >= byte_count + storage.compute_min_free_bytes(total_bytes)
+            })
+        })
+    }
 }
 
 /// The node's handle on a worker.

@@ -42,6 +42,10 @@ pub(super) trait Disk: Send + Sync {
     fn sync_directory(&self, directory: &Path) -> io::Result<()>;
     fn sleep(&self, duration: Duration);
     fn generate_id(&self) -> u64;
+    /// Returns whether optional files, which bypass this trait, may be written.
+    fn has_cache_space(&self) -> bool {
+        true
+    }
 }
 
 pub(super) trait DiskFile: Send + Sync {
@@ -63,8 +67,8 @@ pub(super) trait DiskFile: Send + Sync {
 
 pub(super) struct SystemDisk;
 
-impl Disk for SystemDisk {
-    fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn DiskFile>> {
+impl SystemDisk {
+    pub fn open_file(path: &Path, mode: OpenMode) -> io::Result<File> {
         let mut options = File::options();
         options
             .read(true)
@@ -76,7 +80,13 @@ impl Disk for SystemDisk {
             // Some archive formats omit empty directories.
             create_directory_durably(directory)?;
         }
-        Ok(Arc::new(options.open(path)?))
+        options.open(path)
+    }
+}
+
+impl Disk for SystemDisk {
+    fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(Self::open_file(path, mode)?))
     }
 
     fn list_names(&self, directory: &Path) -> io::Result<Vec<String>> {

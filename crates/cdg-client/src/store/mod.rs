@@ -50,6 +50,7 @@ mod snapshots;
 mod source;
 mod state;
 mod sync_progress;
+mod temporary;
 mod users;
 mod watermark;
 
@@ -64,6 +65,7 @@ pub use format1::register_vfs;
 pub use lease::{Lease, LeaseKind};
 pub use listeners::Listener;
 pub use metadata::RequestKey;
+pub use temporary::SpaceCheck;
 pub use users::Upload;
 
 use data_files::{DATA_DIRECTORY, DataFiles};

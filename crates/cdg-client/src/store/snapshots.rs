@@ -219,7 +219,10 @@ impl Store {
         snapshots: &[(String, Snapshot)],
         redaction_count: usize,
     ) -> Result<()> {
-        if self.is_read_only() || redaction_count != self.get_redaction_count()? {
+        if self.is_read_only()
+            || !self.shared.disk.has_cache_space()
+            || redaction_count != self.get_redaction_count()?
+        {
             return Ok(());
         }
         let write = |(name, snapshot): &(String, Snapshot)| {

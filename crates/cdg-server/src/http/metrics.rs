@@ -13,6 +13,7 @@ use cdg_replication::{Conditions, MemberState};
 
 use super::{HttpContext, HttpResult};
 use crate::counters::Counters;
+use crate::erasures::count_pending_erasures;
 
 /// A name without the `cdg_` prefix, the help text, and the value.
 type Sample = (&'static str, &'static str, u64);
@@ -36,6 +37,7 @@ pub(super) async fn export_metrics(
     if !may_read_user_names(&context, &headers).await {
         metrics.top_uploaders.clear();
     }
+    metrics.storage.pending_erasure_count = count_pending_erasures(&context).await;
     let queued_event_count = context.inbox.get_client_event_count();
     let text = [
         format_samples("counter", list_client_counters(&metrics, &context.counters)),
@@ -310,7 +312,7 @@ fn list_gauges(
         ),
         (
             "pending_erasures",
-            "Erased key ranges and obsolete files that are still on disk",
+            "Replicas, key ranges, files and caches that may still hold erased data",
             storage.pending_erasure_count,
         ),
         (

@@ -150,6 +150,7 @@ async fn serve_worker(
         shard_count: config.shard_count,
         listed_shards: BTreeSet::new(),
         absent_shards: BTreeSet::new(),
+        reported_erasure_version: None,
         downloaded_bytes: 0,
         idle_time: Instant::now(),
         next_listing_time: Instant::now(),
@@ -178,6 +179,9 @@ async fn dispatch_outputs(
         match WorkerOutput::decode(&bytes).map_err(io::Error::other)? {
             WorkerOutput::Answer(answer) => answers.try_send(answer).map_err(io::Error::other)?,
             WorkerOutput::Backlog(backlog) => *counters.index_backlog.lock() = backlog,
+            WorkerOutput::ErasuresConfirmed(version) => {
+                *counters.index_erasure_version.lock() = Some(version)
+            }
             WorkerOutput::FailedThread(thread) => {
                 tracing::warn!(%thread, "failed to index a thread")
             }
@@ -198,6 +202,7 @@ struct WorkerProcess {
     listed_shards: BTreeSet<ShardId>,
     /// The shards without a local replica. Their redactions never arrive, so their records are erased.
     absent_shards: BTreeSet<ShardId>,
+    reported_erasure_version: Option<u64>,
     /// The node's total at the last poll.
     downloaded_bytes: u64,
     idle_time: Instant,
@@ -280,7 +285,10 @@ impl WorkerProcess {
                     && node.is_readable(*shard)
                     && !node.lacks_replica(*shard)
             });
+            let is_complete = (0..shard_count)
+                .all(|shard| listed_shards.contains(&shard) || node.lacks_replica(shard));
             (
+                is_complete.then(|| node.get_erasure_version()),
                 changes.unwrap_or_default(),
                 listed_shards,
                 BTreeSet::from_iter((0..shard_count).filter(|&shard| node.lacks_replica(shard))),
@@ -288,8 +296,14 @@ impl WorkerProcess {
                 node.get_downloaded_bytes(),
             )
         });
-        let (changes, listed_shards, absent_shards, unlisted_shard, downloaded_bytes) =
-            poll.await.map_err(io::Error::other)?;
+        let (
+            erasure_version,
+            changes,
+            listed_shards,
+            absent_shards,
+            unlisted_shard,
+            downloaded_bytes,
+        ) = poll.await.map_err(io::Error::other)?;
         let previous_bytes = std::mem::replace(&mut self.downloaded_bytes, downloaded_bytes);
         let byte_count =
             changes.written_bytes + downloaded_bytes.saturating_sub(previous_bytes) as usize;
@@ -317,6 +331,12 @@ impl WorkerProcess {
             is_node_busy: Instant::now() < self.idle_time,
         })
         .await?;
+        if let Some(version) = erasure_version
+            && self.reported_erasure_version.replace(version) != erasure_version
+        {
+            self.send_input(WorkerInput::ConfirmErasures(version))
+                .await?;
+        }
         let start_time = Instant::now();
         let is_paused = start_time < self.next_listing_time.min(self.idle_time);
         let Some(shard) = unlisted_shard.filter(|_| !is_paused) else {

@@ -26,6 +26,7 @@ use tokio::runtime::Handle;
 use self::background::BackgroundScan;
 pub use self::client::search_project;
 use self::scanner::ScanContext;
+pub(crate) use self::scanner::count_scanned_copies;
 use self::searches::Searches;
 pub(crate) use self::wire::SearchPoll;
 use self::wire::SearchProgress;

@@ -37,6 +37,20 @@ pub(super) fn get_unix_ms() -> u64 {
         .as_millis() as u64
 }
 
+/// Counts the copies of threads that running scans have in `data_directory`.
+pub(crate) fn count_scanned_copies(data_directory: &std::path::Path) -> usize {
+    let count_error = |error: io::Error| usize::from(error.kind() != io::ErrorKind::NotFound);
+    let count_stores = |worker: io::Result<std::fs::DirEntry>| {
+        worker
+            .and_then(|worker| worker.path().read_dir())
+            .map_or_else(count_error, Iterator::count)
+    };
+    data_directory
+        .join(STORE_DIRECTORY)
+        .read_dir()
+        .map_or_else(count_error, |workers| workers.map(count_stores).sum())
+}
+
 pub(super) struct ScanContext {
     pub config: Config,
     pub inbox: Arc<Inbox>,

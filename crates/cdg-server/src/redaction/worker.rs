@@ -100,7 +100,13 @@ impl Worker {
             move |blob: &_| clean_blobs.contains_key(blob)
         };
         let config = self.client_config.clone();
-        let mut replica = download_thread(&config, &task.thread, directory.path(), is_optional)?;
+        let mut replica = download_thread(
+            &config,
+            &task.thread,
+            directory.path(),
+            &self.settings.create_space_check(),
+            is_optional,
+        )?;
         let (report, mut matches) =
             self.search_document(replica.get_document(), task, &clean_blobs)?;
         drop(clean_blobs);

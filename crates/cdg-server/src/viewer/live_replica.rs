@@ -1,7 +1,7 @@
 //! A worker's replica, which syncs files first and knows whether it is current.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncTimeout, Until};
 use cdg_client::{ErrorKind, Store};
@@ -18,6 +18,9 @@ use crate::worker::WorkerSettings;
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than a failover after a crash.
 const PROBE_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(3));
+/// A live session is not told when another thread redacts one of its blobs, but each sync asks.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const ERASURE_TIMEOUT: Duration = Duration::from_secs(1);
 const INDEX_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// It has the node's token, so it must not return the messages of another project.
@@ -50,6 +53,7 @@ pub(super) struct LiveReplica {
     driver: Arc<SyncDriver>,
     view: ThreadView,
     probe: Arc<Mutex<Probe>>,
+    probe_time: Instant,
     /// Whether a sync has finished and found the thread.
     is_ready: bool,
 }
@@ -59,7 +63,11 @@ impl LiveReplica {
         let thread = &settings.argument;
         let config = settings.config.create_client_config();
         let config = config.map_err(|error| WebError::new(ErrorKind::Unavailable, error))?;
-        let store = Store::open(&settings.store_directory, thread)?;
+        let store = Store::open_temporary(
+            &settings.store_directory,
+            thread,
+            settings.create_space_check(),
+        )?;
         let sources = OriginSources {
             index: Some(Box::new(ClusterIndex {
                 config: config.clone(),
@@ -79,6 +87,7 @@ impl LiveReplica {
             driver,
             view,
             probe: Arc::default(),
+            probe_time: Instant::now(),
             is_ready: false,
         })
     }
@@ -104,7 +113,22 @@ impl LiveReplica {
     }
 
     pub fn run_maintenance(&mut self) -> Duration {
-        self.view.run_maintenance(Some(&self.driver))
+        if self.probe_time.elapsed() >= PROBE_INTERVAL {
+            self.probe_time = Instant::now();
+            self.start_probe();
+        }
+        self.view
+            .run_maintenance(Some(&self.driver))
+            .min(PROBE_INTERVAL)
+    }
+
+    /// Succeeds once the store's files lack all text that was redacted before the call.
+    pub fn finish_erasures(&self) -> Result<JsonResponse, WebError> {
+        self.driver
+            .sync_until(Until::Files, ERASURE_TIMEOUT)
+            .map_err(convert_sync_error)?;
+        self.store.finish_erasure()?;
+        Ok(JsonResponse::new(&serde_json::Value::Null))
     }
 
     fn start_probe(&self) {

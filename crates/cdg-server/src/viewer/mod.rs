@@ -35,6 +35,8 @@ use crate::worker::{WorkerCommandFactory, remove_old_stores};
 const MAX_WORKER_COUNT: usize = 32;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the count of pending erasures waits for a running query.
+const BUSY_WORKER_TIMEOUT: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct CacheEntry {
@@ -91,6 +93,34 @@ impl ClusterThreads {
             // The task is cancelled only when the runtime shuts down.
             let _ = eviction.await;
         }
+    }
+
+    pub fn get_config(&self) -> &Config {
+        &self.config
+    }
+
+    /// Makes every replica apply the cluster's erasures, and counts those that do not confirm it in `timeout`.
+    pub async fn count_pending_erasures(self: &Arc<Self>, timeout: Duration) -> usize {
+        let workers = Vec::from_iter(
+            self.workers
+                .lock()
+                .values()
+                .map(|entry| entry.worker.clone()),
+        );
+        let checks = workers.into_iter().map(|worker| {
+            let threads = self.clone();
+            let check = move || {
+                worker
+                    .try_lock_for(BUSY_WORKER_TIMEOUT)
+                    .is_some_and(|mut worker| worker.finish_erasures(&threads.response_budget))
+            };
+            tokio::time::timeout(timeout, tokio::task::spawn_blocking(check))
+        });
+        let results = futures_util::future::join_all(Vec::from_iter(checks)).await;
+        results
+            .iter()
+            .filter(|result| !matches!(result, Ok(Ok(true))))
+            .count()
     }
 
     fn authenticate(&self, token: Option<&str>) -> Result<Arc<Identity>, WebError> {
@@ -210,7 +240,7 @@ impl ThreadSource for ClusterThreads {
             let message = "earlier queries of the thread are still running";
             WebError::new(ErrorKind::Unavailable, message)
         })?;
-        worker.run_query(&query, &self.response_budget)
+        worker.run_query(Some(&query), &self.response_budget)
     }
 }
 

@@ -45,13 +45,20 @@ impl WorkerProcess {
         })
     }
 
+    /// Returns whether the worker's files are known to lack all text that was erased before the call.
+    pub fn finish_erasures(&mut self, response_budget: &ByteBudget) -> bool {
+        self.run_query(None, response_budget)
+            .is_ok_and(|response| response.status.is_success())
+            || matches!(self.state, State::Stopped { .. })
+    }
+
     pub fn run_query(
         &mut self,
-        query: &Query,
+        query: Option<&Query>,
         response_budget: &ByteBudget,
     ) -> Result<JsonResponse, WebError> {
         match &mut self.state {
-            State::Running(WorkerHandle { socket, .. }) => write_json_line(socket, query)
+            State::Running(WorkerHandle { socket, .. }) => write_json_line(socket, &query)
                 .and_then(|()| read_response(socket, response_budget))
                 .map_err(|_| self.record_failure()),
             State::Stopped { error, .. } => Err(error.clone()),

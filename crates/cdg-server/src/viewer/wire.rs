@@ -4,6 +4,8 @@
 //! node   -> worker   one JSON line of WorkerSettings, then one JSON line for each query
 //! worker -> node     for each query: status: u16, length: u32 (both big-endian), body
 //! ```
+//!
+//! The query `null` makes the worker apply all redactions to its files.
 
 use std::io::{self, Read, Write};
 

@@ -26,7 +26,10 @@ pub fn run_viewer_worker() -> io::Result<()> {
             Some(replica) => Ok(replica),
             None => LiveReplica::start(&settings).map(|started| replica.insert(started)),
         };
-        let response = result.and_then(|replica| replica.run_query(&query));
+        let response = result.and_then(|replica| match &query {
+            Some(query) => replica.run_query(query),
+            None => replica.finish_erasures(),
+        });
         write_response(&mut io::stdout(), response.unwrap_or_else(Into::into))?;
     }
 }

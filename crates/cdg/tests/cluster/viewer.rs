@@ -7,8 +7,8 @@ use cdg_testkit::{
 use serde_json::json;
 
 use crate::support::{
-    BINARY, Client, THREAD, create_command, create_token, list_threads, start_cluster,
-    upload_message,
+    BINARY, Client, THREAD, create_command, create_token, generate_text, list_threads,
+    start_cluster, upload_message,
 };
 
 fn query_messages(cluster: &Cluster, index: usize, token: &str, thread: &str) -> HttpResponse {
@@ -207,4 +207,57 @@ fn viewer_syncs_after_a_rotation_of_the_cluster_secret() {
         cluster.wait_until_node_ready(0).unwrap();
     }
     wait_for_text(&cluster, THREAD, "before the rotation");
+}
+
+fn wait_for_erasures(cluster: &Cluster, node_count: usize) {
+    let is_erased = |index| cluster.get_metric(index, "cdg_pending_erasures") == Some(0);
+    wait_until("no erasure is pending", DEFAULT_TIMEOUT, || {
+        (0..node_count).all(is_erased).then_some(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn erasure_is_pending_while_a_paused_viewer_holds_the_text() {
+    const SECRET: &str = "correct-horse-battery";
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let (endpoint, directory) = (cluster.get_endpoint(), cluster.get_node(0).data_dir);
+    upload_message(&endpoint, THREAD, SECRET);
+    wait_for_text(&cluster, THREAD, SECRET);
+    wait_for_erasures(&cluster, 1);
+    let pid = list_worker_pids(&cluster)[0];
+    assert!(send_signal(pid, Signal::Stop));
+    let pending_count = cluster.get_metric(0, "cdg_pending_erasures");
+    run_command(&mut create_command(
+        &endpoint,
+        &format!("threads delete {THREAD} --yes"),
+    ))
+    .unwrap();
+    assert!(send_signal(pid, Signal::Continue));
+    assert!(pending_count > Some(0));
+    wait_for_erasures(&cluster, 1);
+    assert!(search_files(&directory, &[SECRET]).is_empty());
+}
+
+#[test]
+fn no_file_holds_redacted_text_once_no_node_has_a_pending_erasure() {
+    const SECRET: &str = "correct-horse-battery";
+    let cluster = start_cluster();
+    let endpoint = cluster.get_endpoint();
+    let mut client = Client::start(&endpoint, THREAD);
+    client.append_message(SECRET).sync_thread().unwrap();
+    wait_for_text(&cluster, THREAD, SECRET);
+    client.call(
+        "append_message",
+        json!({"role": "tool", "text": generate_text(20 << 20) + SECRET}),
+    );
+    client.sync_thread().unwrap();
+    let mut command = create_command(&endpoint, &format!("redact --text {SECRET} --store"));
+    run_command(command.arg(client.store.path())).unwrap();
+    wait_for_erasures(&cluster, 3);
+    (0..3).for_each(|index| cluster.pause_node(index));
+    let matches =
+        [0, 1, 2].map(|index| search_files(&cluster.get_node(index).data_dir, &[SECRET]).len());
+    (0..3).for_each(|index| cluster.resume_node(index));
+    assert_eq!(matches, [0; 3]);
 }
