@@ -303,6 +303,7 @@ impl Worktree {
         self.drain_other_spools()?;
         let mut recorder = self.open_recorder()?;
         paths.extend(recorder.drain_spool(timeouts)?);
+        recorder.resolve_unmarked_files()?;
         recorder.finish_copy()?;
         recorder.collect_displaced_files(BatchFilter::All)?;
         recorder.save_checkpoint(true)?;

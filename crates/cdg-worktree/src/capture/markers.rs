@@ -24,6 +24,9 @@ pub struct MarkedFile {
     /// Whether the conflict is in the directory's previous thread.
     #[serde(default)]
     pub is_inherited: bool,
+    /// Whether the last recording saw the markers, and no checkout has removed them since.
+    #[serde(default)]
+    pub is_displayed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use cdg_core::{ConflictDetail, Unit};
 use cdg_graph::Frontier;
 
 use super::Recorder;
@@ -18,7 +19,66 @@ pub(super) enum MarkerAction {
     Remove,
 }
 
+/// Returns whether the merged lines of `conflict` are exactly those of its sides, which `marked_text` shows.
+fn keeps_all_sides(conflict: &ConflictDetail, marked_text: &str) -> bool {
+    let Some(merged) = &conflict.merged else {
+        return false;
+    };
+    let mut texts = conflict
+        .sides
+        .iter()
+        .filter_map(|side| side.text.as_deref());
+    let mut lines = [
+        Vec::from_iter(merged.lines()),
+        texts.clone().flat_map(str::lines).collect(),
+    ];
+    lines.iter_mut().for_each(|lines| lines.sort_unstable());
+    lines[0] == lines[1] && texts.all(|text| marked_text.contains(text))
+}
+
 impl Recorder<'_> {
+    /// Resolves each file whose markers a user has deleted while keeping all sides, which is no edit.
+    pub fn resolve_unmarked_files(&mut self) -> Result<()> {
+        if self.state.branches.is_deferred() || self.capture.load_marked_files()?.0.is_empty() {
+            return Ok(());
+        }
+        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
+        let mut files = self.capture.load_marked_files()?;
+        let (spooled_paths, mut is_changed) =
+            (self.capture.get_database().list_spooled_paths()?, false);
+        for (path, file) in &mut files.0 {
+            let is_displayed =
+                self.capture.inspect_markers(path, &file.text)? != MarkerState::Absent;
+            if is_displayed == file.is_displayed
+                || file.is_inherited
+                || spooled_paths.contains(path)
+            {
+                continue;
+            }
+            (file.is_displayed, is_changed) = (is_displayed, true);
+            let base = self.restrict_to_branch(self.state.get_base(path).clone())?;
+            let document = self.replica.get_document();
+            if is_displayed || document.find_file(&base, path)?.is_none() {
+                continue;
+            }
+            let conflicts = document.list_conflicts(&base, Some(path), None, Unit::Scalar)?;
+            let details = document.describe_conflicts(&base, &conflicts, Unit::Scalar)?;
+            if !details.is_empty()
+                && details
+                    .iter()
+                    .all(|detail| keeps_all_sides(detail, &file.text.text))
+            {
+                (self.replica).write_at(Some(&base), |transaction| {
+                    transaction.resolve_conflicts(path)
+                })?;
+            }
+        }
+        match is_changed {
+            true => self.capture.save_marked_files(&files),
+            false => Ok(()),
+        }
+    }
+
     /// Makes the next checkout write conflict markers into the files at `paths`.
     pub fn request_markers(&mut self, paths: &[String]) -> Result<()> {
         let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
@@ -39,6 +99,7 @@ impl Recorder<'_> {
                         text,
                         is_requested: true,
                         is_inherited: false,
+                        is_displayed: false,
                     },
                 );
             }
@@ -75,6 +136,7 @@ impl Recorder<'_> {
                 MarkerState::Edited => MarkerAction::Block,
                 MarkerState::Unchanged => MarkerAction::Remove,
             };
+            file.is_displayed &= matches!(action, MarkerAction::Keep);
             actions.insert(path.clone(), action);
         }
         // The saved texts may hold redacted text.

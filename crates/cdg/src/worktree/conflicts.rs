@@ -107,6 +107,8 @@ pub fn write_markers(worktree: &mut Worktree, paths: &[PathBuf]) -> Result<()> {
         overlaps.map(|conflict| conflict.path.to_string()),
     ));
     let report = worktree.write_conflict_markers(&paths)?;
+    // Only markers that a recording has seen count as deleted later.
+    worktree.record_changes()?;
     match report
         .blocked_files
         .iter()

@@ -334,3 +334,41 @@ fn one_of_two_parallel_merges_reports_their_conflict() {
     codes.sort();
     assert_eq!(codes, [Some(0), Some(1)]);
 }
+
+#[test]
+fn a_file_of_a_commit_of_the_thread_is_renamed_by_one_side_and_edited_by_the_other() {
+    let (rename, edit) = ("mv feature.txt renamed.txt", "sed -i /110/d feature.txt");
+    for [own_command, subagent_command] in [[rename, edit], [edit, rename]] {
+        let checkout = create_feature(true);
+        let expected = checkout.read_file("feature.txt").replace("110\n", "");
+        run_subagent(&checkout, "HEAD", &[subagent_command]);
+        run_calls(&checkout, &[own_command]);
+        assert_eq!(merge_task(&checkout), [""; 0]);
+        assert_eq!(checkout.read_file("renamed.txt"), expected);
+        assert!(!checkout.root.join("feature.txt").exists());
+    }
+}
+
+#[test]
+fn deleting_the_markers_resolves_a_conflict_only_if_the_merged_text_has_both_sides() {
+    for (script, expected_count) in [("$a NAME", 0), ("s/7/NAME/", 1)] {
+        let checkout = Checkout::create_thread();
+        for (directory, name) in [
+            (&checkout.create_fork("task"), "fork"),
+            (&checkout, "parent"),
+        ] {
+            directory.run_shell(&format!("sed -i '{}' tax.py", script.replace("NAME", name)));
+        }
+        checkout.run_failing("merge task");
+        let merged = checkout.read_file("tax.py");
+        checkout.run_cdg("conflicts --markers");
+        checkout.write_file("tax.py", merged);
+        assert_eq!(
+            checkout.run_json("conflicts")["conflicts"]
+                .as_array()
+                .unwrap()
+                .len(),
+            expected_count
+        );
+    }
+}

@@ -5,15 +5,16 @@ use std::sync::Arc;
 
 use cdg_delta::FileId;
 use cdg_graph::DeltaId;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::GitChange;
 use crate::tree::FileState;
 use crate::{Document, Result, Source};
 
 /// The files that count as one for a user, because one replaced the other or both have one path.
 pub(super) struct FileGroup {
     pub files: Vec<FileId>,
-    /// The path in the merge's base, or else the last one.
+    /// The path in the merge's base, or else the one that git created, or else the last one.
     pub path: Arc<str>,
     /// The visible file in the target, the source and their common ancestors, with its claimed path.
     pub states: [Option<FileState>; 3],
@@ -33,12 +34,21 @@ impl FileGroup {
 
 impl<S: Source> Document<S> {
     /// Groups `files` with the others at their paths. `versions` are the target, the source and the base.
+    /// `git_paths` has the path at which git created a file or its copy, for files that may have moved since.
     pub(super) fn group_files(
         &mut self,
         mut files: FxHashSet<FileId>,
         versions: [&[DeltaId]; 3],
+        git_paths: &FxHashMap<FileId, Arc<str>>,
     ) -> Result<Vec<FileGroup>> {
-        let initial_groups = self.create_single_groups(&files, versions)?;
+        let initial_groups = self.create_single_groups(&files, versions, git_paths)?;
+        let paths = FxHashSet::from_iter(initial_groups.iter().map(|group| &group.path));
+        files.extend(
+            git_paths
+                .iter()
+                .filter(|(_, path)| paths.contains(path))
+                .map(|(file, _)| file),
+        );
         for version in versions {
             self.check_out(version)?;
             for group in &initial_groups {
@@ -46,7 +56,7 @@ impl<S: Source> Document<S> {
             }
         }
         let (mut groups, mut groups_by_path) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for group in self.create_single_groups(&files, versions)? {
+        for group in self.create_single_groups(&files, versions, git_paths)? {
             match group.has_both_sides() {
                 true => groups.push(group),
                 false => (groups_by_path.entry(group.path.clone()).or_default()).push(group),
@@ -76,10 +86,32 @@ impl<S: Source> Document<S> {
         Ok(groups)
     }
 
+    /// Returns the files that have had a path at which one of `changes` created a file, with that path.
+    pub(super) fn list_git_paths<'a>(
+        &self,
+        changes: impl Iterator<Item = &'a GitChange>,
+    ) -> FxHashMap<FileId, Arc<str>> {
+        let creations = changes
+            .flat_map(|change| &change.files)
+            .filter(|diff| diff.old.is_none());
+        let paths =
+            FxHashSet::from_iter(creations.filter_map(|diff| Some(&diff.new.as_ref()?.path)));
+        let files = self.index.files.list_records().iter().filter_map(|record| {
+            let path = record
+                .path
+                .list_values()
+                .filter(|path| paths.contains(path))
+                .last()?;
+            Some((record.id, path.clone()))
+        });
+        files.collect()
+    }
+
     fn create_single_groups(
         &mut self,
         files: &FxHashSet<FileId>,
         versions: [&[DeltaId]; 3],
+        git_paths: &FxHashMap<FileId, Arc<str>>,
     ) -> Result<Vec<FileGroup>> {
         let mut groups = BTreeMap::new();
         for (index, version) in versions.into_iter().enumerate().rev() {
@@ -90,7 +122,8 @@ impl<S: Source> Document<S> {
                 };
                 let group = groups.entry(file).or_insert_with(|| FileGroup {
                     files: vec![file],
-                    path: last_state.entry.path,
+                    path: (git_paths.get(&file).filter(|_| index != 2).cloned())
+                        .unwrap_or(last_state.entry.path),
                     states: Default::default(),
                     is_replaced: false,
                 });

@@ -87,9 +87,10 @@ impl<S: Source> Document<S> {
         }
         let base = self.find_common_version(sides)?;
         let versions = [target, source, &base];
-        let groups = self.group_files(files, versions)?;
         let target_changes = self.list_unmerged_git_changes(target, source)?;
         let source_changes = self.list_unmerged_git_changes(source, target)?;
+        let git_paths = self.list_git_paths(target_changes.iter().chain(&source_changes));
+        let groups = self.group_files(files, versions, &git_paths)?;
         let writes = (self.list_git_writes(&groups, &target_changes)?.into_iter())
             .zip(self.list_git_writes(&groups, &source_changes)?);
         let mut groups = Vec::from_iter(groups.into_iter().zip(writes));
