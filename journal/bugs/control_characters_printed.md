@@ -1,8 +1,8 @@
-# `search`, `threads` and `redact --json` print a teammate's control characters
-- Status: open
+# Three commands print a teammate's control characters
+- Status: fixed
 - Scripts: `control_characters_printed`
-- Finder: a model that tested redaction and access control
-- Symptom: `search`, `threads` and `redact --json` print a teammate's control characters.
-- Cause: These commands bypass the escaping of `worktree/output.rs`. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/secrets/control_characters_printed.py`, an expected failure
+- Finder: a model that tested secrets
+- Symptom: `search`, `threads` and `redact --json` printed U+009B or U+202E.
+- Cause: They had their own output code.
+- Fix: They use the escaping of the other commands.
+- Test: `unrelated_files::no_command_prints_a_teammates_control_characters`

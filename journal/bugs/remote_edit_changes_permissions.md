@@ -1,8 +1,9 @@
-# A remote edit of the content changes the file's group and execute bits
-- Status: open
+# A remote edit changes a file's group and execute bits
+- Status: fixed
 - Scripts: `remote_edit_changes_permissions`
-- Finder: a model that tested git and operating system settings
-- Symptom: A remote edit of the content changes the file's group and execute bits.
-- Cause: Execute bits are derived from read bits, and only the mode is copied to the new file. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/environment/remote_edit_changes_permissions.py`, an expected failure
+- Finder: a model that tested environments
+- Symptom: Mode 0744 became 0755, and a service's group was replaced.
+- Cause: The new file got only derived mode bits.
+- Fix: It gets the old bits, group and owner, as far as the user may set them.
+- Test: `unrelated_files::a_remote_edit_keeps_the_execute_bits`
+- Scenario: keep

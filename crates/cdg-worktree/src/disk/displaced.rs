@@ -120,6 +120,19 @@ impl DisplacedFiles {
         }
     }
 
+    /// Returns whether another user owns the displaced file. Only its owner can detect a writer.
+    pub fn is_owned_by_other_user(&self, swap: &FileSwap) -> bool {
+        let directory = self.find_directory(swap).ok().flatten();
+        let metadata = directory.and_then(|directory| {
+            directory
+                .get_child_metadata(&swap.format_temporary_name())
+                .ok()?
+        });
+        let user = rustix::process::geteuid();
+        !user.is_root()
+            && metadata.is_some_and(|metadata| metadata.get_permissions().user_id != user.as_raw())
+    }
+
     pub fn inspect_file(&self, swap: &FileSwap) -> DisplacedState {
         let name = swap.format_temporary_name();
         let content = match self.find_directory(swap) {

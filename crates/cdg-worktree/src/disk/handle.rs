@@ -18,6 +18,13 @@ use crate::platform;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Fingerprint(pub u64);
 
+#[derive(Clone, Copy)]
+pub struct FilePermissions {
+    pub bits: u32,
+    pub user_id: u32,
+    pub group_id: u32,
+}
+
 pub struct Metadata(Stat);
 
 // The widths of the `Stat` fields differ between platforms.
@@ -41,8 +48,12 @@ impl Metadata {
         decode_mode(self.0.st_mode as u32)
     }
 
-    pub fn get_permissions(&self) -> u32 {
-        self.0.st_mode as u32 & 0o777
+    pub fn get_permissions(&self) -> FilePermissions {
+        FilePermissions {
+            bits: self.0.st_mode as u32 & 0o777,
+            user_id: self.0.st_uid,
+            group_id: self.0.st_gid,
+        }
     }
 
     pub fn get_fingerprint(&self) -> Fingerprint {

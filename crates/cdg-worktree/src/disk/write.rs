@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, fchown};
 
 use cdg_delta::FileMode;
 use rustix::fs::{AtFlags, Mode, OFlags};
@@ -15,7 +15,7 @@ use rustix::io::Errno;
 
 use super::content::FileContent;
 use super::displaced::{FileSwap, compute_content_digest};
-use super::handle::DirectoryHandle;
+use super::handle::{DirectoryHandle, FilePermissions};
 use super::index::IndexEntry;
 use super::{TEMPORARY_PREFIX, open_parent, split_path};
 
@@ -74,7 +74,7 @@ pub struct FileWrite<'a> {
     /// The stored form, until the caller converts it to the form on disk.
     pub content: FileContent,
     /// The permissions that a moved file had at its previous path.
-    pub permissions: Option<u32>,
+    pub permissions: Option<FilePermissions>,
 }
 
 impl<'a> FileWrite<'a> {
@@ -231,7 +231,7 @@ fn write_new_file(
     directory: &DirectoryHandle,
     name: &str,
     content: &FileContent,
-    permissions: Option<u32>,
+    permissions: Option<FilePermissions>,
     should_sync: bool,
 ) -> io::Result<()> {
     if content.mode == FileMode::Symlink {
@@ -242,12 +242,16 @@ fn write_new_file(
     let mode = Mode::from_raw_mode(if is_executable { 0o777 } else { 0o666 });
     let mut file = File::from(rustix::fs::openat(directory, name, flags, mode)?);
     if let Some(permissions) = permissions {
-        let execute_bits = if is_executable {
-            (permissions & 0o444) >> 2
-        } else {
-            0
+        // Only root can keep another user as the owner, and only a member can keep the group.
+        fchown(&file, Some(permissions.user_id), Some(permissions.group_id))
+            .or_else(|_| fchown(&file, None, Some(permissions.group_id)))
+            .ok();
+        let bits = match (is_executable, permissions.bits) {
+            (false, bits) => bits & 0o666,
+            (true, bits) if bits & 0o100 != 0 => bits,
+            (true, bits) => bits | (bits & 0o444) >> 2,
         };
-        file.set_permissions(Permissions::from_mode(permissions & 0o666 | execute_bits))?;
+        file.set_permissions(Permissions::from_mode(bits))?;
     }
     file.write_all(&content.bytes)?;
     if should_sync {
@@ -301,7 +305,7 @@ fn read_expected(
     directory: &DirectoryHandle,
     name: &str,
     expected: Option<&IndexEntry>,
-) -> Result<Option<(FileContent, u32)>, WriteError> {
+) -> Result<Option<(FileContent, FilePermissions)>, WriteError> {
     match (directory.get_child_metadata(name)?, expected) {
         (None, None) => Ok(None),
         (None, Some(_)) => Err(WriteError::Modified),

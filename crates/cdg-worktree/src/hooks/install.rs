@@ -7,10 +7,12 @@ use std::path::{Path, PathBuf};
 use serde_json::{Value, json};
 
 use super::Agent;
+use crate::capture::Capture;
+use crate::capture::index_editor::IndexEditor;
 use crate::error::{Error, IoContext, Result};
 use crate::git::Repository;
 use crate::json::{decode_json, write_json_file};
-use crate::layout::resolve_path;
+use crate::layout::{Layout, resolve_path};
 
 const COMMON_EVENTS: [&str; 7] = [
     "UserPromptSubmit",
@@ -175,6 +177,13 @@ fn remove_handlers(groups: &mut Vec<Value>, should_remove: impl Fn(&str) -> bool
 }
 
 fn write_settings(path: &Path, settings: &Value) -> Result<()> {
+    if leaves_through_recorded_symlink(path)? {
+        let reason = "a symlink of the thread leads it out of the working directory";
+        return Err(Error::InvalidSettings {
+            path: path.to_owned(),
+            reason,
+        });
+    }
     // A settings file can be a symlink into a dotfiles repository.
     write_json_file(&resolve_path(path)?, settings)
 }
@@ -213,6 +222,26 @@ fn update_settings(
         write_settings(&path, &settings)?;
     }
     Ok(path)
+}
+
+/// `path` is `ROOT/DIRECTORY/FILE`. Anyone who can write to the thread can have made such a symlink.
+fn leaves_through_recorded_symlink(path: &Path) -> Result<bool> {
+    let Some(layout) = path.ancestors().nth(2).map_or(Ok(None), Layout::load)? else {
+        return Ok(false);
+    };
+    let (Ok(relative), false) = (
+        path.strip_prefix(layout.get_root()),
+        resolve_path(path)?.starts_with(layout.get_root()),
+    ) else {
+        return Ok(false);
+    };
+    let capture = Capture::open(layout)?;
+    let mut index = IndexEditor::new(capture.get_database());
+    relative
+        .ancestors()
+        .try_fold(false, |is_recorded, ancestor| {
+            Ok(is_recorded || index.get_entry(&ancestor.to_string_lossy())?.is_some())
+        })
 }
 
 /// Returns `None` if `settings` does not have the documented structure.

@@ -23,6 +23,8 @@ use crate::layout::LockKind;
 const JOURNAL_KEY: &str = "checkout_journal";
 /// How long a displaced file is kept. On Linux, it is also kept while it is open for writing.
 const RETENTION_MS: u64 = 10_000;
+/// The same for a file that may be open for writing, because another user owns it.
+const OTHER_USER_RETENTION_MS: u64 = 24 * 3600 * 1000;
 
 /// Swaps that were saved together, before the first of them was applied.
 #[derive(Serialize, Deserialize)]
@@ -188,7 +190,11 @@ impl Recorder<'_> {
                     }
                     DisplacedState::Modified(_) | DisplacedState::Unavailable => false,
                 };
-                if is_recorded && is_expired(batch) {
+                if is_recorded
+                    && is_expired(batch)
+                    && (time_ms.abs_diff(batch.time_ms) >= OTHER_USER_RETENTION_MS
+                        || !displaced_files.is_owned_by_other_user(&swap))
+                {
                     expired_swaps.push(swap);
                 } else {
                     batch.swaps.push(swap);

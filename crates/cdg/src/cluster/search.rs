@@ -7,6 +7,7 @@ use serde_json::json;
 
 use super::connection::ConnectionArguments;
 use super::table::{format_time, print_table};
+use crate::worktree::output::format_json;
 
 const MAX_PREVIEW_LENGTH: usize = 100;
 
@@ -120,7 +121,9 @@ pub fn run_search(arguments: Arguments) -> Result<()> {
     if arguments.json {
         println!(
             "{}",
-            json!({"prompts": prompts, "truncated": is_truncated, "coverage": coverage})
+            format_json(
+                &json!({"prompts": prompts, "truncated": is_truncated, "coverage": coverage})
+            )?
         );
         return Ok(());
     }

@@ -11,6 +11,7 @@ use serde_json::json;
 use super::connection::ConnectionArguments;
 use super::search::{FilterArguments, run_query};
 use super::table::{format_time, print_table};
+use crate::worktree::output::format_json;
 
 const TITLE_PAGE_SIZE: usize = 256;
 
@@ -107,7 +108,10 @@ pub fn run_threads_command(arguments: Arguments) -> Result<()> {
             value["title"] = json!(titles.get(thread.name.as_str()));
             value
         }));
-        println!("{}", json!({"threads": threads, "truncated": is_truncated}));
+        println!(
+            "{}",
+            format_json(&json!({"threads": threads, "truncated": is_truncated}))?
+        );
         return Ok(());
     }
     let rows = threads.into_iter().map(|thread| {

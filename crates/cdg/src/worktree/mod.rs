@@ -14,7 +14,7 @@ mod log;
 mod lsp;
 mod merge;
 mod messages;
-mod output;
+pub(crate) mod output;
 mod patch;
 mod setup;
 mod show;

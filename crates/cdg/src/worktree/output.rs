@@ -22,10 +22,7 @@ impl FormatArguments {
     ) -> anyhow::Result<()> {
         let mut printer = Printer::new();
         if self.json {
-            let json = serde_json::to_string(value)?;
-            let escaped =
-                replace_controls(&json, |character| format!("\\u{:04x}", character as u32));
-            writeln!(printer.output, "{escaped}")?;
+            writeln!(printer.output, "{}", format_json(value)?)?;
         } else {
             print_text(&mut printer)?;
         }
@@ -84,6 +81,12 @@ impl Printer {
             .lines()
             .try_for_each(|line| self.print_styled(style, line))
     }
+}
+
+/// Formats `value` as one line of JSON, with every control character as an escape.
+pub fn format_json(value: &impl Serialize) -> serde_json::Result<String> {
+    let json = serde_json::to_string(value)?;
+    Ok(replace_controls(&json, |character| format!("\\u{:04x}", character as u32)).into_owned())
 }
 
 pub fn escape_controls(text: &str) -> Cow<'_, str> {

@@ -193,3 +193,66 @@ fn undoing_a_prompt_keeps_an_earlier_stale_save() {
         format!("typed\n{TAX_SOURCE}merged\n")
     );
 }
+
+#[test]
+fn a_remote_edit_keeps_the_execute_bits() {
+    let checkout = Checkout::create_thread();
+    checkout.run_shell("chmod 744 tax.py");
+    checkout
+        .create_fork("fork")
+        .replace_text("tax.py", "7", "9");
+    checkout.run_cdg("merge fork");
+    assert!(checkout.run_shell("ls -l tax.py").starts_with("-rwxr--r--"));
+}
+
+#[test]
+fn symlinks_of_the_thread_are_not_followed() {
+    let checkout = Checkout::create_thread();
+    checkout
+        .create_fork("fork")
+        .run_shell("mkdir ../outside; ln -s ../outside .claude; ln -s ../fifo .gitattributes");
+    checkout.run_cdg("merge fork");
+    assert!(
+        checkout
+            .run_failing("hook install")
+            .contains("a symlink of the thread")
+    );
+    assert_eq!(checkout.run_shell("ls ../outside"), "");
+    checkout.run_shell("echo edited > tax.py");
+    assert_eq!(checkout.run_cdg("show HEAD:tax.py"), "edited\n");
+}
+
+#[test]
+fn no_command_prints_a_teammates_control_characters() {
+    let ((_cluster, checkout), controls) = (start_host(), "\u{9b}31m\u{202e}");
+    checkout
+        .start_agent("claude")
+        .submit_prompt(&format!("hello {controls}"));
+    checkout.write_file(&format!("notes{controls}"), SECRET);
+    checkout.run_cdg("sync");
+    let probe = || {
+        checkout
+            .run_cdg("search hello")
+            .contains("31m")
+            .then_some(())
+    };
+    cdg_testkit::wait_until(
+        "the prompt to be indexed",
+        cdg_testkit::DEFAULT_TIMEOUT,
+        probe,
+    )
+    .unwrap();
+    for command in [
+        "search hello",
+        "threads",
+        &format!("redact --text {SECRET} --dry-run"),
+    ] {
+        for option in ["", "--json"] {
+            let output = checkout.run_cdg(&format!("{command} {option}"));
+            assert!(
+                output.contains("31m") && !output.contains(['\u{9b}', '\u{202e}']),
+                "{output:?}"
+            );
+        }
+    }
+}

@@ -24,6 +24,7 @@ use cdg_worktree::{Layout, Worktree};
 use self::report::Report;
 use self::syncing::StoredThread;
 use super::StoreArgument;
+use crate::worktree::output::{escape_controls, format_json};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -119,12 +120,12 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
 
     let (report, output) = (redactor.report, &mut std::io::stdout().lock());
     if arguments.json {
-        writeln!(output, "{}", serde_json::to_string(&report)?)?;
+        writeln!(output, "{}", format_json(&report)?)?;
     } else {
         report.write_text(output, arguments.dry_run)?;
     }
     for failure in &report.failures {
-        eprintln!("incomplete: {failure}");
+        eprintln!("incomplete: {}", escape_controls(failure));
     }
     ensure!(
         !report.threads.is_empty() || report.running_call_count > 0,
