@@ -18,6 +18,8 @@ pub enum WorkerInput {
     Changes {
         threads: Vec<(String, ThreadRevision)>,
         is_node_busy: bool,
+        /// While this is set, the worker only erases records.
+        is_disk_low: bool,
     },
     Query(Scope, Box<Query>),
     /// The response to [`WorkerOutput::ReadLog`]. `None` if the node cannot read the thread now.

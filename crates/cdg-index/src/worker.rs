@@ -63,6 +63,7 @@ struct Worker {
     storage: Storage,
     schedule: Mutex<Schedule>,
     is_node_busy: Mutex<bool>,
+    is_disk_low: Mutex<bool>,
     /// Set by a listing, because the shard may now have another history.
     are_documents_stale: Mutex<bool>,
     log_pages: SyncSender<Option<Vec<LogEntry>>>,
@@ -119,6 +120,7 @@ fn start_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> Res
         storage,
         schedule: schedule.into(),
         is_node_busy: false.into(),
+        is_disk_low: false.into(),
         are_documents_stale: false.into(),
         log_pages,
         attempt: None.into(),
@@ -200,7 +202,9 @@ impl Worker {
             WorkerInput::Changes {
                 threads,
                 is_node_busy,
+                is_disk_low,
             } => {
+                *self.is_disk_low.lock() = is_disk_low;
                 *self.is_node_busy.lock() = is_node_busy;
                 let mut schedule = self.schedule.lock();
                 let erased = parse_names(threads)
@@ -266,7 +270,7 @@ impl Worker {
             .schedule
             .lock()
             .list_due_threads(start_time, MAX_BATCH_THREAD_COUNT);
-        if threads.is_empty() {
+        if threads.is_empty() || *self.is_disk_low.lock() {
             std::thread::sleep(POLL_INTERVAL);
             return Ok(());
         }

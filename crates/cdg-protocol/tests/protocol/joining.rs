@@ -139,10 +139,12 @@ fn read_thread_keys(shards: &mut MemoryShards, kind: u8) -> WriteBatch {
     batch
 }
 
-/// Uploads a secret and further small entries. Returns the shards before their join, and a redaction.
+/// Uploads a large entry, a secret and small entries. Returns the shards before the join, and a redaction.
 fn join_small_entries(world: &mut World, entry_bytes: usize) -> (MemoryShards, Run) {
     let (author, mut writer) = (world.add_replica(), Writer::new(1));
     world.set_live(author, true);
+    world.save_run(author, writer.write_random_message(3000));
+    world.sync_replica(author).unwrap();
     let secret = writer.write_message("key=abc");
     world.save_run(author, secret.clone());
     for _ in 0..240 {
@@ -153,7 +155,7 @@ fn join_small_entries(world: &mut World, entry_bytes: usize) -> (MemoryShards, R
     world.cut_connections();
     world.replicas.clear();
     world.advance_time(1000);
-    assert_eq!(world.list_host_chunks().len(), 1);
+    assert_eq!(world.list_host_chunks().len(), 2);
     (
         unjoined,
         write_redaction(&mut writer, secret.header.id, 4, 3),
@@ -172,7 +174,7 @@ fn redaction_reaches_a_restored_enclosing_entry_after_another_join() {
     world.open_raw_session(WRITER_TOKEN);
     world.cut_connections();
     world.advance_time(1000);
-    assert_eq!(world.list_host_chunks().len(), 2);
+    assert_eq!(world.list_host_chunks().len(), 3);
 
     world.job_duration_ms = 20;
     let author = world.add_replica();
@@ -186,7 +188,7 @@ fn redaction_reaches_a_restored_enclosing_entry_after_another_join() {
         });
     }
     let chunks = read_stored_chunks(&mut world.nodes[0].shards, get_shard(), &parse_name(THREAD));
-    for chunk in &chunks.unwrap()[..2] {
+    for chunk in &chunks.unwrap()[1..3] {
         assert_eq!(chunk.decode_runs().unwrap()[0].body.get_text(), "key=***");
     }
 }
@@ -208,7 +210,7 @@ fn restored_pieces_stay_only_if_an_entry_names_them() {
         world.restore_backup(&backup);
         let reader = world.add_replica();
         world.sync_replica(reader).unwrap();
-        assert_eq!(world.list_replica_runs(reader).len(), 241);
+        assert_eq!(world.list_replica_runs(reader).len(), 242);
         let pieces = read_thread_keys(&mut world.nodes[0].shards, b'p').operations;
         for piece in read_thread_keys(&mut backup, b'p').operations {
             assert_eq!(pieces.contains(&piece), has_entry);

@@ -12,6 +12,7 @@ use cdg_index::{Answer, Query, Scope, WorkerInput, WorkerOutput};
 use cdg_node::ThreadChanges;
 use cdg_protocol::host::{ThreadRevision, read_log_page};
 use cdg_protocol::{ShardId, ThreadName, get_thread_shard};
+use cdg_replication::Condition;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{ChildStdin, ChildStdout, Command};
@@ -326,8 +327,14 @@ impl WorkerProcess {
             .filter(|(name, _)| is_listed(name))
             .collect();
         self.listed_shards = listed_shards;
+        let is_disk_low = inbox.call_node(|node| {
+            node.get_replication()
+                .has_condition(Condition::LowDiskSpace)
+        });
+        let is_disk_low = is_disk_low.await.map_err(io::Error::other)?;
         self.send_input(WorkerInput::Changes {
             threads,
+            is_disk_low,
             is_node_busy: Instant::now() < self.idle_time,
         })
         .await?;
