@@ -1,8 +1,8 @@
-# A delayed `add-node` undoes a removal
-- Status: open
+# A delayed `add-node` undid a removal
+- Status: fixed
 - Scripts: `delayed_add_node_undoes_removal`
 - Finder: a model that tested the core
-- Symptom: A removed node becomes a member again when a delayed copy of its `add-node` request arrives.
-- Cause: `ChangeMembership` carries no expected version, and `add_member` accepts a removed ID. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/cluster/delayed_add_node_undoes_removal.py`, an expected failure
+- Symptom: A removed node became a member again when a delayed copy of its `add-node` request arrived.
+- Cause: The request carried no expected version.
+- Fix: A change of the membership names the index that its command has read, and has no effect at another.
+- Test: `crates/cdg/tests/cluster/revocation.rs::delayed_addition_does_not_undo_a_later_change_of_the_node`
