@@ -1,8 +1,9 @@
-# The upgrade from 0.2 discards the record of replaced versions, so the next stale save deletes a teammate's change everywhere
-- Status: open
+# The upgrade from 0.2 discarded the record of replaced versions
+- Status: fixed
 - Scripts: `upgrade_forgets_stale_bases`
 - Finder: a model that tested the operator's tools
-- Symptom: The upgrade from 0.2 discards the record of replaced versions, so the next stale save deletes a teammate's change everywhere.
-- Cause: The fields `older_bases` and `bulk_checkouts` of 0.2 are dropped on load, and nothing converts them. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/operations/upgrade_forgets_stale_bases.py`, an expected failure
+- Symptom: The next stale save deleted a teammate's change.
+- Cause: The fields `older_bases` and `bulk_checkouts` were dropped without a conversion.
+- Fix: They move to the capture database. Release 0.1 kept no such record.
+- Test: `crates/cdg/tests/worktree/upgrades.rs::the_replaced_versions_of_format_2_still_identify_a_stale_save`
+- Scenario: keep

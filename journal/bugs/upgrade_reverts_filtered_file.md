@@ -1,8 +1,9 @@
-# A teammate's first sync after the upgrade from 0.1 reverts a git-crypt file in every checkout
+# A teammate's first sync after the upgrade from 0.1 reverted a git-crypt file
 - Status: open
 - Scripts: `upgrade_reverts_filtered_file`
 - Finder: a model that tested the operator's tools
-- Symptom: A teammate's first sync after the upgrade from 0.1 reverts a git-crypt file in every checkout.
-- Cause: Each directory's migration records the filtered form of its own outdated copy as a new edit, before it downloads. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/operations/upgrade_reverts_filtered_file.py`, an expected failure
+- Symptom: A false conflict, in which the old content could win.
+- Cause: Each directory recorded the filtered form of its own, possibly outdated, copy before it downloaded.
+- Fix: Clear text that the smudge filter passes through, as those of git-crypt and git-lfs do, is not recorded again; an export cleans it. Other files are converted after the first download, unless it has changed them, and an export waits for that. With such a filter, a fork still converts its own copy, and an unsynced edit of 0.1 still merges with a teammate's conversion.
+- Test: `crates/cdg/tests/worktree/upgrades.rs::the_first_sync_does_not_revert_a_filtered_file`
+- Scenario: keep

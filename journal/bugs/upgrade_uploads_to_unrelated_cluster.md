@@ -1,8 +1,9 @@
-# An upgraded repository uploads its thread and source files to an unrelated cluster, without `--adopt-cluster`
-- Status: open
+# An upgraded repository uploaded to an unrelated cluster
+- Status: fixed
 - Scripts: `upgrade_uploads_to_unrelated_cluster`
 - Finder: a model that tested the operator's tools
-- Symptom: An upgraded repository uploads its thread and source files to an unrelated cluster, without `--adopt-cluster`.
-- Cause: Nothing derives `sync/initial_state` from the stores of 0.2, and any cluster that was ever restored accepts a store of 0.1. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/operations/upgrade_uploads_to_unrelated_cluster.py`, an expected failure
+- Symptom: A sync without `--adopt-cluster` succeeded there.
+- Cause: Nothing derived the repository's cluster from the stores of 0.1 or 0.2, and every restored cluster accepted a store of 0.1.
+- Fix: A new thread takes the cluster of the earlier ones, and first syncs those of 0.1. Such a store accepts only a cluster that has its delta, so a restore that has lost it needs `--adopt-cluster`.
+- Test: `crates/cdg/tests/worktree/upgrades.rs::a_new_thread_refuses_a_cluster_that_an_earlier_one_refuses`, `crates/cdg-protocol/tests/protocol/restore.rs::migrated_store_negotiates_quietly_with_its_own_cluster_only`
+- Scenario: keep

@@ -7,7 +7,7 @@ use crate::disk::STATE_DIRECTORY_NAME;
 use crate::error::{Error, Result};
 use crate::json::write_json_file;
 use crate::layout::{Directory, Layout, MEMBERSHIP_FILE_NAME, acquire_setup_lock, resolve_path};
-use crate::migration::migrate_directory;
+use crate::migration::{load_read_only_layout, migrate_directory};
 
 impl Layout {
     /// Finds the working directory that contains `start`.
@@ -29,7 +29,7 @@ impl Layout {
     pub(crate) fn load(root: &Path) -> Result<Option<Self>> {
         migrate_directory(root)?;
         let Some(directory) = Directory::find(root)? else {
-            return Ok(None);
+            return load_read_only_layout(root);
         };
         let Some(layout) = directory.load_layout(&directory.get_state_directory())? else {
             return Ok(None);

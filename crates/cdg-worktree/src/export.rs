@@ -36,6 +36,12 @@ pub fn export_commit(
 ) -> Result<String> {
     let root = crate::layout::resolve_path(root)?;
     let repository = Repository::open(&root).ok_or(Error::NotGitCheckout(root))?;
+    if worktree.capture.may_have_unfiltered_files()?
+        && let Some(path) = worktree.open_recorder()?.list_unfiltered_paths()?.pop()
+    {
+        let reason = "release 0.1 recorded it without its filter; run `cdg sync` first".to_owned();
+        return Err(Error::Conversion { path, reason });
+    }
     let tip = repository.resolve_commit(&format!("refs/heads/{branch}"))?;
     let parent = tip.or(repository.resolve_commit("HEAD")?);
     let files = merge_changes(

@@ -13,6 +13,7 @@
 //! and capture databases migrate their own content when they are opened.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use cdg_client::Store;
@@ -24,8 +25,8 @@ use crate::error::{Error, IoContext, Result};
 use crate::git::{Repository, get_common_directory};
 use crate::json::{decode_json, read_json_file, write_json_file};
 use crate::layout::{
-    Directory, GIT_STATE_DIRECTORY_NAME, MEMBERSHIP_FILE_NAME, Membership, acquire_setup_lock,
-    get_repository_directory, list_pointer_directories, resolve_path,
+    Directory, GIT_STATE_DIRECTORY_NAME, Layout, MEMBERSHIP_FILE_NAME, Membership,
+    acquire_setup_lock, get_repository_directory, list_pointer_directories, resolve_path,
 };
 use crate::state_files::{create_private_directory, list_names, lock_file};
 use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
@@ -102,7 +103,7 @@ impl Config {
 }
 
 /// If `root` has format 1 state, migrates it together with the repository's git worktrees.
-/// Returns whether it had.
+/// Returns whether it has. State on a read-only file system stays as it is.
 pub fn migrate_directory(root: &Path) -> Result<bool> {
     let mut has_migrated = false;
     for state_directory in list_pointer_directories(root) {
@@ -116,7 +117,12 @@ pub fn migrate_directory(root: &Path) -> Result<bool> {
                 repository: repository_directory,
             });
         }
-        let _lock = acquire_setup_lock(&repository_directory)?;
+        let _lock = match acquire_setup_lock(&repository_directory) {
+            Err(Error::Io { source, .. }) if source.kind() == ErrorKind::ReadOnlyFilesystem => {
+                return Ok(false);
+            }
+            result => result?,
+        };
         write_json_file(&repository_directory.join(PENDING_FILE_NAME), &true)?;
         migrate_worktrees(&repository_directory)?;
         migrate_root(root)?;
@@ -128,6 +134,28 @@ pub fn migrate_directory(root: &Path) -> Result<bool> {
         finish_migration(&get_repository_directory(root)?).ok();
     }
     Ok(has_migrated)
+}
+
+/// Returns a layout that reads the store of `root` in place, if [`migrate_directory`] has left it.
+pub fn load_read_only_layout(root: &Path) -> Result<Option<Layout>> {
+    for state_directory in list_pointer_directories(root) {
+        let Some(config) = Config::read(&state_directory)? else {
+            continue;
+        };
+        let store = config.locate_store(&state_directory)?;
+        let directory = Directory {
+            root: root.to_owned(),
+            repository_directory: store.repository_directory.clone(),
+            id: config.id.clone(),
+        };
+        let mut thread = LocalThread::new(&store.repository_directory, &store.key, &config.thread);
+        // The migration of another directory may have moved the store.
+        thread.old_store_directory =
+            Some(store.old_directory.clone()).filter(|directory| directory.exists());
+        let membership = config.create_membership(&store, None);
+        return Ok(Some(directory.create_layout(thread, membership)));
+    }
+    Ok(None)
 }
 
 /// Migrates the directories that [`migrate_directory`] has left: the forks, which only the stores name,

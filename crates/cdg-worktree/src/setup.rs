@@ -3,6 +3,7 @@
 //! A directory becomes visible to other commands only when its state is durable. A failed or
 //! interrupted `init`, `clone` or `fork` can be run again, and then continues.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -184,7 +185,11 @@ fn join_at_commit(worktree: &mut Worktree, repository: &Repository, branch: &str
             });
         }
     };
-    seed_checkout(worktree, None, repository, commit.as_deref(), None)?;
+    let mut files = seed_checkout(worktree, None, repository, commit.as_deref(), None)?;
+    let imported_files = worktree.get_document().list_files(&base)?.into_iter();
+    let imported_paths = BTreeSet::from_iter(imported_files.map(|file| file.path));
+    files.retain(|file| !imported_paths.contains(&*file.path));
+    worktree.capture.save_unimported_files(&files)?;
     let mut recorder = worktree.open_recorder()?;
     recorder.join_branch(branch, base, false)?;
     // Uncommitted changes may be the thread's own, from before the directory's state was deleted.

@@ -4,6 +4,7 @@ use std::fs;
 
 use cdg_client::Store;
 use cdg_client::sync::SyncError;
+use cdg_protocol::client::Cause;
 
 use crate::error::{Error, IoContext, Result};
 use crate::origins::record_rename;
@@ -13,7 +14,7 @@ use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
 impl LocalThread {
     /// Call this before uploading. The first time, it asks the host, through `download`, for a
     /// thread of this name. If that one is unrelated, this one takes a free name.
-    pub fn claim_name(&self, download: impl FnOnce(&Store) -> Result<()>) -> Result<Self> {
+    pub fn claim_name(&self, download: impl Fn(&Store) -> Result<()>) -> Result<Self> {
         let directory = self.get_directory();
         let marker = directory.join(UNCLAIMED_FILE_NAME);
         let reload = || {
@@ -24,7 +25,13 @@ impl LocalThread {
         }
         let probe_directory =
             tempfile::tempdir_in(&directory).add_context("create a directory in", &directory)?;
-        let remote_store = self.open_store_at(&probe_directory.path().join("store"))?;
+        let open_probe = || self.open_store_at(&probe_directory.path().join("store"));
+        let mut remote_store = open_probe()?;
+        if !remote_store.has_cluster()? {
+            drop(remote_store);
+            self.identify_cluster(&download)?;
+            remote_store = open_probe()?;
+        }
         let is_deleted = match download(&remote_store) {
             Err(Error::Sync(SyncError::NotFound(_))) => true,
             result => result.map(|()| false)?,
@@ -49,5 +56,26 @@ impl LocalThread {
         }
         fs::remove_file(&marker).add_context("remove", &marker)?;
         Ok(thread)
+    }
+
+    /// Takes the repository's cluster from the threads that an earlier release has synced.
+    fn identify_cluster(&self, download: impl Fn(&Store) -> Result<()>) -> Result<()> {
+        let mut threads = Self::list_all(&self.repository_directory)?;
+        threads.retain(Self::is_claimed);
+        // A damaged thread must not keep a new one from syncing. Its own sync reports the damage.
+        for store in threads.iter().filter_map(|thread| thread.open_store().ok()) {
+            // A cluster may refuse a thread for other reasons, such as its deletion.
+            if store.awaits_cluster_id()?
+                && let Err(
+                    error @ Error::Sync(
+                        SyncError::Unavailable(_) | SyncError::Invalid(Cause::OtherCluster { .. }),
+                    ),
+                ) = download(&store)
+            {
+                return Err(error);
+            }
+            store.share_cluster()?;
+        }
+        Ok(())
     }
 }

@@ -49,6 +49,8 @@ pub struct LocalThread {
     pub(crate) repository_directory: PathBuf,
     pub(crate) key: String,
     description: Description,
+    /// The location of a read-only store of format 1.
+    pub(crate) old_store_directory: Option<PathBuf>,
 }
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ impl LocalThread {
             repository_directory: repository_directory.to_owned(),
             key: key.to_owned(),
             description,
+            old_store_directory: None,
         }))
     }
 
@@ -192,16 +195,21 @@ impl LocalThread {
         Ok(find_first_import(replica.get_document(), &head)?.map(|(_, commit)| commit))
     }
 
-    /// Registers a thread that the host already has.
-    pub(crate) fn create(repository_directory: &Path, key: &str, name: &str) -> Result<Self> {
-        let thread = Self {
+    pub(crate) fn new(repository_directory: &Path, key: &str, name: &str) -> Self {
+        Self {
             repository_directory: repository_directory.to_owned(),
             key: key.to_owned(),
             description: Description {
                 name: name.to_owned(),
                 ..Description::default()
             },
-        };
+            old_store_directory: None,
+        }
+    }
+
+    /// Registers a thread that the host already has.
+    pub(crate) fn create(repository_directory: &Path, key: &str, name: &str) -> Result<Self> {
+        let thread = Self::new(repository_directory, key, name);
         create_private_directory(&thread.get_directory())?;
         thread.save_description()?;
         Ok(thread)
@@ -209,14 +217,7 @@ impl LocalThread {
 
     /// Registers a new thread, under a free name if this repository has one called `name`.
     pub(crate) fn start(repository_directory: &Path, name: &str) -> Result<Self> {
-        let mut thread = Self {
-            repository_directory: repository_directory.to_owned(),
-            key: generate_id(),
-            description: Description {
-                name: name.to_owned(),
-                ..Description::default()
-            },
-        };
+        let mut thread = Self::new(repository_directory, &generate_id(), name);
         if Self::find(repository_directory, name)?.is_some() {
             thread.select_free_name();
         }
@@ -278,11 +279,14 @@ impl LocalThread {
     }
 
     pub fn get_store_directory(&self) -> PathBuf {
-        self.get_directory().join("store")
+        (self.old_store_directory.clone()).unwrap_or_else(|| self.get_directory().join("store"))
     }
 
     /// Opens the store, or creates it if it is missing.
     pub fn open_store(&self) -> Result<Store> {
+        if let Some(directory) = &self.old_store_directory {
+            return Ok(Store::open_existing(directory)?);
+        }
         // A read-only repository must still open, and the next open tries again.
         crate::blob_collection::discarded::remove_discarded_directories(&self.repository_directory)
             .ok();

@@ -119,7 +119,6 @@ impl Capture {
             self.update_forced_flags(&mut index, |path| {
                 listing.visible_paths.contains(path) || rules.hidden_paths.contains(path)
             })?;
-            self.migrate_filtered_files(&mut index, &rules.settings)?;
             self.database.set_value(RULES_KEY, &rules)?;
             index.save()
         })?;

@@ -9,7 +9,7 @@ use super::checksum::{ENTRY_KEY, append_checksum};
 use crate::error::{Error, Result};
 
 const FORMAT_VERSION: u32 = 2;
-/// True from the migration until [`Capture::migrate_filtered_files`] has run.
+/// True from the migration until [`Capture::finish_filter_migration`] has run.
 pub(super) const UNFILTERED_KEY: &str = "has_unfiltered_files";
 
 const FORMAT_1_TABLES: &str = "

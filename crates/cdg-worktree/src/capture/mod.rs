@@ -20,6 +20,7 @@ mod removed_files;
 pub mod scanning;
 pub mod spool;
 mod temporary_copies;
+mod unimported_files;
 mod unrecorded_writes;
 mod unscanned_edits;
 

@@ -4,15 +4,17 @@
 //! endings, `ident` and `working-tree-encoding` behave as in `git add` and `git checkout`.
 
 use std::collections::HashMap;
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::PathBuf;
 
 use cdg_delta::FileMode;
 use tempfile::TempDir;
 
+use super::export::quote_path;
 use super::{Repository, Settings, TreeEntry, create_error, join_fields, split_fields};
 use crate::disk::content::FileContent;
-use crate::disk::{join_path, list_ancestors};
+use crate::disk::{is_recordable_path, join_path, list_ancestors};
 use crate::error::{IoContext, Result};
 
 pub const ATTRIBUTES_FILE_NAME: &str = ".gitattributes";
@@ -102,6 +104,41 @@ impl Repository {
                 .is_some_and(|attributes| attributes.has_filter)
         });
         Ok(paths)
+    }
+
+    /// Gives `path`, the side of a path collision, the filter of `claimed_path`. The rule is in
+    /// `info/attributes`, so that `git add` does not store the file in clear text either.
+    pub(crate) fn copy_filter_attribute(&self, claimed_path: &str, path: &str) -> Result<()> {
+        if !is_recordable_path(claimed_path) {
+            return Ok(());
+        }
+        let input = join_fields([claimed_path, path]);
+        let output = self.run(&["check-attr", "-z", "--stdin", "filter"], &input)?;
+        let [_, _, Some(filter), _, _, Some("unspecified")] = split_fields(&output)[..] else {
+            return Ok(());
+        };
+        if matches!(filter, "unspecified" | "unset") {
+            return Ok(());
+        }
+        let pattern = ["\\", "*", "?", "["]
+            .iter()
+            .fold(format!("/{path}"), |pattern, wildcard| {
+                pattern.replace(wildcard, &format!("\\{wildcard}"))
+            });
+        let rule = format!("\n{} filter={filter}\n", quote_path(&pattern));
+        let directory = self.get_common_directory().join("info");
+        let attributes_path = directory.join("attributes");
+        let append_rule = || {
+            fs::create_dir_all(&directory)?;
+            let mut file = File::options()
+                .create(true)
+                .append(true)
+                .open(&attributes_path)?;
+            file.write_all(rule.as_bytes())?;
+            file.sync_all()?;
+            File::open(&directory)?.sync_all()
+        };
+        append_rule().add_context("write", &attributes_path)
     }
 
     /// Converts the bytes of `files` in place.

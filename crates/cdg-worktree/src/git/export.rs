@@ -226,7 +226,7 @@ impl Repository {
     }
 }
 
-fn quote_path(path: &str) -> String {
+pub(super) fn quote_path(path: &str) -> String {
     let escaped = path
         .replace('\\', "\\\\")
         .replace('"', "\\\"")

@@ -136,6 +136,7 @@ impl Recorder<'_> {
 
     /// Rebuilds the file index from the store, unless it is known to describe it.
     pub fn verify_index(&mut self) -> Result<()> {
+        self.migrate_filtered_files()?;
         let (checkpoint, is_copy) = (self.load_checkpoint()?, self.is_copy()?);
         if self.state.branches.current.is_none() {
             self.restore_branch(checkpoint.as_ref())?;
@@ -180,6 +181,8 @@ impl Recorder<'_> {
                 None => self.join_branch(branch, base, false),
             };
         }
+        // Format 1 does not say whether a guest has made edits, which must stay on its disk.
+        self.state.branches.has_edits = true;
         // Format 1 does not say who created a branch. The first checkout whose git changes it keeps it.
         self.join_branch(branch, self.state.base.clone(), true)
     }
@@ -208,6 +211,8 @@ impl Recorder<'_> {
                     .map(|name| join_path(&directory, name)),
             );
         }
+        let unimported_files = self.capture.load_unimported_files()?;
+        paths.extend(unimported_files.keys().cloned());
         // The entry of such a file is ahead of its base.
         for path in database
             .list_spooled_paths()?
@@ -220,7 +225,10 @@ impl Recorder<'_> {
             let may_hold_redacted_text = self.may_hold_redacted_text(path)?;
             let (document, base) = (self.replica.get_document(), self.state.get_base(path));
             let Some(file) = document.find_file(base, path)? else {
-                index.remove_entry(path)?;
+                match unimported_files.get(path) {
+                    Some(entry) => index.insert_entry(path, *entry)?,
+                    None => index.remove_entry(path)?,
+                }
                 continue;
             };
             let entry = match file.blob.or(file.imported_blob) {

@@ -33,7 +33,7 @@ pub struct BranchState {
     pub(super) owned: BTreeSet<String>,
     /// The git changes and fork markers in this version are the directory's own, or it chose them.
     accepted: Frontier,
-    has_edits: bool,
+    pub(super) has_edits: bool,
     /// By git branch.
     left: BTreeMap<String, LeftBranch>,
     /// Set while the directory is on a git branch that has no branch in the thread yet.

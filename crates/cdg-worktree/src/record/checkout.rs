@@ -353,6 +353,12 @@ impl Recorder<'_> {
                     let file = document.find_file(target, path)?.map(|entry| entry.file);
                     write.entry.is_forced = matches!(file, Some(FileId::Imported(_)));
                     progress.has_creations = true;
+                    if let Some((claimed_path, id)) = path.rsplit_once('~')
+                        && file.is_some_and(|file| file.to_string() == id)
+                        && let Some(repository) = self.capture.get_layout().open_repository()
+                    {
+                        repository.copy_filter_attribute(claimed_path, path)?;
+                    }
                 }
                 let is_current = write
                     .expected

@@ -16,6 +16,7 @@ mod duplicates;
 mod files;
 mod journal;
 mod markers;
+mod migration;
 mod origins;
 mod outer_checkout;
 mod redactions;
@@ -112,6 +113,7 @@ impl<'a> Recorder<'a> {
             _lock: lock,
         };
         recorder.select_branch()?;
+        recorder.migrate_older_bases()?;
         recorder.adopt_checkout_result()?;
         recorder.recover_checkout()?;
         recorder.mask_spooled_events()?;

@@ -20,7 +20,7 @@ const MAX_FARTHER_COUNT: usize = 8;
 /// A save that moves a line can be closer to a version before that line than to its own base.
 const MAX_CANDIDATE_COUNT: usize = 4;
 
-fn format_key(path: &str) -> String {
+pub(super) fn format_key(path: &str) -> String {
     format!("older_bases/{path}")
 }
 

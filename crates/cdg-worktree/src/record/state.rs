@@ -7,6 +7,7 @@ use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
 use super::branches::BranchState;
+use super::migration::BulkCheckout;
 use super::sessions::{CallPhase, Sessions};
 use crate::error::Result;
 use crate::json::{decode_json, encode_json};
@@ -40,6 +41,12 @@ pub struct RecorderState {
     pub redaction_count: usize,
     /// The nonce of the last spool entry that is completely recorded.
     pub recorded_nonce: Option<i64>,
+    /// Format 2: the versions that each file showed before remote changes, with the time of each change.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) older_bases: BTreeMap<String, Vec<(u64, Frontier)>>,
+    /// Format 2: the checkouts that changed too many files for `older_bases`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(super) bulk_checkouts: Vec<BulkCheckout>,
     #[serde(flatten)]
     pub sessions: Sessions,
 }

@@ -178,3 +178,20 @@ fn a_treeless_clone_records_and_exports_a_staged_edit() {
     checkout.assert_unexplained("tax.py:1:8");
     assert_eq!(export_changes(&checkout), "1\t1\ttax.py\n");
 }
+
+#[test]
+fn a_file_that_a_partial_import_lacks_is_recorded_only_when_it_changes() {
+    let (_cluster, origin) = crate::owners::create_origin();
+    commit_script(
+        &origin,
+        "git config uploadpack.allowFilter true; mkdir other; seq 30 > other/lines.txt",
+    );
+    let owner = origin.clone_repository("owner", "--no-local --sparse --filter=blob:none");
+    owner.init_thread();
+    owner.run_cdg("sync");
+    let guest = origin.clone_repository("guest", "");
+    guest.run_cdg("clone shop/tax .");
+    assert_eq!(guest.get_delta_count(), owner.get_delta_count());
+    guest.replace_text("other/lines.txt", "20", "own");
+    assert_eq!(export_changes(&guest), "1\t1\tother/lines.txt\n");
+}

@@ -160,3 +160,28 @@ fn a_moved_file_takes_its_mode_from_the_index_if_the_disk_has_none() {
     checkout.run_git("mv tax.py moved.py");
     checkout.create_fork("fork").run_shell("test -x moved.py");
 }
+
+#[test]
+fn both_sides_of_a_path_collision_keep_their_filter() {
+    let checkout = Checkout::create_repository();
+    configure_cipher(&checkout);
+    checkout.write_file(".gitattributes", "*.key filter=shift\n");
+    checkout.commit_all();
+    checkout.init_thread();
+    checkout
+        .create_fork("fork")
+        .write_file("[a] b.key", "fork\n");
+    checkout.write_file("[a] b.key", "parent\n");
+    assert!(
+        checkout
+            .run_failing("merge fork")
+            .contains("path collision")
+    );
+    assert_eq!(checkout.run_shell("sort *.key*"), "fork\nparent\n");
+    checkout.run_shell("git add -A; ! git grep --cached -e fork -e parent");
+    let expected = checkout.run_shell("cat *.key~*; mv *.key~* *.key");
+    assert_eq!(
+        checkout.create_fork("result").read_file("[a] b.key"),
+        expected
+    );
+}

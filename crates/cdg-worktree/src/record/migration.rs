@@ -1,0 +1,84 @@
+//! Converts what formats 1 and 2 knew about a directory's files.
+
+use cdg_graph::Frontier;
+use serde::{Deserialize, Serialize};
+
+use super::stale_saves::format_key;
+use super::{Recorder, read_content};
+use crate::error::Result;
+
+/// The files that are in memory, and that one git process converts.
+const BATCH_FILE_COUNT: usize = 16;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BulkCheckout {
+    time_ms: u64,
+    base: Frontier,
+    target: Frontier,
+}
+
+impl Recorder<'_> {
+    /// Moves the versions that identify a stale save from the state of format 2 to the capture database.
+    pub(super) fn migrate_older_bases(&mut self) -> Result<()> {
+        if (self.state.older_bases.is_empty() && self.state.bulk_checkouts.is_empty())
+            || self.replica.get_store().is_read_only()
+        {
+            return Ok(());
+        }
+        let mut bases_by_path = std::mem::take(&mut self.state.older_bases);
+        let document = self.replica.get_document();
+        for checkout in std::mem::take(&mut self.state.bulk_checkouts) {
+            let diffs = document.list_changed_files(&checkout.base, &checkout.target)?;
+            for entry in diffs.into_iter().filter_map(|diff| diff.old) {
+                let bases = bases_by_path.entry(entry.path.to_string()).or_default();
+                bases.push((checkout.time_ms, checkout.base.clone()));
+            }
+        }
+        let database = self.capture.get_database();
+        database.run_transaction(|| {
+            bases_by_path.into_iter().try_for_each(|(path, mut bases)| {
+                bases.sort_by_key(|(time_ms, _)| *time_ms);
+                let bases = Vec::from_iter(bases.into_iter().map(|(_, base)| base));
+                database.set_value(&format_key(&path), &bases)
+            })
+        })?;
+        self.update_state(|_| {})
+    }
+
+    /// Makes the next scan record the filter's output for [`Self::list_unfiltered_paths`]. That
+    /// would conflict with a teammate's edit, so it waits for the first download.
+    pub(super) fn migrate_filtered_files(&mut self) -> Result<()> {
+        if !self.capture.may_have_unfiltered_files()?
+            || self.replica.get_store().awaits_cluster_id()?
+        {
+            return Ok(());
+        }
+        let head = self.replica.get_head()?;
+        let outdated_paths = self.list_outdated_paths(&head)?;
+        let mut paths = self.list_unfiltered_paths()?;
+        paths.retain(|path| !outdated_paths.contains(path));
+        self.capture.finish_filter_migration(paths)
+    }
+
+    /// Lists the files that format 1 recorded without their filter, and that the smudge filter does
+    /// not restore. Those of git-crypt and git-lfs pass clear text through, so it is a valid stored form.
+    pub fn list_unfiltered_paths(&mut self) -> Result<Vec<String>> {
+        let mut paths = Vec::new();
+        for batch in self
+            .capture
+            .list_unmigrated_filtered_paths()?
+            .chunks(BATCH_FILE_COUNT)
+        {
+            let mut files = Vec::new();
+            for path in batch {
+                let base = self.state.get_base(path);
+                let content = read_content(self.replica.get_document(), base, path)?;
+                // Smudging a pointer could download its object.
+                let content = content.filter(|content| content.parse_lfs_object_id().is_none());
+                files.extend(content.map(|content| (path.as_str(), content)));
+            }
+            paths.extend(self.capture.select_unrestorable_paths(files)?);
+        }
+        Ok(paths)
+    }
+}
