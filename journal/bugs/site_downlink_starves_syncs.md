@@ -1,8 +1,8 @@
-# Downloads through a site node with a slow link fail with "no progress"
-- Status: open
+# Downloads through a site node with a slow link failed with "no progress"
+- Status: fixed
 - Scripts: `site_downlink_starves_syncs`
 - Finder: a model that tested slow and failing links
-- Symptom: Downloads through a site node with a slow link fail with "no progress".
-- Cause: All sessions of a link share one first-in, first-out stream, in which pongs wait behind every other session's window. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/transport/site_downlink_starves_syncs.py`, an expected failure
+- Symptom: 16 to 19 of 30 syncs failed within 60 s.
+- Cause: All sessions of a link share one payload stream, and a session's frames, pongs included, waited behind the payloads of all others.
+- Fix: Both ends of the link report progress to a session whose payloads wait behind others.
+- Test: `crates/cdg/tests/cluster/slow_links.rs::site_node_reports_progress_while_a_session_waits_for_its_payloads`

@@ -1,8 +1,8 @@
-# Blob uploads through a site node with a slow uplink fail, although the link never stops
-- Status: open
+# Blob uploads through a site node with a slow uplink failed
+- Status: fixed
 - Scripts: `site_uplink_blob_collapse`
 - Finder: a model that tested slow and failing links
-- Symptom: Blob uploads through a site node with a slow uplink fail, although the link never stops.
-- Cause: At its request budget a site node stops answering pings, and it drops progress frames. Clients reconnect, while their old requests stay queued. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/transport/site_uplink_blob_collapse.py`, an expected failure
+- Symptom: 5 to 11 of 12 syncs failed with "no progress", and 45% of the sent bytes were stored.
+- Cause: The site node was silent while requests waited for its link. Clients reconnected and sent them again, and it still forwarded the first copies.
+- Fix: A node reports progress to a waiting client while its link carries transfers, and does not take such a link for a silent one. It drops the queued requests of a closed connection.
+- Test: `crates/cdg/tests/cluster/slow_links.rs::site_node_reports_progress_while_its_uplink_carries_a_request`

@@ -26,7 +26,7 @@ use super::reader::{FrameReader, ReadError};
 use super::session::Client;
 use super::{Backend, ClientContext, Outbox};
 use crate::authenticator::Grant;
-use crate::forwarding::{PayloadSender, RequestForwarder, accept_streams};
+use crate::forwarding::{PayloadSender, REPORT_INTERVAL, RequestForwarder, accept_streams};
 use crate::refusal::create_retry_refusal;
 use crate::tls::Tls;
 use crate::transport::{
@@ -240,9 +240,14 @@ impl Connection {
             // Members authorize all that a site node forwards.
             Backend::Site(upstream) => {
                 Box::pin(upstream.verify_token(&token)).await?;
-                Grant::new_permanent(Arc::new(Identity {
-                    user: Arc::default(),
-                    roles: Default::default(),
+                let is_admin =
+                    !self.is_admitted && Box::pin(upstream.has_admin_role(&token)).await?;
+                Grant::new_permanent(Arc::new(match is_admin {
+                    true => Identity::new_admin(""),
+                    false => Identity {
+                        user: Arc::default(),
+                        roles: Default::default(),
+                    },
                 }))
             }
         };
@@ -253,8 +258,9 @@ impl Connection {
         if !self.is_admitted && !grant.identity.has_role(ALL_PROJECTS, AccessRole::Admin) {
             return Err(context.create_full_refusal().into());
         }
-        let forwarder =
+        let mut forwarder =
             RequestForwarder::new(context.links.clone(), context.routes.clone(), &token);
+        forwarder.client_outbox = Some(self.outbox.clone());
         let client = Client {
             id: self.id,
             context: context.clone(),
@@ -333,9 +339,27 @@ async fn write_buffer(
     payloads: Option<&PayloadSender>,
 ) -> io::Result<usize> {
     if let Some(payloads) = payloads {
-        Box::pin(payloads.replace_payloads(buffer)).await?;
+        Box::pin(queue_payloads(buffer, stream, payloads)).await?;
     }
     buffer.write_to(stream).await
+}
+
+/// Moves the payloads of `buffer` to the link, and reports progress while they wait behind others.
+async fn queue_payloads(
+    buffer: &mut WriteBuffer,
+    stream: &mut WriteHalf<Stream>,
+    payloads: &PayloadSender,
+) -> io::Result<()> {
+    let mut replacement = std::pin::pin!(payloads.replace_payloads(buffer));
+    loop {
+        if let Ok(result) = timeout(REPORT_INTERVAL, &mut replacement).await {
+            return result;
+        }
+        let mut report = WriteBuffer::default();
+        ServerEncoder::default().encode_frame(&ServerFrame::Progress, &mut report.inline);
+        payloads.replace_payloads(&mut report).await?;
+        report.write_to(stream).await?;
+    }
 }
 
 /// Marks the pieces of blobs in `frame`, which end the buffer, as payloads.

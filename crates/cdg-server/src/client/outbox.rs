@@ -133,6 +133,12 @@ impl Outbox {
         self.wake_writer();
     }
 
+    /// Tells the client that its frames, or the answers to them, are on their way.
+    pub fn report_progress(&self) {
+        self.push_frame(ServerFrame::Progress);
+        self.wake_writer();
+    }
+
     pub fn wake_writer(&self) {
         self.changed.notify_one();
     }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, BufMut, BytesMut};
 use cdg_protocol::Refusal;
 use cdg_protocol::wire::negotiation::RESTART_MARKER;
-use cdg_protocol::wire::{ClientFrame, ServerDecoder, ServerFrame, get_frame_bytes};
+use cdg_protocol::wire::{ClientFrame, ServerDecoder, get_frame_bytes};
 use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -27,6 +27,7 @@ const MIN_READ_BYTES: usize = 1024;
 const MAX_SMALL_FRAME_BYTES: usize = 16 * 1024;
 const SMALL_FRAME_BUDGET_BYTES: usize = 32 * MIB;
 const REQUEST_BUDGET_BYTES: usize = 32 * MIB;
+const READ_REQUEST_BUDGET_BYTES: usize = 32 * MIB;
 const RESPONSE_BUDGET_BYTES: usize = 48 * MIB;
 const LINK_INPUT_BUDGET_BYTES: usize = 512 * MIB;
 const RELAY_BUDGET_BYTES: usize = 512 * MIB;
@@ -40,8 +41,10 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct ReceiveBudgets {
     small_frames: ByteBudget,
     large_frames: ByteBudget,
-    /// Requests that are not answered yet.
+    /// Requests that are not answered yet, and whose responses are small.
     pub(super) requests: ByteBudget,
+    /// The other requests. They wait for as long as their clients take to read earlier responses.
+    pub(super) read_requests: ByteBudget,
     /// Responses that are not written yet.
     pub(super) responses: ByteBudget,
     /// Frames of relayed sessions that are not written yet.
@@ -59,6 +62,7 @@ impl ReceiveBudgets {
             small_frames: ByteBudget::new(SMALL_FRAME_BUDGET_BYTES),
             large_frames: ByteBudget::new(limits.receive_buffer_mib.get() as usize * MIB),
             requests: ByteBudget::new(REQUEST_BUDGET_BYTES),
+            read_requests: ByteBudget::new(READ_REQUEST_BUDGET_BYTES),
             responses: ByteBudget::new(RESPONSE_BUDGET_BYTES),
             relayed_frames: ByteBudget::new(RELAY_BUDGET_BYTES),
             link_input: ByteBudget::new(LINK_INPUT_BUDGET_BYTES),
@@ -350,14 +354,16 @@ async fn read_bytes(
 }
 
 /// Tells the client that its frame is waiting for this node, until `operation` completes.
-async fn report_progress_during<T>(operation: impl Future<Output = T>, outbox: &Outbox) -> T {
+pub(super) async fn report_progress_during<T>(
+    operation: impl Future<Output = T>,
+    outbox: &Outbox,
+) -> T {
     let mut operation = std::pin::pin!(operation);
     loop {
         if let Ok(result) = timeout(PROGRESS_INTERVAL, &mut operation).await {
             return result;
         }
-        outbox.push_frame(ServerFrame::Progress);
-        outbox.wake_writer();
+        outbox.report_progress();
     }
 }
 

@@ -42,9 +42,17 @@ impl Relay {
         host_change: impl Future<Output = Refusal> + Send + 'static,
     ) -> Self {
         let (reader, upstream) = (connection.reader, connection.writer);
+        let progress = connection.progress;
         let downstream = tokio::spawn(async move {
+            let report_progress = async {
+                loop {
+                    progress.notified().await;
+                    outbox.report_progress();
+                }
+            };
             let refusal = tokio::select! {
                 refusal = pass_frames(reader, &outbox, &budget) => refusal,
+                refusal = report_progress => refusal,
                 refusal = host_change => Some(refusal),
             };
             outbox.close_with_refusal(refusal.unwrap_or_else(|| Refusal::Retry {

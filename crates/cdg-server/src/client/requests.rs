@@ -20,9 +20,8 @@ use crate::refusal::create_retry_refusal;
 const TYPICAL_LIST_BYTES: usize = 64 << 10;
 /// Approximates the memory of a running request, apart from its payload.
 const REQUEST_OVERHEAD_BYTES: usize = 1024;
-/// The requests of a connection use the node's budget only beyond this, so that the bulk transfers
-/// of others do not delay a sync.
-const EXEMPT_REQUEST_BYTES: usize = 16 << 10;
+/// A request up to this size may take all of its connection's exempt budget. A batch of reads fits.
+const MAX_EXEMPT_REQUEST_BYTES: usize = 64 << 10;
 
 impl Client {
     /// Waits until there is memory for `incoming`, and returns the task that answers it.
@@ -33,18 +32,31 @@ impl Client {
     ) -> BoxFuture<'_, ()> {
         let budgets = &self.context.budgets;
         let byte_count = incoming.byte_count + REQUEST_OVERHEAD_BYTES;
-        let connection_permit = window.requests.reserve_bytes(byte_count).await;
+        let response_bytes = get_max_response_bytes(&incoming.request);
         // The forwarding member has counted the request. Otherwise two nodes could each wait for
         // the other's budget.
-        let is_exempt = incoming.hop != Hop::Entry
-            || window.requests.get_reserved_bytes() <= EXEMPT_REQUEST_BYTES;
-        let node_permit = match is_exempt {
-            true => None,
-            false => Some(budgets.requests.reserve_bytes(byte_count).await),
+        let is_forwarded = incoming.hop != Hop::Entry;
+        let reserve_memory = async {
+            let connection_permit = window.requests.reserve_bytes(byte_count).await;
+            let node_budget = match response_bytes {
+                _ if is_forwarded => return (connection_permit, None),
+                0 => &budgets.requests,
+                _ => &budgets.read_requests,
+            };
+            let may_be_exempt = byte_count <= MAX_EXEMPT_REQUEST_BYTES;
+            let node_permit = tokio::select! {
+                biased;
+                permit = window.exempt_requests.reserve_bytes(byte_count), if may_be_exempt => permit,
+                permit = node_budget.reserve_bytes(byte_count) => permit,
+            };
+            (connection_permit, Some(node_permit))
         };
+        // The memory may be held by requests that are crossing a slow link.
+        let request_permits = (self.context.links.activity)
+            .report_during(reserve_memory, || self.outbox.report_progress())
+            .await;
         Box::pin(async move {
-            let _request_permits = (connection_permit, node_permit);
-            let response_bytes = get_max_response_bytes(&incoming.request);
+            let _request_permits = request_permits;
             let _response_permits = match response_bytes {
                 0 => None,
                 _ => Some((

@@ -14,7 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use super::rate_limiter::RateLimiter;
-use super::reader::{FrameBatch, FrameReader, ReadError, needs_routing};
+use super::reader::{FrameBatch, FrameReader, ReadError, needs_routing, report_progress_during};
 use super::relay::Relay;
 use super::request_window::{IncomingRequest, RequestWindow};
 use super::{Backend, ClientContext, Outbox};
@@ -28,6 +28,9 @@ const EXCESS_SESSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A host that refuses a connection has probably just crashed. The session waits this long for its
 /// successor, because the client's backoff after a refusal is longer than the election.
 const FAILOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Beyond `max_frames_per_second`, a connection only waits unless it sends more frames than this at once.
+/// A new connection would spend its burst on opening the session again.
+const MAX_DELAYED_FRAME_COUNT: usize = 64;
 
 /// An authenticated connection. The node thread knows it until it is dropped.
 pub(super) struct Client {
@@ -106,22 +109,25 @@ impl Client {
             let batch = reader
                 .read_frames(&self.context.budgets, &self.outbox, is_relaying)
                 .await?;
-            let mut is_within_rate = rate_limiter.try_consume(batch.frames.len(), Instant::now());
-            // Pipelined requests only wait, because a refusal would drop their responses.
-            if let (false, [ClientFrame::Request { .. }]) = (is_within_rate, &batch.frames[..]) {
-                Box::pin(tokio::time::sleep(Duration::from_secs(1) / max_rate.get())).await;
-                rate_limiter.try_consume(1, Instant::now());
-                is_within_rate = true;
-            }
+            let delay = rate_limiter.consume_tokens(batch.frames.len(), Instant::now());
+            let is_flood = !delay.is_zero() && batch.frames.len() > MAX_DELAYED_FRAME_COUNT;
+            let is_keepalive = batch.frames.iter().all(|frame| *frame == ClientFrame::Ping);
             // The batch that exceeds the rate is still delivered, so every attempt makes progress.
             if !is_relaying && !batch.frames.last().is_some_and(needs_routing) {
                 self.deliver_batch(batch);
             } else {
                 Box::pin(self.route_batch(&mut state, batch, requests)).await?;
             }
-            if !is_within_rate {
+            if is_flood {
                 let reason = format!("the connection exceeded max_frames_per_second ({max_rate})");
                 return Err(create_retry_refusal(reason).into());
+            }
+            if !delay.is_zero() {
+                let pause = Box::pin(tokio::time::sleep(delay));
+                match is_keepalive {
+                    true => pause.await,
+                    false => Box::pin(report_progress_during(pause, &self.outbox)).await,
+                }
             }
         }
     }

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Mutex;
 
+use super::activity::LinkActivity;
 use super::encode_frame;
 use super::input_meter::{InputMeter, MEASUREMENT_INTERVAL};
 use super::payloads::{LinkConnection, PayloadCache, PayloadReceiver, PayloadSender};
@@ -30,6 +31,9 @@ use crate::transport::{Stream, connect_socket, limit_unsent_bytes, run_with_time
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A site's link may be deeply queued or briefly down, and a new one starts with an empty cache.
 const SITE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The longest pauses of a link that is carrying transfers.
+const MAX_MEMBER_PAUSE: Duration = Duration::from_secs(1);
+const MAX_SITE_PAUSE: Duration = Duration::from_secs(10);
 /// Callers within this time of a failed attempt share its result.
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
 const DOWNLOAD_WINDOW_BYTES: u32 = 16 << 20;
@@ -88,8 +92,9 @@ type LinkTable = FxHashMap<(Arc<str>, Lane), Arc<Mutex<Link>>>;
 pub(crate) struct Links {
     pub tls: Option<Tls>,
     address_map: BTreeMap<String, String>,
-    is_member: bool,
+    pub(super) is_member: bool,
     cache: Arc<PayloadCache>,
+    pub activity: Arc<LinkActivity>,
     links: parking_lot::Mutex<LinkTable>,
 }
 
@@ -97,6 +102,7 @@ impl Links {
     pub fn new(tls: Option<Tls>, address_map: BTreeMap<String, String>) -> Self {
         Self {
             is_member: true,
+            activity: LinkActivity::new(MAX_MEMBER_PAUSE).into(),
             ..Self::new_site(tls, address_map, MEMBER_CACHE_BYTES)
         }
     }
@@ -110,6 +116,7 @@ impl Links {
             tls,
             address_map,
             is_member: false,
+            activity: LinkActivity::new(MAX_SITE_PAUSE).into(),
             cache: PayloadCache::new(cache_bytes).into(),
             links: parking_lot::Mutex::default(),
         }
@@ -200,7 +207,7 @@ impl Links {
             .map_err(io::Error::other)?;
         Ok(OpenLink {
             sender,
-            payloads: PayloadReceiver::start(stream, self.cache.clone()),
+            payloads: PayloadReceiver::start(stream, self.cache.clone(), self.activity.add_link()),
         })
     }
 }

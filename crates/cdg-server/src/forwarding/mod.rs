@@ -3,6 +3,7 @@
 //! For each of its clients, a node opens ordinary client connections to other nodes, with that
 //! client's token. They are streams of a shared link, so they cost no handshake.
 
+mod activity;
 mod input_meter;
 mod links;
 mod payloads;
@@ -12,6 +13,7 @@ mod routes;
 mod stream;
 mod upstream;
 
+pub(crate) use activity::REPORT_INTERVAL;
 use cdg_protocol::wire::{ClientEncoder, ClientFrame};
 pub(crate) use links::{Hop, Lane, Links, accept_streams};
 pub(crate) use payloads::{BlockReader, LinkConnection, PayloadSender};

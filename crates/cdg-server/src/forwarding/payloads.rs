@@ -19,9 +19,10 @@ use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, WriteHalf};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::io::StreamReader;
 
+use super::activity::LinkActivity;
 use crate::transport::Stream;
 use crate::write_buffer::WriteBuffer;
 
@@ -214,20 +215,26 @@ pub(crate) type BlockReader = StreamReader<BoxStream<'static, io::Result<Bytes>>
 pub(crate) struct LinkConnection {
     pub reader: BlockReader,
     pub writer: WriteHalf<Stream>,
+    /// Is notified periodically while `reader` waits behind the payloads of other streams.
+    pub progress: Arc<Notify>,
     pub(super) payloads: Arc<PayloadReceiver>,
 }
 
 /// The dialer's end.
-#[derive(Default)]
 pub(super) struct PayloadReceiver {
+    pub activity: LinkActivity,
     received: watch::Sender<ReceivedPayloads>,
     retired_count: watch::Sender<u64>,
 }
 
 impl PayloadReceiver {
     /// Reads the payload stream into `cache` until it closes.
-    pub fn start(stream: Stream, cache: Arc<PayloadCache>) -> Arc<Self> {
-        let receiver = Arc::<Self>::default();
+    pub fn start(stream: Stream, cache: Arc<PayloadCache>, activity: LinkActivity) -> Arc<Self> {
+        let receiver = Arc::new(Self {
+            activity,
+            received: watch::Sender::default(),
+            retired_count: watch::Sender::default(),
+        });
         let link = receiver.clone();
         tokio::spawn(async move {
             let _ = link.serve_stream(stream, &cache).await;
@@ -236,12 +243,6 @@ impl PayloadReceiver {
             });
         });
         receiver
-    }
-
-    /// Returns the number of payloads that have arrived. While it grows, a stream that waits for one
-    /// is not silent.
-    pub fn get_received_count(&self) -> u64 {
-        self.received.borrow().get_count()
     }
 
     pub fn is_closed(&self) -> bool {
@@ -260,6 +261,7 @@ impl PayloadReceiver {
                 let payload = read_literal(&mut reader, length).await?;
                 self.received
                     .send_modify(|received| received.payloads.push_back(payload));
+                self.activity.record_transfer();
                 cache.add_payload(self.clone(), length as usize + MIN_PAYLOAD_BYTES);
             }
         };
@@ -286,16 +288,24 @@ impl PayloadReceiver {
     /// Returns `stream` with the references in its input replaced by their payloads.
     pub fn expand_references(self: Arc<Self>, stream: Stream) -> LinkConnection {
         let (reader, writer) = tokio::io::split(stream);
-        let blocks = stream::try_unfold((self.clone(), reader), |(link, mut reader)| async {
+        let progress = Arc::<Notify>::default();
+        let state = (self.clone(), reader, progress.clone());
+        let blocks = stream::try_unfold(state, |(link, mut reader, progress)| async {
             let block = match reader.read_u32().await? {
-                0 => link.wait_for_payload(reader.read_u64().await?).await?,
+                0 => {
+                    let payload = link.wait_for_payload(reader.read_u64().await?);
+                    (link.activity)
+                        .report_during(payload, || progress.notify_one())
+                        .await?
+                }
                 length => read_literal(&mut reader, length).await?,
             };
-            io::Result::Ok(Some((block, (link, reader))))
+            io::Result::Ok(Some((block, (link, reader, progress))))
         });
         LinkConnection {
             reader: StreamReader::new(Box::pin(blocks)),
             writer,
+            progress,
             payloads: self,
         }
     }
@@ -400,6 +410,7 @@ mod tests {
         let receiver = PayloadReceiver::start(
             Box::new(payload_far),
             PayloadCache::new(16 * MAX_BLOCK_BYTES).into(),
+            LinkActivity::new(Duration::ZERO),
         );
         let mut client_stream = receiver.expand_references(Box::new(far)).reader;
         let mut sent_counts = Vec::new();

@@ -14,8 +14,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
-use super::payloads::PayloadReceiver;
+use super::activity::LinkActivity;
 use super::{BlockReader, Hop, Lane, Links, Routes, encode_frame};
+use crate::client::Outbox;
 use crate::refusal::create_retry_refusal;
 use crate::transport::Stream;
 
@@ -33,6 +34,8 @@ pub(crate) struct RequestForwarder {
     pub routes: Routes,
     pub token: Arc<str>,
     pub runtime: Handle,
+    /// The client that is told of progress while its requests cross a slow link.
+    pub client_outbox: Option<Arc<Outbox>>,
     /// The queue of the connection to each address.
     queues: Mutex<RequestQueues>,
     /// False if the requests have arrived by a detour.
@@ -47,6 +50,7 @@ impl RequestForwarder {
             routes,
             token: token.into(),
             runtime: Handle::current(),
+            client_outbox: None,
             queues: Mutex::default(),
             may_detour: true.into(),
         }
@@ -69,6 +73,8 @@ impl RequestForwarder {
         let own_detour = || self.find_detour(None).filter(|detour| **detour == *address);
         match self.find_detour(Some(address)).or_else(own_detour) {
             Some(detour) => (detour, Hop::Detour),
+            // A site node knows no leaders, so the member routes its requests.
+            None if !self.links.is_member => (address.into(), Hop::Entry),
             None => (address.into(), Hop::Final),
         }
     }
@@ -108,6 +114,7 @@ impl RequestForwarder {
                     address: address.clone(),
                     hop,
                     replies: Mutex::default(),
+                    client_outbox: self.client_outbox.clone(),
                 };
                 let (links, routes, token) =
                     (self.links.clone(), self.routes.clone(), self.token.clone());
@@ -129,6 +136,7 @@ struct RequestConnection {
     address: Arc<str>,
     hop: Hop,
     replies: Mutex<FxHashMap<u64, Reply>>,
+    client_outbox: Option<Arc<Outbox>>,
 }
 
 impl RequestConnection {
@@ -145,7 +153,7 @@ impl RequestConnection {
                 .await?;
             tokio::select! {
                 biased;
-                result = self.read_responses(stream.reader, &stream.payloads) => result,
+                result = self.read_responses(stream.reader, &stream.payloads.activity) => result,
                 result = self.write_requests(stream.writer, &mut requests) => result,
             }
         };
@@ -162,6 +170,14 @@ impl RequestConnection {
         }
     }
 
+    fn report_progress(&self) {
+        if let Some(outbox) = &self.client_outbox
+            && !self.replies.lock().is_empty()
+        {
+            outbox.report_progress();
+        }
+    }
+
     fn create_failure(&self, cause: impl std::fmt::Display) -> Refusal {
         create_retry_refusal(format!("cannot forward to {}: {cause}", self.address))
     }
@@ -173,11 +189,14 @@ impl RequestConnection {
     ) -> Result<(), Refusal> {
         for id in 0.. {
             let frame = match timeout(PING_INTERVAL, requests.recv()).await {
+                // Its client has disconnected, and will send it again.
+                Ok(Some((_, reply))) if reply.is_closed() => continue,
                 Ok(Some((request, reply))) => {
                     self.replies.lock().insert(id, reply);
                     ClientFrame::Request { id, request }
                 }
                 _ if self.replies.lock().is_empty() => break,
+                Ok(None) if self.replies.lock().values().all(Reply::is_closed) => break,
                 Ok(None) => std::future::pending().await,
                 Err(_) => ClientFrame::Ping,
             };
@@ -190,27 +209,36 @@ impl RequestConnection {
     async fn read_responses(
         &self,
         mut stream: BlockReader,
-        payloads: &PayloadReceiver,
+        activity: &LinkActivity,
     ) -> Result<(), Refusal> {
         let (mut decoder, mut input) = (ClientDecoder::default(), BytesMut::new());
         loop {
             let frame = decoder.decode_frame(&mut input);
             match frame.map_err(|error| self.create_failure(error))? {
                 Some(ServerFrame::Response { id, result }) => {
+                    if let Ok(Response::Blobs(_)) = result {
+                        activity.record_transfer();
+                    }
                     if let Some(reply) = self.replies.lock().remove(&id) {
                         drop(reply.send(result));
                     }
                 }
                 Some(ServerFrame::Refused(refusal)) => return Err(refusal),
-
+                Some(ServerFrame::Progress) => {
+                    activity.record_transfer();
+                    self.report_progress();
+                }
                 Some(_) => {}
                 None => {
                     input.reserve(READ_BYTES.min(1024 + 2 * input.len()));
-                    let payload_count = payloads.get_received_count();
-                    match timeout(SILENCE_TIMEOUT, stream.read_buf(&mut input)).await {
+                    let read = timeout(SILENCE_TIMEOUT, stream.read_buf(&mut input));
+                    match activity
+                        .report_during(read, || self.report_progress())
+                        .await
+                    {
                         Ok(Ok(1..)) => {}
                         Ok(_) => return Err(self.create_failure("it closed the connection")),
-                        Err(_) if payloads.get_received_count() > payload_count => {}
+                        Err(_) if activity.has_transfer_within(SILENCE_TIMEOUT) => {}
                         Err(_) => return Err(self.create_failure("it does not respond")),
                     }
                 }

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use super::{Hop, Lane, LinkConnection, Links, RequestForwarder, encode_frame};
 use crate::TokenHash;
+use crate::admin::AdminRequest;
 use crate::refusal::create_retry_refusal;
 use crate::tokens::CACHE_LIFETIME;
 
@@ -60,6 +61,22 @@ impl Upstream {
             accepted_tokens.insert(hash, Instant::now());
         }
         Ok(())
+    }
+
+    /// Returns whether a member lets `token` send a request that needs the admin role on all projects.
+    pub async fn has_admin_role(&self, token: &str) -> Result<bool, Refusal> {
+        let (_, mut stream) = self.ask_members(None, token, &ClientFrame::Ping).await?;
+        let payload = serde_json::to_vec(&AdminRequest::ReadMembership);
+        let request = Request::Admin(payload.expect("the request is serializable").into());
+        let frame = ClientFrame::Request { id: 0, request };
+        // A member checks the role before it redirects.
+        Ok(matches!(
+            timeout(ANSWER_TIMEOUT, exchange_frames(&mut stream, &frame)).await,
+            Ok(Some(ServerFrame::Response {
+                result: Ok(_) | Err(Refusal::Redirect { .. }),
+                ..
+            }))
+        ))
     }
 
     /// Returns the address of the host of `thread` or of a member that relays to it, and a connection.

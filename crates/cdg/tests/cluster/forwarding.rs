@@ -1,44 +1,62 @@
 //! Relayed sessions, site nodes, and certificates that change while a node runs.
 
+use std::any::Any;
 use std::fs;
 use std::net::{TcpListener, TcpStream};
 
-use cdg_testkit::{DEFAULT_TIMEOUT, Endpoint, Proxy, reserve_ports, run_command, wait_until};
+use cdg_testkit::{
+    Cluster, DEFAULT_TIMEOUT, Endpoint, Proxy, reserve_ports, run_command, wait_until,
+};
 
 use crate::support::{
     Client, StandaloneNode, THREAD, create_command, create_token, download_messages, generate_text,
     list_threads, start_cluster, start_tls_cluster, upload_message,
 };
 
-#[test]
-fn site_node_fetches_once_and_serves_only_what_the_host_sends() {
-    let (cluster, ports) = (start_tls_cluster(), reserve_ports(3).unwrap());
-    let (admin, address) = (
-        cluster.get_endpoint(),
-        format!("127.0.0.1:{}", ports.get_base()),
-    );
+/// Starts a site node with the further `settings`. It dials each member at `map_address` of its
+/// address. Returns a guard that stops it, and its address.
+pub fn start_site_node(
+    cluster: &Cluster,
+    settings: &str,
+    mut map_address: impl FnMut(&str) -> String,
+) -> (Box<dyn Any>, String) {
+    let (admin, ports) = (cluster.get_endpoint(), reserve_ports(3).unwrap());
+    let address = format!("127.0.0.1:{}", ports.get_base());
     let mut add_node = create_command(
         &admin,
         &format!("cluster add-node --no-replicas {address} --cluster-dir"),
     );
     run_command(add_node.arg(cluster.get_data_directory())).unwrap();
-    let directory = cluster.get_data_directory().join("node-4");
-    let mut config = fs::read_to_string(directory.join("cdg.toml")).unwrap() + "[address_map]\n";
+    let name = format!("node-{}", admin.addresses.len() + 1);
+    let directory = cluster.get_data_directory().join(name);
+    let mut config =
+        fs::read_to_string(directory.join("cdg.toml")).unwrap() + settings + "[address_map]\n";
     assert!(
         !config.contains("secret") && !config.contains("token"),
         "{config}"
     );
-    let links = Vec::from_iter(admin.addresses.iter().map(|member| {
-        let link = Proxy::start(member).unwrap();
-        config += &format!("{member:?} = {:?}\n", link.get_address());
-        link
-    }));
+    for member in &admin.addresses {
+        config += &format!("{member:?} = {:?}\n", map_address(member));
+    }
     fs::write(directory.join("cdg.toml"), config).unwrap();
-    let _node = StandaloneNode::start(&directory);
+    let node = StandaloneNode::start(&directory);
     wait_until("the site node listens", DEFAULT_TIMEOUT, || {
         TcpStream::connect(&address).ok()
     })
     .unwrap();
+    (Box::new((node, ports)), address)
+}
+
+#[test]
+fn site_node_fetches_once_and_serves_only_what_the_host_sends() {
+    let cluster = start_tls_cluster();
+    let (admin, mut links) = (cluster.get_endpoint(), Vec::new());
+    let (_node, address) = start_site_node(&cluster, "", |member| {
+        let link = Proxy::start(member).unwrap();
+        let address = link.get_address();
+        links.push(link);
+        address
+    });
     let [site, other_project] = ["project=write", "other=write"].map(|role| Endpoint {
         addresses: vec![address.clone()],
         ..create_token(&cluster, &format!("--user alice --role {role}"))

@@ -14,6 +14,7 @@ mod node_environment;
 mod partitions;
 mod raw_connection;
 mod revocation;
+mod slow_links;
 mod superseded_cluster;
 mod support;
 mod threads;

@@ -23,7 +23,11 @@ impl RawConnection {
     }
 
     pub fn open_with_token(cluster: &Cluster, token: String) -> Self {
-        let socket = TcpStream::connect(cluster.get_node(0).address).unwrap();
+        Self::connect(&cluster.get_node(0).address, token)
+    }
+
+    pub fn connect(address: &str, token: String) -> Self {
+        let socket = TcpStream::connect(address).unwrap();
         socket.set_read_timeout(Some(DEFAULT_TIMEOUT)).unwrap();
         let mut connection = Self {
             socket,
