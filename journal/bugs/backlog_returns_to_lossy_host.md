@@ -1,8 +1,9 @@
-# A backlog of 10,000 deltas keeps leaving a working relay for a host that it cannot upload to
-- Status: open
+# A large backlog kept leaving a working relay for a host that it could not upload to
+- Status: fixed
 - Scripts: `backlog_returns_to_lossy_host`
 - Finder: a model that tested slow and failing links
-- Symptom: A backlog of 10,000 deltas keeps leaving a working relay for a host that it cannot upload to.
-- Cause: Every session with a large backlog moves to the host, and `open_socket` clears the delay that should prevent the next move. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/transport/backlog_returns_to_lossy_host.py`, an expected failure
+- Symptom: On a route to the host that drops large packets, a sync of 20,000 deltas never finished.
+- Cause: The host's handshake succeeded, and each new session forgot that the last one had stalled there.
+- Fix: After two sessions have stalled on one node, a relayed session does not move there for five minutes.
+- Test: `crates/cdg-protocol/src/client/stalls.rs::host_is_avoided_for_five_minutes_after_its_second_stall`
+- Scenario: keep

@@ -1,8 +1,8 @@
-# Without the write role, a local binary file makes `cdg sync` abort its download
-- Status: open
+# Without the write role, a local binary file made `cdg sync` abort its download
+- Status: fixed
 - Scripts: `reader_with_binary_edit_stops_download`
 - Finder: a model that tested redaction and access control
-- Symptom: Without the write role, a local binary file makes `cdg sync` abort its download.
-- Cause: The refusal of the blob upload fails the whole sync, instead of being reported as a write refusal. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/secrets/reader_with_binary_edit_stops_download.py`, an expected failure
+- Symptom: A teammate's change arrived in only 2 of 15 syncs.
+- Cause: A session sends a small blob before it knows its role, and the refusal failed the whole sync.
+- Fix: The responses of such a session are discarded with it, and the next session only downloads.
+- Test: `crates/cdg-protocol/tests/protocol/interruptions.rs::reader_with_a_new_blob_still_downloads`

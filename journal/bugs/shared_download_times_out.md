@@ -1,8 +1,8 @@
-# A sync fails with "no progress" while another process on its store is downloading for it
-- Status: open
+# A sync failed with "no progress" while another process on its store was downloading for it
+- Status: fixed
 - Scripts: `shared_download_times_out`
 - Finder: a model that tested slow and failing links
-- Symptom: A sync fails with "no progress" while another process on its store is downloading for it.
-- Cause: A session without the download lease counts only cursor changes as progress, and one large item changes none. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/transport/shared_download_times_out.py`, an expected failure
+- Symptom: The sync failed after 46 s of a download of 88 s.
+- Cause: Without the download lease, only a change of the store's cursors counted, and one large item changes none.
+- Fix: A lease that another process renews counts as progress, because a holder renews it only while its transfer advances.
+- Test: `crates/cdg-protocol/tests/protocol/interruptions.rs::sync_waits_while_another_process_renews_the_download_lease`

@@ -25,6 +25,7 @@ pub(super) const STATE_KEY: &str = "sync/state";
 const INITIAL_STATE_KEY: &str = "sync/initial_state";
 
 pub(super) const PARTIAL_DOWNLOAD_FILE: &str = "partial-download";
+const PARTIAL_UPLOAD_FILE: &str = "partial-upload";
 
 type Result<T> = std::result::Result<T, client::StoreError>;
 
@@ -50,6 +51,16 @@ impl Store {
             }
             Ok(headers)
         })
+    }
+
+    /// Writes the file `name`. Removes it if that fails, or if `bytes` is `None`.
+    fn replace_cache_file(&self, name: &str, bytes: Option<&[u8]>) {
+        let path = self.get_directory().join(name);
+        let write_file =
+            |bytes| remove_if_shared(&path).and_then(|()| std::fs::write(&path, bytes));
+        if bytes.is_none_or(|bytes| write_file(bytes).is_err()) {
+            std::fs::remove_file(path).ok();
+        }
     }
 
     /// Commits `batch` together with the sync state as `update` changes it, and returns the number
@@ -243,12 +254,15 @@ impl ReplicaStore for Store {
     }
 
     fn replace_partial_download(&mut self, bytes: Option<&[u8]>) {
-        let path = self.get_directory().join(PARTIAL_DOWNLOAD_FILE);
-        let write_file =
-            |bytes| remove_if_shared(&path).and_then(|()| std::fs::write(&path, bytes));
-        if bytes.is_none_or(|bytes| write_file(bytes).is_err()) {
-            std::fs::remove_file(path).ok();
-        }
+        self.replace_cache_file(PARTIAL_DOWNLOAD_FILE, bytes);
+    }
+
+    fn replace_partial_upload(&mut self, bytes: Option<&[u8]>) {
+        self.replace_cache_file(PARTIAL_UPLOAD_FILE, bytes);
+    }
+
+    fn read_partial_upload(&mut self) -> Option<Vec<u8>> {
+        std::fs::read(self.get_directory().join(PARTIAL_UPLOAD_FILE)).ok()
     }
 
     fn read_partial_download(&mut self) -> Option<Vec<u8>> {

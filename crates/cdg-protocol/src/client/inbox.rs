@@ -16,7 +16,7 @@ use super::{Download, Payload, Progress, ReplicaStore, StoreError, SyncError, Sy
 use crate::range::count_deltas;
 use crate::slicing::partition_runs;
 use crate::wire::{DownloadPosition, ItemHeader, ServerFrame, Uploaders};
-use crate::{Cursor, Restoration, RunSummary, UploaderRecord};
+use crate::{ClusterIdentity, Cursor, Restoration, RunSummary, UploaderRecord};
 
 /// At this size the session stops decoding frames, and so stops granting credit.
 const MAX_INBOX_BYTES: usize = 4 << 20;
@@ -60,7 +60,7 @@ pub struct Inbox {
     pub stored: SyncState,
     pub reassembly: Reassembly,
     batch: Batch,
-    /// The start of the answer to a request for deltas, which must be stored as a whole.
+    /// The start of the answer to a request for deltas, which is stored as a whole if the session lasts.
     requested: Vec<Download>,
     /// The end of each actor's deltas in that request. The store holds all deltas before it.
     pub requested_lengths: FxHashMap<ActorId, u32>,
@@ -76,17 +76,19 @@ pub struct Inbox {
     backoff: Option<(u64, u64)>,
     /// The entries wait until these blobs are stored.
     pub blobs: BlobDownload,
+    /// The sender of the downloads that an earlier session has left, until they are stored.
+    pub resumed_cluster: Option<ClusterIdentity>,
 }
 
 impl Inbox {
-    pub fn new(state: SyncState, reassembly: Reassembly) -> Self {
+    pub fn new(state: SyncState) -> Self {
         Self {
             progress: Progress {
                 state,
                 ..Progress::default()
             },
             stored: state,
-            reassembly,
+            reassembly: Reassembly::default(),
             batch: Batch::default(),
             requested: Vec::new(),
             requested_lengths: FxHashMap::default(),
@@ -96,10 +98,49 @@ impl Inbox {
             has_acknowledgements: false,
             backoff: None,
             blobs: BlobDownload::default(),
+            resumed_cluster: None,
         }
     }
 
+    /// Returns the complete items that `cluster` has sent and the store lacks, for the next session.
+    pub fn into_interrupted(mut self, cluster: Option<ClusterIdentity>) -> Option<Self> {
+        // They complete those pending chunks that they cover.
+        self.progress.downloads.append(&mut self.requested);
+        if !self.has_downloads() || self.has_acknowledgements || self.backoff.is_some() {
+            return None;
+        }
+        self.batch.commit = Commit {
+            has_changed_transcripts: true,
+            ..Commit::default()
+        };
+        Some(Self {
+            resumed_cluster: Some(cluster.or(self.resumed_cluster)?),
+            progress: self.progress,
+            batch: self.batch,
+            ..Self::new(self.stored)
+        })
+    }
+
+    /// Continues the download of `blobs`, for the entries that an earlier session has left.
+    pub fn resume_blobs(&mut self, blobs: BlobDownload) {
+        self.blobs = blobs;
+        let downloads = self.progress.downloads.iter();
+        for header in downloads.flat_map(|download| &download.summary.blob_headers) {
+            self.blobs.add_header(header);
+        }
+    }
+
+    /// Returns whether an earlier session has filled the inbox, so that further entries would only
+    /// delay its blobs.
+    pub fn is_blocked(&self) -> bool {
+        self.resumed_cluster.is_some() && self.is_full() && !self.blobs.is_finished()
+    }
+
     /// Returns the state that the next commit stores.
+    pub fn get_state(&self) -> &SyncState {
+        &self.progress.state
+    }
+
     pub fn get_state_mut(&mut self) -> &mut SyncState {
         &mut self.progress.state
     }
@@ -392,7 +433,7 @@ impl Inbox {
 
     fn commit_batch(&mut self, store: &mut dyn ReplicaStore) -> Result<Commit, StoreError> {
         let delta_count = store.commit_progress(&self.progress)?;
-        self.stored = self.progress.state;
+        (self.stored, self.resumed_cluster) = (self.progress.state, None);
         self.progress = Progress {
             state: self.stored,
             ..Progress::default()

@@ -37,6 +37,9 @@ pub struct MemoryStore {
     blob_ranges: Vec<BlobRange>,
     unverified_blobs: Vec<BlobId>,
     partial_download: Option<Vec<u8>>,
+    partial_upload: Option<Vec<u8>>,
+    /// Whether another process holds the download lease.
+    pub is_lease_taken: bool,
     /// How often the download lease was acquired or renewed.
     pub lease_renewal_count: u64,
 }
@@ -296,7 +299,7 @@ impl MemoryStore {
 impl ReplicaStore for MemoryStore {
     fn acquire_download_lease(&mut self) -> bool {
         self.lease_renewal_count += 1;
-        true
+        !self.is_lease_taken
     }
 
     fn get_sync_state(&mut self) -> Result<SyncState, StoreError> {
@@ -456,6 +459,14 @@ impl ReplicaStore for MemoryStore {
 
     fn read_partial_download(&mut self) -> Option<Vec<u8>> {
         self.partial_download.clone()
+    }
+
+    fn replace_partial_upload(&mut self, bytes: Option<&[u8]>) {
+        self.partial_upload = bytes.map(<[u8]>::to_vec);
+    }
+
+    fn read_partial_upload(&mut self) -> Option<Vec<u8>> {
+        self.partial_upload.clone()
     }
 
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool, StoreError> {

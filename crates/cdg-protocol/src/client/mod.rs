@@ -7,12 +7,14 @@ mod follower;
 mod inbox;
 mod lease;
 mod memory_store;
+mod partial_uploads;
 mod reassembly;
 mod request_channel;
 mod requests;
 mod resumption;
 mod session;
 mod socket;
+mod stalls;
 mod store;
 mod sync_state;
 mod transcripts;
@@ -23,8 +25,8 @@ use std::time::Duration;
 
 use cdg_graph::DeltaId;
 
-use self::blobs::BlobDownload;
 pub use self::blobs::download_blob;
+use self::blobs::{BlobDownload, BlobResults};
 use self::dialer::{Dialer, Failure, Relocation};
 pub use self::error::{Cause, SyncError};
 use self::inbox::Inbox;
@@ -36,10 +38,11 @@ use self::resumption::Resumption;
 use self::session::Session;
 pub use self::socket::LinkStatus;
 use self::socket::{Socket, Transport};
+use self::stalls::StallHistory;
 pub use self::store::{Download, Payload, PendingTranscript, Progress, ReplicaStore, StoreError};
 pub use self::sync_state::SyncState;
 use crate::wire::{ClientFrame, MAX_PIECE_BYTES, StateHashReport};
-use crate::{ThreadName, split_token};
+use crate::{ClusterIdentity, Refusal, ThreadName, split_token};
 
 /// How long the session stays open after a one-shot sync, for the next one to reuse.
 const SESSION_LINGER_MS: u64 = 5000;
@@ -124,6 +127,8 @@ pub struct SyncStatus {
     pub downloaded_count: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    /// Grows whenever an upload advances.
+    pub upload_progress_count: u64,
     pub hash_mismatch_count: u64,
     /// The timeline of the last session, and how often the store has met a new one.
     pub timeline: u64,
@@ -167,6 +172,10 @@ pub struct SyncClient {
     /// The incomplete items of the last session, for the next one to continue.
     reassembly: Reassembly,
     blob_download: BlobDownload,
+    /// Its complete items that are not stored yet.
+    interrupted_inbox: Option<Box<Inbox>>,
+    /// What it has learned about the blobs of its unfinished upload.
+    blob_results: Option<(ClusterIdentity, BlobResults)>,
     resumption: Resumption,
     was_upload_interrupted: bool,
     linger_deadline_ms: u64,
@@ -174,6 +183,7 @@ pub struct SyncClient {
     has_buffered_frames: bool,
     state_hash_report: Option<ClientFrame>,
     dialer: Dialer,
+    stalls: StallHistory,
     session: Option<Box<Session>>,
 }
 
@@ -195,12 +205,15 @@ impl SyncClient {
             piece_bytes: config.piece_bytes.clamp(1, MAX_PIECE_BYTES),
             reassembly: Reassembly::default(),
             blob_download: BlobDownload::default(),
+            interrupted_inbox: None,
+            blob_results: None,
             resumption: Resumption::default(),
             was_upload_interrupted: false,
             linger_deadline_ms: 0,
             has_buffered_frames: false,
             state_hash_report: None,
             dialer: Dialer::new(config.servers, first_index as usize, probe_frame),
+            stalls: StallHistory::default(),
             session: None,
             transport,
         }
@@ -340,6 +353,11 @@ impl SyncClient {
                 .map(|session| session.take_failover_hint());
             let is_host_lost = matches!(failure, Failure::Error(SyncError::Unavailable(_)));
             let socket = self.end_session();
+            if let Failure::Refused(Refusal::Retry { delay_ms: 1.., .. }) = failure
+                && self.was_upload_interrupted
+            {
+                self.transport.record_upload_refusal();
+            }
             let is_urgent = !self.requests.is_empty();
             if let Some(error) = self
                 .dialer
@@ -425,6 +443,7 @@ impl SyncClient {
                     .as_ref()
                     .is_some_and(|session| session.is_open && !session.socket.is_suspected()),
             bytes_sent: self.transport.bytes_sent,
+            upload_progress_count: self.transport.upload_progress_count,
             last_error: self.get_last_error(),
             ..self.status.clone()
         }
@@ -452,11 +471,17 @@ impl SyncClient {
             if let Some(pieces) = self.resumption.load_pieces(store) {
                 (self.reassembly, self.blob_download) = pieces;
             }
-            let inbox = Inbox::new(state, std::mem::take(&mut self.reassembly));
+            // The merge fails if the store was reset since, which makes the items obsolete.
+            let mut inbox = (self.interrupted_inbox.take())
+                .and_then(|mut inbox| inbox.merge_stored_state(store).is_ok().then_some(*inbox))
+                .unwrap_or_else(|| Inbox::new(state));
+            inbox.reassembly = std::mem::take(&mut self.reassembly);
+            inbox.resume_blobs(std::mem::take(&mut self.blob_download));
             let mut session = Session::open(socket, self.thread.clone(), inbox, self.piece_bytes);
             session.may_adopt_cluster = self.may_adopt_cluster;
-            session.inbox.blobs = std::mem::take(&mut self.blob_download);
-            session.uploader.was_interrupted = self.was_upload_interrupted;
+            session.earlier_blob_results = self.blob_results.take();
+            session.uploader.was_interrupted =
+                self.was_upload_interrupted || self.transport.refusal_start_ms.is_some();
             self.session = Some(session.into());
         }
         let is_active = self.is_active();
@@ -575,10 +600,13 @@ impl SyncClient {
         };
         let is_early = session.poll_early_relocation(self.transport.now_ms);
         let is_long_lived = self.live_until.is_some() || self.requests.get_round_count() > 1;
+        let now_ms = self.transport.now_ms;
+        let host = session.socket.host_hint.as_ref();
         let relocation = match (
             is_long_lived,
             self.requests.is_empty() && session.can_relocate(),
         ) {
+            _ if host.is_some_and(|host| self.stalls.is_avoided(host, now_ms)) => Relocation::Never,
             _ if is_early => Relocation::BeforeUpload,
             (false, _) => Relocation::Never,
             (true, false) => Relocation::Later,
@@ -590,6 +618,9 @@ impl SyncClient {
             .advance_probes(&mut self.transport, &session.socket, hint, relocation)
             && let Some(socket) = self.end_session()
         {
+            if socket.has_answered && socket.is_suspected() {
+                self.stalls.record_stall(&socket.address, now_ms);
+            }
             socket.close(&mut self.transport);
         } else if let Some(session) = self
             .session
@@ -618,10 +649,18 @@ impl SyncClient {
 
         let mut session = self.session.take()?;
         session.close_follower(&mut self.transport);
-        self.reassembly = session.inbox.reassembly;
-        self.blob_download = session.inbox.blobs.into_interrupted();
-        if session.is_open {
-            self.was_upload_interrupted = session.uploader.is_waiting_for_host();
+        self.reassembly = std::mem::take(&mut session.inbox.reassembly);
+        self.blob_download = std::mem::take(&mut session.inbox.blobs).into_interrupted();
+        self.interrupted_inbox = session
+            .inbox
+            .into_interrupted(session.cluster)
+            .map(Box::new);
+        self.blob_results = session.earlier_blob_results;
+        if let Some(cluster) = session.cluster {
+            let uploader = session.uploader;
+            self.was_upload_interrupted =
+                uploader.is_waiting_for_host() || !uploader.blobs.is_finished();
+            self.blob_results = Some((cluster, uploader.blobs.into_results()));
         }
         Some(session.socket)
     }

@@ -1,7 +1,7 @@
 //! A session with the thread's host. It holds nothing that the next session cannot recover from
 //! the store.
 
-use super::blobs::{BlobPipeline, RedactionCheck, Transfers};
+use super::blobs::{BlobPipeline, BlobResults, RedactionCheck, Transfers};
 use super::dialer::Failure;
 use super::follower::{FollowerConnection, select_entry_point};
 use super::inbox::Inbox;
@@ -33,6 +33,11 @@ pub struct Session {
     unreachable_addresses: Vec<String>,
     pub is_open: bool,
     pub may_adopt_cluster: bool,
+    /// Set when the session opens.
+    pub cluster: Option<ClusterIdentity>,
+    /// What a cluster has told earlier sessions, until this one opens.
+    pub earlier_blob_results: Option<(ClusterIdentity, BlobResults)>,
+    has_reused_blob_results: bool,
     /// The cluster's timeline, while the store's blobs are being offered on it.
     new_timeline: Option<u64>,
     /// The store's count of lost blobs when they were last requested again.
@@ -53,10 +58,11 @@ pub struct Session {
 
 impl Session {
     pub fn open(mut socket: Socket, thread: ThreadName, inbox: Inbox, piece_bytes: usize) -> Self {
+        let state = inbox.get_state();
         socket.send_frame(&ClientFrame::Open(Box::new(OpenRequest {
             thread: thread.clone(),
-            cluster: inbox.stored.cluster,
-            cursors: [inbox.stored.downloaded, inbox.stored.acknowledged],
+            cluster: state.cluster,
+            cursors: [state.downloaded, state.acknowledged],
             position: inbox.get_position(),
         })));
         Self {
@@ -68,6 +74,9 @@ impl Session {
             unreachable_addresses: Vec::new(),
             is_open: false,
             may_adopt_cluster: false,
+            cluster: None,
+            earlier_blob_results: None,
+            has_reused_blob_results: false,
             new_timeline: None,
             requested_loss_count: None,
             failover_hint: FailoverHint::default(),
@@ -126,9 +135,14 @@ impl Session {
     ) -> Result<(), SyncError> {
         let (now_ms, was_paused) = (transport.now_ms, self.delivery == Delivery::Paused);
         let is_downloading = self.is_open && (self.inbox.expects_items() || self.is_fetching());
-        let may_download =
+        let has_lease =
             self.lease
                 .update(transport, store, is_downloading, self.inbox.has_downloads());
+        if !has_lease {
+            // Its holder renews the lease only while the transfer for this store advances.
+            transport.progress_ms = now_ms;
+        }
+        let may_download = has_lease && !self.inbox.is_blocked();
         let has_skipped = self.is_open
             && std::mem::take(&mut self.lease.is_store_ahead)
             && self.inbox.merge_stored_state(store)?;
@@ -220,6 +234,11 @@ impl Session {
         self.receive_from_follower(transport);
         while let Some(frame) = self.receive_frame()? {
             match frame {
+                // A rotation of the cluster secret invalidates receipts. The next session has new ones.
+                ServerFrame::Refused(Refusal::Invalid(_)) if self.has_reused_blob_results => {
+                    self.uploader.blobs.invalidate_results();
+                    return Err(self.create_reconnect_failure());
+                }
                 ServerFrame::Refused(refusal) => return Err(Failure::Refused(refusal)),
                 ServerFrame::Opened(SessionInfo { cluster, .. })
                 | ServerFrame::CursorMismatch { cluster, .. }
@@ -229,6 +248,14 @@ impl Session {
                     // Another configured server may belong to the successor.
                     let cause = Cause::SupersededCluster { address, thread };
                     return Err(SyncError::Unavailable(cause).into());
+                }
+                // Entries of another log are discarded, and the next session asks about the store alone.
+                ServerFrame::Opened(SessionInfo { cluster, .. })
+                | ServerFrame::CursorMismatch { cluster, .. }
+                    if (self.inbox.resumed_cluster).is_some_and(|sender| sender != cluster) =>
+                {
+                    self.inbox.resumed_cluster = None;
+                    return Err(self.create_reconnect_failure());
                 }
                 ServerFrame::CursorMismatch {
                     cluster,
@@ -262,9 +289,12 @@ impl Session {
                     (status.uploaded_count, status.last_error) =
                         (status.uploaded_count + sent.get_uploaded_count(), None);
                     self.inbox.add_acknowledged(cursor, sent, is_appended);
+                    transport.record_upload_progress();
                 }
                 ServerFrame::PieceStored { byte_count } => {
-                    self.uploader.handle_piece_stored(byte_count)?
+                    if self.uploader.handle_piece_stored(byte_count)? {
+                        transport.record_upload_progress();
+                    }
                 }
                 ServerFrame::MissingTranscripts(entries) => {
                     self.uploader.handle_missing_transcripts(entries)
@@ -277,8 +307,12 @@ impl Session {
                     accepted_count,
                     delay_ms,
                 } => {
-                    let delay_ms =
-                        u64::from(delay_ms) + transport.draw_number(2 * u64::from(delay_ms));
+                    let backoff_ms = (transport.refusal_start_ms)
+                        .map_or(0, |start_ms| transport.get_backoff_ms(start_ms));
+                    let delay_ms = backoff_ms.max(delay_ms.into())
+                        + transport.draw_number(2 * u64::from(delay_ms));
+                    transport.record_upload_refusal();
+                    self.uploader.was_interrupted = true;
                     self.uploader
                         .handle_refusal(accepted_count, transport.now_ms + delay_ms);
                     let address = self.socket.address.clone();
@@ -325,7 +359,7 @@ impl Session {
 
     /// A full inbox takes no further entries, but its commit may still need the content of blobs.
     fn receive_frame(&mut self) -> Result<Option<ServerFrame>, SyncError> {
-        match self.inbox.is_full() {
+        match self.is_open && self.inbox.is_full() {
             false => self.socket.receive_frame(),
             true if self.inbox.blobs.is_finished() => Ok(None),
             true => self.socket.receive_response(),
@@ -338,6 +372,13 @@ impl Session {
         info: SessionInfo,
         status: &mut SyncStatus,
     ) -> Result<(), SyncError> {
+        self.cluster = Some(info.cluster);
+        if let Some((cluster, results)) = self.earlier_blob_results.take()
+            && cluster == info.cluster
+        {
+            self.has_reused_blob_results = !results.is_empty();
+            self.uploader.blobs.known_results = results;
+        }
         let (state, timeline) = (self.inbox.get_state_mut(), info.cluster.timeline);
         state.confirm_log(timeline);
         if std::mem::replace(&mut state.cluster, ExpectedCluster::Id(info.cluster.id))
@@ -492,6 +533,9 @@ impl Session {
     /// Ends a turn. `has_requests` is whether a sync is waiting.
     pub fn flush_output(&mut self, transport: &mut Transport, has_requests: bool) {
         self.inbox.expects_acknowledgement = self.uploader.is_waiting_for_host();
+        transport
+            .refusal_start_ms
+            .take_if(|_| self.uploader.is_idle());
         self.socket.flush_output(
             transport,
             has_requests
@@ -548,6 +592,10 @@ impl Session {
         transport: &mut Transport,
         store: &mut dyn ReplicaStore,
     ) -> Result<(), SyncError> {
+        // The session is ending, and its refused blobs must not fail the download.
+        if self.uploader.has_unauthorized_start() {
+            return Ok(());
+        }
         self.request_lost_blobs(store)?;
         let mut transfers = Transfers {
             upload: &mut self.uploader.blobs,

@@ -32,6 +32,10 @@ pub struct Transport {
     pub bytes_sent: u64,
     /// The last time that any transfer advanced. Handshakes, pongs and refusals do not count.
     pub progress_ms: u64,
+    /// Counts the times that an upload has advanced.
+    pub upload_progress_count: u64,
+    /// Since when uploads have been refused. The arrival of their bytes is then no progress.
+    pub refusal_start_ms: Option<u64>,
     last_socket: SocketId,
     random_state: u64,
 }
@@ -45,9 +49,20 @@ impl Transport {
             outputs: VecDeque::new(),
             bytes_sent: 0,
             progress_ms: 0,
+            upload_progress_count: 0,
+            refusal_start_ms: None,
             last_socket: 0,
             random_state: seed,
         }
+    }
+
+    pub fn record_upload_progress(&mut self) {
+        (self.progress_ms, self.refusal_start_ms) = (self.now_ms, None);
+        self.upload_progress_count += 1;
+    }
+
+    pub fn record_upload_refusal(&mut self) {
+        self.refusal_start_ms.get_or_insert(self.now_ms);
     }
 
     /// Returns a pseudorandom number in `0..=max`.
@@ -59,9 +74,15 @@ impl Transport {
     /// Returns the delay before a retry of something that has been failing since `start_ms`. It is
     /// a random fraction of that time, so it grows exponentially.
     pub fn draw_backoff_ms(&mut self, start_ms: u64, min_delay_ms: u64) -> u64 {
-        let delay_ms = (self.now_ms.saturating_sub(start_ms) / 12).max(min_delay_ms);
-        let delay_ms = delay_ms.min(MAX_BACKOFF_MS / 2);
+        let delay_ms = self
+            .get_backoff_ms(start_ms)
+            .max(min_delay_ms.min(MAX_BACKOFF_MS / 2));
         delay_ms + self.draw_number(delay_ms)
+    }
+
+    /// As [`Self::draw_backoff_ms`], without the jitter.
+    pub fn get_backoff_ms(&self, start_ms: u64) -> u64 {
+        (self.now_ms.saturating_sub(start_ms) / 12).min(MAX_BACKOFF_MS / 2)
     }
 }
 
@@ -116,6 +137,8 @@ pub struct Socket {
     decoder: ClientDecoder,
     has_new_input: bool,
     has_progress: bool,
+    /// Whether the node has reported that a frame is on its way.
+    has_progress_report: bool,
     is_busy: bool,
     keepalive: Keepalive,
     /// The time that the host takes to answer a ping. It follows an increase at once, and a decrease gradually.
@@ -169,6 +192,7 @@ impl Socket {
             decoder: ClientDecoder::default(),
             has_new_input: false,
             has_progress: false,
+            has_progress_report: false,
             is_busy: true,
             keepalive: Keepalive::Probing,
             round_trip_ms: 0,
@@ -213,9 +237,7 @@ impl Socket {
     }
 
     fn add_frame(&mut self, frame: ServerFrame) {
-        use ServerFrame::{
-            Acknowledged, Item, Piece, PieceStored, Pong, Progress, Refused, Relayed,
-        };
+        use ServerFrame::{Item, Piece, Pong, Progress, Refused, Relayed};
         self.has_answered |= !matches!(
             frame,
             Refused(_) | Relayed { .. } | ServerFrame::ClusterHash(_)
@@ -223,10 +245,8 @@ impl Socket {
         // After an outage, TCP can take as long again to retransmit. Other replicas' edits arrive
         // meanwhile, so they do not show that the host receives this client's frames.
         self.has_new_input |= !(self.is_busy && matches!(frame, ServerFrame::Runs { .. }));
-        self.has_progress |= matches!(
-            frame,
-            Acknowledged { .. } | Item { .. } | Piece { .. } | PieceStored { .. } | Progress
-        );
+        self.has_progress |= matches!(frame, Item { .. } | Piece { .. });
+        self.has_progress_report |= matches!(frame, Progress);
         match frame {
             Pong | Progress => {}
             Relayed { host: None } => self.is_only_route = true,
@@ -294,6 +314,9 @@ impl Socket {
         let now_ms = transport.now_ms;
         if mem::take(&mut self.has_progress) {
             transport.progress_ms = now_ms;
+        }
+        if mem::take(&mut self.has_progress_report) && transport.refusal_start_ms.is_none() {
+            transport.record_upload_progress();
         }
         if mem::take(&mut self.has_new_input) {
             self.connected_ms.get_or_insert(now_ms);

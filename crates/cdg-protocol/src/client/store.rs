@@ -149,6 +149,13 @@ pub trait ReplicaStore {
         None
     }
 
+    /// As [`Self::replace_partial_download`], for the record of the chunks that are partly uploaded.
+    fn replace_partial_upload(&mut self, _bytes: Option<&[u8]>) {}
+
+    fn read_partial_upload(&mut self) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Returns whether the blob is stored or redacted.
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool, StoreError>;
 

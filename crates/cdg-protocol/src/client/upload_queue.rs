@@ -14,6 +14,7 @@ use cdg_graph::ActorId;
 use rustc_hash::FxHashMap;
 
 use super::blobs::BlobUpload;
+use super::partial_uploads::PartialUploads;
 use super::{Payload, ReplicaStore, StoreError};
 use crate::slicing::{RunCollector, get_decoded_bytes, is_indivisible, partition_runs};
 use crate::wire::{BlobKind, ClientFrame, RunDigest, Upload, Uploaders, is_live_size, list_blobs};
@@ -100,6 +101,7 @@ pub struct UploadQueue {
     pub host_lengths: FxHashMap<ActorId, u32>,
     /// The cause may be a redaction that the store lacks, so the host must see the deltas.
     pub has_digest_mismatch: bool,
+    pub partial_uploads: PartialUploads,
 }
 
 fn get_length(lengths: &FxHashMap<ActorId, u32>, actor: ActorId) -> u32 {
@@ -164,6 +166,8 @@ impl UploadQueue {
         } else {
             MIN_UNCHANGED_CHUNK_BYTES
         };
+        self.partial_uploads.load_record(store);
+        self.partial_uploads.remove_acknowledged(&starts);
         let mut loose_runs = Vec::new();
         for payload in payloads {
             let get_start = |actor| {
@@ -206,7 +210,9 @@ impl UploadQueue {
         if !chunk.has_transcript() {
             return RunSummary::from_chunk(chunk).map(Some);
         }
-        if chunk.get_decoded_bytes() < min_bytes || chunk.get_run_count() > MAX_CHUNK_RUN_COUNT {
+        let is_candidate = (self.partial_uploads.was_sent_unchanged(chunk)?)
+            .unwrap_or(chunk.get_decoded_bytes() >= min_bytes);
+        if !is_candidate || chunk.get_run_count() > MAX_CHUNK_RUN_COUNT {
             return Ok(None);
         }
         let headers = chunk.decode_structure()?;
@@ -235,7 +241,8 @@ impl UploadQueue {
         if !self.has_digest_mismatch {
             self.queue_digests(std::mem::take(&mut known_runs));
         }
-        for runs in [known_runs, new_runs].map(join_runs) {
+        let segments = [known_runs, new_runs].map(|runs| self.split_at_partial_uploads(runs));
+        for runs in segments.into_iter().flatten().map(join_runs) {
             for group in Chunk::group_runs(&runs) {
                 let upload = match is_live_size(group) {
                     true => Upload::Runs(group.to_vec()),
@@ -245,6 +252,19 @@ impl UploadQueue {
             }
         }
         Ok(())
+    }
+
+    /// Keeps the runs of each partly uploaded chunk apart from all others.
+    fn split_at_partial_uploads(&self, runs: Vec<Run>) -> Vec<Vec<Run>> {
+        let find_chunk = |run: &Run| self.partial_uploads.find_chunk(run.header.id);
+        let mut segments = Vec::<Vec<Run>>::new();
+        for run in runs {
+            match segments.last_mut() {
+                Some(segment) if find_chunk(&segment[0]) == find_chunk(&run) => segment.push(run),
+                _ => segments.push(vec![run]),
+            }
+        }
+        segments
     }
 
     fn queue_digests(&mut self, runs: Vec<Run>) {

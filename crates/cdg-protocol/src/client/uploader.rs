@@ -82,8 +82,8 @@ pub struct Uploader {
     /// The entries whose transcripts the host lacks, and that the store may be able to fill.
     missing_transcripts: BTreeMap<u64, DeltaRanges>,
     piece_bytes: usize,
-    /// Whether the previous session ended during an upload. Any chunk that the link cannot carry
-    /// quickly then travels in pieces, so that repeated interruptions still allow progress.
+    /// Whether the previous session ended during an upload, or one was refused. Any chunk that the link
+    /// cannot carry quickly then travels in pieces, so that repeated interruptions still allow progress.
     pub was_interrupted: bool,
     /// The hash of the first queued chunk and its sent bytes, while it travels in pieces.
     transfer: Option<(ContentHash, usize)>,
@@ -247,16 +247,17 @@ impl Uploader {
         Ok(sent.deltas)
     }
 
-    pub fn handle_piece_stored(&mut self, byte_count: u32) -> Result<(), SyncError> {
-        let piece_hash = self.pop_sent_frame(true)?.piece_hash;
+    /// Returns whether the piece had any bytes.
+    pub fn handle_piece_stored(&mut self, byte_count: u32) -> Result<bool, SyncError> {
+        let sent = self.pop_sent_frame(true)?;
         if let Some((_, sent_bytes)) = self
             .transfer
             .as_mut()
-            .filter(|(hash, _)| Some(*hash) == piece_hash)
+            .filter(|(hash, _)| Some(*hash) == sent.piece_hash)
         {
             *sent_bytes = (*sent_bytes).max(byte_count as usize);
         }
-        Ok(())
+        Ok(sent.byte_count > 0)
     }
 
     pub fn handle_refusal(&mut self, accepted_count: u64, retry_ms: u64) {
@@ -264,6 +265,8 @@ impl Uploader {
             .truncate(accepted_count.saturating_sub(self.acknowledged_count) as usize);
         self.queue.uploads.clear();
         (self.transfer, self.has_probed) = (None, false);
+        // The host may have refused a receipt.
+        self.blobs.invalidate_results();
         match &mut self.phase {
             Phase::Offered {
                 retry_ms: time_ms, ..
@@ -298,7 +301,17 @@ impl Uploader {
             Phase::Paused { retry_ms } if is_settled && retry_ms <= now_ms => {
                 self.send_offer(socket, store, MAX_OFFER_COUNT)
             }
-            Phase::Streaming if is_store_current && self.is_open => self.fill_window(socket, store),
+            Phase::Streaming if is_store_current && self.is_open => {
+                self.fill_window(socket, store)?;
+                if self.is_idle() {
+                    (self.queue.partial_uploads).remove_acknowledged(&Default::default());
+                    if self.blobs.is_finished() {
+                        self.blobs = BlobUpload::default();
+                    }
+                }
+                self.queue.partial_uploads.save_record(store);
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
@@ -389,7 +402,7 @@ impl Uploader {
                 if self.is_waiting_for_duplicates {
                     break;
                 }
-                self.blobs = BlobUpload::default();
+                self.blobs.known_results = std::mem::take(&mut self.blobs).into_results();
                 self.is_drained = !self.queue.read_saves(store, &mut self.blobs)?;
                 if self.is_drained && self.is_read_only() {
                     self.queue.host_lengths.clear();
@@ -486,9 +499,11 @@ impl Uploader {
 
     /// Sends the next piece of the chunk `bytes`, and returns false if none is left.
     fn send_piece(&mut self, socket: &mut Socket, bytes: &Bytes) -> bool {
-        let (hash, sent_bytes) = self
-            .transfer
-            .get_or_insert_with(|| (compute_content_hash(bytes), 0));
+        let (hash, sent_bytes) = self.transfer.get_or_insert_with(|| {
+            let (hash, queue) = (compute_content_hash(bytes), &mut self.queue);
+            (queue.partial_uploads).add_chunk(hash, &queue.uploads[0].deltas.ranges);
+            (hash, 0)
+        });
         let (hash, start) = (*hash, *sent_bytes);
         if start >= bytes.len() {
             return false;

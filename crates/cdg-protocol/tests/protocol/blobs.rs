@@ -17,7 +17,7 @@ use crate::harness::{SHARD_COUNT, THREAD, WRITER_TOKEN, World};
 use crate::writer::Writer;
 
 /// Adds a replica of `thread` with an unsynced import of `file_count` files.
-fn import_repository(
+pub fn import_repository(
     world: &mut World,
     thread: &str,
     file_count: usize,

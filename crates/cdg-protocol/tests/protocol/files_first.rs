@@ -13,7 +13,7 @@ use crate::writer::Writer;
 const AUTHOR: usize = 0;
 
 /// Adds the replica [`AUTHOR`], which syncs `count` large messages one by one.
-fn sync_messages(world: &mut World, count: usize) -> Vec<Run> {
+pub fn sync_messages(world: &mut World, count: usize) -> Vec<Run> {
     let (author, mut writer) = (world.add_replica(), Writer::new(1));
     let messages = Vec::from_iter((0..count).map(|_| writer.write_random_message(40_000)));
     for message in &messages {
@@ -24,7 +24,7 @@ fn sync_messages(world: &mut World, count: usize) -> Vec<Run> {
 }
 
 /// Adds a replica that disconnects as soon as it is ready.
-fn add_ready_replica(world: &mut World) -> usize {
+pub fn add_ready_replica(world: &mut World) -> usize {
     let replica = world.add_replica();
     let request = world.start_sync_until(replica, Until::Files);
     world.finish_sync(replica, request).unwrap();
@@ -32,7 +32,7 @@ fn add_ready_replica(world: &mut World) -> usize {
     replica
 }
 
-fn count_pending(world: &World, replica: usize) -> usize {
+pub fn count_pending(world: &World, replica: usize) -> usize {
     let chunks = world.replicas[replica].store.list_chunks();
     chunks
         .iter()

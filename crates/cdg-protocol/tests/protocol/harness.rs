@@ -59,6 +59,8 @@ struct Pipe {
     /// `None` for a raw connection, whose output goes to `World::raw_inputs`.
     client: Option<(usize, SocketId)>,
     input: BytesMut,
+    /// The part of the input that has reached the node.
+    arrived_input: BytesMut,
     decoder: ServerDecoder,
     encoder: ServerEncoder,
 }
@@ -81,6 +83,10 @@ pub struct World {
     pub is_firewalled: bool,
     /// The time between the snapshot of a job and its result.
     pub job_duration_ms: u64,
+    /// The rate of each connection towards its node.
+    pub upload_bytes_per_ms: usize,
+    /// Whether the nodes leave requests unanswered.
+    pub drops_requests: bool,
     pub cluster: ClusterIdentity,
     /// For the clients that are added later.
     pub piece_bytes: usize,
@@ -125,6 +131,8 @@ impl World {
             has_quorum: true,
             is_firewalled: false,
             job_duration_ms: 0,
+            upload_bytes_per_ms: usize::MAX,
+            drops_requests: false,
             cluster: ClusterIdentity::default(),
             piece_bytes: usize::MAX,
             max_batch_bytes: 0,
@@ -425,7 +433,9 @@ impl World {
         host.set_cluster(self.cluster);
         host.handle_tick(self.now_ms);
         for (&id, pipe) in self.pipes.iter_mut().filter(|(_, pipe)| pipe.node == index) {
-            while let Some(frame) = pipe.decoder.decode_frame(&mut pipe.input).unwrap() {
+            let byte_count = pipe.input.len().min(self.upload_bytes_per_ms);
+            pipe.arrived_input.unsplit(pipe.input.split_to(byte_count));
+            while let Some(frame) = pipe.decoder.decode_frame(&mut pipe.arrived_input).unwrap() {
                 match frame {
                     ClientFrame::Hello { token } => {
                         let (user, role) = token.split_once(':').unwrap();
@@ -438,6 +448,7 @@ impl World {
                             }),
                         );
                     }
+                    ClientFrame::Request { .. } if self.drops_requests => {}
                     frame => host.handle_frame(id, frame),
                 }
             }

@@ -6,6 +6,7 @@ mod faults;
 mod files_first;
 mod flow_control;
 mod harness;
+mod interruptions;
 mod joining;
 mod migration;
 mod overlapping_syncs;

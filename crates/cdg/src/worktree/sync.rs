@@ -1,12 +1,15 @@
 //! `cdg sync`.
 
 use std::io;
+use std::sync::OnceLock;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cdg_client::Store;
-use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until};
+use cdg_client::sync::{
+    Cause, ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until,
+};
 use cdg_worktree::{CheckoutReport, Layout, LocalThread, Worktree, start_sync_driver};
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
@@ -34,6 +37,9 @@ pub struct TransferArguments {
     /// Fail if the sync has not finished after this many seconds [default: after 30 without progress]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
+    /// The start of the command's first transfer. All its transfers share `timeout`.
+    #[arg(skip)]
+    start_time: OnceLock<Instant>,
 }
 
 #[derive(clap::Args)]
@@ -61,6 +67,18 @@ pub struct Transfer {
 }
 
 impl TransferArguments {
+    fn get_total_timeout(&self) -> Option<Duration> {
+        self.timeout
+            .map(|seconds| Duration::from_secs(seconds.into()))
+    }
+
+    fn get_remaining_timeout(&self, now: Instant) -> SyncTimeout {
+        let elapsed = now - *self.start_time.get_or_init(|| now);
+        (self.get_total_timeout()).map_or(DEFAULT_TIMEOUT, |total| {
+            total.saturating_sub(elapsed).into()
+        })
+    }
+
     pub fn start_transfer(
         &self,
         store: &Store,
@@ -71,12 +89,16 @@ impl TransferArguments {
         if adopts_cluster {
             driver.adopt_cluster();
         }
-        let timeout = self.timeout.map_or(DEFAULT_TIMEOUT, |seconds| {
-            Duration::from_secs(seconds.into()).into()
-        });
+        let total_timeout = self.get_total_timeout();
+        let timeout = self.get_remaining_timeout(Instant::now());
         let [files, complete] = [Until::Files, Until::Complete].map(|until| {
             let (sender, receiver) = mpsc::channel();
-            driver.start_sync_until(until, timeout, move |result| drop(sender.send(result)));
+            driver.start_sync_until(until, timeout, move |mut result| {
+                if let Err(SyncError::Unavailable(Cause::Deadline { timeout, .. })) = &mut result {
+                    *timeout = total_timeout.unwrap_or(*timeout);
+                }
+                drop(sender.send(result));
+            });
             receiver
         });
         Ok(Transfer {
@@ -382,4 +404,27 @@ pub fn print_checkout(printer: &mut Printer, report: &CheckoutReport) -> io::Res
         )?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_transfers_of_a_command_share_its_timeout() {
+        let arguments = TransferArguments {
+            server: ServerArguments { server: None },
+            timeout: Some(3),
+            start_time: OnceLock::new(),
+        };
+        let start_time = Instant::now();
+        for [elapsed, expected] in
+            [[0, 3], [2, 1], [9, 0]].map(|pair| pair.map(Duration::from_secs))
+        {
+            assert_eq!(
+                arguments.get_remaining_timeout(start_time + elapsed),
+                expected.into()
+            );
+        }
+    }
 }

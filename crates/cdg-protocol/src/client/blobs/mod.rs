@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::download::{BlobDownload, download_blob};
 pub use self::redaction_check::RedactionCheck;
-pub use self::upload::BlobUpload;
+pub use self::upload::{BlobResults, BlobUpload};
 use super::socket::{Socket, Transport};
 use super::{ReplicaStore, SyncError};
 use crate::Refusal;
@@ -79,6 +79,26 @@ fn create_result_error() -> SyncError {
     SyncError::from_protocol_violation("a blob operation has an unexpected result")
 }
 
+/// The answers that every new session gets again are no progress.
+fn record_progress(
+    transport: &mut Transport,
+    transfers: &Transfers<'_>,
+    purpose: Purpose,
+    operation: &BlobOperation,
+    result: &BlobResult,
+) {
+    match (purpose, operation, result) {
+        (Purpose::Upload, _, BlobResult::Unavailable(_)) => transport.record_upload_refusal(),
+        (Purpose::Upload, &BlobOperation::Check { id, kind }, BlobResult::Missing { .. })
+            if transfers.upload.known_results.contains_key(&(kind, id)) => {}
+        (Purpose::Upload, ..) => transport.record_upload_progress(),
+        (_, _, BlobResult::Unavailable(_)) | (_, BlobOperation::Get { max_bytes: 0, .. }, _) => {}
+        (Purpose::RedactionCheck, BlobOperation::ListRedactions { after, .. }, _)
+            if after.is_empty() => {}
+        _ => transport.progress_ms = transport.now_ms,
+    }
+}
+
 impl BlobPipeline {
     pub fn add_response(&mut self, id: u64, result: Result<Response, Refusal>) {
         self.responses.push((id, result));
@@ -117,6 +137,7 @@ impl BlobPipeline {
             };
             for (operation, result) in operations.into_iter().zip(results) {
                 self.update_backoff(transport, &result);
+                record_progress(transport, transfers, purpose, &operation, &result);
                 let window = &mut self.windows[purpose as usize];
                 if let BlobResult::Incomplete | BlobResult::Unavailable(_) = result {
                     window.retries.push_back(operation);
@@ -145,7 +166,7 @@ impl BlobPipeline {
     fn update_backoff(&mut self, transport: &mut Transport, result: &BlobResult) {
         let now_ms = transport.now_ms;
         let BlobResult::Unavailable(reason) = result else {
-            (self.failure, transport.progress_ms) = (None, now_ms);
+            self.failure = None;
             return;
         };
         let start_ms = self

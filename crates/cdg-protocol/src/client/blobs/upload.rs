@@ -2,7 +2,7 @@
 //!
 //! A named blob is checked first, and sent only if the cluster lacks it. The files of a manifest part
 //! are checked only if the part has no receipt, so a second import of a repository asks only about
-//! its parts.
+//! its parts. The results outlive a session, so the next one asks about none of those files again.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -20,6 +20,9 @@ use crate::wire::{BlobKind, BlobOperation, BlobReceipt, BlobRedaction, BlobResul
 /// trip for a new file.
 const MAX_UNCHECKED_FILE_COUNT: usize = 4;
 const MAX_ATTEMPT_COUNT: u8 = 4;
+
+/// The receipt of each blob that one cluster has answered for on one timeline, or `None` if it lacked it.
+pub type BlobResults = FxHashMap<(BlobKind, BlobId), Option<BlobReceipt>>;
 
 #[derive(Default)]
 struct BlobState {
@@ -54,6 +57,10 @@ pub struct BlobUpload {
     /// Whether the cluster has had the blobs before, so that one that nobody holds is no error.
     pub is_restoring: bool,
     pub is_paused: bool,
+    /// The results of earlier uploads.
+    pub known_results: BlobResults,
+    /// Whether a receipt may be invalid, as after a rotation of the cluster secret.
+    has_invalid_results: bool,
     has_listed_erasures: bool,
     blobs: FxHashMap<(BlobKind, BlobId), BlobState>,
     steps: VecDeque<Step>,
@@ -85,6 +92,16 @@ impl BlobUpload {
 
     fn add_blob(&mut self, kind: BlobKind, id: BlobId, is_probably_new: bool) {
         self.blobs.entry((kind, id)).or_insert_with(|| {
+            let is_probably_new = match self.known_results.get(&(kind, id)) {
+                Some(&receipt) if receipt.is_some() => {
+                    return BlobState {
+                        receipt,
+                        ..BlobState::default()
+                    };
+                }
+                Some(_) => kind == BlobKind::File,
+                None => is_probably_new,
+            };
             self.steps.push_back(match is_probably_new {
                 true => Step::Read {
                     id,
@@ -94,6 +111,23 @@ impl BlobUpload {
             });
             BlobState::default()
         });
+    }
+
+    /// Keeps the present results from all later uploads.
+    pub fn invalidate_results(&mut self) {
+        self.has_invalid_results = true;
+    }
+
+    pub fn into_results(mut self) -> BlobResults {
+        if self.has_invalid_results {
+            return BlobResults::default();
+        }
+        for (blob, state) in self.blobs {
+            if state.receipt.is_some() || state.attempt_count > 0 {
+                self.known_results.insert(blob, state.receipt);
+            }
+        }
+        self.known_results
     }
 
     pub fn is_finished(&self) -> bool {
@@ -238,6 +272,10 @@ impl BlobUpload {
             Certify { id, .. } => (BlobKind::ManifestPart, id),
             _ => return Err(create_result_error()),
         };
+        self.has_invalid_results |= matches!(
+            (&operation, &result),
+            (Certify { .. }, BlobResult::Missing { .. })
+        );
         let state = self.blobs.entry((kind, id)).or_default();
         match result {
             BlobResult::Stored(receipt) => state.receipt = Some(receipt),

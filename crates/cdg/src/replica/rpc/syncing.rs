@@ -119,6 +119,7 @@ impl Session {
         let store = self.replica.get_store();
         let mut actors = store.list_unacknowledged_actors()?;
         let (mut progress_time, mut previous_count, mut previous_bytes) = (Instant::now(), 0, 0);
+        let mut previous_progress_count = 0;
         loop {
             let mut count = 0;
             for (actor, state) in &mut actors {
@@ -129,13 +130,14 @@ impl Session {
             let status = driver.get_status();
             let is_sending = status.last_error.is_none()
                 && status.bytes_sent >= previous_bytes + MIN_PROGRESS_BYTES;
-            if count < previous_count || is_sending {
+            let has_advanced = status.upload_progress_count > previous_progress_count;
+            if count < previous_count || is_sending || has_advanced {
                 (progress_time, previous_bytes) = (Instant::now(), status.bytes_sent);
             }
             if count == 0 || progress_time.elapsed() >= PROGRESS_TIMEOUT {
                 return Ok(count);
             }
-            previous_count = count;
+            (previous_count, previous_progress_count) = (count, status.upload_progress_count);
             std::thread::sleep(PROGRESS_POLL_INTERVAL);
         }
     }
