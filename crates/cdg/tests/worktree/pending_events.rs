@@ -150,6 +150,7 @@ fn a_background_call_gets_its_command_and_is_copied_only_as_a_cause() {
     agent.submit_prompt("Start the server");
     let input = json!({ "command": "npm run dev", "run_in_background": true });
     agent.with_call("t1", "Bash", input).run_call(|| {});
+    checkout.replace_text("tax.py", "add_tax", "apply_tax");
     checkout.run_cdg("init --thread shop/unrelated");
     (agent.with_field("session_id", "s2")).run_edit("t2", "tax.py", "7", "9");
     assert!(!checkout.run_cdg("log").contains("Start the server"));

@@ -3,6 +3,8 @@
 //! A prompt is copied only when a later message needs it as an ancestor, so a finished session
 //! leaves nothing in the new thread.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use cdg_delta::{REDACTION_PLACEHOLDER, Role};
 use cdg_graph::DeltaId;
 
@@ -11,8 +13,10 @@ use super::state::{CallPhase, InputStatus, OpenCall, Sessions};
 use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
 use crate::digest::compute_digest;
+use crate::disk::handle::Metadata;
 use crate::error::{Error, Result};
 use crate::hooks::event::ToolEffect;
+use crate::layout::Layout;
 use crate::other_threads::OtherThreads;
 use crate::record::{Recorder, Timeouts};
 use crate::worktree::Worktree;
@@ -62,23 +66,24 @@ impl OpenCall {
 }
 
 impl Recorder<'_> {
-    /// Copies the shell calls of earlier threads, unless edit calls name all files of `entry`.
+    /// Copies the shell calls of earlier threads, if they may have changed a file of `entry`.
     /// Returns the messages of the calls that remain in other threads, and so cannot be causes.
     pub(in crate::record) fn localize_calls(&mut self, entry: &SpoolEntry) -> Result<Vec<DeltaId>> {
         let sessions = &self.state.sessions;
         let messages = sessions.open_calls.iter().map(|open| open.message);
         let foreign_messages =
             Vec::from_iter(messages.filter(|message| find_thread(sessions, *message).is_some()));
-        let is_named = |path: &String| {
+        let is_explained = |path: &String| {
             (sessions.open_calls.iter())
                 .any(|open| open.phase == CallPhase::Running && open.call.paths.contains(path))
+                || predates_membership(self.capture.get_layout(), path)
         };
         let database = self.capture.get_database();
         if foreign_messages.is_empty()
             || database
                 .list_changed_paths(entry.sequence)?
                 .iter()
-                .all(is_named)
+                .all(is_explained)
         {
             return Ok(foreign_messages);
         }
@@ -240,6 +245,20 @@ impl SessionWriter<'_, '_> {
         }
         Ok(copy)
     }
+}
+
+/// Returns whether `path` last changed before the directory joined the thread, as uncommitted work did.
+fn predates_membership(layout: &Layout, path: &str) -> bool {
+    let join_time =
+        (layout.get_thread_directory().metadata()).and_then(|metadata| metadata.created());
+    let path = layout.get_root().join(path);
+    // A removal has changed the nearest directory that remains.
+    let metadata = path.ancestors().find_map(|path| Metadata::read(path).ok());
+    metadata
+        .zip(join_time.ok())
+        .is_some_and(|(metadata, join_time)| {
+            UNIX_EPOCH + Duration::from_millis(metadata.get_change_time_ms()) <= join_time
+        })
 }
 
 fn find_thread(sessions: &Sessions, message: DeltaId) -> Option<&str> {
