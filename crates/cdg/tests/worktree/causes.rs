@@ -362,6 +362,10 @@ fn an_edit_to_a_file_that_stays_open_past_the_turn_links_to_its_call() {
     let agent = checkout.start_agent("claude");
     agent.run_edit("t1", "tax.py", "7", "9");
     agent.send_event("Stop");
+    // A child that another test is starting may hold a copy of the descriptor, and so the lock.
+    file.lock().unwrap();
     drop(file);
+    let reader = std::fs::File::open(checkout.root.join("tax.py")).unwrap();
+    reader.lock_shared().unwrap();
     checkout.assert_cause("tax.py:1:8", "exact", "new_string: 9");
 }
