@@ -61,6 +61,13 @@ impl Repository {
     /// hooks a git process.
     fn may_transform(&self, settings: &Settings, path: &str) -> bool {
         let mentions_transformation = |file: PathBuf| {
+            // Git decides about a symlink, which may lead to a FIFO or a device.
+            if file
+                .symlink_metadata()
+                .is_ok_and(|metadata| !metadata.is_file())
+            {
+                return Some(true);
+            }
             let text = match fs::read(file) {
                 Ok(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
                 Err(error) if error.kind() == std::io::ErrorKind::NotFound => return None,

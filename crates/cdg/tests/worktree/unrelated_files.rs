@@ -218,7 +218,7 @@ fn symlinks_of_the_thread_are_not_followed() {
             .contains("a symlink of the thread")
     );
     assert_eq!(checkout.run_shell("ls ../outside"), "");
-    checkout.run_shell("echo edited > tax.py");
+    checkout.run_shell("mkfifo ../fifo; echo edited > tax.py");
     assert_eq!(checkout.run_cdg("show HEAD:tax.py"), "edited\n");
 }
 
