@@ -69,6 +69,24 @@ fn wait_for_status(endpoint: &Endpoint, is_expected: impl Fn(&Value) -> bool) {
     .unwrap();
 }
 
+/// Saves 32 binary files that depend on `seed`, and returns their contents.
+fn save_blobs(client: &Client, thread: &str, seed: u8) -> Vec<Vec<u8>> {
+    let contents = Vec::from_iter((0..32).map(|number| vec![0xff, seed, number]));
+    let mut replica = Replica::open(client.store.path(), thread, "alice").unwrap();
+    for content in &contents {
+        replica
+            .write(|transaction| {
+                transaction.create_binary_file(
+                    &hex::encode(content),
+                    content.clone().into(),
+                    FileMode::Regular,
+                )
+            })
+            .unwrap();
+    }
+    contents
+}
+
 #[test]
 fn every_node_serves_tokens_blobs_and_erasures_across_one_cut_link() {
     for ports in [&[Port::Client, Port::Peer][..], &[Port::Client]] {
@@ -89,21 +107,9 @@ fn every_node_serves_tokens_blobs_and_erasures_across_one_cut_link() {
                 select_node(alice.clone(), index),
                 format!("{THREAD}-{index}"),
             );
-            let contents = Vec::from_iter((0..32).map(|number| vec![0xff, index as u8, number]));
             let mut writer = Client::start(&endpoint, &thread);
             writer.append_message("prompt");
-            let mut replica = Replica::open(writer.store.path(), &thread, "alice").unwrap();
-            for content in &contents {
-                replica
-                    .write(|transaction| {
-                        transaction.create_binary_file(
-                            &hex::encode(content),
-                            content.clone().into(),
-                            FileMode::Regular,
-                        )
-                    })
-                    .unwrap();
-            }
+            let contents = save_blobs(&writer, &thread, index as u8);
             writer.sync_thread().unwrap();
             let arguments = format!("redact --blob {} --store", BlobId::compute(&contents[0]));
             run_command(create_command(&endpoint, &arguments).arg(writer.store.path())).unwrap();
@@ -172,6 +178,12 @@ fn site_node_that_cannot_reach_the_host_uses_another_member() {
     endpoint.addresses = vec![address];
     upload_message(&endpoint, THREAD, "text");
     assert_eq!(download_messages(&endpoint, THREAD), ["text"]);
+
+    // The blobs of one request belong to the shards of all members.
+    let mut writer = Client::start(&endpoint, THREAD);
+    writer.sync_thread().unwrap();
+    save_blobs(&writer, THREAD, 0);
+    writer.sync_thread().unwrap();
 }
 
 #[test]
