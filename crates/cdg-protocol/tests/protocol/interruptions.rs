@@ -215,6 +215,9 @@ fn sync_waits_while_another_process_renews_the_download_lease() {
 fn reader_with_a_new_blob_still_downloads() {
     let mut world = World::new();
     sync_messages(&mut world, 30);
+    // The new host must load the thread, so it refuses the blob before the session opens.
+    world.elect_leader(1);
+    (world.job_duration_ms, world.is_firewalled) = (20, true);
     let reader = world.add_replica_with(THREAD, "reader:read", Default::default());
     let blob = world.replicas[reader]
         .store
