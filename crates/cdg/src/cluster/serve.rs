@@ -3,6 +3,8 @@
 use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cdg_server::WorkerCommandFactory;
@@ -17,6 +19,7 @@ use super::signals::StopSignal;
 
 /// Further lines are dropped while nothing reads standard error, so that logging never blocks a node.
 const MAX_QUEUED_LOG_LINE_COUNT: usize = 16_384;
+const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 static LOG_WRITER: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 
@@ -68,10 +71,16 @@ pub fn run_node(arguments: Arguments) -> Result<ExitCode> {
     Ok(exit_code)
 }
 
-/// Ends the log, and waits about a second at most for its queued lines.
+/// Ends the log, and waits at most [`LOG_FLUSH_TIMEOUT`] for its queued lines.
 fn flush_log() {
-    let writer = LOG_WRITER.lock().take();
-    drop(writer);
+    let (sender, completion) = mpsc::channel::<()>();
+    // If the queue is full, the guard prints to standard output, which may be the same stalled pipe.
+    let drop_guard = move || drop((LOG_WRITER.lock().take(), sender));
+    if std::thread::Builder::new().spawn(drop_guard).is_ok() {
+        completion.recv_timeout(LOG_FLUSH_TIMEOUT).ok();
+    } else {
+        std::thread::sleep(LOG_FLUSH_TIMEOUT);
+    }
 }
 
 fn create_worker_factory(subcommand: &'static str) -> Result<WorkerCommandFactory> {

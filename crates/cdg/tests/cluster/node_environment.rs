@@ -1,11 +1,13 @@
 //! A node under the conditions that its service manager sets.
 
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
-use cdg_testkit::{DEFAULT_TIMEOUT, run_command, wait_until};
+use cdg_protocol::wire::{ClientFrame, Request, ServerFrame};
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_command, wait_until};
 
-use crate::raw_connection::RawConnection;
-use crate::support::{THREAD, create_command, start_cluster, upload_message};
+use crate::raw_connection::{RawConnection, encode_frame};
+use crate::support::{BINARY, THREAD, create_command, start_cluster, upload_message};
 
 #[test]
 fn node_serves_while_nothing_reads_its_log() {
@@ -22,6 +24,41 @@ fn node_serves_while_nothing_reads_its_log() {
         RawConnection::open_with_token(&cluster, "x".repeat(5000)).read_refusal();
     }
     assert!(RawConnection::open(&cluster).is_served());
+}
+
+#[test]
+fn node_stops_while_its_log_queue_is_full() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let arguments = cluster.get_node(0).command;
+    // A service manager gives both streams to one reader.
+    let (_reader, writer) = std::io::pipe().unwrap();
+    cluster
+        .restart_node_with(0, |command| {
+            *command = Command::new("sh");
+            command
+                .args(["-c", r#"exec "$@" >&2"#, "sh"])
+                .args(arguments)
+                .stderr(writer);
+        })
+        .unwrap();
+    cluster.wait_until_node_ready(0).unwrap();
+    // Each of these requests logs a line, and the queue holds 16,384.
+    let request = encode_frame(ClientFrame::Request {
+        id: 0,
+        request: Request::Admin(r#"{"force_recover":{"command_id":1}}"#.into()),
+    });
+    let mut connection = RawConnection::open(&cluster);
+    for _ in 0..200 {
+        connection.send_bytes(&request.repeat(100));
+        for _ in 0..100 {
+            let frame = connection.read_frame();
+            assert!(
+                matches!(frame, ServerFrame::Response { result: Ok(_), .. }),
+                "{frame:?}"
+            );
+        }
+    }
+    cluster.stop_node(0).unwrap();
 }
 
 #[test]
