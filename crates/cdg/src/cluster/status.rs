@@ -1,5 +1,6 @@
 //! `cdg cluster status`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -88,7 +89,7 @@ pub fn print_status(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Returns the first server's view, unless it lacks a host and another configured server reaches more
+/// Returns the first server's view, unless it lacks a host and another server or member reaches more
 /// nodes. A node that is cut off from its peers takes them for failed.
 fn read_best_status(connection: &ConnectionArguments) -> Result<ClusterStatus> {
     let first = connection.create_admin_client()?.get_status()?;
@@ -96,16 +97,22 @@ fn read_best_status(connection: &ConnectionArguments) -> Result<ClusterStatus> {
         return Ok(first);
     }
     let config = connection.load_config()?;
-    let queries = Vec::from_iter(config.servers.iter().map(|server| {
+    let members = first
+        .nodes
+        .iter()
+        .filter(|node| !node.is_reachable && node.state != MemberState::NoReplicas);
+    let servers = BTreeSet::from_iter(members.map(|node| &node.address).chain(&config.servers));
+    let queries = Vec::from_iter(servers.into_iter().map(|server| {
+        let is_configured = config.servers.contains(server);
         let (mut config, timeout) = (config.clone(), connection.timeout.min(COMPARISON_TIMEOUT));
         config.servers = vec![server.clone()];
-        std::thread::spawn(move || AdminClient::new(config, timeout)?.get_status())
+        std::thread::spawn(move || {
+            let view = AdminClient::new(config, timeout).ok()?.get_status().ok()?;
+            // `--check` must not succeed while no configured server is usable.
+            (is_configured || (view.is_writable && !view.is_healthy)).then_some(view)
+        })
     }));
-    let mut views = Vec::from_iter(
-        queries
-            .into_iter()
-            .filter_map(|query| query.join().ok()?.ok()),
-    );
+    let mut views = Vec::from_iter(queries.into_iter().filter_map(|query| query.join().ok()?));
     views.retain(|view| (view.cluster_id, view.restore_id) == (first.cluster_id, first.restore_id));
     let get_rank = |view: &ClusterStatus| {
         (

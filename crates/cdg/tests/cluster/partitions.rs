@@ -196,9 +196,14 @@ fn node_without_peers_is_not_ready_and_does_not_decide_the_status() {
             .filter(|response| response.status == 503)
     })
     .unwrap();
-    wait_for_status(&cluster.get_endpoint(), |status| {
-        status["writable"] == true && status["nodes"][0]["reachable"] == false
-    });
+    for endpoint in [
+        cluster.get_endpoint(),
+        select_node(cluster.get_endpoint(), 0),
+    ] {
+        wait_for_status(&endpoint, |status| {
+            status["writable"] == true && status["nodes"][0]["reachable"] == false
+        });
+    }
 }
 
 #[test]
