@@ -160,14 +160,35 @@ impl RequestClient {
         is_active: bool,
     ) -> Result<(), SyncError> {
         let shard_count = self.get_shard_count()?;
-        let create_request = |shard| Request::SetFingerprint {
+        let create_request = |shard, expected_revision| Request::SetFingerprint {
             shard,
             project: project.to_owned(),
             text: text.to_owned(),
             is_active,
+            expected_revision,
         };
-        self.send_requests(&Vec::from_iter((0..shard_count).map(create_request)))
-            .map(drop)
+        let mut pending = Vec::from_iter((0..shard_count).map(|shard| (shard, 0)));
+        while !pending.is_empty() {
+            let requests = pending
+                .iter()
+                .map(|&(shard, revision)| create_request(shard, Some(revision)));
+            let responses = match self.send_requests(&Vec::from_iter(requests)) {
+                // Nodes up to release 0.3 refuse a revision. Any other cause of this error recurs.
+                Err(SyncError::Invalid(_)) => {
+                    let requests = pending
+                        .iter()
+                        .map(|&(shard, _)| create_request(shard, None));
+                    self.send_requests(&Vec::from_iter(requests))?
+                }
+                result => result?,
+            };
+            let results = pending.into_iter().zip(responses);
+            pending = Vec::from_iter(results.filter_map(|((shard, _), response)| match response {
+                Response::RevisionMismatch(revision) => Some((shard, revision)),
+                _ => None,
+            }));
+        }
+        Ok(())
     }
 
     /// Returns the content of the blob `id`, or `None` if it is erased.

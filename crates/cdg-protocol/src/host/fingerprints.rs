@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! key   = 'f' project 0 hash
-//! value = version varint(byte count) varint(prefix code) varint(expiry_ms) bytes(user) is_ascii?
+//! value = version varint(byte count) varint(prefix code) varint(expiry_ms) bytes(user) is_ascii? varint(revision)?
 //! ```
 
 use std::collections::BTreeMap;
@@ -41,6 +41,8 @@ struct Fingerprint {
     user: Arc<str>,
     /// If so, a scan need not decode blobs in the legacy encodings.
     is_ascii: bool,
+    /// The number of writes of this fingerprint. Releases up to 0.3 neither write nor read it.
+    revision: u64,
 }
 
 fn compute_prefix_code(prefix: [u8; PREFIX_BYTES]) -> u16 {
@@ -101,6 +103,7 @@ impl Fingerprint {
         }
         write_bytes(&mut output, self.user.as_bytes());
         output.push(self.is_ascii.into());
+        write_varint(&mut output, self.revision);
         output
     }
 
@@ -114,6 +117,10 @@ impl Fingerprint {
             expiry_ms: reader.read_varint()?,
             user: reader.read_str()?.into(),
             is_ascii: reader.get_remaining().first() == Some(&1),
+            revision: match reader.get_remaining() {
+                [] | [_] => 0,
+                [_, bytes @ ..] => Reader::new(bytes).read_varint()?,
+            },
         })
     }
 }
@@ -255,6 +262,7 @@ impl FingerprintSet {
 
 impl Host {
     /// Returns a job that builds the write which adds the fingerprint of `text`, or removes it.
+    /// The job also returns the revision that the write replaces.
     pub(super) fn prepare_fingerprint(
         &self,
         connection: ConnectionId,
@@ -262,7 +270,7 @@ impl Host {
         project: String,
         text: String,
         is_active: bool,
-    ) -> impl FnOnce(&mut dyn ShardReader) -> Result<WriteBatch, Refusal> + use<> {
+    ) -> impl FnOnce(&mut dyn ShardReader) -> Result<(u64, WriteBatch), Refusal> + use<> {
         let (cluster, unix_ms) = (self.get_cluster(), self.get_unix_ms());
         let user = self.connections[&connection].identity.user.clone();
         move |reader| {
@@ -276,19 +284,23 @@ impl Host {
                     text.len()
                 ))
             })?;
+            let hash = compute_text_hash(&cluster?.id, text.as_bytes());
+            let stored = read_fingerprints(reader, shard, &project)?;
+            let previous = stored.iter().find(|other| other.hash == hash);
+            let revision = previous.map_or(0, |previous| previous.revision);
             let fingerprint = Fingerprint {
-                hash: compute_text_hash(&cluster?.id, text.as_bytes()),
+                hash,
+                revision: revision.wrapping_add(1),
                 byte_count: text.len(),
                 prefix_code: compute_prefix_code(*prefix),
                 expiry_ms: if is_active { unix_ms + LIFETIME_MS } else { 0 },
                 user,
                 is_ascii: text.is_ascii(),
             };
-            fingerprint.build_write(
-                &project,
-                read_fingerprints(reader, shard, &project)?,
-                unix_ms,
-            )
+            Ok((
+                revision,
+                fingerprint.build_write(&project, stored, unix_ms)?,
+            ))
         }
     }
 }

@@ -104,15 +104,26 @@ impl Host {
                 project,
                 text,
                 is_active,
+                expected_revision,
                 ..
             } => {
                 if is_active {
                     self.erase_project_items(shard, &project);
                 }
                 let run = self.prepare_fingerprint(connection, shard, project, text, is_active);
-                self.spawn_request_job(connection, shard, id, run, move |host, batch| {
-                    host.propose_batch(shard, batch, Completion::Erasure { connection, id });
-                });
+                self.spawn_request_job(
+                    connection,
+                    shard,
+                    id,
+                    run,
+                    move |host, (revision, batch)| {
+                        if expected_revision.is_some_and(|expected| expected != revision) {
+                            let response = Response::RevisionMismatch(revision);
+                            return host.answer_request(connection, id, Ok(response));
+                        }
+                        host.propose_batch(shard, batch, Completion::Erasure { connection, id });
+                    },
+                );
             }
             Request::Admin(_) | Request::Blobs { .. } => {
                 unreachable!("route_request refuses these requests")

@@ -30,6 +30,9 @@ pub enum Request {
         project: String,
         text: String,
         is_active: bool,
+        /// The request has no effect at another revision of the fingerprint, so that a delayed copy
+        /// cannot undo a later change. Nodes up to release 0.3 accept only `None`.
+        expected_revision: Option<u64>,
     },
     /// The operations are independent, and may run in any order.
     Blobs {
@@ -51,6 +54,8 @@ pub enum Response {
     },
     /// One result for each operation.
     Blobs(Vec<BlobResult>),
+    /// Nothing was written, because the stored revision is this one and not `expected_revision`.
+    RevisionMismatch(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
@@ -98,12 +103,16 @@ impl Request {
                 project,
                 text,
                 is_active,
+                expected_revision,
             } => {
-                output.push(7);
+                output.push(if expected_revision.is_some() { 8 } else { 7 });
                 write_varint(output, (*shard).into());
                 write_str(output, project);
                 write_str(output, text);
                 output.push((*is_active).into());
+                if let Some(revision) = expected_revision {
+                    write_varint(output, *revision);
+                }
             }
             Self::Admin(payload) => {
                 output.push(6);
@@ -127,11 +136,12 @@ impl Request {
                 thread: read_thread_name(reader)?,
             },
             6 => Self::Admin(source.slice_ref(reader.read_bytes()?)),
-            7 => Self::SetFingerprint {
+            tag @ (7 | 8) => Self::SetFingerprint {
                 shard: reader.read_u32()?,
                 project: read_name_prefix(reader)?,
                 text: reader.read_str()?.to_owned(),
                 is_active: reader.read_u8()? != 0,
+                expected_revision: (tag == 8).then(|| reader.read_varint()).transpose()?,
             },
             _ => return Err(DecodeError::Invalid("unknown request tag")),
         })
@@ -142,6 +152,10 @@ impl Response {
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
         match self {
             Self::Done => output.push(0),
+            Self::RevisionMismatch(revision) => {
+                output.push(5);
+                write_varint(output, *revision);
+            }
             Self::Blobs(results) => {
                 output.push(1);
                 BlobResult::encode_all(results, output);
@@ -191,6 +205,7 @@ impl Response {
                 next_after: read_name_prefix(reader)?,
             },
             4 => Self::Admin(source.slice_ref(reader.read_bytes()?)),
+            5 => Self::RevisionMismatch(reader.read_varint()?),
             _ => return Err(DecodeError::Invalid("unknown response tag")),
         })
     }

@@ -298,6 +298,7 @@ fn a_scan_checkpoint_holds_until_the_thread_or_the_fingerprints_change() {
             project: "project".into(),
             text: text.into(),
             is_active: true,
+            expected_revision: None,
         };
         assert!(world.send_request("reader:read", request.clone()).is_err());
         world.send_request("admin:write", request).unwrap();
@@ -346,6 +347,7 @@ fn fingerprints_follow_the_clock_and_a_renewal_after_the_expiry_needs_another_sc
             project: "project".into(),
             text: text.into(),
             is_active: true,
+            expected_revision: None,
         };
         world.send_request("admin:write", request).unwrap();
         world.advance_time(100);

@@ -94,6 +94,7 @@ fn fingerprint_erases_the_unfinished_pieces_of_its_project() {
         project: "project".into(),
         text: "unfinished".into(),
         is_active: true,
+        expected_revision: None,
     };
     world.send_request("admin:write", request).unwrap();
     assert!(!holds_secret(&world));

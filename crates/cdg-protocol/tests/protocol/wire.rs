@@ -120,10 +120,18 @@ fn list_client_frames() -> Vec<ClientFrame> {
         },
         Request::DeleteThread { thread },
         Request::SetFingerprint {
+            shard: 1,
+            project: "project".into(),
+            text: "password".into(),
+            is_active: false,
+            expected_revision: Some(300),
+        },
+        Request::SetFingerprint {
             shard: 3,
             project: "p".into(),
             text: "password".into(),
             is_active: true,
+            expected_revision: None,
         },
         Request::Blobs {
             project: "p".into(),
@@ -269,6 +277,7 @@ fn list_server_frames() -> Vec<ServerFrame> {
     let responses = [
         Response::Admin(Bytes::from("{}")),
         Response::Done,
+        Response::RevisionMismatch(300),
         Response::Threads {
             shard_count: 256,
             threads,

@@ -13,7 +13,10 @@ use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, reserve_ports, run_command, wait_unt
 use crate::backup::restore_cluster;
 use crate::credentials::replace_admin_token;
 use crate::raw_connection::{RawConnection, encode_frame};
-use crate::support::{Client, THREAD, create_command, expect_command_error, start_cluster};
+use crate::support::{
+    Client, THREAD, create_command, download_messages, expect_command_error, start_cluster,
+    upload_message,
+};
 
 /// Runs `command` through a proxy, and returns its output and the requests that it sent.
 fn record_requests(cluster: &Cluster, command: &mut Command) -> (String, Vec<ClientFrame>) {
@@ -103,6 +106,28 @@ fn delayed_addition_does_not_undo_a_later_change_of_the_node() {
         client.read_membership().unwrap().nodes[3].zone.as_deref(),
         Some("west")
     );
+}
+
+#[test]
+fn delayed_allowance_does_not_undo_a_later_redaction() {
+    const SECRET: &str = "Qm7xT2pLw9Rk4ZsB";
+    let cluster = start_cluster();
+    let admin = cluster.get_endpoint();
+    let mut client = Client::start(&admin, THREAD);
+    client.append_message(SECRET).sync_thread().unwrap();
+    let create_redaction = || {
+        let mut command = create_command(&admin, &format!("redact --text {SECRET} --store"));
+        command.arg(client.store.path());
+        command
+    };
+    let (_, requests) = record_requests(&cluster, create_redaction().arg("--allow"));
+    run_command(&mut create_redaction()).unwrap();
+    repeat_requests(&cluster, requests);
+    upload_message(&admin, "project/later", SECRET);
+    wait_until("the later upload is erased", DEFAULT_TIMEOUT, || {
+        (download_messages(&admin, "project/later") == ["*".repeat(SECRET.len())]).then_some(())
+    })
+    .unwrap();
 }
 
 #[test]
