@@ -2,7 +2,7 @@
 - Status: open
 - Scripts: none
 - Finder: a model that read the project's documents and test records
-- Symptom: A writer can substitute a blob that has a redacted range, or, after a restore, fill message text that has no digest.
+- Symptom: A writer can substitute a blob that has a redacted range, or, after a restore, fill message text that has no digest. Its author or first uploader can also substitute text that is redacted or a part of an entry.
 - Cause: Such content cannot be checked against its ID. No fix has confirmed this.
 - Fix: none yet.
 - Test: none.
