@@ -28,6 +28,12 @@ pub struct DiskState {
     pub(super) old_blobs: BTreeMap<String, BlobId>,
     /// Set if git read its ignore rules before the last removal.
     pub(super) removal_times: Option<(AccessTimes, RemovalTime)>,
+    /// When the user's last git command started, or 0 if that is unknown.
+    pub(super) command_time_ms: u64,
+    /// Whether that command had ended before the last removal.
+    pub(super) is_removal_after_git: bool,
+    /// The files that the closing tool call names.
+    pub(super) written_paths: Vec<String>,
     pub(super) records: HashMap<String, DirectoryRecord>,
     pub(super) skipped: Vec<(String, String)>,
     /// Whether the scan covered every changed file.

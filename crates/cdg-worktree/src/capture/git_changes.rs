@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use cdg_delta::GitRecord;
 use serde::{Deserialize, Serialize};
 
+use super::discards::DiscardEvidence;
 use super::disk_state::DiskState;
+use super::running_commands::RunningCommands;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::git::{DETACHED_HEAD, GitState, Repository, TreeEntry, compute_object_id};
@@ -44,6 +46,8 @@ pub struct GitChange {
     pub has_reset: bool,
     /// By path, the lines of edits that git stashed, or committed and replaced, before a scan saw them.
     pub unscanned_edits: BTreeMap<String, Vec<String>>,
+    /// The changes in the next spool entry by which git may have discarded uncommitted work.
+    pub possible_discards: BTreeMap<String, DiscardEvidence>,
 }
 
 impl GitChange {
@@ -79,6 +83,7 @@ impl GitChange {
 pub fn extract_git_change(
     repository: &Repository,
     state: &mut DiskState,
+    commands: &RunningCommands,
     was_cleaned: bool,
 ) -> Result<Option<(GitChange, Vec<FileChange>)>> {
     let DiskState {
@@ -101,13 +106,16 @@ pub fn extract_git_change(
         }
         None => old != new || was_cleaned,
     };
-    let candidates = Vec::from_iter(changes.iter().filter(is_candidate));
+    let mut candidates = Vec::from_iter(changes.iter().filter(is_candidate));
     let (mut has_reset, mut checked_out_entries) = (false, Entries::new());
     let (files, matches_commit) = match &new.head {
         _ if candidates.is_empty() => (Vec::new(), true),
         Some(head) => {
             let mut evidence = Evidence::collect(repository, [old, new], head, &candidates)?;
             evidence.has_reset |= was_cleaned;
+            if !evidence.has_logged_checkout {
+                candidates.retain(|change| !commands.has_staged_edit(&change.path));
+            }
             let created = Vec::from_iter(
                 changes
                     .iter()
@@ -198,6 +206,8 @@ struct Evidence<'a> {
     new_commits: Vec<String>,
     /// Whether a command ran that can remove files which no commit has, such as a stash or a reset.
     has_reset: bool,
+    /// Whether the reflog names a command that writes files.
+    has_logged_checkout: bool,
 }
 
 impl<'a> Evidence<'a> {
@@ -221,6 +231,7 @@ impl<'a> Evidence<'a> {
             checked_out_entries: Entries::new(),
             committed_entries: Entries::new(),
             new_commits: Vec::new(),
+            has_logged_checkout: false,
             has_reset: new
                 .stashes
                 .first()
@@ -230,6 +241,7 @@ impl<'a> Evidence<'a> {
             let mut entries =
                 index_entries(repository.diff_commits(movement.from.as_deref(), &movement.to)?);
             evidence.has_reset |= movement.writes_files;
+            evidence.has_logged_checkout |= movement.is_logged_checkout;
             match movement.writes_files {
                 true => evidence.checked_out_entries.append(&mut entries),
                 false => {

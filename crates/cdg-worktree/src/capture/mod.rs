@@ -5,6 +5,7 @@
 
 pub mod checksum;
 pub mod database;
+pub mod discards;
 pub(crate) mod disk_state;
 pub mod event_files;
 mod file_rules;
@@ -17,6 +18,7 @@ pub mod markers;
 mod migration;
 mod private_files;
 mod removed_files;
+mod running_commands;
 pub mod scanning;
 pub mod spool;
 mod temporary_copies;

@@ -11,9 +11,9 @@ use super::disk_state::DiskState;
 use super::file_rules::FileRules;
 use super::git_changes::{GitChange, extract_git_change};
 use super::index_editor::IndexEditor;
+use super::running_commands::RunningCommands;
 use super::temporary_copies::{TEMPORARY_COPY_REASON, list_temporary_copies};
 use crate::clock::get_time_ms;
-use crate::diff::mentions_name;
 use crate::disk::content::FileChange;
 use crate::disk::handle::DirectoryHandle;
 use crate::disk::index::IndexEntry;
@@ -207,6 +207,14 @@ impl Capture {
                     MIN_TREE_CHANGE_AGE_MS.saturating_sub(age_ms),
                 ));
             }
+            let command_time_ms = (self.get_checkout())
+                .and_then(Repository::read_user_command_time_ms)
+                .unwrap_or_default();
+            let is_removal_after_git = (self.get_checkout())
+                .zip(self.find_removal_time(&scan, command_time_ms, written_paths))
+                .is_some_and(|(repository, removal)| {
+                    repository.has_ended_before(command_time_ms, access_times, removal)
+                });
             let removal_times = access_times.and_then(|times| {
                 Some((
                     times,
@@ -224,6 +232,9 @@ impl Capture {
                     old_git,
                     new_git,
                     removal_times,
+                    command_time_ms,
+                    is_removal_after_git,
+                    written_paths: written_paths.to_vec(),
                     ..state
                 });
             }
@@ -513,11 +524,15 @@ impl Capture {
             }
             _ => (paths, earlier_git),
         };
-        let mut extracted =
-            extract_git_change(repository, state, self.was_cleaned(repository, state)?)?;
+        let commands = match state.changes.is_empty() && settled.changes.is_empty() {
+            true => RunningCommands::default(),
+            false => RunningCommands(self.database.list_running_commands()?),
+        };
+        let was_cleaned = self.was_cleaned(repository, state, &commands)?;
+        let mut extracted = extract_git_change(repository, state, &commands, was_cleaned)?;
         if !settled.changes.is_empty()
             && let Some((mut earlier, mut files)) =
-                extract_git_change(repository, &mut settled, false)?
+                extract_git_change(repository, &mut settled, &RunningCommands::default(), false)?
         {
             // An earlier entry has the change of branch.
             earlier.left_git_branch = None;
@@ -546,32 +561,34 @@ impl Capture {
                 change.unscanned_edits = edits;
             }
         }
+        let discards = self.list_possible_discards(repository, state, &commands)?;
+        if let Some(old) = state.old_git.as_ref().filter(|_| !discards.is_empty()) {
+            let (change, _) =
+                extracted.get_or_insert_with(|| (GitChange::new(old, &state.new_git), Vec::new()));
+            change.possible_discards = discards;
+        }
         Ok(extracted)
     }
 
     /// Returns whether `git clean` explains the removals of untracked files in `state`.
-    fn was_cleaned(&self, repository: &Repository, state: &DiskState) -> Result<bool> {
+    fn was_cleaned(
+        &self,
+        repository: &Repository,
+        state: &DiskState,
+        commands: &RunningCommands,
+    ) -> Result<bool> {
         let removals = state
             .changes
             .iter()
             .filter(|change| change.content.is_none());
         let paths = Vec::from_iter(removals.map(|change| change.path.as_str()));
-        let Some((times, removal)) = state.removal_times.filter(|_| !paths.is_empty()) else {
-            return Ok(false);
-        };
-        let commands = self.database.list_running_commands()?;
-        let has_words = |words: &[&str]| {
-            commands
-                .iter()
-                .flat_map(|command| command.split(['\n', ';', '&', '|']))
-                .any(|command| words.iter().all(|word| mentions_name(command, word)))
-        };
-        if has_words(&["git", "clean"]) {
+        if !paths.is_empty() && commands.has_git_clean() {
             return Ok(true);
         }
-        if has_words(&["rm"]) {
+        let is_possible = !paths.is_empty() && !commands.has_removal();
+        let Some((times, removal)) = state.removal_times.filter(|_| is_possible) else {
             return Ok(false);
-        }
+        };
         let is_new =
             |path: &str| state.created_paths.contains(path) || state.unsettled_paths.contains(path);
         repository.was_cleaned(&paths, is_new, times, removal)
@@ -582,6 +599,7 @@ impl Capture {
         self.save_excluded_entries(&state)?;
         if state.is_complete {
             self.database.set_value(GIT_STATE_KEY, &state.new_git)?;
+            self.save_command_time(&state)?;
             let old_counts = self.load_delay_counts()?;
             let counts = state.unsettled_paths.iter().map(|path| {
                 (

@@ -46,13 +46,14 @@ impl SavedTrees {
         }
         // A stash resets `HEAD` to itself. If it has been popped since, only the tree of that merge remains.
         let is_reset = |movement: &&Movement| {
-            movement.writes_files && movement.from.as_ref() == Some(&movement.to)
+            movement.has_stash_reset
+                || (movement.writes_files && movement.from.as_ref() == Some(&movement.to))
         };
         if let Some(reset) = movements.last().filter(is_reset) {
             trees.ranges.extend(
                 repository
                     .get_merge_tree()?
-                    .map(|tree| (reset.from.clone(), tree)),
+                    .map(|tree| (Some(reset.to.clone()), tree)),
             );
         }
         let last_write = movements.iter().rposition(|movement| movement.writes_files);

@@ -36,7 +36,7 @@ pub struct RemovalTime {
     pub is_exact: bool,
 }
 
-fn convert_to_ms(time: SystemTime) -> Option<u64> {
+pub(super) fn convert_to_ms(time: SystemTime) -> Option<u64> {
     Some(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
@@ -86,6 +86,37 @@ impl Repository {
         }
     }
 
+    /// Returns when a command last locked the index, which modifies the git directory.
+    fn read_lock_time_ms(&self) -> u64 {
+        Metadata::read(&self.git_directory)
+            .map_or(u64::MAX, |metadata| metadata.get_change_time_ms())
+    }
+
+    /// Returns whether the file at `path` is too new for the command at `command_time_ms` to have written it.
+    pub(crate) fn is_created_after_command(&self, path: &str, command_time_ms: u64) -> bool {
+        let metadata = self.root.join(path).symlink_metadata();
+        let time = metadata.and_then(|metadata| metadata.created()).ok();
+        time.and_then(convert_to_ms) > Some(command_time_ms + MAX_REMOVAL_DELAY_MS)
+    }
+
+    /// Returns whether the last git command, which started at `command_time_ms`, had ended before
+    /// `removal`, and no earlier one has listed the untracked files.
+    pub(crate) fn has_ended_before(
+        &self,
+        command_time_ms: u64,
+        times: Option<AccessTimes>,
+        removal: RemovalTime,
+    ) -> bool {
+        let has_unlocked = (command_time_ms..removal.latest_ms).contains(&self.read_lock_time_ms());
+        removal.is_exact
+            && match times {
+                Some(times) => {
+                    has_unlocked && command_time_ms <= times.listing_time_ms + MAX_REMOVAL_DELAY_MS
+                }
+                None => has_unlocked || command_time_ms + MAX_REMOVAL_DELAY_MS < removal.latest_ms,
+            }
+    }
+
     /// Returns whether `git clean` explains the removal of those of `paths` that are not in `HEAD`.
     /// `is_new` accepts the files that have appeared since the last scan.
     ///
@@ -107,8 +138,7 @@ impl Repository {
             return Ok(false);
         }
         // Other commands that read the rules lock the index, which modifies the git directory.
-        let lock_time_ms = Metadata::read(&self.git_directory)
-            .map_or(u64::MAX, |metadata| metadata.get_change_time_ms());
+        let lock_time_ms = self.read_lock_time_ms();
         let is_immediate = |time_ms: u64| removal.latest_ms <= time_ms + MAX_REMOVAL_DELAY_MS;
         if lock_time_ms < times.listing_time_ms
             && (is_immediate(times.listing_time_ms) || !removal.is_exact)

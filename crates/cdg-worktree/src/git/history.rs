@@ -28,6 +28,19 @@ const MAX_RECENT_COMMITS_OPTION: &str = "-n300";
 /// Reflog entries have no ID and can repeat, so a position is the digests of this many.
 const REFLOG_POSITION_LENGTH: usize = 8;
 
+/// How the reflog entries of the commands that write files begin.
+const CHECKOUT_ACTIONS: [&str; 9] = [
+    "am",
+    "checkout",
+    "cherry-pick",
+    "clone",
+    "merge",
+    "pull",
+    "rebase",
+    "reset",
+    "revert",
+];
+
 /// The name in [`GitState::branch`] while `HEAD` is detached.
 pub const DETACHED_HEAD: &str = "HEAD";
 
@@ -62,6 +75,10 @@ pub struct Movement {
     pub to: String,
     /// `false` for commits, `true` for checkouts, pulls, merges, rebases and resets.
     pub writes_files: bool,
+    /// `false` if only a missing or unknown reflog entry, or the commit of a merge, implies `writes_files`.
+    pub is_logged_checkout: bool,
+    /// Whether one of the movements is the reset of a stash.
+    pub has_stash_reset: bool,
     /// The commits that the movements created, oldest first.
     pub new_commits: Vec<String>,
 }
@@ -395,8 +412,15 @@ fn parse_movements(reflog: &str, old: &GitState, new_head: &str) -> Vec<Movement
                 from: previous.map(str::to_owned),
                 to: commit.to_owned(),
                 writes_files,
+                is_logged_checkout: false,
+                has_stash_reset: false,
                 new_commits: Vec::new(),
             }),
+        }
+        if let Some(last) = movements.last_mut() {
+            let command = subject.split([' ', ':']).next().unwrap_or_default();
+            last.is_logged_checkout |= CHECKOUT_ACTIONS.contains(&command);
+            last.has_stash_reset |= subject.starts_with("reset: moving to HEAD ");
         }
         let (action, description) = subject.split_once(": ").unwrap_or(("checkout", ""));
         let is_known = [
@@ -424,6 +448,8 @@ mod tests {
             from: Some(from.to_owned()),
             to: to.to_owned(),
             writes_files,
+            is_logged_checkout: writes_files,
+            has_stash_reset: false,
             new_commits: new_commits.iter().map(ToString::to_string).collect(),
         }
     }
@@ -441,7 +467,10 @@ mod tests {
         assert_eq!(parse_movements(reflog, &old, "e"), expected);
         assert_eq!(
             parse_movements("", &old, "e"),
-            [create_movement("a", "e", true, &[])]
+            [Movement {
+                is_logged_checkout: false,
+                ..create_movement("a", "e", true, &[])
+            }]
         );
     }
 

@@ -2,6 +2,7 @@
 //! repository format and configuration that the user has. No command here uses the network.
 
 mod clean;
+mod command_times;
 mod conversion;
 mod export;
 mod history;
@@ -121,6 +122,7 @@ impl Repository {
     }
 
     fn capture_output(&self, arguments: &[&str], input: &[u8]) -> Result<Output> {
+        let _guard = self.begin_own_command();
         let mut child = self
             .create_command(arguments)
             .spawn()

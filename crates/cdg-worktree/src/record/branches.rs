@@ -328,6 +328,9 @@ impl Recorder<'_> {
                 .map(|change| (change.path, change.content)),
         );
         self.retain_written_files(entry, change, &mut files)?;
+        if change.left_git_branch.is_none() && self.state.branches.deferred.is_none() {
+            self.add_discards(entry, change, &mut files)?;
+        }
         let record = change.create_record();
         // An entry is recorded again after a crash, but it must switch only once.
         if let Some(left_git_branch) = &change.left_git_branch

@@ -453,6 +453,7 @@ impl Recorder<'_> {
             swaps: files.iter().map(|file| file.swap.clone()).collect(),
         });
         self.capture.get_database().run_transaction(|| {
+            (files.iter()).try_for_each(|file| self.note_received_change(&file.swap.path))?;
             let mut replaced = files.iter().filter(|file| file.swap.old_digest.is_some());
             replaced.try_for_each(|file| self.add_older_base(&file.swap.path))?;
             self.save_journal(&progress.journal)

@@ -12,6 +12,7 @@ mod branches;
 mod cause;
 mod checkout;
 mod copies;
+mod discards;
 mod duplicates;
 mod files;
 mod journal;

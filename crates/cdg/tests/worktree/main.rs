@@ -14,6 +14,7 @@ mod files_first;
 mod filters;
 mod fixture;
 mod forks;
+mod git_discards;
 mod git_imports;
 mod git_merges;
 mod git_rules;

@@ -1,0 +1,103 @@
+//! Lists the changes of a scan by which git may have discarded work, although no object proves it:
+//! git has no content for a partly restored file, and `git clean` writes nothing in its directory.
+
+use std::collections::{BTreeMap, HashSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::Capture;
+use super::disk_state::DiskState;
+use super::running_commands::RunningCommands;
+use crate::error::Result;
+use crate::git::Repository;
+
+/// The start of the user's last git command whose effects have been scanned.
+const COMMAND_TIME_KEY: &str = "git_command_time";
+
+/// Why git may have made a change.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiscardEvidence {
+    /// A new stash has the path, or a running call has a git command that discards work.
+    KnownCommand,
+    /// Some git command has run, or the file system does not show whether one has.
+    UnknownCommand,
+}
+
+impl Capture {
+    /// Call this inside the transaction that spools the complete scan `state`.
+    pub(super) fn save_command_time(&self, state: &DiskState) -> Result<()> {
+        let root = self.layout.get_root();
+        // A postponed removal needs the same evidence in a later scan.
+        if (state.unsettled_paths.iter()).any(|path| root.join(path).symlink_metadata().is_err()) {
+            return Ok(());
+        }
+        (self.database).set_value(COMMAND_TIME_KEY, &state.command_time_ms)
+    }
+
+    pub(super) fn list_possible_discards(
+        &self,
+        repository: &Repository,
+        state: &DiskState,
+        commands: &RunningCommands,
+    ) -> Result<BTreeMap<String, DiscardEvidence>> {
+        let (mut discards, new) = (BTreeMap::new(), &state.new_git);
+        let Some(old) = state.old_git.as_ref().filter(|_| !state.changes.is_empty()) else {
+            return Ok(discards);
+        };
+        let mut stashed_paths = HashSet::new();
+        for stash in (new.stashes.iter()).take_while(|stash| !old.stashes.contains(stash)) {
+            let entries = repository.diff_commits(Some(&format!("{stash}^")), stash)?;
+            stashed_paths.extend(entries.into_iter().map(|entry| entry.path));
+        }
+        let has_times = repository.has_command_times();
+        let has_run =
+            old != new || self.database.get_value(COMMAND_TIME_KEY)? != Some(state.command_time_ms);
+        let (is_discarding, has_removal) =
+            (commands.has_discarding_command(), commands.has_removal());
+        let removals = state.changes.iter().filter(|file| file.content.is_none());
+        let is_later_removal = has_times && state.is_removal_after_git && removals.count() == 1;
+        let mut removed_paths = Vec::new();
+        for change in &state.changes {
+            let (path, is_removed) = (&change.path, change.content.is_none());
+            let is_stashed = old.branch.is_some() && stashed_paths.contains(path);
+            let is_edit = state.written_paths.contains(path)
+                || match is_removed {
+                    true => has_removal,
+                    false => {
+                        state.created_paths.contains(path)
+                            || !repository.is_created_since(path, old)
+                            || (!is_stashed && commands.has_file_argument(path))
+                    }
+                };
+            let may_have_run = || match is_removed {
+                true => !has_times || (has_run && !is_later_removal),
+                false if !has_times => true,
+                false => {
+                    has_run && !repository.is_created_after_command(path, state.command_time_ms)
+                }
+            };
+            let evidence = match is_edit {
+                false if is_stashed || is_discarding => DiscardEvidence::KnownCommand,
+                false if may_have_run() => DiscardEvidence::UnknownCommand,
+                _ => continue,
+            };
+            discards.insert(path.clone(), evidence);
+            removed_paths.extend(is_removed.then_some(path.as_str()));
+        }
+        // The removal of a committed file is no return to a commit, unless a call says otherwise.
+        let heads = HashSet::<_>::from_iter(old.head.iter().chain(&new.head));
+        for head in heads.into_iter().filter(|_| !removed_paths.is_empty()) {
+            // The commit may have been garbage collected.
+            for entry in repository
+                .list_tree(head, &removed_paths)
+                .unwrap_or_default()
+            {
+                if !commands.has_restore_of(&entry.path) {
+                    discards.remove(&entry.path);
+                }
+            }
+        }
+        Ok(discards)
+    }
+}

@@ -1,0 +1,92 @@
+//! What the inputs of the running shell calls say about git.
+
+use crate::diff::mentions_name;
+use crate::disk::split_path;
+
+/// The subcommands that can discard uncommitted work.
+const DISCARDING_SUBCOMMANDS: [&str; 5] = ["checkout", "clean", "reset", "restore", "stash"];
+/// The subcommands that write no file, or whose changes are ordinary edits.
+const EDITING_SUBCOMMANDS: [&str; 17] = [
+    "add",
+    "blame",
+    "branch",
+    "commit",
+    "config",
+    "diff",
+    "fetch",
+    "grep",
+    "log",
+    "ls-files",
+    "mv",
+    "push",
+    "rev-parse",
+    "rm",
+    "show",
+    "status",
+    "tag",
+];
+
+#[derive(Default)]
+pub struct RunningCommands(pub(super) Vec<String>);
+
+fn split_commands(input: &str) -> impl Iterator<Item = &str> {
+    input.split(['\n', ';', '&', '|', '(', ')', '`'])
+}
+
+fn find_git_subcommand(command: &str) -> Option<&str> {
+    let mut words = (command.split_whitespace()).map(|word| word.trim_matches(['"', '\'']));
+    words.find(|word| *word == "git" || word.ends_with("/git"))?;
+    loop {
+        match words.next()? {
+            "-c" | "-C" => drop(words.next()),
+            word if word.starts_with('-') => {}
+            word => return Some(word),
+        }
+    }
+}
+
+impl RunningCommands {
+    fn list_commands(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().flat_map(|input| split_commands(input))
+    }
+
+    pub(super) fn has_git_clean(&self) -> bool {
+        (self.list_commands()).any(|command| find_git_subcommand(command) == Some("clean"))
+    }
+
+    pub(super) fn has_discarding_command(&self) -> bool {
+        (self.list_commands().filter_map(find_git_subcommand))
+            .any(|name| DISCARDING_SUBCOMMANDS.contains(&name))
+    }
+
+    pub(super) fn has_restore_of(&self, path: &str) -> bool {
+        self.list_commands().any(|command| {
+            find_git_subcommand(command) == Some("restore")
+                && mentions_name(command, split_path(path).1)
+        })
+    }
+
+    pub(super) fn has_removal(&self) -> bool {
+        (self.list_commands()).any(|command| mentions_name(command, "rm"))
+    }
+
+    /// Returns whether a command other than git names the file at `path`.
+    pub(super) fn has_file_argument(&self, path: &str) -> bool {
+        (self.0.iter()).any(|input| has_file_argument(input, path))
+    }
+
+    /// Returns whether one call edits `path` and stages or commits, and no call lets git write files.
+    pub(super) fn has_staged_edit(&self, path: &str) -> bool {
+        let is_staging = |command| matches!(find_git_subcommand(command), Some("add" | "commit"));
+        (self.0.iter())
+            .any(|input| has_file_argument(input, path) && split_commands(input).any(is_staging))
+            && (self.list_commands().filter_map(find_git_subcommand))
+                .all(|name| EDITING_SUBCOMMANDS.contains(&name))
+    }
+}
+
+fn has_file_argument(input: &str, path: &str) -> bool {
+    split_commands(input).any(|command| {
+        mentions_name(command, split_path(path).1) && find_git_subcommand(command).is_none()
+    })
+}

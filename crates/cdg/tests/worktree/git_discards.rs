@@ -1,0 +1,99 @@
+//! Git commands that discard work without leaving an object, and edits that resemble git's writes.
+
+use crate::owners::{create_origin, create_pair, read_files, sync_all};
+
+fn check_discards(is_agent: bool) {
+    let (_cluster, origin) = create_origin();
+    origin.run_shell("seq 30 > list.txt; git add .; git commit -qm list");
+    for (index, command) in [
+        "printf 'y\\nn\\n' | git stash push -p list.txt",
+        "printf 'y\\nn\\n' | git add -p list.txt; git stash --staged",
+        "printf 'y\\nn\\n' | git restore -p list.txt",
+        "git add new.py; git restore --staged --worktree new.py",
+        "git clean -fdx",
+        "mv .git/info/exclude .git/info/unused; git clean -fd",
+        "git status; sleep 1.1; git clean -fd pricing; git status",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let checkouts = create_pair(&origin, &index.to_string());
+        let [owner, guest] = &checkouts;
+        owner.replace_text("list.txt", "2\n", "2\nowner\n");
+        owner.write_file("pricing/discount.py", "DISCOUNT = 5\n");
+        sync_all(&checkouts);
+        guest.run_shell("echo guest >> list.txt");
+        sync_all(&checkouts);
+        let expected = read_files(owner);
+        // The delay separates the file system's timestamps.
+        let command = format!("sleep 0.02; {command}");
+        match is_agent {
+            true => guest.start_agent("claude").run_shell("t1", &command),
+            false => drop(guest.run_shell(&command)),
+        }
+        sync_all(&checkouts);
+        assert_eq!(read_files(owner), expected, "{command}");
+        assert!(owner.root.join("pricing/discount.py").exists(), "{command}");
+        assert_ne!(guest.get_branch(), "main", "{command}");
+    }
+}
+
+#[test]
+fn a_person_who_discards_work_with_git_leaves_the_owner_unchanged() {
+    check_discards(false);
+}
+
+#[test]
+fn an_agent_that_discards_work_with_git_leaves_the_owner_unchanged() {
+    check_discards(true);
+}
+
+#[test]
+fn an_edit_that_its_call_stages_reaches_a_guest() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[0]
+        .run_shell("seq 30 >> notes.txt; git commit -qam notes; sed -i '2i debug' notes.txt");
+    sync_all(&checkouts);
+    let command = "sed -i '/debug/d; s/^20$/twenty/' notes.txt && git add notes.txt";
+    checkouts[0].start_agent("claude").run_shell("t1", command);
+    sync_all(&checkouts);
+    assert_eq!(read_files(&checkouts[1]), read_files(&checkouts[0]));
+}
+
+#[test]
+fn an_edit_keeps_the_call_that_also_commits_or_stashes_it() {
+    let (_cluster, origin) = create_origin();
+    for (index, (setup, command)) in [
+        (
+            "sed -i s/7/regional/ tax.py; git commit -qam one; git revert --no-edit HEAD",
+            "git commit -qam rate",
+        ),
+        (
+            "git config core.logAllRefUpdates false; rm -r .git/logs",
+            "git commit -qam rate",
+        ),
+        (
+            "git merge --no-ff --no-commit origin/topic",
+            "git commit -qam rate",
+        ),
+        (
+            ":",
+            "git stash -q && git pull -q origin topic && git stash pop -q",
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let checkout = origin.clone_repository(&index.to_string(), "");
+        checkout.init_thread();
+        checkout.run_shell(setup);
+        let command = format!("sed -i s/7/regional/ tax.py && {command}");
+        checkout.start_agent("claude").run_shell("t1", &command);
+        assert_eq!(
+            checkout.list_causes("tax.py:1:8"),
+            ["tool: Bash"],
+            "{setup}; {command}"
+        );
+    }
+}
