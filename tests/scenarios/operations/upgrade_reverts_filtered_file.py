@@ -1,8 +1,7 @@
-"""The upgrade from release 0.1 must keep the text of a git-crypt file that two checkouts share.
+"""The upgrade from release 0.1 must keep an unsynced edit of a file with a cipher filter.
 
-Alice upgrades, edits the file and syncs. Bob, who has edited nothing, then runs his first `cdg
-sync` of the new release. Which side wins depends on random IDs, so the case uses several
-threads. --control lets Bob sync before Alice's edit.
+Bob edits the file under 0.1. Alice upgrades and syncs before he does. Which side wins depends on
+random IDs, so the case uses several threads. --control syncs Bob's edit before the upgrade.
 """
 
 import re
@@ -16,6 +15,11 @@ THREAD_COUNT = 6
 OLD_TEXT, NEW_TEXT = "host = old.example.test\n", "host = new.example.test\n"
 
 
+def configure_filter(checkout):
+    run_git(checkout, "config", "filter.encode.clean", "tr a-z b-za")
+    run_git(checkout, "config", "filter.encode.smudge", "tr b-za a-z")
+
+
 def measure():
     select_release("0.1")
     cluster = Cluster()
@@ -26,13 +30,14 @@ def measure():
             create_repository(f"owner-{index}", {"a.txt": "one\n"}),
             ROOT / f"guest-{index}",
         )
-        run_git(owner, "crypt", "init")
-        (owner / ".gitattributes").write_text("*.conf filter=git-crypt diff=git-crypt\n")
+        configure_filter(owner)
+        (owner / ".gitattributes").write_text("*.conf filter=encode\n")
         (owner / "app.conf").write_text("host = localhost\n")
         run_git(owner, "add", ".")
         run_git(owner, "commit", "-qm", "Add the configuration")
-        run_git(ROOT, "clone", "-q", owner, guest)
-        run_git(guest, "crypt", "unlock", owner / ".git/git-crypt/keys/default")
+        run_git(ROOT, "clone", "-qn", owner, guest)
+        configure_filter(guest)
+        run_git(guest, "reset", "-q", "--hard")
         run_as_alice(owner, "init", "--thread", f"web/task-{index}")
         run_as_alice(owner, "sync")
         run_as_bob(guest, "clone", f"web/task-{index}", ".")
@@ -42,15 +47,13 @@ def measure():
         run_as_alice(owner, "sync")
         run_as_bob(guest, "sync")
         assert (guest / "app.conf").read_text() == OLD_TEXT
+        (guest / "app.conf").write_text(NEW_TEXT)
+        run_as_bob(guest, "sync" if IS_CONTROL else "status")
+        run_as_alice(owner, "sync")
         pairs.append((owner, guest))
     upgrade_cluster(cluster)
     results = []
     for owner, guest in pairs:
-        run_as_alice(owner, "sync")
-        if IS_CONTROL:
-            run_as_bob(guest, "sync")
-            run_as_alice(owner, "sync")
-        (owner / "app.conf").write_text(NEW_TEXT)
         run_as_alice(owner, "sync")
         run_as_bob(guest, "sync")
         print(run_as_alice(owner, "sync").stdout.replace("\n", " "))

@@ -1,6 +1,6 @@
 //! Files whose form on disk differs from the one that git commits.
 
-use crate::fixture::{Checkout, TAX_SOURCE};
+use crate::fixture::{Checkout, TAX_SOURCE, skip_without};
 use crate::git_rules::configure_cipher;
 
 /// Returns a thread whose commit has the LFS file `model.dat`.
@@ -24,6 +24,9 @@ fn create_remote_file(checkout: &Checkout, path: &str, text: &str) {
 
 #[test]
 fn an_exported_lfs_file_does_not_depend_on_the_file_on_disk() {
+    if skip_without("git lfs version") {
+        return;
+    }
     let (checkout, text) = (create_lfs_thread(), "row\n".repeat(2000));
     checkout.create_fork("fork").write_file("model.dat", &text);
     checkout.get_sibling("fork").run_cdg("status");
@@ -47,6 +50,9 @@ fn an_exported_lfs_file_does_not_depend_on_the_file_on_disk() {
 
 #[test]
 fn a_recorded_lfs_version_survives_pruning() {
+    if skip_without("git lfs version") {
+        return;
+    }
     let checkout = create_lfs_thread();
     checkout.write_file("model.dat", "first\n");
     let version = checkout.run_json("status")["version"][0].clone();
@@ -62,6 +68,9 @@ fn a_recorded_lfs_version_survives_pruning() {
 
 #[test]
 fn concurrent_writes_of_an_lfs_file_keep_one_side() {
+    if skip_without("git lfs version") {
+        return;
+    }
     let checkout = create_lfs_thread();
     checkout
         .create_fork("fork")

@@ -29,6 +29,16 @@ pub fn save_file(path: &Path, content: impl AsRef<[u8]>) -> std::io::Result<()> 
     reader.map_or(Ok(()), |reader| reader.lock_shared())
 }
 
+/// Returns `true`, and reports the test as skipped, unless the shell `command` succeeds here.
+pub fn skip_without(command: &str) -> bool {
+    let is_missing = run_command(Command::new("sh").args(["-c", command])).is_err();
+    if is_missing {
+        // Unlike `eprintln!`, this is not captured by the test harness.
+        writeln!(std::io::stderr(), "SKIPPED: a test needs `{command}`").unwrap();
+    }
+    is_missing
+}
+
 /// A directory inside a temporary home directory.
 #[derive(Clone)]
 pub struct Checkout {

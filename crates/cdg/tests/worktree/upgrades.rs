@@ -4,7 +4,7 @@ use cdg_client::{Batch, Replica, Store};
 use cdg_testkit::Cluster;
 use serde_json::{Value, json};
 
-use crate::fixture::{BINARY, Checkout, TAX_SOURCE};
+use crate::fixture::{BINARY, Checkout, TAX_SOURCE, skip_without};
 use crate::migration::unpack_checkout;
 
 fn connect_cluster(checkout: &mut Checkout) -> Cluster {
@@ -48,6 +48,9 @@ fn a_linked_worktree_is_migrated_from_a_checkout_without_state() {
 
 #[test]
 fn a_failed_migration_of_the_capture_database_can_be_repeated() {
+    if skip_without("strace -o /dev/null true") {
+        return;
+    }
     let checkout = unpack_checkout("0.1");
     // The first command only moves the database.
     checkout
@@ -79,6 +82,9 @@ fn a_thread_that_never_synced_takes_a_free_name() {
 
 #[test]
 fn a_read_only_directory_of_format_1_is_read_in_place() {
+    if skip_without("unshare --map-root-user --mount true") {
+        return;
+    }
     let checkout = unpack_checkout("0.1");
     let script = format!(
         r#"mount -o bind,ro "$PWD" "$PWD"; cd "$PWD"; '{BINARY}' show HEAD:pulled.txt; '{BINARY}' log > /dev/null"#
@@ -113,6 +119,9 @@ fn a_guest_of_format_1_keeps_its_edit_after_a_stash_of_the_owner() {
 
 #[test]
 fn the_replaced_versions_of_format_2_still_identify_a_stale_save() {
+    if skip_without("sqlite3 --version") {
+        return;
+    }
     for field in ["older_bases", "bulk_checkouts"] {
         let checkout = Checkout::create_thread();
         let base = checkout.run_json("status")["version"].clone();
