@@ -1,8 +1,8 @@
 """A new value that replaces a redacted key is recorded as it is.
 
-Two keys were streamed into a file in splices of 3 characters, and both are redacted. A fork that
-still has them replaces one, with a value of `equal` or `similar` length. --control writes the
-file in one splice.
+Two keys were written into a file in splices of 3 characters, last splice first, and both are
+redacted. A fork that still has them replaces one, with a value of `equal` or `similar` length.
+--control writes the splices in order.
 """
 
 import sys
@@ -24,18 +24,13 @@ def compute_results():
     cluster = start_cluster()
     (owner, guest), fork = create_shared_checkouts(), Directory("fork")
     text = f"FIRST_KEY = '{SECRET}'\nDEBUG = False\nSECOND_KEY = '{SECOND_SECRET}'\n"
-    splice_length = len(text) if IS_CONTROL else 3
+    splices = [[offset, 0, text[offset : offset + 3]] for offset in range(0, len(text), 3)]
+    if not IS_CONTROL:
+        splices = [[0, 0, piece] for _, _, piece in reversed(splices)]
     with cluster.open_replica(THREAD) as replica:
         replica.call_method("sync")
         replica.call_method("create_file", path="settings.py", text="")
-        replica.call_method(
-            "edit_file",
-            path="settings.py",
-            splices=[
-                [offset, 0, text[offset : offset + splice_length]]
-                for offset in range(0, len(text), splice_length)
-            ],
-        )
+        replica.call_method("edit_file", path="settings.py", splices=splices)
         replica.call_method("sync")
     guest.run_shell("cdg sync; cdg fork ../fork")
     owner.run_shell(f"cdg sync; cdg redact --text {SECRET}; cdg redact --text {SECOND_SECRET}")

@@ -1,12 +1,9 @@
-"""Three leaked values are replaced and synced, and then redacted. The current file holds none of
-them, so it must not change. --control deletes the old lines in one save and adds the new lines
-in another, so that they share no character.
+"""Alice replaces three leaked values, and Bob redacts them before she syncs. Her file holds none
+of them, so it must not change. --control syncs the replacements before the redaction.
 """
 
 from support.case import IS_CONTROL, run_comparison
-from support.directories import read_cluster_files
-from support.local_cluster import Cluster
-from support.user_checkouts import Checkout
+from support.directories import create_shared_checkouts, read_cluster_files, start_cluster
 
 SECRETS = [
     "3f2b8c1e-7a4d-4e9b-a1c5-0d6e8f7a9b21",
@@ -21,19 +18,17 @@ NEW_TEXT = (
 
 
 def compute_results():
-    cluster = Cluster()
-    alice = Checkout("alice", cluster.variables, {"settings.py": "import os\n"})
-    alice.run_cdg("init", "--thread", "shop/keys")
-    for text in [OLD_TEXT, *(["import os\n"] if IS_CONTROL else []), NEW_TEXT]:
-        alice.write_file("settings.py", text)
-        alice.run_cdg("sync")
+    cluster = start_cluster()
+    alice, bob = create_shared_checkouts({"settings.py": "import os\n"})
+    alice.write_file("settings.py", OLD_TEXT)
+    alice.run_shell("cdg sync")
+    alice.write_file("settings.py", NEW_TEXT)
+    alice.run_shell("cdg sync" if IS_CONTROL else "cdg status")
+    bob.run_shell("cdg sync")
     for secret in SECRETS:
-        alice.run_cdg("redact", "--text", secret)
-    alice.run_cdg("sync")
-    return {NEW_TEXT}, {
-        alice.read_file("settings.py"),
-        read_cluster_files(cluster, "shop/keys")["settings.py"],
-    }
+        bob.run_shell(f"cdg redact --text {secret}")
+    alice.run_shell("cdg sync")
+    return {NEW_TEXT}, {alice.read_file("settings.py"), read_cluster_files(cluster)["settings.py"]}
 
 
 run_comparison(compute_results)
