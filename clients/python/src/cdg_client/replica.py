@@ -303,10 +303,15 @@ class Replica:
         until: Until | None = None,
         timeout_ms: int | None = None,
         wait_for_snapshots: bool | None = None,
+        adopt_cluster: bool | None = None,
     ) -> SyncReport:
         """Upload and download. Other threads can keep calling in the meantime."""
         result = self.call_method(
-            "sync", until=until, timeout_ms=timeout_ms, wait_for_snapshots=wait_for_snapshots
+            "sync",
+            until=until,
+            timeout_ms=timeout_ms,
+            wait_for_snapshots=wait_for_snapshots,
+            adopt_cluster=adopt_cluster,
         )
         return cast(SyncReport, result)
 

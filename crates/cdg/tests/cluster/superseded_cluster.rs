@@ -41,6 +41,30 @@ fn reopen_store(client: Client, endpoint: &Endpoint) -> Client {
 }
 
 #[test]
+fn rpc_store_adopts_an_earlier_cluster() {
+    let clusters = start_restores();
+    let mut client = Client::start(&clusters[1].get_endpoint(), THREAD);
+    client.sync_thread().unwrap();
+    client.append_message("drill").sync_thread().unwrap();
+    let endpoint = clusters[0].get_endpoint();
+    client = reopen_store(client, &endpoint);
+    client
+        .process
+        .call("sync", json!({"timeout_ms": 1000, "adopt_cluster": false}))
+        .unwrap_err();
+    client.call(
+        "sync",
+        json!({"timeout_ms": 100_000, "adopt_cluster": true}),
+    );
+    client = reopen_store(client, &endpoint);
+    client.append_message("later").sync_thread().unwrap();
+    assert_eq!(
+        download_messages(&endpoint, THREAD),
+        ["first", "drill", "later"]
+    );
+}
+
+#[test]
 fn store_returns_to_an_earlier_cluster_only_by_adopting_it() {
     let clusters = start_restores();
     let mut client = Client::start(&clusters[2].get_endpoint(), THREAD);

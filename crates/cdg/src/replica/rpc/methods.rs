@@ -139,7 +139,11 @@ const METHODS: &[(&str, Handler, &[&str])] = &[
         Handler::Session(Session::get_state_hash),
         &["branch", "version", "timeout_ms"],
     ),
-    ("sync", Sync, &["until", "timeout_ms", "wait_for_snapshots"]),
+    (
+        "sync",
+        Sync,
+        &["until", "timeout_ms", "wait_for_snapshots", "adopt_cluster"],
+    ),
     ("rotate_actor", Read(reads::rotate_actor), &[]),
     ("connect", Handler::Session(Session::connect), &["until"]),
     ("disconnect", Handler::Session(Session::disconnect), &[]),

@@ -53,6 +53,9 @@ impl Session {
         let store = self.replica.get_store().clone();
         let large_delta_count = store.get_delta_count()? + LARGE_DOWNLOAD_DELTA_COUNT;
         let driver = self.get_driver()?;
+        if parameters.get_optional("adopt_cluster")?.unwrap_or(false) {
+            driver.adopt_cluster();
+        }
         let has_uploaded = driver.get_status().uploaded_count > 0;
         let should_wait = move |report: &SyncReport| {
             // A process that rejoins has prepared the merges of its own download, and reads next.
