@@ -15,6 +15,8 @@ use crate::git::{GitState, Movement, Repository, TreeEntry};
 
 /// How many of git's other contents for a path are searched for the lines.
 const MAX_SOURCE_COUNT: usize = 12;
+/// The files whose sources one git process reads.
+const SOURCE_BATCH_FILE_COUNT: usize = 256;
 const CONFLICT_MARKERS: [&str; 4] = ["<<<<<<<", "|||||||", "=======", ">>>>>>>"];
 
 /// The commits in which git has saved the working tree, each after the commit that it started from.
@@ -114,19 +116,21 @@ impl Capture {
             };
             let mut objects =
                 repository.list_recent_objects(&stashes, &trees.new_commits, &paths)?;
-            for (path, (entry, content)) in &files {
-                let objects = objects
-                    .remove(path)
-                    .unwrap_or_default()
-                    .into_iter()
-                    .take(MAX_SOURCE_COUNT);
-                let sources = Vec::from_iter(objects.map(|object| TreeEntry {
-                    object,
-                    ..(*entry).clone()
+            for batch in Vec::from_iter(&files).chunks(SOURCE_BATCH_FILE_COUNT) {
+                let sources = Vec::from_iter(batch.iter().map(|(path, (entry, _))| {
+                    let objects = objects.remove(*path).unwrap_or_default().into_iter();
+                    Vec::from_iter(objects.take(MAX_SOURCE_COUNT).map(|object| TreeEntry {
+                        object,
+                        ..(*entry).clone()
+                    }))
                 }));
-                let old_content = old_files.get(path).and_then(Option::as_ref);
-                let lines = list_new_lines(old_content, content, &repository.read_files(&sources)?);
-                edits.entry(path.clone()).or_default().extend(lines);
+                let mut contents = repository.read_files(&sources.concat())?.into_iter();
+                for ((path, (_, content)), sources) in batch.iter().zip(sources) {
+                    let sources = Vec::from_iter(contents.by_ref().take(sources.len()));
+                    let old_content = old_files.get(*path).and_then(Option::as_ref);
+                    let lines = list_new_lines(old_content, content, &sources);
+                    edits.entry((*path).clone()).or_default().extend(lines);
+                }
             }
         }
         edits.retain(|_, lines| !lines.is_empty());

@@ -236,3 +236,35 @@ fn a_new_file_of_a_worktree_continues_in_the_next_thread() {
             .contains("predates the thread")
     );
 }
+
+#[test]
+fn a_hook_does_not_run_git_for_each_stashed_file() {
+    const FILE_COUNT: usize = 300;
+    let checkout = Checkout::create_repository();
+    let write_files = |text: &str| {
+        (0..FILE_COUNT).for_each(|index| {
+            checkout.write_file(&format!("lib/{index}"), format!("{text} {index}\n"))
+        })
+    };
+    for text in ["first", "second"] {
+        write_files(text);
+        checkout.commit_all();
+    }
+    checkout.init_thread();
+    write_files("third");
+    checkout.run_git("stash -q");
+    checkout.write_file(
+        "../payload",
+        json!({ "hook_event_name": "Stop" }).to_string(),
+    );
+    let git = checkout.run_shell("command -v git");
+    checkout.write_file(
+        "../bin/git",
+        format!("#!/bin/sh\necho >> ~/runs\nexec {} \"$@\"\n", git.trim()),
+    );
+    checkout.run_shell(&format!(
+        "chmod +x ~/bin/git; PATH=~/bin:$PATH {BINARY} hook claude < ~/payload"
+    ));
+    let run_count = checkout.read_file("../runs").lines().count();
+    assert!(run_count < FILE_COUNT / 3, "{run_count}");
+}
