@@ -11,7 +11,7 @@ use serde_json::value::RawValue;
 
 use super::event::{Agent, Conversation, EventKind, HookEvent, ToolCall, ToolEffect};
 use super::notification::parse_notification;
-use super::shell_paths::{expand_path, is_special_path, list_directories};
+use super::shell_paths::{expand_path, find_command_directory, is_special_path, list_directories};
 use super::tools;
 use crate::digest::compute_digest;
 use crate::error::Result;
@@ -175,8 +175,18 @@ impl Payload {
         if effect == ToolEffect::WritesAnyPath {
             targets.extend(tools::list_path_parameters("", input));
         }
+        let base = find_command_directory(
+            self.make_absolute(Path::new(".")),
+            tools::get_command(input),
+        )
+        .unwrap_or_default();
+        // After a `cd`, a target that starts with `..` need not be outside the root.
+        let expand_target = |target: &str| match expand_path(target) {
+            path if path.starts_with("..") => base.join(path),
+            path => path,
+        };
         let unrecorded_path = (named_paths.iter().find(|path| is_private(Path::new(path))))
-            .or_else(|| targets.iter().find(|path| is_private(&expand_path(path))));
+            .or_else(|| targets.iter().find(|path| is_private(&expand_target(path))));
         let text = match unrecorded_path {
             Some(_) => name.to_owned(),
             None => tools::format_call(name, input),

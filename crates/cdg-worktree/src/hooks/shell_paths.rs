@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
+use crate::diff::list_words;
+
 const MAX_PATH_BYTES: usize = 4096;
 
 /// Expands a leading `~` or environment variable of `word`. A hook has its agent's environment.
@@ -44,6 +46,17 @@ pub fn list_directories(start: PathBuf, input: &str) -> Vec<PathBuf> {
         directories.extend(found.filter(|found| !directories.contains(found)));
     }
     directories
+}
+
+/// Returns the directory in which all of `command` runs, if it starts with its only change of directory.
+pub fn find_command_directory(start: PathBuf, command: &str) -> Option<PathBuf> {
+    let rest = command.strip_prefix("cd ")?;
+    if list_words(rest).any(|word| ["cd", "pushd", "popd"].contains(&word)) {
+        return None;
+    }
+    list_directories(start, command.split(['\n', ';', '&']).next()?)
+        .into_iter()
+        .nth(1)
 }
 
 /// Lists the words, quoted strings and parameter values of `input`, any of which may be a path.

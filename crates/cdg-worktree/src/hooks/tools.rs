@@ -168,6 +168,16 @@ pub fn get_command(input: &Value) -> &str {
         .unwrap_or_default()
 }
 
+/// Returns the text after each `>` of `line`, except that of the words `->` and `=>`.
+fn split_redirections(line: &str) -> impl Iterator<Item = &str> {
+    let pairs = line.split('>').zip(line.split('>').skip(1));
+    pairs.filter_map(|(before, after)| {
+        let is_arrow =
+            before.ends_with(" =") || (before.ends_with(" -") && !before.ends_with("cat -"));
+        (!is_arrow || !after.starts_with(' ')).then_some(after)
+    })
+}
+
 /// Lists the files to which a shell command writes literal text, as `echo KEY=1 >> .env` does. They
 /// matter when no changed file remains: the call is denied, or removes the file again.
 pub fn list_shell_targets(input: &Value) -> Vec<&str> {
@@ -178,7 +188,8 @@ pub fn list_shell_targets(input: &Value) -> Vec<&str> {
             .any(|word| line.contains(word))
     };
     let lines = get_command(input).lines().filter(has_literal);
-    let suffixes = lines.flat_map(|line| line.split('>').skip(1).chain(line.split("tee ").skip(1)));
+    let suffixes =
+        lines.flat_map(|line| split_redirections(line).chain(line.split("tee ").skip(1)));
     // `>&2` duplicates a descriptor, and `></` is markup.
     let suffixes = suffixes.filter(|suffix| {
         !["&1", "&2", "</"]

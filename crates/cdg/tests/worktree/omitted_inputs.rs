@@ -119,3 +119,29 @@ fn common_spellings_of_credentials_are_masked() {
     assert!(!log.contains(SECRET), "{log}");
     assert_eq!(log.matches("[masked]").count(), templates.len(), "{log}");
 }
+
+#[test]
+fn a_target_that_only_resembles_an_outside_path_keeps_the_input() {
+    let checkout = create_checkout();
+    let agent = checkout.start_agent("claude");
+    for command in [
+        "cd deploy && echo a >> ../tax.py",
+        "echo 'GET -> /api/users' >> tax.py",
+        "echo 'x => /a/.test(x)' >> tax.py",
+    ] {
+        agent.run_shell(command, command);
+        assert!(checkout.run_cdg("log").contains(command), "{command}");
+    }
+    // These calls are denied, so only their text shows the target.
+    for command in [
+        "cd deploy && echo % > ../.env",
+        "cd deploy && echo % > ../../notes",
+        "cd deploy; cd ..; echo % > ../notes",
+        "cd absent; echo % > ../notes",
+        "cat -> ../notes <<END\n%\nEND",
+    ] {
+        let input = json!({ "command": command.replace('%', SECRET) });
+        (agent.with_call(command, "Bash", input)).run_call(|| {});
+        assert!(!checkout.run_cdg("log").contains(SECRET), "{command}");
+    }
+}
