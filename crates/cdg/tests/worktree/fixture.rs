@@ -34,7 +34,7 @@ pub fn skip_without(command: &str) -> bool {
     let is_missing = run_command(Command::new("sh").args(["-c", command])).is_err();
     if is_missing {
         // Unlike `eprintln!`, this is not captured by the test harness.
-        writeln!(std::io::stderr(), "SKIPPED: a test needs `{command}`").unwrap();
+        writeln!(std::io::stderr(), "SKIPPED: a test needs `{command}`").ok();
     }
     is_missing
 }
