@@ -117,7 +117,7 @@ impl ChangeObserver for Scanner<'_> {
 #[derive(Default)]
 pub(super) struct HistoryMatches {
     pub selection: Selection,
-    /// The imported parts of the matches whose inserted part is too short to be the whole secret.
+    /// The imported parts of the matches that an edit has completed. Either part may be the secret.
     pub doubtful_templates: Selection,
 }
 
@@ -189,8 +189,7 @@ impl<S: Source> Document<S> {
                 let inserted = imported.0.extract_if(.., |(_, splice), _| splice.is_some());
                 match inserted.flat_map(|(_, ranges)| ranges).flatten().count() {
                     0 => result.selection.append(imported),
-                    1..MIN_PREFIX_LENGTH => result.doubtful_templates.append(imported),
-                    _ => {}
+                    _ => result.doubtful_templates.append(imported),
                 }
             }
         }

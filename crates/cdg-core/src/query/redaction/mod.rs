@@ -98,7 +98,7 @@ pub enum SearchGap {
     )]
     ReusedFragment { path: Arc<str>, branch: Arc<str> },
     #[error(
-        "file {0:?} was imported with most of the text, and other threads may share it, so that part was kept; --text erases it if you pass only that part"
+        "file {0:?} was imported with part of the text, and other threads may share it, so that part was kept; --text erases it if you pass only that part"
     )]
     ImportedFragment(Arc<str>),
 }

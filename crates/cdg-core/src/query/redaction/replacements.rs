@@ -18,7 +18,12 @@ use crate::query::join_ranges;
 use crate::{Document, Error, Result, Source};
 
 /// A shorter part of a secret is neither erased as a prefix nor reported.
-pub(super) const MIN_FRAGMENT_LENGTH: usize = 8;
+const MIN_FRAGMENT_LENGTH: usize = 8;
+
+/// Returns the number of kept characters of `secret` from which its redaction is incomplete.
+pub(super) fn get_min_reported_length(secret: &str) -> usize {
+    MIN_FRAGMENT_LENGTH.min(secret.chars().count() / 2 + 1)
+}
 
 /// The forms in which selected characters are still the secret.
 #[derive(Default)]
@@ -128,7 +133,7 @@ impl<S: Source> Document<S> {
         let mut heads = self.list_head_clocks()?;
         let mut clocks = FxHashSet::from_iter(secret.selected_head);
         heads.retain(|&(_, clock)| clocks.insert(clock));
-        let min_reported_length = MIN_FRAGMENT_LENGTH.min(secret.text.chars().count() / 2 + 1);
+        let min_reported_length = get_min_reported_length(secret.text);
         let files = BTreeSet::<FileId>::from_iter(selection.0.keys().map(|&(file, _)| file));
         let (_, states) = self.list_edited_files(|_, record| files.contains(&record.id))?;
         let mut reused = Selection::default();
@@ -138,14 +143,23 @@ impl<S: Source> Document<S> {
                     let (graph, file) = (&index.graph, state.entry.file);
                     let spans = selection.list_visible_spans(weave, graph, clock, file)?;
                     let text = Vec::from_iter(weave.read_text(graph, clock)?.chars());
-                    Ok((secret.list_reused_ranges(&text, &spans), spans))
+                    Ok((secret.list_reused_ranges(&text, &spans), spans, text))
                 });
-                let (ranges, spans) = match result {
+                let (ranges, spans, text) = match result {
                     // The search has reported this file as unreadable.
                     Err(Error::MissingBlob(_) | Error::HistoryTooLong { .. }) => continue,
                     result => result?,
                 };
-                if (ranges.iter()).any(|range| range.len() >= min_reported_length) {
+                // If only separators have changed, short fragments add up to the whole secret.
+                let fragments = BTreeSet::from_iter(
+                    (ranges.iter()).map(|range| &text[range.start as usize..range.end as usize]),
+                );
+                let alphanumeric_count = (fragments.into_iter().flatten())
+                    .filter(|character| character.is_alphanumeric())
+                    .count();
+                if alphanumeric_count >= min_reported_length
+                    || (ranges.iter()).any(|range| range.len() >= min_reported_length)
+                {
                     gaps.insert(SearchGap::ReusedFragment {
                         path: state.entry.path.clone(),
                         branch: branch.clone(),

@@ -6,7 +6,7 @@ use cdg_delta::Run;
 use cdg_graph::DeltaId;
 
 use super::history_search::HistoryMatches;
-use super::replacements::{MIN_FRAGMENT_LENGTH, SecretForms};
+use super::replacements::{SecretForms, get_min_reported_length};
 use super::{
     Occurrences, Redaction, SearchGap, SearchedBlobs, clip_ranges, find_occurrences,
     subtract_ranges,
@@ -47,10 +47,7 @@ impl<S: Source> Document<S> {
             join_ranges(&mut ranges);
             let kept_ranges =
                 subtract_ranges(&ranges, selection.0.get(&key).map_or(&[], Vec::as_slice));
-            if kept_ranges
-                .iter()
-                .any(|range| range.len() >= MIN_FRAGMENT_LENGTH)
-            {
+            if kept_ranges.into_iter().flatten().count() >= get_min_reported_length(text) {
                 let state = self.tree.find_last_state(key.0, &self.index);
                 (occurrences.gaps)
                     .extend(state.map(|state| SearchGap::ImportedFragment(state.entry.path)));

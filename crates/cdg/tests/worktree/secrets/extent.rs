@@ -163,3 +163,13 @@ fn the_redaction_of_another_thread_keeps_an_edit_of_ordinary_asterisks() {
     fork.run_cdg("sync");
     assert_eq!(fork.read_file("main.c"), expected);
 }
+
+#[test]
+fn a_secret_that_stays_between_new_separators_is_reported() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("keys", "KEY = 7GH2K-QW9XP-LM4ZT-88RVB\n");
+    checkout.run_cdg("status");
+    checkout.write_file("keys", "KEY = 7GH2K QW9XP LM4ZT 88RVB\n");
+    let output = checkout.run_failing("redact --thread-only --text 7GH2K-QW9XP-LM4ZT-88RVB");
+    assert!(output.contains("that part was kept"), "{output}");
+}
