@@ -469,12 +469,27 @@ impl Layout {
 
     /// Blocks until the lock is free. Dropping the file releases it.
     pub(crate) fn acquire_lock(&self, kind: LockKind) -> Result<File> {
-        lock_file(&self.get_lock_path(kind))
+        let path = self.get_lock_path(kind);
+        let file = Self::open_lock(&path)?;
+        crate::lock_timeout::lock_file(&file).add_context("lock", path)?;
+        Ok(file)
+    }
+
+    /// Also works on a read-only file system, because `flock` needs no write access.
+    fn open_lock(path: &Path) -> Result<File> {
+        match open_lock_file(path) {
+            Err(Error::Io { source, .. })
+                if source.kind() == std::io::ErrorKind::ReadOnlyFilesystem && path.exists() =>
+            {
+                File::open(path).add_context("open", path)
+            }
+            result => result,
+        }
     }
 
     pub(crate) fn try_acquire_lock(&self, kind: LockKind) -> Result<Option<File>> {
         let path = self.get_lock_path(kind);
-        let file = open_lock_file(&path)?;
+        let file = Self::open_lock(&path)?;
         match file.try_lock() {
             Ok(()) => Ok(Some(file)),
             Err(TryLockError::WouldBlock) => Ok(None),
@@ -484,7 +499,9 @@ impl Layout {
 
     /// Returns whether a watcher is running in this repository.
     pub fn is_watched(&self) -> Result<bool> {
-        Ok(self.try_acquire_lock(LockKind::Watch)?.is_none())
+        let path = self.get_lock_path(LockKind::Watch);
+        Ok(path.try_exists().add_context("read", path)?
+            && self.try_acquire_lock(LockKind::Watch)?.is_none())
     }
 
     fn get_lock_path(&self, kind: LockKind) -> PathBuf {

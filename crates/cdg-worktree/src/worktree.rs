@@ -41,9 +41,25 @@ pub struct Worktree {
 
 impl Worktree {
     pub fn open(layout: Layout) -> Result<Self> {
+        Self::open_with_capture(layout, Capture::open)
+    }
+
+    /// As [`Self::open`], for a command that ends soon. If the disk has no space for the shared memory
+    /// file of the capture database, this locks that database against other processes instead.
+    pub fn open_for_reading(layout: Layout) -> Result<Self> {
+        Self::open_with_capture(layout, |layout| match Capture::open(layout.clone()) {
+            Err(error) if error.is_disk_full() => Capture::open_exclusive(layout),
+            result => result,
+        })
+    }
+
+    fn open_with_capture(
+        layout: Layout,
+        open_capture: fn(Layout) -> Result<Capture>,
+    ) -> Result<Self> {
         let store = layout.get_local_thread().open_store()?;
         let migration_result = finish_migration(layout.get_repository_directory());
-        let worktree = Self::from_store(layout, store)?;
+        let worktree = Self::from_parts(layout, store, open_capture)?;
         if let Err(error) = migration_result {
             let message = format!(
                 "the migration from format 1 is incomplete: {}",
@@ -55,6 +71,14 @@ impl Worktree {
     }
 
     pub(crate) fn from_store(layout: Layout, store: Store) -> Result<Self> {
+        Self::from_parts(layout, store, Capture::open)
+    }
+
+    fn from_parts(
+        layout: Layout,
+        store: Store,
+        open_capture: fn(Layout) -> Result<Capture>,
+    ) -> Result<Self> {
         let author = cdg_client::get_default_author();
         let branch = RecorderState::load(&store, &layout)?.branches.current;
         let mut replica = Replica::from_store(store, &author)?;
@@ -66,7 +90,7 @@ impl Worktree {
         Ok(Self {
             capture: match replica.get_store().is_read_only() {
                 true => Capture::open_empty(layout)?,
-                false => Capture::open(layout)?,
+                false => open_capture(layout)?,
             },
             replica,
             author,

@@ -1,7 +1,8 @@
 """On a full client disk, reads work. A hook's failure appears in `cdg status`.
 
 A checkout with a recorded edit is read after its disk has filled. With the argument `pending`,
-it also has one unrecorded edit. --control does not fill the disk.
+it also has one unrecorded edit. With `exhausted`, the space of SQLite's shared memory files is
+filled too. --control does not fill the disk.
 """
 
 import subprocess
@@ -25,6 +26,8 @@ def check_promise():
     checkout.run_shell("; ".join(COMMANDS))
     if "pending" in sys.argv:
         checkout.replace_text("app.py", "compute(3)", "estimate(3)")
+    if "exhausted" in sys.argv:
+        checkout.run_shell("find .git/cdg -name '*-shm' -delete")
     for _ in range(0 if IS_CONTROL else 2):
         disk.flush_writes()
         subprocess.run(

@@ -16,7 +16,7 @@ def compute_results():
         checkout.run_shell("cdg status")
     command = (
         'mount --bind "$PWD" "$PWD"; mount -o remount,bind,ro "$PWD"; cd "$PWD"; test ! -w .; cdg '
-        "show HEAD:discount.py || true"
+        "status >/dev/null && cdg show HEAD:discount.py || true"
     )
     result = checkout.run_shell(f"unshare --mount bash -ec '{command}'")
     return "RATE = 5\n", result.stdout or result.stderr.replace(str(ROOT), "")

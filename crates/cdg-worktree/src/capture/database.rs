@@ -85,7 +85,17 @@ fn open_connection(path: &Path) -> Result<Connection> {
 
 impl Database {
     pub fn open(path: &Path) -> Result<Self> {
+        Self::from_connection(open_connection(path)?, path)
+    }
+
+    /// Needs no disk space for a shared memory file, but excludes other connections until it is dropped.
+    pub fn open_exclusive(path: &Path) -> Result<Self> {
         let connection = open_connection(path)?;
+        connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
+        Self::from_connection(connection, path)
+    }
+
+    fn from_connection(connection: Connection, path: &Path) -> Result<Self> {
         let inode = read_inode(path);
         // A checkpoint after a failed migration would write pages without the checksums of format 1.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;

@@ -71,18 +71,28 @@ impl Capture {
         Self::open_at(&layout.get_database_path(), layout)
     }
 
+    /// See [`Database::open_exclusive`].
+    pub(crate) fn open_exclusive(layout: Layout) -> Result<Self> {
+        let database = Database::open_exclusive(&layout.get_database_path())?;
+        Ok(Self::from_database(database, layout))
+    }
+
     /// For a directory that cannot be written: the index and the spool are empty, and in memory.
     pub fn open_empty(layout: Layout) -> Result<Self> {
         Self::open_at(":memory:".as_ref(), layout)
     }
 
     fn open_at(database_path: &std::path::Path, layout: Layout) -> Result<Self> {
-        Ok(Self {
-            database: Database::open(database_path)?,
+        Ok(Self::from_database(Database::open(database_path)?, layout))
+    }
+
+    fn from_database(database: Database, layout: Layout) -> Self {
+        Self {
+            database,
             repository: layout.open_repository(),
             ignored_changes: RefCell::default(),
             layout,
-        })
+        }
     }
 
     pub fn get_layout(&self) -> &Layout {

@@ -137,7 +137,7 @@ fn open_recorded_worktree() -> cdg_worktree::Result<Worktree> {
 fn open_worktree_for_reading(
     record: fn(&mut Worktree) -> cdg_worktree::Result<Vec<String>>,
 ) -> cdg_worktree::Result<Worktree> {
-    let mut worktree = Worktree::open(discover_layout()?)?;
+    let mut worktree = Worktree::open_for_reading(discover_layout()?)?;
     match record(&mut worktree) {
         Err(error) if error.is_disk_full() => {
             let warning =

@@ -144,19 +144,42 @@ fn an_external_id_in_pending_text_is_not_written_again() {
         |id| json!({"role": "tool", "text": "a".repeat(1_600_000), "external_id": id});
     let first = writer.request("append_message", create_parameters("first"));
     writer.sync();
-    let directory = copy_files_parts(source.path());
-    let result =
-        start_replica(directory.path(), None).call("append_message", create_parameters("first"));
-    assert_eq!(result.unwrap_err().get_rpc_kind(), Some("unavailable"));
-
     for (id, expected_count) in [("first", 1), ("second", 2)] {
         let directory = copy_files_parts(source.path());
         let mut replica = start_replica(directory.path(), Some(&endpoint));
+        replica.request("sync", json!({"until": "files"}));
         let request = replica
             .send_request("append_message", create_parameters(id))
             .unwrap();
         assert_eq!(replica.get_status()["delta_count"], expected_count);
         let result = replica.wait_for_response(request).unwrap();
         assert_eq!(result["message"] == first["message"], id == "first");
+    }
+}
+
+#[test]
+fn a_message_with_an_external_id_is_saved_if_pending_text_cannot_be_fetched() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let (source, mut writer) = create_replica(Some(&cluster.get_endpoint()));
+    write_history(&mut writer);
+    let network = Network::start(&cluster.get_endpoint()).unwrap();
+    network.set_state(LinkState::Refusing);
+    for endpoint in [None, Some(&network.get_endpoint())] {
+        let directory = copy_files_parts(source.path());
+        let mut replica = start_replica(directory.path(), endpoint);
+        for is_created in [true, false] {
+            let parameters = json!({"role": "user", "text": "offline", "external_id": "new"});
+            assert_eq!(
+                replica.request("append_message", parameters)["created"],
+                is_created
+            );
+        }
+        let status = replica.get_status();
+        assert_ne!(status["pending_transcript_bytes"], 0);
+        assert_eq!(
+            status["sync_error"],
+            Value::Null,
+            "the write tried to connect"
+        );
     }
 }

@@ -46,7 +46,7 @@ impl Session {
                 }
             }
             Ok(handler) => {
-                let result = self.run_handler(method, handler, &parameters);
+                let result = self.run_handler(method, handler, &parameters, true);
                 self.respond_or_fetch(id, result, |session, delta| {
                     session.defer_request(id, method, handler, &parameters, delta)
                 });
@@ -60,12 +60,22 @@ impl Session {
         method: &str,
         handler: Handler,
         parameters: &Parameters,
+        can_fetch: bool,
     ) -> Result<JsonObject> {
         match handler {
             Handler::Read(read) => {
                 self.use_branch(parameters, "branch", |replica| read(replica, parameters))
             }
-            Handler::Write(write) => self.run_write(method, parameters, write),
+            Handler::Write(write) => {
+                let can_fetch = can_fetch
+                    && parameters.list_names().any(|name| name == "external_id")
+                    && (self.driver.as_ref())
+                        .is_some_and(|driver| driver.get_status().is_connected);
+                self.run_write(method, parameters, |call| {
+                    call.can_fetch = can_fetch;
+                    write(call)
+                })
+            }
             Handler::Session(handle) => handle(self, parameters),
             Handler::Sync => unreachable!("a sync has no immediate result"),
         }
@@ -117,7 +127,7 @@ impl Session {
         &mut self,
         method: &str,
         parameters: &Parameters,
-        write: fn(&mut WriteCall) -> Result<JsonObject>,
+        write: impl FnOnce(&mut WriteCall) -> Result<JsonObject>,
     ) -> Result<JsonObject> {
         let branch_parameter = get_branch_parameter(method);
         let request = parameters.get_write_request(method, branch_parameter)?;
@@ -126,6 +136,7 @@ impl Session {
                 replica,
                 parameters,
                 request,
+                can_fetch: false,
             })
         });
         self.has_unflushed_write |= result.is_ok();

@@ -83,13 +83,15 @@ impl Session {
             .remove(&key)
             .expect("a fetch finishes once");
         let id = request.id.clone();
-        let result = result.map_err(RpcError::from).and_then(|()| {
-            self.run_handler(
-                &request.method,
-                request.handler,
-                &request.parameters.borrow_parameters(),
-            )
-        });
+        let (method, handler) = (&request.method, request.handler);
+        let parameters = request.parameters.borrow_parameters();
+        let result = match result {
+            Ok(()) => self.run_handler(method, handler, &parameters, true),
+            Err(_) if method == "append_message" => {
+                self.run_handler(method, handler, &parameters, false)
+            }
+            Err(error) => Err(error.into()),
+        };
         self.last_activity_time = Instant::now();
         self.respond_or_fetch(id.as_deref(), result, |session, delta| {
             session.start_fetch(request, delta)

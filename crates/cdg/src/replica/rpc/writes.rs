@@ -26,6 +26,8 @@ pub struct WriteCall<'a> {
     pub replica: &'a mut Replica,
     pub parameters: &'a Parameters<'a>,
     pub request: Option<WriteRequest>,
+    /// Whether the call may wait for pending text: a connection is open, and no fetch has failed.
+    pub can_fetch: bool,
 }
 
 impl WriteCall<'_> {
@@ -52,9 +54,14 @@ pub fn append_message(call: &mut WriteCall) -> Result<JsonObject> {
     );
     let parent = call.parameters.get_optional_id("parent")?;
     let external_id: Option<String> = call.parameters.get_optional("external_id")?;
+    let can_fetch = call.can_fetch;
     call.save_transaction(|transaction| {
         let existing = match &external_id {
-            Some(id) => transaction.find_external_ancestor(id)?,
+            Some(id) => match transaction.find_external_ancestor(id) {
+                // A local write must not fail because of the network, even if it repeats a message.
+                Err(cdg_core::Error::MissingTranscript(_)) if !can_fetch => None,
+                result => result?,
+            },
             None => None,
         };
         let message = match existing {
