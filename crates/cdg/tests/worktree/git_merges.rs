@@ -372,3 +372,26 @@ fn deleting_the_markers_resolves_a_conflict_only_if_the_merged_text_has_both_sid
         );
     }
 }
+
+#[test]
+fn a_path_that_git_restored_after_a_rename_is_merged() {
+    let checkout = create_feature(false);
+    let nested = run_subagent(&checkout, "HEAD", &["mv numbers copy", "git restore ."]);
+    assert_eq!(merge_task(&checkout), [""; 0]);
+    assert_eq!(checkout.run_shell("cksum *"), nested.run_shell("cksum *"));
+}
+
+#[test]
+fn a_file_of_a_commit_of_the_thread_is_renamed_and_restored_by_one_side() {
+    let copy: &[&str] = &["mv feature.txt copy.txt", "git restore ."];
+    let edit: &[&str] = &["sed -i /110/d feature.txt"];
+    for [own_commands, subagent_commands] in [[copy, edit], [edit, copy]] {
+        let checkout = create_feature(true);
+        let text = checkout.read_file("feature.txt");
+        run_subagent(&checkout, "HEAD", subagent_commands);
+        run_calls(&checkout, own_commands);
+        assert_eq!(merge_task(&checkout), [""; 0]);
+        assert_eq!(checkout.read_file("feature.txt"), text.replace("110\n", ""));
+        assert_eq!(checkout.read_file("copy.txt"), text);
+    }
+}

@@ -27,6 +27,14 @@ pub(super) struct GitWrite {
     new: Option<FileVersion>,
 }
 
+impl GitWrite {
+    /// Returns the path at which git created the file, or to which it renamed it.
+    pub fn get_new_path(&self) -> Option<&std::sync::Arc<str>> {
+        let [old, new] = [&self.old, &self.new].map(|version| Some(&version.as_ref()?.path));
+        new.filter(|_| old != new)
+    }
+}
+
 pub(super) struct BaseFinder<'a, S> {
     pub document: &'a mut Document<S>,
     pub sides: MergeSides,
@@ -96,7 +104,9 @@ impl<S: Source> BaseFinder<'_, S> {
                         history.iter().rfind(|(version, _)| *version == write.new)
                     {
                         base = earlier_base.clone();
-                    } else if let Some(commit) = self.read_shared_commit(write)? {
+                    } else if !group.is_copy
+                        && let Some(commit) = self.read_shared_commit(write)?
+                    {
                         let reverted = revert_changes([&commit, &write.old, &write.new]);
                         let restores_edit = history.iter().any(|(version, base)| {
                             contains_changes([base, version, &reverted])

@@ -20,6 +20,8 @@ pub(super) struct FileGroup {
     pub states: [Option<FileState>; 3],
     /// Whether a side shows another file than the base.
     pub is_replaced: bool,
+    /// Whether a side renamed a file and recreated its path, which added this one, whatever a commit has.
+    pub is_copy: bool,
 }
 
 impl FileGroup {
@@ -27,8 +29,39 @@ impl FileGroup {
         (self.states[version_index].as_ref()).map(|state| state.entry.file)
     }
 
-    fn has_both_sides(&self) -> bool {
+    pub fn get_path(&self, version_index: usize) -> Option<&Arc<str>> {
+        (self.states[version_index].as_ref()).map(|state| &state.entry.path)
+    }
+
+    pub fn has_both_sides(&self) -> bool {
         self.states[..2].iter().all(Option::is_some)
+    }
+}
+
+/// Gives a renamed file the group of its new path, if each side shows another file at its old path.
+fn separate_renamed_files(groups: &mut [FileGroup]) {
+    let indexes_by_path = [0, 1].map(|side| {
+        let unmoved = (groups.iter().enumerate()).filter(|(_, group)| {
+            !group.has_both_sides() && group.get_path(side) == Some(&group.path)
+        });
+        FxHashMap::from_iter(unmoved.map(|(index, group)| (group.path.clone(), index)))
+    });
+    for index in 0..groups.len() {
+        let group = &mut groups[index];
+        let (side, path) = match [0, 1].map(|side| group.get_path(side).cloned()) {
+            [Some(path), None] => (0, path),
+            [None, Some(path)] => (1, path),
+            _ => continue,
+        };
+        if path != group.path
+            && indexes_by_path[1 - side].contains_key(&group.path)
+            && let Some(&replacement) = indexes_by_path[side].get(&group.path)
+        {
+            (group.path, group.is_copy) = (path, true);
+            if let Some(base) = group.states[2].take() {
+                groups[replacement].states[2].get_or_insert(base);
+            }
+        }
     }
 }
 
@@ -56,7 +89,9 @@ impl<S: Source> Document<S> {
             }
         }
         let (mut groups, mut groups_by_path) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for group in self.create_single_groups(&files, versions, git_paths)? {
+        let mut single_groups = self.create_single_groups(&files, versions, git_paths)?;
+        separate_renamed_files(&mut single_groups);
+        for group in single_groups {
             match group.has_both_sides() {
                 true => groups.push(group),
                 false => (groups_by_path.entry(group.path.clone()).or_default()).push(group),
@@ -81,6 +116,7 @@ impl<S: Source> Document<S> {
                         .flat_map(list_states)
                         .any(|side| side.entry.file != base.entry.file)
                 }),
+                is_copy: parts.iter().any(|part| part.is_copy),
             });
         }
         Ok(groups)
@@ -126,6 +162,7 @@ impl<S: Source> Document<S> {
                         .unwrap_or(last_state.entry.path),
                     states: Default::default(),
                     is_replaced: false,
+                    is_copy: false,
                 });
                 group.states[index] = self.tree.find_claim(file).cloned();
             }

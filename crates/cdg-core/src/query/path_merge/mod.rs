@@ -16,7 +16,7 @@ use std::sync::Arc;
 use cdg_graph::DeltaId;
 use rustc_hash::FxHashSet;
 
-use self::bases::BaseFinder;
+use self::bases::{BaseFinder, GitWrite};
 use self::file_version::FileVersion;
 pub use self::git_changes::{GitBases, GitChange};
 use self::groups::FileGroup;
@@ -24,6 +24,8 @@ pub(crate) use self::writes::{FileWrites, decode_tree_conflict};
 use super::merge_sides::{MergeSides, intersect_clocks};
 use crate::index::{FileRecord, Index, RunKind};
 use crate::{Document, Result, Source};
+
+type SideWrites = (Vec<GitWrite>, Vec<GitWrite>);
 
 pub(super) struct PathMerge {
     group: FileGroup,
@@ -49,6 +51,25 @@ fn has_unshared_merge_splices(index: &Index, file: &FileRecord, sides: MergeSide
             && (record.sides.iter())
                 .any(|side| side.iter().all(|&tip| graph.includes(other_side, tip)))
     })
+}
+
+/// Sets `is_copy` for each new file of the source at a path from which a rename in the source, other than
+/// git's, moves the target's file. Each of `groups` has the git writes of the target and the source.
+fn mark_restored_files(groups: &mut [(FileGroup, SideWrites)]) {
+    let renamed_groups = groups.iter().filter(|(group, (_, source_writes))| {
+        let path = group.get_path(1);
+        group.has_both_sides()
+            && group.get_path(0) != path
+            && !source_writes
+                .iter()
+                .any(|write| write.get_new_path() == path)
+    });
+    let old_paths =
+        FxHashSet::from_iter(renamed_groups.filter_map(|(group, _)| group.get_path(0).cloned()));
+    for (group, _) in groups {
+        group.is_copy |=
+            matches!(group.states, [None, Some(_), None]) && old_paths.contains(&group.path);
+    }
 }
 
 impl<S: Source> Document<S> {
@@ -94,6 +115,7 @@ impl<S: Source> Document<S> {
         let writes = (self.list_git_writes(&groups, &target_changes)?.into_iter())
             .zip(self.list_git_writes(&groups, &source_changes)?);
         let mut groups = Vec::from_iter(groups.into_iter().zip(writes));
+        mark_restored_files(&mut groups);
         groups.retain(|(group, (target_writes, source_writes))| {
             !(target_writes.is_empty() && source_writes.is_empty())
                 || group.is_replaced
