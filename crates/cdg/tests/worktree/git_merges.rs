@@ -375,10 +375,16 @@ fn deleting_the_markers_resolves_a_conflict_only_if_the_merged_text_has_both_sid
 
 #[test]
 fn a_path_that_git_restored_after_a_rename_is_merged() {
-    let checkout = create_feature(false);
-    let nested = run_subagent(&checkout, "HEAD", &["mv numbers copy", "git restore ."]);
-    assert_eq!(merge_task(&checkout), [""; 0]);
-    assert_eq!(checkout.run_shell("cksum *"), nested.run_shell("cksum *"));
+    for commands in [&[][..], &["git stash -uq", "git stash pop -q"]] {
+        let checkout = create_feature(false);
+        let nested = run_subagent(
+            &checkout,
+            "HEAD",
+            &[&["mv numbers copy"], commands, &["git restore ."]].concat(),
+        );
+        assert_eq!(merge_task(&checkout), [""; 0]);
+        assert_eq!(checkout.run_shell("cksum *"), nested.run_shell("cksum *"));
+    }
 }
 
 #[test]
@@ -394,4 +400,33 @@ fn a_file_of_a_commit_of_the_thread_is_renamed_and_restored_by_one_side() {
         assert_eq!(checkout.read_file("feature.txt"), text.replace("110\n", ""));
         assert_eq!(checkout.read_file("copy.txt"), text);
     }
+}
+
+#[test]
+fn a_stash_after_a_merge_of_the_parent_does_not_change_the_edits_of_the_parent() {
+    for is_popped in [false, true] {
+        let checkout = create_feature(false);
+        let commands = ["sed -i /^30$/d numbers", "git commit -qam edit"];
+        let nested = run_subagent(&checkout, "HEAD", &commands);
+        run_calls(&checkout, &["sed -i -e '2a kept' -e '15a debug' numbers"]);
+        nested.run_cdg("merge main");
+        run_calls(
+            &nested,
+            &["git stash -q", "git stash pop -q"][..=usize::from(is_popped)],
+        );
+        run_calls(&checkout, &["sed -i /debug/d numbers"]);
+        assert_eq!(merge_task(&checkout), [""; 0]);
+        assert_eq!(list_changed_lines(&checkout), "+kept -30");
+    }
+}
+
+#[test]
+fn merges_in_both_directions_keep_a_line_that_the_parent_deleted_and_restored() {
+    let checkout = create_feature(false);
+    let nested = run_subagent(&checkout, "HEAD~", &["sed -i /^30$/d numbers"]);
+    run_calls(&checkout, &["sed -i /feature/d numbers", "git restore ."]);
+    assert_eq!(merge_task(&checkout), [""; 0]);
+    nested.run_cdg("merge main");
+    assert_eq!(merge_task(&checkout), [""; 0]);
+    assert_eq!(list_changed_lines(&checkout), "-30");
 }

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::file_version::{Content, FileVersion, contains_changes, move_base, revert_changes};
 use super::git_changes::{GitBases, GitChange};
 use super::groups::FileGroup;
-use crate::query::merge_sides::MergeSides;
+use crate::query::merge_sides::{MergeSides, intersect_clocks};
 use crate::{Document, Result, Source};
 
 /// How many of the latest versions of a file in the source are compared with what git wrote.
@@ -92,23 +92,47 @@ impl<S: Source> BaseFinder<'_, S> {
                 .is_some()
             {}
         }
-        // Each earlier version of the source, with its base.
-        let mut history = vec![(base.clone(), base.clone())];
+        let sides = [self.sides.target, self.sides.source];
+        let shared_clock = intersect_clocks(&mut self.document.index.graph, &sides)?;
+        let shared_changes = self.document.list_group_changes(group, shared_clock);
+        // Each earlier version of the source, with its base and its step.
+        let mut history = vec![(base.clone(), base.clone(), None)];
         for (id, step) in steps {
             let version = match step {
                 Step::Edit(file) => {
+                    // The source did not start at the base if it has merged the target since.
+                    if history.len() == 1 {
+                        let parents = self.document.get_run_structure(id)?.parents;
+                        let mut versions =
+                            self.document.read_file_versions(&parents, [Some(file)])?;
+                        history.push((versions.remove(0), base.clone(), Some(id)));
+                    }
                     (self.document.read_file_versions(&[id], [Some(file)])?).remove(0)
                 }
                 Step::Git(write) => {
-                    if let Some((_, earlier_base)) =
-                        history.iter().rfind(|(version, _)| *version == write.new)
+                    history.push((write.old.clone(), base.clone(), Some(id)));
+                    let graph = &self.document.index.graph;
+                    // Returning to a version before a merge of the target also reverts the target's changes.
+                    let precedes_merge = |step: DeltaId| {
+                        shared_changes.iter().any(|&(change, _)| {
+                            !graph.is_ancestor(change, step) && graph.is_ancestor(change, id)
+                        })
+                    };
+                    let current_history = Vec::from_iter(
+                        history
+                            .iter()
+                            .filter(|(_, _, step)| !step.is_some_and(precedes_merge)),
+                    );
+                    if let Some((_, earlier_base, _)) = current_history
+                        .iter()
+                        .rfind(|(version, ..)| *version == write.new)
                     {
                         base = earlier_base.clone();
                     } else if !group.is_copy
                         && let Some(commit) = self.read_shared_commit(write)?
                     {
                         let reverted = revert_changes([&commit, &write.old, &write.new]);
-                        let restores_edit = history.iter().any(|(version, base)| {
+                        let restores_edit = current_history.iter().any(|(version, base, _)| {
                             contains_changes([base, version, &reverted])
                                 && !contains_changes([base, version, &write.old])
                         });
@@ -122,7 +146,7 @@ impl<S: Source> BaseFinder<'_, S> {
             if is_merged_by_git(target_writes, &base, &version) {
                 base = version.clone();
             }
-            history.push((version, base.clone()));
+            history.push((version, base.clone(), Some(id)));
         }
         Ok(base)
     }

@@ -60,9 +60,7 @@ fn mark_restored_files(groups: &mut [(FileGroup, SideWrites)]) {
         let path = group.get_path(1);
         group.has_both_sides()
             && group.get_path(0) != path
-            && !source_writes
-                .iter()
-                .any(|write| write.get_new_path() == path)
+            && source_writes.iter().find_map(GitWrite::get_new_path) != path
     });
     let old_paths =
         FxHashSet::from_iter(renamed_groups.filter_map(|(group, _)| group.get_path(0).cloned()));
