@@ -5,4 +5,4 @@
 - Symptom: Rare sequences of copies, renames and git commands duplicate a line or a file.
 - Cause: In seed 900025 a copied checkout receives a file that git restored, beside the same file under its new name. The others are not diagnosed.
 - Fix: none yet.
-- Test: none in CI. `CDG_FIRST_SEED=900025 CDG_SEED_COUNT=1 cargo test -p cdg --test worktree random_workflows` shows it. So does seed 901411, and intermittently 900306 and 901054.
+- Test: `random_workflows::seeds_of_open_bugs_still_fail`, seeds 900025 and 901411. In the second, a copy with a pending rename gets the file at both `PATH` and `PATH~ID`. The intermittent seeds 900306 and 901054 passed two runs and one, which proves nothing.

@@ -5,4 +5,4 @@
 - Symptom: If a guest stashes and pops between the two saves of a move, the moved line stays only on that guest's own branch.
 - Cause: The guest leaves the shared branch after the deletion and before the insertion. No fix has confirmed this.
 - Fix: none yet.
-- Test: none in CI. `CDG_FIRST_SEED=900985 CDG_SEED_COUNT=1 cargo test -p cdg --test worktree random_workflows` shows it.
+- Test: `random_workflows::seeds_of_open_bugs_still_fail`, seed 900985.

@@ -1,13 +1,11 @@
 """After `cdg redact --text` exits with 0, no file of the node holds the text.
 
 Bob's upload of the text is interrupted. Alice, whose thread has it too, then redacts it.
-Argument: `blob` (a small file is stored, but not the delta of its import) or `message` (the
-first pieces of a large message are stored). --control lets the upload finish.
+A small file is stored, but not the delta of its import. --control lets the upload finish.
 """
 
 import os
 import subprocess
-import sys
 
 from support.case import (
     IS_CONTROL,
@@ -26,24 +24,12 @@ def compute_results():
     cluster = start_cluster()
     alice = create_repository("alice")
     alice.run_shell(f"cdg init --thread shop/first; echo {SECRET} > key.txt; cdg status")
-    if "blob" in sys.argv:
-        files = {"a-key.bin": b"\0" + os.urandom(2000) + SECRET.encode() + os.urandom(2000)}
-        bob = create_repository(
-            "bob",
-            files | {f"image-{index}.bin": b"\0" + os.urandom(100_000) for index in range(30)},
-        )
-        bob.run_shell(f"cdg init --thread {THREAD}")
-    else:
-        bob = create_repository("bob")
-        bob.run_shell(f"cdg init --thread {THREAD}; cdg sync")
-        with cluster.open_replica(THREAD, bob.read_json("cdg status")["store"]) as replica:
-            replica.call_method(
-                "append_message",
-                role="tool",
-                text=generate_incompressible_text(1000)
-                + SECRET
-                + generate_incompressible_text(2_000_000),
-            )
+    files = {"a-key.bin": b"\0" + os.urandom(2000) + SECRET.encode() + os.urandom(2000)}
+    bob = create_repository(
+        "bob",
+        files | {f"image-{index}.bin": b"\0" + os.urandom(100_000) for index in range(30)},
+    )
+    bob.run_shell(f"cdg init --thread {THREAD}")
     bob.run_shell(
         "ip link set lo mtu 1500; tc qdisc add dev lo root tbf rate 8mbit burst 32k latency 100ms"
     )

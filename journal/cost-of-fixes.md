@@ -1,0 +1,23 @@
+# What the fixes after 0.3 cost
+
+7acc18d and 468a326 ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC cores. Nothing was tuned.
+
+```sh
+scripts/benchmark-worktree --files 5000
+cdg-bench storm --scale 0.1 --replicas 300 --deltas 5000
+```
+
+| Milliseconds, range of the three runs | 7acc18d | 468a326 |
+| --- | --- | --- |
+| `Edit` hook, median | 8.9 to 9.8 | 14.5 to 14.8 |
+| `Edit` hook, p99 | 13.4 to 14.7 | 24.2 to 27.0 |
+| `Bash` hook, median | 17.4 to 18.6 | 23.7 to 25.2 |
+| Prompt hook, median | 17.1 to 18.4 | 22.4 to 23.1 |
+| First hook in a worktree, median | 29 to 36 | 52 to 53 |
+| `cdg fork`, median | 470 to 495 | 515 to 553 |
+| `cdg merge`, median | 126 to 130 | 130 to 143 |
+| Storm, rejoin p99 | 2,118 to 4,583 | 2,038 to 2,139 |
+| Storm, acknowledged p99 | 189 to 807 | 190 to 413 |
+
+All 300 state hashes were equal in every storm. A hook now fsyncs its event before any other work, and each file that it has read;
+their shares were not measured separately. The fleet and the opening of an old version were not timed.
