@@ -1,5 +1,6 @@
 """Both branches add one line (argument `line`) or one file (`file`), and the fork comments on
-it. The merge reports the text as deleted.
+it. The comment is detached if both then extend the line before the merge, or if the file is
+renamed after the merge.
 
 With --control, only the fork adds it.
 """
@@ -11,10 +12,12 @@ from support.merges import run_merge_scenario
 
 IS_FILE = "file" in sys.argv
 PATH, COMMENTED_TEXT = "new.py" if IS_FILE else "a.py", "import pickle"
+FINAL_PATH = "renamed.py" if IS_FILE else PATH
+BRANCHES = ["fork"] if IS_CONTROL else ["main", "fork"]
 
 
 def write_history(editor):
-    for branch in ["fork"] if IS_CONTROL else ["main", "fork"]:
+    for branch in BRANCHES:
         if IS_FILE:
             editor.call_method("create_file", branch=branch, path=PATH, text=COMMENTED_TEXT + "\n")
         else:
@@ -28,13 +31,19 @@ def write_history(editor):
         length=len(COMMENTED_TEXT),
         text="Unsafe; use json.",
     )
-    editor.merge_branch()
+    if IS_FILE:
+        editor.merge_branch()
+        editor.call_method("rename_file", path=PATH, to=FINAL_PATH)
+    else:
+        for branch in BRANCHES:
+            editor.insert_after(branch, COMMENTED_TEXT, "  # cache")
+        editor.merge_branch()
 
 
 def read_commented_texts(replica):
-    text = replica.call_method("read_file", path=PATH)["text"]
-    assert COMMENTED_TEXT in text, f"{PATH} lacks {COMMENTED_TEXT!r}"
-    comments = replica.call_method("list_comments", path=PATH)["comments"]
+    text = replica.call_method("read_file", path=FINAL_PATH)["text"]
+    assert COMMENTED_TEXT in text, f"{FINAL_PATH} lacks {COMMENTED_TEXT!r}"
+    comments = replica.call_method("list_comments", path=FINAL_PATH)["comments"]
     return [
         (text[comment["offset"] :][: comment["length"]], comment.get("deleted_text"))
         for comment in comments

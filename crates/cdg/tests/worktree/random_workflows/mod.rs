@@ -294,11 +294,20 @@ fn no_line_is_lost_doubled_garbled_leaked_or_wrongly_linked() {
 fn seeds_of_open_bugs_still_fail() {
     // A seed does not fix the timing of watchers and kills.
     const MAX_ATTEMPT_COUNT: usize = 5;
-    for (seed, expected_reason) in [(900025, "doubled:"), (900985, "lost:"), (901411, "doubled:"), (901851, "not linked to its prompt:")] {
+    for (seed, expected_reason) in [
+        (900025, "doubled:"),
+        (900985, "lost:"),
+        (901411, "doubled:"),
+        (901851, "not linked to its prompt:"),
+    ] {
         let shows_bug = |_| {
             let cluster = Cluster::start(BINARY, 1).unwrap();
-            run_seed(&cluster.get_endpoint(), seed).is_err_and(|reason| reason.starts_with(expected_reason))
+            run_seed(&cluster.get_endpoint(), seed)
+                .is_err_and(|reason| reason.starts_with(expected_reason))
         };
-        assert!((0..MAX_ATTEMPT_COUNT).any(shows_bug), "seed {seed} did not fail with {expected_reason:?}");
+        assert!(
+            (0..MAX_ATTEMPT_COUNT).any(shows_bug),
+            "seed {seed} did not fail with {expected_reason:?}"
+        );
     }
 }

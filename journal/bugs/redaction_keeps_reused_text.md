@@ -1,0 +1,8 @@
+# A redaction keeps the parts of a secret that an edit reused
+- Status: open
+- Scripts: `redaction_keeps_reused_text`
+- Finder: a model that checked the fixes of redaction
+- Symptom: After a passphrase's spaces became hyphens, or a committed URL with a password got a new host, those words stayed. Release 0.3 erased them, so this is a regression.
+- Cause: The rules that protect a replacement and an imported template spare such characters. `find_reused_characters` does so even if the file has been removed.
+- Fix: Partial. Five such inputs exited 0; they now exit 1 and name the file. The rules stay, because without them a redaction silently corrupts working code.
+- Test: `tests/scenarios/secrets/redaction_keeps_reused_text.py`, an expected failure
