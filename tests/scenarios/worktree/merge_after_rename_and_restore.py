@@ -1,7 +1,7 @@
-"""A subagent renames a file, restores its old path with git, and commits both files. After
-`git merge` in the parent, `cdg merge` must change nothing.
+"""A subagent renames a file and restores its old path with git. The parent's concurrent edit
+must stay at that path, as it does in git.
 
-With --control the subagent does not restore the path.
+With --control the subagent copies the file instead.
 """
 
 from support.case import IS_CONTROL, run_comparison
@@ -12,14 +12,11 @@ def compute_results():
     parent = create_repository("parent")
     parent.run_shell(f"cdg init --thread {THREAD}")
     worktree = create_subagent_worktree(parent, "task")
-    worktree.run_shell_call("mv app.py copy.py")
-    if not IS_CONTROL:
-        worktree.run_shell_call("git restore .")
-    worktree.run_shell_call("git add -A; git commit -qm copy")
-    parent.run_shell_call("git merge -q worktree-task")
-    expected = parent.run_shell("ls").stdout.split()
+    worktree.run_shell_call(f"{'cp' if IS_CONTROL else 'mv'} app.py copy.py")
+    worktree.run_shell_call("git restore .")
+    parent.run_shell_call("echo EDITED >> app.py")
     parent.run_shell("cdg merge task", check=False)
-    return expected, parent.run_shell("ls").stdout.split()
+    return ["app.py"], parent.run_shell("grep -l EDITED *").stdout.split()
 
 
 run_comparison(compute_results)
