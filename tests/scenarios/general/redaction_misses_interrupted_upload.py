@@ -17,7 +17,6 @@ from support.case import (
 )
 from support.directories import SECRET, THREAD, create_repository, start_cluster
 from support.local_cluster import start_process
-from support.node_faults import generate_incompressible_text
 
 
 def compute_results():
