@@ -1,8 +1,8 @@
 # Status omits a fork's unscanned edit
-- Status: fixed
+- Status: open
 - Scripts: `status_ignores_unscanned_fork`
 - Finder: a model that followed up leads
 - Symptom: It said "all acknowledged" although `cdg sync` had an edit to upload.
-- Cause: It scanned only its own directory.
-- Fix: It records the other directories as `cdg sync` does. Cost: one scan for each.
-- Test: `repository::status_counts_the_unscanned_edit_of_a_fork`
+- Cause: It scans only its own directory.
+- Fix: One attempt failed and was undone. Recording the other directories, as `cdg sync` does, also recorded a half-removed fork, whose merge then deleted the parent's files. Status must look without recording.
+- Test: the scenario of the same name, an expected failure

@@ -82,7 +82,6 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
         }
         (result, _) => result?,
     };
-    super::sync::record_other_worktrees(&worktree)?;
     let layout = worktree.get_layout().clone();
     let version = worktree.get_recorded_head()?;
     let paths = worktree.get_document().check_paths(&version, |_| true)?;

@@ -256,12 +256,3 @@ fn a_deleted_thread_blocks_neither_other_threads_nor_a_new_one_of_its_name() {
     let name = other.run_json("sync")["thread"].take();
     assert!(name.as_str().unwrap().starts_with(&format!("{THREAD}-")));
 }
-
-#[test]
-fn status_counts_the_unscanned_edit_of_a_fork() {
-    let (_cluster, checkout) = start_host();
-    let fork = checkout.create_fork("fork");
-    checkout.run_cdg("sync");
-    fork.write_file("discount.py", "RATE = 5\n");
-    assert_ne!(checkout.run_json("status")["unacknowledged_count"], 0);
-}
