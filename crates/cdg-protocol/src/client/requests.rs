@@ -33,7 +33,10 @@ impl SilenceExtension {
         {
             self.round_trip_ms = 0;
         }
-        self.round_trip_ms = self.round_trip_ms.max(socket.link.round_trip_ms);
+        // Before TCP connects, the kernel reports a default of 1 s, which is no measurement.
+        if socket.is_connected {
+            self.round_trip_ms = self.round_trip_ms.max(socket.link.round_trip_ms);
+        }
     }
 
     pub fn get_duration_ms(&self) -> u64 {
@@ -363,10 +366,12 @@ mod tests {
         let mut transport = Transport::new(String::new(), 1);
         let mut socket = Socket::connect(&mut transport, "node".into());
         let duration = Duration::from_secs(30);
-        for (timeout, expected_ms) in [
-            (SyncTimeout::Silence(duration), 62_000),
-            (SyncTimeout::Deadline(duration), 30_000),
+        for (timeout, is_connected, expected_ms) in [
+            (SyncTimeout::Silence(duration), false, 30_000),
+            (SyncTimeout::Silence(duration), true, 62_000),
+            (SyncTimeout::Deadline(duration), true, 30_000),
         ] {
+            socket.is_connected = is_connected;
             let mut requests = SyncRequests::default();
             requests.add_request(
                 0,
