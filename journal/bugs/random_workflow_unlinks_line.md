@@ -1,8 +1,8 @@
 # A random workflow loses the prompt of a line
-- Status: open
+- Status: fixed
 - Scripts: none
 - Finder: the random workflow test
 - Symptom: In one of 2,000 random workflows, blame of an agent's line does not lead to its prompt.
-- Cause: `git checkout .` restores a staged file after a remote rename of it. The restored file is recorded as a person's copy, without the origins of its lines.
-- Fix: none yet.
-- Test: `random_workflows::seeds_of_open_bugs_still_fail`, seed 901851, in which `git checkout .` restores a staged file after a remote rename, and that is recorded as a person's copy.
+- Cause: `git checkout .` restores a staged file after a remote rename of it. The staged content is in no commit, so git's change got the closest commit's content, and the staged lines were recorded as a person's edit.
+- Fix: If git has created a file, and the file equals the version that a remote change last replaced on disk, git's change has all of that content. Its lines then get their origins.
+- Test: `crates/cdg/tests/worktree/random_workflows/mod.rs::a_staged_file_that_git_restores_after_a_remote_rename_keeps_its_prompts`

@@ -378,7 +378,8 @@ impl Recorder<'_> {
         if change.edited_paths.is_empty() && change.moved_paths.is_empty() {
             return Ok(());
         }
-        let deferred_paths = BTreeSet::from_iter(self.state.branches.list_deferred_paths());
+        let deferred_paths =
+            BTreeSet::from_iter(self.state.branches.list_deferred_paths().cloned());
         let (mut removed, mut created) = (Vec::new(), Vec::new());
         let changes = (self.capture.get_database()).read_changes(entry.sequence + 1)?;
         let contents = Files::from_iter(changes.into_iter().map(|file| (file.path, file.content)));
@@ -398,6 +399,7 @@ impl Recorder<'_> {
                 }
                 continue;
             };
+            let is_created = recorded.is_none() && new_path.is_none();
             let is_written = match change.has_reset {
                 true => {
                     deferred_paths.contains(&path)
@@ -412,6 +414,9 @@ impl Recorder<'_> {
             };
             if !is_written && (new_path.is_some() || change.edited_paths.contains(&path)) {
                 files.remove(&path);
+            } else if is_created && self.has_older_content(&path, saved)? {
+                // Git has restored the staged file, which is in no commit.
+                files.insert(path, Some(saved.clone()));
             }
         }
         for (index, _) in match_renames(&Vec::from_iter(&removed), &Vec::from_iter(&created)) {
@@ -420,6 +425,19 @@ impl Recorder<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether `path` had `content` when a remote change last replaced it on disk.
+    fn has_older_content(&mut self, path: &str, content: &FileContent) -> Result<bool> {
+        let Some(base) = self.load_older_bases(path)?.pop() else {
+            return Ok(false);
+        };
+        let document = self.replica.get_document();
+        // A store that was rolled back lacks some of the older bases.
+        Ok(base
+            .iter()
+            .all(|delta| document.get_graph().contains(*delta))
+            && read_content(document, &base, path)?.as_ref() == Some(content))
     }
 
     fn leave_git_branch(&mut self, git_branch: &str, record: &GitRecord) {

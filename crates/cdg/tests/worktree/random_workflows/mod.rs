@@ -298,7 +298,6 @@ fn seeds_of_open_bugs_still_fail() {
         (900025, "doubled:"),
         (900985, "lost:"),
         (901411, "doubled:"),
-        (901851, "not linked to its prompt:"),
     ] {
         let shows_bug = |_| {
             let cluster = Cluster::start(BINARY, 1).unwrap();
@@ -310,4 +309,11 @@ fn seeds_of_open_bugs_still_fail() {
             "seed {seed} did not fail with {expected_reason:?}"
         );
     }
+}
+
+/// `git checkout .` restores a staged file after a remote rename of it.
+#[test]
+fn a_staged_file_that_git_restores_after_a_remote_rename_keeps_its_prompts() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    run_seed(&cluster.get_endpoint(), 901851).unwrap_or_else(|steps| panic!("{steps}"));
 }
