@@ -391,14 +391,17 @@ impl Storage {
     fn compute_compaction_backlog(&self) -> usize {
         let layout = &self.store.layout;
         let layer_count = layout.get_layer_count();
-        if self.space_level != SpaceLevel::Sufficient || layer_count >= CONGESTED_LAYER_COUNT {
+        let is_erasing = layout.get_pending_erasure_count() > 0;
+        // Without headroom, background writers wait for the space that erasures free.
+        if self.space_level != SpaceLevel::Sufficient
+            || (is_erasing && self.get_headroom_bytes() == 0)
+            || layer_count >= CONGESTED_LAYER_COUNT
+        {
             usize::MAX
         } else if self.is_checkpoint_running() && layer_count < YIELDING_LAYER_COUNT {
             0
         } else {
-            let erasure_backlog =
-                usize::from(layout.get_pending_erasure_count() > 0) * LAYERS_PER_DOUBLING;
-            layout.count_excess_layers() + erasure_backlog
+            layout.count_excess_layers() + usize::from(is_erasing) * LAYERS_PER_DOUBLING
         }
     }
 
@@ -585,4 +588,37 @@ fn remove_unreferenced_files(
         }
     }
     directory.sync_names()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SimulatedDisk;
+
+    #[test]
+    fn erasures_are_unpaced_below_twice_the_reserve() {
+        let (disk, config) = (SimulatedDisk::default(), StorageConfig::new_tiny());
+        let reserve_bytes = config.reserve_bytes as u64;
+        disk.set_capacity(10 * reserve_bytes);
+        let (mut storage, _) = Storage::open(config, Arc::new(disk.clone()), 7).unwrap();
+        storage.get_store().put(0, "key".into(), "value".into());
+        storage.begin_checkpoint(1, "checkpoint".into());
+        storage.run_jobs().unwrap();
+        storage.get_store().erase_key(0, b"key");
+        storage.begin_checkpoint(2, "checkpoint".into());
+        while storage.store.layout.get_pending_erasure_count() == 0 {
+            let result = storage.poll_job().unwrap().run();
+            storage.handle_job_result(result).unwrap();
+        }
+        assert!(storage.compute_compaction_backlog() <= LAYERS_PER_DOUBLING);
+
+        let padding_bytes = disk.get_space().unwrap().available_bytes - reserve_bytes * 3 / 2;
+        disk.create_file("padding")
+            .unwrap()
+            .write_at(0, &vec![0; padding_bytes as usize])
+            .unwrap();
+        storage.handle_tick();
+        assert_eq!(storage.get_space_level(), SpaceLevel::Sufficient);
+        assert_eq!(storage.compute_compaction_backlog(), usize::MAX);
+    }
 }
