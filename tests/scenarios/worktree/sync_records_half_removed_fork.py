@@ -1,0 +1,35 @@
+"""A sync during the removal of a fork must not make its merge delete files.
+
+`rm -i` pauses the removal after one file. --control omits the sync.
+"""
+
+import subprocess
+
+from support.case import IS_CONTROL, run_comparison, wait_until
+from support.directories import create_fork, create_shared_checkouts, sync_directories
+
+
+def count_files(directory):
+    return len(list((directory.root / "src").iterdir()))
+
+
+def compute_results():
+    owner, _ = create_shared_checkouts({"src/a.py": "a = 1\n", "src/b.py": "b = 2\n"})
+    fork = create_fork(owner, "fork")
+    removal = subprocess.Popen(
+        ["rm", "-ri", fork.root / "src", fork.root],
+        stdin=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+        bufsize=0,
+    )
+    removal.stdin.write(b"y\ny\n")
+    assert wait_until(lambda: count_files(fork) == 1), "rm removed no file"
+    if not IS_CONTROL:
+        sync_directories(owner)
+    removal.communicate(b"y\n" * 10_000)
+    assert not fork.root.exists(), "rm left the fork"
+    owner.run_shell("cdg merge fork")
+    return {"file_count": 2}, {"file_count": count_files(owner)}
+
+
+run_comparison(compute_results)
