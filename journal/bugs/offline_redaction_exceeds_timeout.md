@@ -6,3 +6,4 @@
 - Cause: `SilenceExtension` adds 16 round trips to a silence timeout, and the kernel reports a default of 1 s for a socket that has not connected. Each request therefore waited 16 s longer.
 - Fix: Only a connected socket extends a timeout, in every command.
 - Test: `crates/cdg-protocol/src/client/requests.rs::round_trip_extends_a_silence_timeout_but_no_deadline`
+- Scenario: keep

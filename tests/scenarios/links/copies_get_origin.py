@@ -1,4 +1,4 @@
-"""Four prompts each write a new file with one long import line. One unused copy of that line is
+"""Four prompts each write a new file with the same import line. One unused copy of that line is
 deleted from an older file.
 
 One deletion explains at most one move, so at least three files must keep their own prompts.
@@ -8,11 +8,7 @@ One deletion explains at most one move, so at least three files must keep their 
 from support.case import IS_CONTROL, run_check
 from support.conversations import Checkout, Session, has_prompt
 
-# Has more than 120 letters. Copies of a shorter line keep their prompts.
-LINE = (
-    "from containers import AsyncGenerator, AsyncIterable, AsyncIterator, MutableMapping, "
-    "MutableSequence, MutableSet, OrderedDict, UserString, defaultdict\n"
-)
+LINE = "from collections import defaultdict\n"
 
 
 def check_case():

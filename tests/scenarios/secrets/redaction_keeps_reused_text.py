@@ -1,22 +1,24 @@
-"""The redaction of a URL must erase its password, which was committed with another host.
+"""A redaction must erase a passphrase whose edited form was in a file that is now removed.
 
---control does not change the host.
+--control does not edit the passphrase before the removal.
 """
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 
-PASSWORD = "correct-horse-battery-staple"
-OLD_URL = f"postgres://app:{PASSWORD}@staging/app"
+PASSPHRASE = "correct horse battery staple"
 
 
 def compute_results():
-    checkout = create_repository("checkout", {"notes.txt": f"{OLD_URL}\n"})
-    url = OLD_URL if IS_CONTROL else OLD_URL.replace("staging", "production")
-    checkout.run_shell(f"cdg init --thread {THREAD}; echo '{url}' > notes.txt; cdg status")
-    checkout.run_shell(f"cdg redact --text '{url}'", check=False)
-    text = checkout.run_shell("cdg show HEAD:notes.txt").stdout
-    return [], [word for word in PASSWORD.split("-") if word in text]
+    checkout = create_repository("checkout")
+    checkout.run_shell(f"cdg init --thread {THREAD}; echo '{PASSPHRASE}' > notes.txt")
+    version = ",".join(checkout.read_json("cdg status")["version"])
+    if not IS_CONTROL:
+        checkout.run_shell("sed -i 's/ /-/g' notes.txt; cdg status")
+    checkout.run_shell("rm notes.txt; cdg status")
+    checkout.run_shell(f"cdg redact --text '{PASSPHRASE}'", check=False)
+    text = checkout.run_shell(f"cdg show {version}:notes.txt").stdout
+    return [], [word for word in PASSPHRASE.split() if word in text]
 
 
 run_comparison(compute_results)

@@ -149,66 +149,10 @@ impl OriginFinder<'_> {
         Ok(text.unwrap_or_default())
     }
 
-    /// Returns the explained lines of `search.new` that a recent edit has inserted into another file,
-    /// which still has them. One deletion cannot be the move of both copies.
-    fn list_copied_lines<'a>(
-        &mut self,
-        search: &Search<'a>,
-        sources: &BTreeMap<VersionId, OriginCandidate>,
-    ) -> Result<FxHashSet<&'a str>> {
-        let deleted_seeds = FxHashSet::from_iter(
-            (sources.values())
-                .filter(|source| {
-                    source.version.event == LineEvent::Deleted
-                        && !search.is_same_file(&source.version)
-                })
-                .flat_map(|source| &source.seeds)
-                .filter(|index| search.statuses[**index] == LineStatus::Explained),
-        );
-        let mut seeds_by_path = BTreeMap::<_, Vec<_>>::new();
-        for OriginCandidate { version, seeds, .. } in sources.values() {
-            if version.event == LineEvent::Inserted
-                && version.is_recent(&self.thread, search.time_ms)
-                && !search.is_same_file(version)
-            {
-                for index in seeds.iter().filter(|index| deleted_seeds.contains(index)) {
-                    seeds_by_path
-                        .entry(version.path.as_str())
-                        .or_default()
-                        .push(*index);
-                }
-            }
-        }
-        let mut copied_lines = FxHashSet::default();
-        for (path, seeds) in seeds_by_path.into_iter().take(MAX_SOURCE_COUNT) {
-            let text = match search.changed_texts.get(path) {
-                Some(text) => (*text).to_owned(),
-                None => self.read_edited_text(path, search.end)?,
-            };
-            let lines = FxHashSet::from_iter(text.lines().map(str::trim));
-            let seed_lines = seeds.iter().map(|index| search.new.lines[*index].trim());
-            copied_lines.extend(seed_lines.filter(|line| lines.contains(line)));
-        }
-        Ok(copied_lines)
-    }
-
-    /// Returns the newest text before `end` of the file at `path`, if an edit of this thread wrote it.
-    fn read_edited_text(&mut self, path: &str, end: VersionId) -> Result<String> {
-        let Some(&id) = self.index.list_path_versions(path, end)?.first() else {
-            return Ok(String::new());
-        };
-        let version = self.index.read_version(id)?;
-        if version.event != LineEvent::Inserted || version.thread != self.thread {
-            return Ok(String::new());
-        }
-        Ok(self.read_text(&version)?.unwrap_or_default())
-    }
-
     /// Returns ascending spans of `search.new`.
     pub fn find_origins(&mut self, mut search: Search<'_>) -> Result<Vec<TracedSpan>> {
         let open_lines = (0..search.statuses.len()).filter(|index| search.is_open(*index));
         let mut sources = self.list_sources(search.path, search.new, open_lines, search.end)?;
-        let copied_lines = self.list_copied_lines(&search, &sources)?;
         let equal_id = self
             .index
             .find_equal_version(search.path, search.new.text, search.end)?;
@@ -253,8 +197,7 @@ impl OriginFinder<'_> {
                     Some(text) if !search.is_same_file(&source.version) => (*text).to_owned(),
                     _ => self.read_later_text(id, path, search.end)?,
                 };
-                let runs =
-                    search.match_source(&source, &lines, &latest_text, &copied_lines, &self.thread);
+                let runs = search.match_source(&source, &lines, &latest_text, &self.thread);
                 if !runs.is_empty() {
                     let traced = self.trace_text(thread, version, path, 0, None)?;
                     spans.extend(search.copy_spans(&lines, &traced, &runs));
@@ -323,7 +266,6 @@ impl Search<'_> {
         source: &OriginCandidate,
         lines: &Lines<'_>,
         latest_text: &str,
-        copied_lines: &FxHashSet<&str>,
         thread: &str,
     ) -> Vec<(LineRun, Certainty)> {
         let mut runs = Vec::new();
@@ -343,11 +285,7 @@ impl Search<'_> {
             let moved_lines = unique_lines
                 .into_iter()
                 .filter(|line| !latest_lines.contains(line));
-            let mut size: usize = moved_lines.clone().map(measure_line).sum();
-            if size < MIN_DISTANT_SIZE && !self.is_same_file(&source.version) {
-                let uncopied_lines = moved_lines.filter(|line| !copied_lines.contains(line));
-                size = uncopied_lines.map(measure_line).sum();
-            }
+            let size: usize = moved_lines.map(measure_line).sum();
             if size >= self.get_min_moved_size(&source.version, run.target, thread) {
                 self.statuses[run.get_targets()].fill(LineStatus::Settled);
                 runs.push(run);

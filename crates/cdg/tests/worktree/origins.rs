@@ -257,28 +257,3 @@ fn origins_follow_a_thread_that_takes_a_free_name() {
         name
     );
 }
-
-#[test]
-fn one_deletion_is_not_the_move_of_several_copies_of_a_line() {
-    const LINE: &str = "from collections import defaultdict\n";
-    let (checkout, paths) = (Checkout::create_repository(), ["a.py", "b.py", "c.py"]);
-    paths
-        .iter()
-        .for_each(|path| checkout.write_file(path, "pass\n"));
-    checkout.commit_all();
-    checkout.init_thread();
-    let agent = checkout.start_agent("claude");
-    agent.submit_prompt("Write it");
-    agent.run_edit("t1", "tax.py", "/ 100\n", &format!("/ 100\n{LINE}"));
-    for path in paths {
-        if path == "c.py" {
-            agent.run_edit("t2", "tax.py", LINE, "");
-        }
-        agent.submit_prompt(path);
-        agent.run_edit(path, path, "pass", &format!("{LINE}pass"));
-    }
-    for path in paths {
-        let causes = checkout.list_causes(&format!("{path}:1"));
-        assert_eq!(causes, ["tool: Edit", &format!("user: {path}")]);
-    }
-}

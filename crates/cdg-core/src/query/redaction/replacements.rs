@@ -34,8 +34,6 @@ pub(super) struct SecretForms<'a> {
     /// The selected characters of `text` in each encoding.
     encodings: BTreeSet<String>,
     lines: BTreeSet<&'a str>,
-    /// The letters and digits of `text`, if it has several words that identify it without separators.
-    joined_words: Option<String>,
     /// The branch head in which the user has selected `text`.
     selected_head: Option<Clock>,
 }
@@ -43,12 +41,8 @@ pub(super) struct SecretForms<'a> {
 impl<'a> SecretForms<'a> {
     pub fn from_text(text: &'a str) -> Self {
         let encodings = list_encodings(text).into_iter().flat_map(String::from_utf8);
-        let words = text.split(|character: char| !character.is_alphanumeric());
-        let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
         Self {
             text,
-            joined_words: Some(words.concat())
-                .filter(|joined| words.len() > 1 && joined.chars().count() >= MIN_FRAGMENT_LENGTH),
             encodings: (encodings.map(|encoding| encoding.replace('\0', "")))
                 .filter(|encoding| !encoding.is_empty())
                 .collect(),
@@ -65,7 +59,7 @@ impl<'a> SecretForms<'a> {
             encodings: BTreeSet::from([text.to_owned()]),
             lines: lines.filter(|_| selected_head.is_some()).collect(),
             selected_head,
-            ..Self::default()
+            is_searched_in_blobs: false,
         }
     }
 
@@ -76,19 +70,6 @@ impl<'a> SecretForms<'a> {
             && next_character.is_none_or(|character| !character.is_alphanumeric())
             && (self.text.strip_prefix(fragment))
                 .is_some_and(|suffix| suffix.starts_with(char::is_alphanumeric))
-    }
-
-    /// Lists the ranges of `text` that differ from the secret only in their separators.
-    fn find_reformatted_ranges(&self, text: &[char]) -> Vec<Range<u32>> {
-        let Some(joined_words) = &self.joined_words else {
-            return Vec::new();
-        };
-        let (offsets, joined_text): (Vec<u32>, String) = ((0..).zip(text.iter().copied()))
-            .filter(|(_, character)| character.is_alphanumeric())
-            .unzip();
-        (find_occurrences(&joined_text, joined_words).iter())
-            .map(|range| offsets[range.start as usize]..offsets[range.end as usize - 1] + 1)
-            .collect()
     }
 
     /// Lists the ranges of `text` that `spans` cover, and that are no longer the secret.
@@ -126,7 +107,6 @@ impl<'a> SecretForms<'a> {
                 start = end;
             }
         }
-        secret_ranges.extend(self.find_reformatted_ranges(text));
         join_ranges(&mut secret_ranges);
         subtract_ranges(&ranges, &secret_ranges)
     }
@@ -155,21 +135,10 @@ impl<S: Source> Document<S> {
         heads.retain(|&(_, clock)| clocks.insert(clock));
         let min_reported_length = get_min_reported_length(secret.text);
         let files = BTreeSet::<FileId>::from_iter(selection.0.keys().map(|&(file, _)| file));
-        // A removed file has no replacement to protect.
-        let mut visible_files = FxHashSet::default();
-        for &(_, clock) in heads.iter().filter(|_| !files.is_empty()) {
-            self.tree.move_to(clock, &self.index, &mut self.loader)?;
-            let states = self.tree.select_states(files.iter().copied());
-            let text_states = states.iter().filter(|state| state.entry.blob.is_none());
-            visible_files.extend(text_states.map(|state| (state.entry.file, clock)));
-        }
         let (_, states) = self.list_edited_files(|_, record| files.contains(&record.id))?;
         let mut reused = Selection::default();
         for state in &states {
             for &(ref branch, clock) in &heads {
-                if !visible_files.contains(&(state.entry.file, clock)) {
-                    continue;
-                }
                 let result = self.map_weave(state, &[clock], |index, weave, _| {
                     let (graph, file) = (&index.graph, state.entry.file);
                     let spans = selection.list_visible_spans(weave, graph, clock, file)?;
