@@ -5,4 +5,4 @@
 - Symptom: A writer can substitute a blob that has a redacted range, or, after a restore, fill message text that has no digest. Its author or first uploader can also substitute text that is redacted or a part of an entry.
 - Cause: Such content cannot be checked against its ID. No fix has confirmed this.
 - Fix: none yet.
-- Test: none.
+- Test: `blobs::substituted_content_is_not_served` in `cdg-protocol`, an expected failure. It covers blobs.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cdg_core::{Document, MAIN_BRANCH, MemorySource, Options, Source, Unit, Writer};
-use cdg_delta::FileMode;
+use cdg_delta::{FileMode, Role};
 use cdg_graph::ActorId;
 
 fn compute_digest(bytes: &[u8]) -> [u8; 32] {
@@ -64,4 +64,36 @@ fn old_versions_keep_their_provenance_when_the_index_is_paged() {
             .unwrap();
         assert!(Document::from_checkpoint(source.clone(), options, compute_digest).is_none());
     }
+}
+
+/// An expected failure: see the known issues in README.md. A process keeps every block of the
+/// index's checkpoint in memory.
+#[test]
+#[should_panic(expected = "resident bytes exceed the budget")]
+fn the_index_of_live_writers_stays_within_the_memory_budget() {
+    let options = Options {
+        memory_budget_bytes: 1 << 16,
+        ..Options::default()
+    };
+    let mut document = Document::new(MemorySource::default(), options);
+    let mut writers = [1, 2, 3].map(|actor| Writer::new(ActorId(actor), "author", MAIN_BRANCH));
+    for _ in 0..10_000 {
+        let commits = writers.each_mut().map(|writer| {
+            let mut transaction = document.begin_transaction(writer, None, 0).unwrap();
+            transaction
+                .append_message(Role::User, "text", None, None)
+                .unwrap();
+            transaction.finish()
+        });
+        for commit in commits {
+            document.add_commit(&commit).unwrap();
+        }
+    }
+    document.save_checkpoint(compute_digest).unwrap();
+    let blocks = document.get_source().get_snapshot("index").unwrap();
+    let byte_count: usize = blocks.iter().map(Bytes::len).sum();
+    assert!(
+        byte_count <= options.memory_budget_bytes,
+        "{byte_count} resident bytes exceed the budget"
+    );
 }

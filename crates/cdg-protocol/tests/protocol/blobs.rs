@@ -493,6 +493,25 @@ fn unverified_content_is_not_served_for_another_uploaders_file() {
     }
 }
 
+/// An expected failure: see the known issues in README.md.
+#[test]
+#[should_panic(expected = "the substituted content is served")]
+fn substituted_content_is_not_served() {
+    let (mut world, content) = (World::new(), generate_bytes(100));
+    let (id, wrong_content) = (BlobId::compute(&content), Bytes::from(vec![7; 100]));
+    let range = create_byte_range(id, 0);
+    let substitute = redact_blob(id, &wrong_content, &[range]).map(Bytes::from);
+    let (writer, reader) = (add_file(&mut world, THREAD, &content), world.add_replica());
+    let store = &mut world.replicas[writer].store;
+    store.erase_blobs(&[], &[range]).unwrap();
+    store.replace_unverified_blob(id, wrong_content).unwrap();
+    world.sync_replica(writer).unwrap();
+    assert!(
+        sync_and_read(&mut world, reader, id) != substitute,
+        "the substituted content is served"
+    );
+}
+
 #[test]
 fn a_downloaded_wrong_copy_is_replaced_once_the_cluster_has_the_original() {
     for byte_count in [100, 2 * BLOB_PIECE_BYTES + 1] {

@@ -1,0 +1,48 @@
+"""`cdg redact --text` ends within 10 s of CPU time after many concurrent replacements of one range.
+
+It had not ended after 100 s, so the result does not depend on the speed or load of the machine.
+With --control, each replacement follows the previous one.
+"""
+
+import random
+import resource
+import signal
+import subprocess
+
+from support.case import CDG, IS_CONTROL, ROOT, run_comparison
+from support.directories import SECRET, THREAD
+from support.engine import send_pipelined
+from support.local_cluster import Replica
+
+ACTOR_COUNT, CPU_LIMIT_S = 30_000, 10
+
+
+def limit_cpu_time():
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    resource.setrlimit(resource.RLIMIT_CPU, (CPU_LIMIT_S, CPU_LIMIT_S + 5))
+
+
+def compute_results():
+    generator, store, requests = random.Random(0), ROOT / "store", []
+    with Replica(store, THREAD, {}) as replica:
+        text = generator.randbytes(200).hex() + SECRET
+        base = replica.call_method("create_file", path="a.txt", text=text)["version"]
+        for _ in range(ACTOR_COUNT):
+            start, end = generator.randrange(100, 135), generator.randrange(136, 171)
+            splice = [start, end - start, generator.randbytes(40).hex()[: end - start]]
+            parameters = {
+                "path": "a.txt",
+                "splices": [splice],
+                "version": None if IS_CONTROL else base,
+            }
+            requests += [("rotate_actor", {}), ("edit_file", parameters)]
+        assert all("result" in response for response in send_pipelined(replica, requests))
+    result = subprocess.run(
+        [CDG, "redact", "--store", store, "--thread-only", "--text", SECRET],
+        preexec_fn=limit_cpu_time,
+    )
+    assert result.returncode in (0, -signal.SIGXCPU), f"exit status {result.returncode}"
+    return {"exceeds_cpu_limit": False}, {"exceeds_cpu_limit": result.returncode != 0}
+
+
+run_comparison(compute_results)
