@@ -1,8 +1,8 @@
 # Pruning deletes the thread of a moved fork
-- Status: open
+- Status: fixed
 - Scripts: `prune_deletes_thread_of_moved_fork`
 - Finder: a model that tested checkouts
 - Symptom: Pruning deletes the thread of a moved fork.
-- Cause: `prune_thread` takes an absent directory for a removed one. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/worktree/prune_deletes_thread_of_moved_fork.py`, an expected failure
+- Cause: `prune_thread` took an absent directory for a removed one, and deleted its state.
+- Fix: An absent directory keeps the thread's name, its branch and its version, without the file index. If it returns, its next sync downloads the thread, and it continues as a guest. Keeping the store instead would never free the threads of removed worktrees. Cost: some kilobytes for each removed directory.
+- Test: `repository::a_moved_fork_downloads_its_pruned_thread_again`

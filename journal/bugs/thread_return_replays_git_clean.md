@@ -1,8 +1,8 @@
 # Returning to a thread replays another thread's `git clean` as `rm`
-- Status: open
+- Status: fixed
 - Scripts: `thread_return_replays_git_clean`
 - Finder: a model that tested checkouts
 - Symptom: When a guest returns to a thread, a `git clean` from another thread is recorded as `rm`, and deletes the owner's file.
-- Cause: `init_worktree` compares the disk with the old thread's base, without the other thread's record of git commands. No fix has confirmed this.
-- Fix: none aimed at it. The scenario passed 3 of 3 runs after the fix of guest_git_command_deletes_owner_work, but the cause has not been examined, so it may pass or fail.
-- Test: `tests/scenarios/worktree/thread_return_replays_git_clean.py`, an expected failure
+- Cause: The scan after a return had no evidence of git commands. The fix of guest_git_command_deletes_owner_work added their times, after which the original scenario passed 20 of 20 runs. But any later change of the directory, such as an editor's swap file, still dated the removal after the command.
+- Fix: Leaving a thread drops those times. After a return, the removal of an uncommitted file that another directory has changed counts as git's. Cost: an `rm` of such a file on another thread separates the checkouts instead of being shared.
+- Test: `git_discards::a_git_clean_on_another_thread_leaves_the_owner_unchanged`

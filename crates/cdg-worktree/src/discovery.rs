@@ -31,7 +31,11 @@ impl Layout {
         let Some(directory) = Directory::find(root)? else {
             return load_read_only_layout(root);
         };
-        let Some(layout) = directory.load_layout(&directory.get_state_directory())? else {
+        let layout = match directory.load_layout(&directory.get_state_directory())? {
+            None => directory.restore_pruned_thread()?,
+            layout => layout,
+        };
+        let Some(layout) = layout else {
             return Ok(None);
         };
         match Directory::locate(&directory.repository_directory, &directory.id)? {

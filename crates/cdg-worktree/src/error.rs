@@ -21,6 +21,10 @@ pub enum Error {
     UnsupportedState { path: PathBuf, version: u32 },
     #[error("the store of thread {0:?} is empty; run `cdg sync` to download it")]
     EmptyStore(String),
+    #[error(
+        "a program may be removing the directory {0:?}; to record the removal of its files, run `cdg status` there"
+    )]
+    RunningRemoval(PathBuf),
     #[error("the thread's changes to {} conflict with commit {commit:.12}; merge that commit in a checkout of the thread first", paths.join(", "))]
     ExportConflict { commit: String, paths: Vec<String> },
     #[error("directory {0:?} already exists and is not empty")]

@@ -17,6 +17,7 @@
 //!       membership.json        kept so that `cdg init` can return to this thread
 //!       capture.sqlite         file index and spool
 //!       seed.sqlite            its copy from the import, with which a nested git worktree starts
+//!       thread.json            names the thread, if it was pruned while the directory was absent
 //!       displaced/             files that a checkout replaced in the last few seconds
 //! ```
 

@@ -76,7 +76,7 @@ impl Worktree {
     pub fn open_source_directories(&self, branch: &str) -> Result<Vec<Self>> {
         let mut sources = Vec::new();
         for layout in self.list_linked_worktrees()? {
-            let source = Self::open(layout)?;
+            let source = Self::open_other(layout)?;
             if source.get_branch() == branch || source.get_layout().is_fork_named(branch) {
                 sources.push(source);
             }

@@ -7,9 +7,14 @@ use std::time::Duration;
 use crate::blob_collection::discarded::{discard_directory, remove_discarded_directories};
 use crate::capture::Capture;
 use crate::disk::index::DirectoryRecord;
+use crate::disk::scan::Scope;
 use crate::error::{IoContext, Result};
-use crate::layout::{Layout, ListedLayout, LockKind, MEMBERSHIP_FILE_NAME, acquire_setup_lock};
+use crate::json::read_json_file;
+use crate::layout::{
+    Directory, Layout, ListedLayout, LockKind, MEMBERSHIP_FILE_NAME, Membership, acquire_setup_lock,
+};
 use crate::record::{BatchFilter, Timeouts};
+use crate::state_files::create_private_directory;
 use crate::threads::LocalThread;
 use crate::worktree::Worktree;
 
@@ -84,7 +89,8 @@ impl Layout {
     }
 
     /// Deletes the local copy of `thread`. Returns `false`, and keeps it, if it has unacknowledged
-    /// deltas, its store is open, or a directory is on it.
+    /// deltas, its store is open, or a directory is on it. An absent directory may only have moved, so
+    /// it keeps what [`Directory::restore_pruned_thread`] needs.
     pub fn prune_thread(&self, thread: &LocalThread) -> Result<bool> {
         let repository_directory = self.get_repository_directory();
         let _lock = acquire_setup_lock(repository_directory)?;
@@ -94,6 +100,19 @@ impl Layout {
                 return Ok(false);
             }
         }
+        if thread.open_store()?.get_counts()?.unacknowledged_count > 0 {
+            return Ok(false);
+        }
+        let mut directories = vec![thread.get_directory()];
+        for ListedLayout { layout, .. } in &members {
+            let current = layout.directory.load_layout(layout.get_state_directory())?;
+            if current.as_ref() == Some(layout) {
+                Worktree::open(layout.clone())?.drop_index()?;
+                thread.save_description_in(&layout.get_thread_directory())?;
+            } else {
+                directories.push(layout.get_thread_directory());
+            }
+        }
         let store = thread.open_store()?;
         if !store.try_lock_exclusively()? || store.get_counts()?.unacknowledged_count > 0 {
             return Ok(false);
@@ -101,15 +120,32 @@ impl Layout {
         let request_path = self.get_collection_request_path();
         File::create(&request_path).add_context("create", &request_path)?;
         // After the first rename, an interrupted deletion cannot leave a partial store in use.
-        let directories = members
-            .iter()
-            .map(|listed| listed.layout.get_thread_directory());
-        for directory in [thread.get_directory()].into_iter().chain(directories) {
+        for directory in directories {
             discard_directory(repository_directory, &directory)?;
         }
         drop(store);
         remove_discarded_directories(repository_directory)?;
         Ok(true)
+    }
+}
+
+impl Directory {
+    /// Registers the directory's thread again, if it was pruned while the directory was absent. The
+    /// next sync downloads it.
+    pub(crate) fn restore_pruned_thread(&self) -> Result<Option<Layout>> {
+        let state_directory = self.get_state_directory();
+        let membership = read_json_file(&state_directory.join(MEMBERSHIP_FILE_NAME))?;
+        let Some(Membership { thread_key, .. }) = membership else {
+            return Ok(None);
+        };
+        let directory = state_directory.join("threads").join(&thread_key);
+        if let Some(thread) =
+            LocalThread::load_from(&directory, &self.repository_directory, &thread_key)?
+        {
+            create_private_directory(&thread.get_directory())?;
+            thread.save_description()?;
+        }
+        self.load_layout(&state_directory)
     }
 }
 
@@ -126,6 +162,27 @@ impl Worktree {
         let mut layouts = Layout::list_active(self.get_layout().get_repository_directory())?;
         layouts.retain(|other| other.get_root() != self.get_layout().get_root());
         Ok(layouts)
+    }
+
+    /// Lists the repository's other directories that have unrecorded changes or cannot be read. This
+    /// records nothing there, because one may be half removed.
+    pub fn list_unrecorded_directories(&self) -> Result<Vec<PathBuf>> {
+        let has_changes = |layout: &Layout| {
+            let mut capture = Capture::open(layout.clone())?;
+            let mut has_changes = !capture.get_database().list_spooled_paths()?.is_empty();
+            capture.observe_disk(&Scope::Changed, |scan| {
+                has_changes |= !scan.changes.is_empty() || !scan.unsettled_paths.is_empty();
+                false
+            })?;
+            Ok::<_, crate::Error>(has_changes)
+        };
+        let mut layouts = self.list_other_worktrees()?;
+        layouts.retain(|layout| {
+            !self.get_store().is_read_only() && has_changes(layout).unwrap_or(true)
+        });
+        Ok(Vec::from_iter(
+            layouts.iter().map(|layout| layout.get_root().to_owned()),
+        ))
     }
 
     /// Records what hooks have spooled in the rest of the repository. A failure there is a warning here.
@@ -172,7 +229,8 @@ impl Worktree {
         // The seed is a cache, and may be absent.
         fs::remove_file(layout.get_seed_database_path()).ok();
         database.run_transaction(|| {
-            for (path, bytes) in database.read_directories(&crate::disk::scan::Scope::All)? {
+            capture.remove_command_time()?;
+            for (path, bytes) in database.read_directories(&Scope::All)? {
                 let ignore_texts = DirectoryRecord::decode(&bytes)?.ignore_texts;
                 database.write_directory(
                     &path,

@@ -10,6 +10,8 @@ use std::path::Path;
 
 use rustix::fs::RenameFlags;
 
+use crate::disk::handle::Metadata;
+
 /// `renameat2` on Linux and `renameatx_np` on macOS.
 pub fn rename_with_flags(
     directory: impl AsFd,
@@ -69,24 +71,49 @@ pub fn create_fifo(_path: &Path) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
-/// Lists the IDs of the other processes that have `root`, or a directory inside it, open for reading.
+/// Another process that has directories open for reading.
+pub struct DirectoryReader {
+    pub process_id: u32,
+    pub program: String,
+    /// Whether a signal, a debugger or a slow disk has suspended it.
+    pub is_suspended: bool,
+    /// When the names in one of those directories last changed.
+    pub change_time_ms: u64,
+}
+
+/// Lists the other processes that have `root`, or a directory inside it, open for reading.
 /// Only Linux has `/proc`, and only root sees the descriptors of other users.
-pub fn list_directory_readers(root: &Path) -> Vec<u32> {
+pub fn list_directory_readers(root: &Path) -> Vec<DirectoryReader> {
     use std::os::unix::fs::PermissionsExt;
 
     let list_entries = |path: &Path| std::fs::read_dir(path).into_iter().flatten().flatten();
-    let is_reader = |descriptor: std::fs::DirEntry| {
+    let read_change_time_ms = |descriptor: std::fs::DirEntry| {
         let link = descriptor.path();
-        link.read_link().is_ok_and(|target| target.starts_with(root))
-            && link.is_dir()
-            // The link of an `O_PATH` descriptor, such as a sandbox keeps, has no permissions.
-            && (descriptor.metadata()).is_ok_and(|link| link.permissions().mode() & 0o400 != 0)
+        // The link of an `O_PATH` descriptor, such as a sandbox keeps, has no permissions.
+        if !link.read_link().ok()?.starts_with(root)
+            || descriptor.metadata().ok()?.permissions().mode() & 0o400 == 0
+        {
+            return None;
+        }
+        let target = Metadata::read(&link).ok()?;
+        target.is_directory().then(|| target.get_change_time_ms())
     };
     list_entries(Path::new("/proc"))
         .filter_map(|process| {
-            let id = process.file_name().to_str()?.parse().ok()?;
-            (id != std::process::id() && list_entries(&process.path().join("fd")).any(is_reader))
-                .then_some(id)
+            let process_id = (process.file_name().to_str()?.parse().ok())
+                .filter(|id| *id != std::process::id())?;
+            let descriptors = list_entries(&process.path().join("fd"));
+            let change_time_ms = descriptors.filter_map(read_change_time_ms).max()?;
+            // The format is "ID (PROGRAM) STATE ...".
+            let stat = std::fs::read(process.path().join("stat")).ok()?;
+            let stat = String::from_utf8_lossy(&stat);
+            let (program, fields) = stat.split_once('(')?.1.rsplit_once(") ")?;
+            Some(DirectoryReader {
+                process_id,
+                program: program.to_owned(),
+                is_suspended: fields.starts_with(['T', 't', 'D']),
+                change_time_ms,
+            })
         })
         .collect()
 }

@@ -86,7 +86,20 @@ pub(crate) fn list_blob_directories(repository_directory: &Path) -> Result<Vec<S
 
 impl LocalThread {
     pub(crate) fn load(repository_directory: &Path, key: &str) -> Result<Option<Self>> {
-        let path = Self::format_directory(repository_directory, key).join(DESCRIPTION_FILE_NAME);
+        Self::load_from(
+            &Self::format_directory(repository_directory, key),
+            repository_directory,
+            key,
+        )
+    }
+
+    /// Reads the description in `directory`.
+    pub(crate) fn load_from(
+        directory: &Path,
+        repository_directory: &Path,
+        key: &str,
+    ) -> Result<Option<Self>> {
+        let path = directory.join(DESCRIPTION_FILE_NAME);
         Ok(read_json_file(&path)?.map(|description| Self {
             repository_directory: repository_directory.to_owned(),
             key: key.to_owned(),
@@ -242,10 +255,11 @@ impl LocalThread {
     }
 
     pub(crate) fn save_description(&self) -> Result<()> {
-        write_json_file(
-            &self.get_directory().join(DESCRIPTION_FILE_NAME),
-            &self.description,
-        )
+        self.save_description_in(&self.get_directory())
+    }
+
+    pub(crate) fn save_description_in(&self, directory: &Path) -> Result<()> {
+        write_json_file(&directory.join(DESCRIPTION_FILE_NAME), &self.description)
     }
 
     pub(crate) fn format_directory(repository_directory: &Path, key: &str) -> PathBuf {

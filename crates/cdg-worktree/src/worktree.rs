@@ -23,7 +23,11 @@ use crate::record::{
     BatchFilter, BlockedFile, BranchStatus, CheckoutReport, Recorder, Timeouts, find_first_import,
     find_start_version,
 };
+use crate::watch::removals::has_unfinished_removal;
 
+const RESCAN_INTERVAL: Duration = Duration::from_millis(50);
+/// Longer than an unrelated process with an open directory postpones a removal.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(6);
 /// A checkout is repeated when a file changes on disk between the scan and the write.
 const MAX_CHECKOUT_ATTEMPT_COUNT: usize = 3;
 
@@ -37,11 +41,22 @@ pub struct Worktree {
     pub(crate) restored_paths: BTreeSet<String>,
     /// The files that the last recording left out because they were being written.
     unsettled_paths: BTreeSet<String>,
+    /// Whether the command runs in another directory, so that this one may be half removed.
+    is_other_directory: bool,
 }
 
 impl Worktree {
     pub fn open(layout: Layout) -> Result<Self> {
         Self::open_with_capture(layout, Capture::open)
+    }
+
+    /// As [`Self::open`], for a command that runs in another directory. Recording then fails while a
+    /// program may be removing this one.
+    pub fn open_other(layout: Layout) -> Result<Self> {
+        Ok(Self {
+            is_other_directory: true,
+            ..Self::open(layout)?
+        })
     }
 
     /// As [`Self::open`], for a command that ends soon. If the disk has no space for the shared memory
@@ -97,6 +112,7 @@ impl Worktree {
             is_checkout_requested: false,
             restored_paths: BTreeSet::new(),
             unsettled_paths: BTreeSet::new(),
+            is_other_directory: false,
         })
     }
 
@@ -291,7 +307,6 @@ impl Worktree {
     /// As [`Self::record_changes`], but waits up to `timeout` for the files that are being written.
     /// Returns those that it has not recorded.
     pub fn record_after_writes(&mut self, timeout: Duration) -> Result<&BTreeSet<String>> {
-        const RESCAN_INTERVAL: Duration = Duration::from_millis(50);
         self.record_changes()?;
         let deadline = Instant::now() + timeout;
         while !self.unsettled_paths.is_empty() && Instant::now() < deadline {
@@ -318,10 +333,21 @@ impl Worktree {
                 let head = self.replica.get_head().ok()?;
                 self.replica.get_document().find_file(&head, "").ok()
             });
-            self.capture.observe_disk(&Scope::All, |scan| {
-                self.unsettled_paths.clone_from(&scan.unsettled_paths);
-                true
-            })
+            let root = self.capture.get_layout().get_root().to_owned();
+            let deadline = Instant::now() + REMOVAL_TIMEOUT;
+            loop {
+                let time_ms = get_time_ms();
+                let is_kept = self.capture.observe_disk(&Scope::All, |scan| {
+                    self.unsettled_paths.clone_from(&scan.unsettled_paths);
+                    !(self.is_other_directory && has_unfinished_removal(&root, scan, time_ms))
+                })?;
+                if is_kept {
+                    return Ok(());
+                } else if Instant::now() >= deadline {
+                    return Err(Error::RunningRemoval(root));
+                }
+                std::thread::sleep(RESCAN_INTERVAL);
+            }
         })?;
         let mut paths = BTreeSet::from_iter(self.open_recorder()?.drain_edits(timeouts)?);
         self.drain_other_spools()?;

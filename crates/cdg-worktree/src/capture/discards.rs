@@ -35,6 +35,11 @@ impl Capture {
         (self.database).set_value(COMMAND_TIME_KEY, &state.command_time_ms)
     }
 
+    /// Call this when scans stop for long. The times of directories then no longer date a removal.
+    pub(crate) fn remove_command_time(&self) -> Result<()> {
+        self.database.remove_value(COMMAND_TIME_KEY)
+    }
+
     pub(super) fn list_possible_discards(
         &self,
         repository: &Repository,
@@ -51,12 +56,15 @@ impl Capture {
             stashed_paths.extend(entries.into_iter().map(|entry| entry.path));
         }
         let has_times = repository.has_command_times();
-        let has_run =
-            old != new || self.database.get_value(COMMAND_TIME_KEY)? != Some(state.command_time_ms);
+        let old_time_ms = self.database.get_value(COMMAND_TIME_KEY)?;
+        let has_run = old != new || old_time_ms != Some(state.command_time_ms);
         let (is_discarding, has_removal) =
             (commands.has_discarding_command(), commands.has_removal());
         let removals = state.changes.iter().filter(|file| file.content.is_none());
-        let is_later_removal = has_times && state.is_removal_after_git && removals.count() == 1;
+        let is_later_removal = has_times
+            && old_time_ms.is_some()
+            && state.is_removal_after_git
+            && removals.count() == 1;
         let mut removed_paths = Vec::new();
         for change in &state.changes {
             let (path, is_removed) = (&change.path, change.content.is_none());

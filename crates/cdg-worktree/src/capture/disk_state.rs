@@ -26,6 +26,8 @@ pub struct DiskState {
     pub(super) reconverted_paths: HashSet<String>,
     /// The hash of each changed file's content at the previous scan.
     pub(super) old_blobs: BTreeMap<String, BlobId>,
+    /// When a name last changed in a directory that was listed.
+    pub rename_time_ms: u64,
     /// Set if git read its ignore rules before the last removal.
     pub(super) removal_times: Option<(AccessTimes, RemovalTime)>,
     /// When the user's last git command started, or 0 if that is unknown.
@@ -50,6 +52,12 @@ pub struct DiskState {
 impl DiskState {
     pub fn get_creation_count(&self) -> usize {
         self.created_paths.len()
+    }
+
+    /// Returns whether the scan found the last recorded file or directory of the root removed.
+    pub fn is_root_emptied(&self) -> bool {
+        (self.records.get(""))
+            .is_some_and(|record| record.files.is_empty() && record.subdirectories.is_empty())
     }
 
     /// Returns whether git has changed its index or `HEAD` since the previous scan.

@@ -332,6 +332,27 @@ impl Capture {
         Ok(changes.map(|change| change.path.clone()).collect())
     }
 
+    /// Git removes files before it writes the index that explains why. Lists the removals of `scan`
+    /// that wait for that index, and the new paths to which those files have moved.
+    fn list_possible_git_removals(&self, scan: &Scan) -> BTreeSet<String> {
+        let digests = BTreeSet::from_iter(scan.list_removals().map(|(_, digest)| digest));
+        if digests.is_empty()
+            || (self.get_checkout())
+                .is_none_or(|repository| !repository.may_be_removing_files(scan.rename_time_ms))
+        {
+            return BTreeSet::new();
+        }
+        let is_moved = |change: &DiskChange| {
+            let (directory, name) = split_path(&change.path);
+            let entry = (scan.records.get(directory)).and_then(|record| record.files.get(name));
+            change.old_entry.is_none()
+                && entry.is_some_and(|entry| digests.contains(&entry.disk_digest))
+        };
+        let changes =
+            (scan.changes.iter()).filter(|change| change.file.is_none() || is_moved(change));
+        changes.map(|change| change.path.clone()).collect()
+    }
+
     /// Converts the changes of `scan` to their stored form. One that may not be recorded, or not
     /// yet, keeps its old index entry, so no checkout overwrites the file.
     fn select_changes(
@@ -345,6 +366,7 @@ impl Capture {
             self.list_unsettled_moves(&scan, is_urgent)?,
             BTreeSet::new(),
         );
+        unsettled_paths.append(&mut self.list_possible_git_removals(&scan));
         let filtered_paths = self.follow_filtered_files(&scan)?;
         for copy in list_temporary_copies(
             self.layout.get_root(),
@@ -372,6 +394,7 @@ impl Capture {
             unsettled_paths,
             inspected_paths: scan.inspected_paths,
             skipped: scan.skipped,
+            rename_time_ms: scan.rename_time_ms,
             excluded_paths: scan.ignored_paths.clone(),
             ignored_paths: scan.ignored_paths,
             ..DiskState::default()
@@ -415,8 +438,6 @@ impl Capture {
         state.ignored_paths.append(&mut report.filtered_paths);
         let (root, mut marked_files) = (self.open_root()?, self.load_marked_files()?);
         let indexed_modes = self.read_indexed_modes(&changes, &rules.settings)?;
-        // Git removes files before it writes the index that explains why.
-        let is_git_running = self.get_checkout().is_some_and(Repository::is_index_locked);
         for (change, disk_content) in changes.into_iter().zip(disk_contents) {
             let path = change.path.clone();
             if rules.hidden_paths.contains(&path) {
@@ -424,7 +445,6 @@ impl Capture {
             } else if !change.is_loaded
                 || state.unsettled_paths.contains(&path)
                 || !change.is_settled(&root)
-                || (is_git_running && change.file.is_none())
             {
                 state.unsettled_paths.insert(path);
             } else if let Some(reason) = report.failures.remove(&path) {

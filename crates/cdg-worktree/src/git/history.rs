@@ -20,6 +20,8 @@ const ACTIVITY_FILES: [&str; 4] = ["HEAD", "index", "logs/HEAD", "reftable/table
 const HEAD_UPDATE_DELAY: Duration = Duration::from_millis(500);
 /// An older `index.lock` belongs to a crashed command, or to one that waits for an editor.
 const MAX_LOCK_AGE: Duration = Duration::from_secs(30);
+/// A command that has changed files renames the complete `index.lock` within this time.
+const INDEX_COMMIT_DELAY: Duration = Duration::from_secs(2);
 /// File timestamps lag the system clock by up to one timer tick.
 const TIMESTAMP_LAG: Duration = Duration::from_millis(20);
 
@@ -157,6 +159,20 @@ impl Repository {
 
     pub(crate) fn is_index_locked(&self) -> bool {
         self.is_newer_than("index.lock", MAX_LOCK_AGE)
+    }
+
+    /// Returns whether a running git command may have made a removal at `removal_time_ms`. Git fills
+    /// `index.lock` after its last change of a file, and before `git commit` starts hooks or an editor.
+    pub(crate) fn may_be_removing_files(&self, removal_time_ms: u64) -> bool {
+        let read_index_time = || {
+            let lock = self.git_directory.join("index.lock").metadata().ok()?;
+            lock.modified().ok().filter(|_| lock.len() > 0)
+        };
+        self.is_index_locked()
+            && read_index_time().is_none_or(|time| {
+                time >= UNIX_EPOCH + Duration::from_millis(removal_time_ms)
+                    && self.is_newer_than("index.lock", INDEX_COMMIT_DELAY)
+            })
     }
 
     /// Returns whether a git command may be in the middle of writing the working tree.

@@ -173,7 +173,15 @@ impl Recorder<'_> {
             self.state.source_name = layout.get_original_id().map(str::to_owned);
             self.state.is_source_name_shared = self.state.source_name.is_some();
             let import = find_first_import(document, &head)?;
-            let base = Frontier::from_iter(import.into_iter().map(|(delta, _)| delta));
+            let mut base = Frontier::from_iter(import.into_iter().map(|(delta, _)| delta));
+            // Nothing has been recorded since the index was dropped, as before pruning.
+            if let Some(checkpoint) = checkpoint.filter(|checkpoint| !checkpoint.has_index)
+                && document
+                    .contains_version(&head, &checkpoint.version)
+                    .unwrap_or(false)
+            {
+                base = checkpoint.version.clone();
+            }
             self.state.copied_version = Some(base.clone());
             return match missing_branch {
                 // The files of another branch are not edits of `main`.

@@ -7,7 +7,7 @@ mod directory;
 #[cfg(target_os = "linux")]
 mod inotify;
 mod notifier;
-mod removals;
+pub(crate) mod removals;
 
 use std::collections::{HashMap, HashSet};
 

@@ -138,7 +138,7 @@ fn record_source_branch(
         && let Ok(layout) = Layout::discover(argument.as_ref())
     {
         if worktree.get_layout().is_linked_to(&layout) {
-            let mut source = Worktree::open(layout)?;
+            let mut source = Worktree::open_other(layout)?;
             record_source_directory(&mut source)?;
             return Ok(worktree.find_source_branches(source.get_branch())?);
         }

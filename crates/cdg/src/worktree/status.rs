@@ -45,6 +45,8 @@ struct Status {
     unacknowledged_count: u64,
     /// The other threads of which the host may lack deltas.
     unsynced_threads: Vec<String>,
+    /// The repository's other directories with changes that are not deltas yet.
+    unrecorded_directories: Vec<String>,
     watching: bool,
     unmerged_branches: Vec<Arc<str>>,
     conflicted_paths: BTreeSet<Arc<str>>,
@@ -87,6 +89,8 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
     let paths = worktree.get_document().check_paths(&version, |_| true)?;
     let unmerged_branches = worktree.get_document().list_unmerged_branches(&version)?;
     let commit = worktree.find_last_commit(&version)?;
+    // A watcher may turn those changes into deltas, so the counts are read afterwards.
+    let unrecorded_directories = worktree.list_unrecorded_directories()?;
     let unsynced = LocalThread::list_unsynced(layout.get_repository_directory())?;
     let unsynced_names = unsynced
         .iter()
@@ -108,6 +112,11 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
         unsynced_threads: unsynced_names
             .filter(|name| name != layout.get_thread())
             .collect(),
+        unrecorded_directories: Vec::from_iter(
+            unrecorded_directories
+                .iter()
+                .map(|root| root.display().to_string()),
+        ),
         watching: layout.is_watched()?,
         unmerged_branches,
         conflicted_paths: paths.conflicted,
@@ -150,7 +159,9 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
     }
     let saved = format_count(status.delta_count, "delta");
     printer.print_line(match status.unacknowledged_count {
-        0 if status.unsynced_threads.is_empty() => format!("{saved} saved, all acknowledged"),
+        0 if status.unsynced_threads.is_empty() && status.unrecorded_directories.is_empty() => {
+            format!("{saved} saved, all acknowledged")
+        }
         0 => format!("{saved} saved"),
         count if status.unsynced_threads.is_empty() => {
             format!("{saved} saved, {count} not acknowledged (use `cdg sync`)")
@@ -177,6 +188,11 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
         printer,
         "Other threads that are not uploaded (use `cdg sync`)",
         status.unsynced_threads.iter(),
+    )?;
+    print_section(
+        printer,
+        "Other directories with unrecorded changes (use `cdg sync`)",
+        status.unrecorded_directories.iter(),
     )?;
     print_section(
         printer,

@@ -156,7 +156,7 @@ pub fn record_other_worktrees(worktree: &Worktree) -> Result<()> {
     for layout in worktree.list_other_worktrees()? {
         let root = layout.get_root().to_owned();
         if let Err(error) =
-            Worktree::open(layout).and_then(|mut other| other.record_settled_changes())
+            Worktree::open_other(layout).and_then(|mut other| other.record_settled_changes())
         {
             eprintln!(
                 "{}",

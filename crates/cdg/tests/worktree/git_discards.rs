@@ -97,3 +97,24 @@ fn an_edit_keeps_the_call_that_also_commits_or_stashes_it() {
         );
     }
 }
+
+#[test]
+fn a_git_clean_on_another_thread_leaves_the_owner_unchanged() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    let [owner, guest] = &checkouts;
+    owner.write_file("retry.py", "RETRY_COUNT = 3\n");
+    sync_all(&checkouts);
+    let status = guest.run_json("status");
+    guest.run_cdg("init --thread shop/other");
+    guest.run_git("clean -fdq");
+    guest.run_cdg("sync");
+    // The directory's time then suggests a removal after the git command.
+    guest.run_shell("git status; sleep 1.5; touch .swap; rm .swap");
+    guest.run_cdg(&format!(
+        "init --thread {}",
+        status["thread"].as_str().unwrap()
+    ));
+    sync_all(&checkouts);
+    assert!(owner.root.join("retry.py").exists());
+}

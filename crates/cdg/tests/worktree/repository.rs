@@ -256,3 +256,42 @@ fn a_deleted_thread_blocks_neither_other_threads_nor_a_new_one_of_its_name() {
     let name = other.run_json("sync")["thread"].take();
     assert!(name.as_str().unwrap().starts_with(&format!("{THREAD}-")));
 }
+
+#[test]
+fn a_moved_fork_downloads_its_pruned_thread_again() {
+    let (_cluster, checkout) = start_host();
+    let fork = checkout.create_fork("fork");
+    fork.replace_text("tax.py", "7", "8");
+    checkout.run_cdg("sync");
+    checkout.rename_file("../fork", "../moved");
+    let moved = checkout.get_sibling("moved");
+    moved.replace_text("tax.py", "8", "9");
+    checkout.run_cdg("init --thread shop/next");
+    assert!(checkout.run_cdg("sync --prune").contains("Deleted"));
+    moved
+        .start_agent("claude")
+        .run_shell("t1", "echo new > new.py");
+    moved.run_cdg("sync");
+    checkout.run_cdg(&format!("clone {THREAD} ../reader --branch fork"));
+    for directory in [moved, checkout.get_sibling("reader")] {
+        assert_eq!(directory.read_file("tax.py"), TAX_SOURCE.replace('7', "9"));
+        assert_eq!(directory.read_file("new.py"), "new\n");
+    }
+}
+
+#[test]
+fn status_names_a_fork_with_unrecorded_changes_and_records_none() {
+    let (_cluster, checkout) = start_host();
+    let fork = checkout.create_fork("fork");
+    checkout.run_cdg("sync");
+    let delta_count = checkout.get_delta_count();
+    fork.write_file("discount.py", "RATE = 5\n");
+    assert!(!checkout.run_cdg("status").contains("all acknowledged"));
+    assert_eq!(
+        checkout.run_json("status")["unrecorded_directories"],
+        json!([fork.root])
+    );
+    assert_eq!(checkout.get_delta_count(), delta_count);
+    checkout.run_cdg("sync");
+    assert!(checkout.run_cdg("status").contains("all acknowledged"));
+}

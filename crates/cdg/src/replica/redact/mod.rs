@@ -273,9 +273,14 @@ impl Redactor<'_> {
     ) -> Result<()> {
         let layout = Layout::discover(layout.get_root())?;
         let others = Worktree::open(layout.clone())?.list_other_worktrees()?;
+        let own_root = layout.get_root().to_owned();
         for layout in others.into_iter().chain([layout]) {
             let root = layout.get_root().to_owned();
-            let result = Worktree::open(layout)
+            let open_worktree = match root == own_root {
+                true => Worktree::open,
+                false => Worktree::open_other,
+            };
+            let result = open_worktree(layout)
                 .map_err(Into::into)
                 .and_then(|mut worktree| visit(&mut worktree));
             let failures = result.unwrap_or_else(|error| vec![format!("{error:#}")]);
