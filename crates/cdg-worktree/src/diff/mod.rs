@@ -75,6 +75,21 @@ pub fn diff_text(old: &str, new: &str) -> Vec<Replacement> {
     replacements
 }
 
+/// Returns the index in `new` of the line at `line_index` in `old`, or `None` if that line differs.
+/// Line endings and a byte-order mark are not compared.
+pub fn map_line_index(old: &str, new: &str, line_index: usize) -> Option<usize> {
+    let [old_lines, new_lines] =
+        [old, new].map(|text| Vec::from_iter(text.trim_start_matches('\u{feff}').lines()));
+    let blocks = diff_lines(&old_lines, &new_lines).into_iter();
+    match blocks
+        .take_while(|block| block.old.start <= line_index)
+        .last()
+    {
+        Some(block) => Some(block.new.end + line_index.checked_sub(block.old.end)?),
+        None => Some(line_index),
+    }
+}
+
 /// Returns whether each text starts with a word, and they share none. If a line break were kept, a
 /// line that is inserted concurrently before the old text could follow the new text on its line.
 fn is_rewritten(old: &str, new: &str) -> bool {

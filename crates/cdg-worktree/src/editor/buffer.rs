@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use super::evidence::write_evidence;
 use super::keystrokes::Change;
-use crate::diff::{Replacement, diff_text};
+use crate::diff::{Replacement, diff_text, map_line_index};
 use crate::error::{Error, Result};
 use crate::layout::Layout;
 use crate::worktree::Worktree;
@@ -16,6 +16,8 @@ use crate::worktree::Worktree;
 const SAVE_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// More adjacent characters that were deleted before the save are not recorded: they may be a secret.
 const MAX_CORRECTION_LENGTH: usize = 5;
+/// Corrections with at most this many characters between them count as adjacent, as in overtyping.
+const MAX_CORRECTION_GAP: usize = 5;
 
 /// A part of the saved text, or of one insertion.
 #[derive(Clone, Default)]
@@ -75,6 +77,15 @@ impl EditorBuffer {
         None
     }
 
+    /// Maps `line_index` of the text that [`Self::get_saved_prefix`] reads to the file on disk.
+    pub fn find_disk_line(&self, line_index: usize) -> Option<usize> {
+        let text = match self.reload_time {
+            Some(_) => &self.text,
+            None => &self.saved_text,
+        };
+        map_line_index(text, &fs::read_to_string(&self.path).ok()?, line_index)
+    }
+
     /// Text that the change repeats keeps its origin, since some editors send whole lines or files.
     pub fn replace_range(&mut self, range: Range<usize>, text: &str) {
         if self.reload_time.is_some() {
@@ -93,7 +104,7 @@ impl EditorBuffer {
                 piece.deletion = Some((self.last_sequence, deleted));
                 offset += std::mem::take(&mut piece.length);
             }
-            if !new.is_empty() {
+            if !new.is_empty() && !self.undo_deletion(indexes.start, &text[new.clone()]) {
                 let piece = Piece {
                     length: new.len(),
                     sequence: self.last_sequence,
@@ -103,6 +114,36 @@ impl EditorBuffer {
             }
         }
         self.text.replace_range(range, text);
+    }
+
+    /// Restores the latest deletion directly before the piece at `index`, if it deleted `inserted`.
+    /// A single character is a keystroke, not an undo.
+    fn undo_deletion(&mut self, index: usize, inserted: &str) -> bool {
+        if inserted.chars().nth(1).is_none() {
+            return false;
+        }
+        let previous = self.pieces[..index]
+            .iter()
+            .rposition(|piece| piece.length > 0);
+        let pieces = &mut self.pieces[previous.map_or(0, |previous| previous + 1)..index];
+        let deletions = pieces.iter().flat_map(|piece| &piece.deletion);
+        let latest = deletions.clone().map(|(sequence, _)| *sequence).max();
+        let deletions = deletions.filter(|(sequence, _)| Some(*sequence) == latest);
+        if !deletions
+            .flat_map(|(_, text)| text.bytes())
+            .eq(inserted.bytes())
+        {
+            return false;
+        }
+        for piece in pieces {
+            if let Some((_, text)) = piece
+                .deletion
+                .take_if(|(sequence, _)| Some(*sequence) == latest)
+            {
+                piece.length = text.len();
+            }
+        }
+        true
     }
 
     /// Returns the index of the piece that then starts at `offset`.
@@ -154,23 +195,43 @@ impl EditorBuffer {
             self.saved_text[first.old.start..last.old.end]
                 != self.text[first.new.start..last.new.end]
         };
-        let is_recorded = |run: &&[Change]| {
-            let deletions = run.iter().flat_map(|change| &change.deletion);
-            (deletions.flat_map(|(_, text)| text.chars()))
-                .nth(MAX_CORRECTION_LENGTH)
-                .is_none()
-        };
+        let changes = self.remove_long_corrections(changes);
         let groups = changes.chunk_by(|left, right| left.new.end == right.new.start);
-        let runs = groups
-            .filter(is_edit)
-            .flat_map(|group| group.chunk_by(|left, right| left.new == right.new));
-        runs.flat_map(|run| {
-            let is_recorded = is_recorded(&run);
-            run.iter()
-                .filter(move |change| is_recorded || change.deletion.is_none())
-                .cloned()
-        })
-        .collect()
+        groups.filter(is_edit).flatten().cloned().collect()
+    }
+
+    /// Removes each run of adjacent corrections that exceeds `MAX_CORRECTION_LENGTH`.
+    fn remove_long_corrections(&self, mut changes: Vec<Change>) -> Vec<Change> {
+        let corrections = Vec::from_iter(changes.iter().filter_map(|change| {
+            Some((
+                change.new.start,
+                change.deletion.as_ref()?.1.chars().count(),
+            ))
+        }));
+        let runs = corrections.chunk_by(|(left, _), (right, _)| {
+            self.text[*left..*right]
+                .chars()
+                .nth(MAX_CORRECTION_GAP)
+                .is_none()
+        });
+        let mut is_short = runs.flat_map(|run| {
+            let length: usize = run.iter().map(|(_, length)| length).sum();
+            std::iter::repeat_n(length <= MAX_CORRECTION_LENGTH, run.len())
+        });
+        changes.retain(|change| change.deletion.is_none() || is_short.next() == Some(true));
+        changes
+    }
+
+    /// Appends the final line ending that an editor such as Neovim saves without reporting it.
+    fn append_saved_line_ending(&mut self) {
+        if !self.text.ends_with('\n')
+            && let Ok(saved) = fs::read_to_string(&self.path)
+            && let Some(ending @ ("\n" | "\r\n")) = (saved.trim_start_matches('\u{feff}'))
+                .strip_prefix(self.text.trim_start_matches('\u{feff}'))
+        {
+            self.reload_time = None;
+            self.replace_range(self.text.len()..self.text.len(), ending);
+        }
     }
 
     /// Call this after the changes of one notification.
@@ -193,6 +254,7 @@ impl EditorBuffer {
         {
             self.mark_saved();
         }
+        self.append_saved_line_ending();
         let result = self.write_evidence().and_then(|layout| match layout {
             Some(layout) => Worktree::open(layout)?.record_changes().map(drop),
             None => Ok(()),

@@ -108,6 +108,7 @@ impl Notifier {
             let is_new = !self.watched_directories.contains(directory);
             has_new_path |= is_new;
             if (is_new || should_renew)
+                && !self.has_symlink(directory)
                 && let Err(error) = self
                     .watcher
                     .watch(&self.root.join(directory), RecursiveMode::NonRecursive)
@@ -123,6 +124,12 @@ impl Notifier {
         }
         self.watched_directories = HashSet::from_iter(directories);
         Ok(has_new_path)
+    }
+
+    /// A watch through a symlink would report the events of its target under `directory`.
+    fn has_symlink(&self, directory: &str) -> bool {
+        let mut ancestors = Path::new(directory).ancestors();
+        ancestors.any(|path| !path.as_os_str().is_empty() && self.root.join(path).is_symlink())
     }
 
     pub fn lock_change_log(&self) -> MutexGuard<'_, ChangeLog> {

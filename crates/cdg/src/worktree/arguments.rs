@@ -144,8 +144,9 @@ impl Location {
     }
 
     /// Returns `revision`, or else the version that the file on disk shows, and the text there.
+    /// Without `revision`, converts the line number on disk to the one in that text.
     pub fn read_text(
-        &self,
+        &mut self,
         worktree: &mut Worktree,
         revision: Option<&str>,
     ) -> Result<(Frontier, String)> {
@@ -155,6 +156,21 @@ impl Location {
             None => worktree.get_disk_version(path)?,
         };
         let text = worktree.get_document().read_file(&version, path)?;
+        // Conflict markers and git filters make the two texts differ.
+        let disk_path = worktree.get_layout().get_root().join(path);
+        if let (None, Some(number)) = (revision, self.line)
+            && disk_path
+                .symlink_metadata()
+                .is_ok_and(|metadata| metadata.is_file())
+            && let Ok(disk_text) = String::from_utf8(
+                std::fs::read(&disk_path).with_context(|| format!("cannot read {path}"))?,
+            )
+        {
+            let index = cdg_worktree::diff::map_line_index(&disk_text, &text, number - 1).with_context(|| {
+                format!("line {number} of {path} is not recorded as it is on disk, as with conflict markers or a git filter")
+            })?;
+            self.line = Some(index + 1);
+        }
         Ok((version, text))
     }
 

@@ -89,7 +89,7 @@ pub fn run_blame(arguments: BlameArguments) -> Result<()> {
         return run_clone_blame(&arguments, checkout, config);
     }
     let mut worktree = worktree?;
-    let location = Location::parse(&worktree, &arguments.location)?;
+    let mut location = Location::parse(&worktree, &arguments.location)?;
     let (version, text) = location.read_text(&mut worktree, arguments.revision.as_deref())?;
     let mut threads = Threads {
         inputs: worktree.list_pending_inputs()?.into(),

@@ -46,11 +46,11 @@ struct CommentView {
 
 pub fn run_comment(arguments: CommentArguments) -> Result<()> {
     let mut worktree = super::open_recorded_worktree()?;
-    let location = arguments
+    let mut location = arguments
         .location
         .map(|location| Location::parse(&worktree, &location))
         .transpose()?;
-    let (Some(location), Some(message)) = (&location, &arguments.message) else {
+    let (Some(location), Some(message)) = (&mut location, &arguments.message) else {
         return print_comments(
             &mut worktree,
             location,

@@ -1,6 +1,7 @@
 //! `cdg lsp`: a language server that shows blame on hover, and reports what a person types.
 
 use std::collections::HashMap;
+use std::io::{self, BufRead, Read};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -19,11 +20,28 @@ const MAX_MESSAGE_LENGTH: usize = 600;
 struct Server {
     connection: Connection,
     editor: String,
+    /// Read at startup: after an upgrade, `current_exe` names a deleted file.
+    executable: PathBuf,
     buffers: HashMap<PathBuf, EditorBuffer>,
 }
 
 pub fn run_language_server() -> Result<()> {
-    let (connection, io_threads) = Connection::stdio();
+    let executable = std::env::current_exe()?;
+    let (connection, Connection { sender, receiver }) = Connection::memory();
+    let reader = std::thread::spawn(move || -> Result<()> {
+        while let Some(message) = read_message(&mut io::stdin().lock())? {
+            let is_exit = matches!(&message, Message::Notification(notification) if notification.method == "exit");
+            if sender.send(message).is_err() || is_exit {
+                break;
+            }
+        }
+        Ok(())
+    });
+    let writer = std::thread::spawn(move || {
+        receiver
+            .iter()
+            .try_for_each(|message| message.write(&mut io::stdout().lock()))
+    });
     // `willSave` makes a client send its delayed changes before it writes the file.
     let parameters = connection.initialize(json!({
         "hoverProvider": true,
@@ -36,6 +54,7 @@ pub fn run_language_server() -> Result<()> {
     let mut server = Server {
         connection,
         editor,
+        executable,
         buffers: HashMap::new(),
     };
     while let Ok(message) = server.connection.receiver.recv() {
@@ -66,7 +85,31 @@ pub fn run_language_server() -> Result<()> {
         }
     }
     drop(server);
-    Ok(io_threads.join()?)
+    writer.join().expect("the writer thread does not panic")?;
+    reader.join().expect("the reader thread does not panic")
+}
+
+/// Unlike `Message::read`, accepts invalid UTF-8, which an editor copies from a file's bytes.
+fn read_message(input: &mut impl BufRead) -> Result<Option<Message>> {
+    let mut length = None;
+    loop {
+        let mut header = String::new();
+        if input.read_line(&mut header)? == 0 {
+            return Ok(None);
+        }
+        match header.split_once(':') {
+            Some((name, value)) if name.eq_ignore_ascii_case("Content-Length") => {
+                length = Some(value.trim().parse().context("invalid Content-Length")?);
+            }
+            Some(_) => {}
+            None => break,
+        }
+    }
+    let mut body = Vec::new();
+    input
+        .take(length.context("a message has no Content-Length")?)
+        .read_to_end(&mut body)?;
+    Ok(Some(serde_json::from_str(&String::from_utf8_lossy(&body))?))
 }
 
 /// `lsp_types::Uri` refuses characters such as `[`, which some editors do not escape.
@@ -153,12 +196,17 @@ impl Server {
             // The columns of blame do not count a byte-order mark.
             let prefix = prefix.strip_prefix('\u{feff}').unwrap_or(prefix);
             let (index, line) = prefix.split('\n').enumerate().last()?;
-            Some((path, index + 1, line.chars().count() + 1))
+            Some((
+                path,
+                buffer.find_disk_line(index)? + 1,
+                line.chars().count() + 1,
+            ))
         });
         let (id, sender) = (request.id.clone(), self.connection.sender.clone());
+        let executable = self.executable.clone();
         std::thread::spawn(move || {
             let blame = location.and_then(|(path, line, column)| {
-                run_blame(&path, line, column)
+                run_blame(&executable, &path, line, column)
                     .inspect_err(|error| eprintln!("{error:#}"))
                     .ok()
             });
@@ -172,8 +220,8 @@ impl Server {
     }
 }
 
-fn run_blame(path: &Path, line: usize, column: usize) -> Result<Value> {
-    let mut command = Command::new(std::env::current_exe()?);
+fn run_blame(executable: &Path, path: &Path, line: usize, column: usize) -> Result<Value> {
+    let mut command = Command::new(executable);
     command.args([
         "blame",
         "--json",

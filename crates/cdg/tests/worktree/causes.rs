@@ -369,3 +369,63 @@ fn an_edit_to_a_file_that_stays_open_past_the_turn_links_to_its_call() {
     reader.lock_shared().unwrap();
     checkout.assert_cause("tax.py:1:8", "exact", "new_string: 9");
 }
+
+#[test]
+fn an_edit_that_reproduces_the_file_is_its_exact_cause() {
+    for (before, old, new, after, location) in [
+        (
+            "legacy_rate = 7\n",
+            "legacy_",
+            "",
+            "rate = 7\n",
+            "a.txt:1:1",
+        ),
+        (
+            "It’s a.\n",
+            "It's a.",
+            "It's a.\nDon't go.",
+            "It’s a.\nDon’t go.\n",
+            "a.txt:2:1",
+        ),
+    ] {
+        let checkout = Checkout::create_thread();
+        checkout.write_file("a.txt", before);
+        let call = checkout
+            .start_agent("claude")
+            .with_edit("t1", "a.txt", old, new);
+        call.run_call(|| checkout.write_file("a.txt", after));
+        checkout.assert_cause(location, "exact", "Edit");
+    }
+}
+
+#[test]
+fn an_inline_edit_does_not_cause_a_similar_change_on_another_line() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("a.txt", "rate = 7\nname = a\ntimeout = 30\n");
+    let call = checkout
+        .start_agent("claude")
+        .with_edit("t1", "a.txt", "7", "9");
+    call.run_call(|| checkout.write_file("a.txt", "rate = 9\nname = a\ntimeout = 90\n"));
+    checkout.assert_cause("a.txt:1:8", "exact", "Edit");
+    checkout.assert_ambiguous("a.txt:3:11", 1);
+}
+
+#[test]
+fn blame_maps_a_line_on_disk_to_the_stored_text() {
+    let checkout = Checkout::create_repository();
+    checkout.run_shell("git config filter.strip.clean 'sed /^local/d'");
+    checkout.write_file(".gitattributes", "*.txt filter=strip\n");
+    checkout.write_file("a.txt", "local\none\ntwo\n");
+    checkout.commit_all();
+    checkout.init_thread();
+    checkout
+        .start_agent("claude")
+        .run_edit("t1", "a.txt", "two", "three");
+    assert_ne!(checkout.get_blame("a.txt:2")["author"], "claude");
+    assert_eq!(checkout.get_blame("a.txt:3")["author"], "claude");
+    assert!(
+        checkout
+            .run_failing("blame a.txt:1")
+            .contains("is not recorded")
+    );
+}

@@ -198,6 +198,94 @@ fn keystrokes_keep_their_order_and_corrections_in_every_file_format() {
     }
 }
 
+#[test]
+fn overtyped_text_is_not_recorded() {
+    let checkout = Checkout::create_thread();
+    let mut editor = Editor::open(&checkout, "tax.py");
+    editor.replace_text(0, 0, "@@@@@@@@");
+    (0..8).for_each(|index| editor.replace_text(index, index + 1, "é"));
+    assert_eq!(editor.get_hover(0), "");
+    checkout.replace_text("tax.py", "", "éééééééé");
+    editor.send_notification("textDocument/didSave", json!({}));
+    assert!(editor.get_hover(0).contains("Typed in Test"));
+    let mut replica = checkout.open_replica();
+    let mut delta = replica.get_head().unwrap()[0];
+    loop {
+        let text = replica
+            .get_document()
+            .read_file(&[delta], "tax.py")
+            .unwrap();
+        assert!(!text.contains('@'), "{text}");
+        if !text.contains('é') {
+            break;
+        }
+        let header = replica.get_document().get_run_header(delta).unwrap();
+        match header.id == delta {
+            true => delta = header.parents[0],
+            false => delta.sequence -= 1,
+        }
+    }
+}
+
+#[test]
+fn an_undone_deletion_beside_a_keystroke_keeps_its_author() {
+    let checkout = Checkout::create_thread();
+    checkout
+        .start_agent("claude")
+        .run_shell("t1", "echo first > notes.txt");
+    let mut editor = Editor::open(&checkout, "notes.txt");
+    for (start, end, text) in [(0, 5, ""), (0, 0, "first"), (0, 0, "#")] {
+        editor.replace_text(start, end, text);
+    }
+    assert_eq!(editor.get_hover(0), "");
+    checkout.write_file("notes.txt", "#first\n");
+    editor.send_notification("textDocument/didSave", json!({}));
+    assert!(editor.get_hover(0).contains("Typed in Test"));
+    assert_eq!(checkout.get_blame("notes.txt:1:2")["author"], "claude");
+}
+
+#[test]
+fn a_save_that_adds_an_unreported_final_newline_is_typing() {
+    let checkout = Checkout::create_thread();
+    checkout
+        .start_agent("claude")
+        .run_shell("t1", "printf first > notes.txt");
+    let mut editor = Editor::open(&checkout, "notes.txt");
+    for saved in ["#first\n", "##first\n"] {
+        editor.replace_text(0, 0, "#");
+        assert_eq!(editor.get_hover(0), "");
+        checkout.write_file("notes.txt", saved);
+        editor.send_notification("textDocument/didSave", json!({}));
+        assert!(editor.get_hover(0).contains("Typed in Test"));
+    }
+}
+
+#[test]
+fn hover_in_a_stale_buffer_describes_the_hovered_line() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    agent.run_shell("t1", "echo first > notes.txt");
+    let mut editor = Editor::open(&checkout, "notes.txt");
+    agent.run_edit("t2", "notes.txt", "first", "second\nfirst");
+    assert!(editor.get_hover(0).contains("echo first"));
+    agent.run_edit("t3", "notes.txt", "first", "third");
+    assert_eq!(editor.get_hover(0), "");
+}
+
+#[test]
+fn invalid_utf8_in_a_message_does_not_stop_the_server() {
+    let checkout = Checkout::create_thread();
+    checkout
+        .start_agent("claude")
+        .run_shell("t1", "echo first > notes.txt");
+    let mut editor = Editor::open(&checkout, "notes.txt");
+    let body = b"{\"jsonrpc\":\"2.0\",\"method\":\"other\",\"params\":{\"text\":\"\xed\xa0\xbd\"}}";
+    let input = editor.process.stdin.as_mut().unwrap();
+    write!(input, "Content-Length: {}\r\n\r\n", body.len()).unwrap();
+    input.write_all(body).unwrap();
+    assert!(editor.get_hover(0).contains("echo first"));
+}
+
 const NEOVIM_SCRIPT: &str = r#"
 local id = vim.lsp.start_client({ cmd = { vim.env.CDG, "lsp" }, flags = { debounce_text_changes = 0 } })
 vim.lsp.buf_attach_client(0, id)

@@ -28,6 +28,8 @@ pub struct Statement {
     /// `None` if the call replaces the whole file.
     old_ranges: Option<Vec<Range<usize>>>,
     new_ranges: Vec<Range<usize>>,
+    /// Whether each edit replaces part of one line of the old content, and adds no line.
+    is_inline: bool,
     /// Whether the old content has the text that the call replaces.
     pub is_applicable: bool,
 }
@@ -84,6 +86,27 @@ fn list_stated_lines(text: &str, is_whole_file: bool) -> impl Iterator<Item = St
     })
 }
 
+/// Claude Code matches and writes typographic quotes for the straight ones of its input.
+fn fold_quotes(text: &str) -> String {
+    text.replace(['\u{2018}', '\u{2019}'], "'")
+        .replace(['\u{201c}', '\u{201d}'], "\"")
+}
+
+/// Returns whether `edits`, applied to every occurrence of their old texts, turn `old` into `new`.
+fn reproduces_change(edits: &[&StatedEdit], old: &str, new: &str) -> bool {
+    let apply_edits = |convert: fn(&str) -> String| {
+        edits.iter().try_fold(convert(old), |text, edit| {
+            let old_text = convert(edit.old_text.as_ref().filter(|text| !text.is_empty())?);
+            text.contains(&old_text)
+                .then(|| text.replace(&old_text, &convert(&edit.new_text)))
+        })
+    };
+    match apply_edits(str::to_owned) {
+        Some(text) => text == new,
+        None => apply_edits(fold_quotes).is_some_and(|text| text == fold_quotes(new)),
+    }
+}
+
 impl Statement {
     /// Returns `None` unless the change from `old` to `new` includes `edits`.
     pub fn locate(
@@ -92,6 +115,14 @@ impl Statement {
         new: &IndexedText<'_>,
     ) -> Option<Self> {
         let is_whole_file = edits.iter().any(|edit| edit.old_text.is_none());
+        if !is_whole_file && reproduces_change(edits, old.text, new.text) {
+            return Some(Self {
+                old_ranges: None,
+                new_ranges: Vec::from_iter(std::iter::once(0..new.text.len())),
+                is_inline: false,
+                is_applicable: true,
+            });
+        }
         let (mut old_lines, mut new_lines) = (Vec::new(), Vec::new());
         for StatedEdit {
             old_text, new_text, ..
@@ -116,18 +147,43 @@ impl Statement {
         is_included.then(|| Self {
             old_ranges: (!is_whole_file).then(|| old.locate_lines(&old_lines)),
             new_ranges: new.locate_lines(&new_lines),
+            is_inline: edits.iter().all(|edit| {
+                let old_text = edit.old_text.as_ref();
+                !edit.new_text.contains('\n')
+                    && old_text.is_some_and(|text| {
+                        !text.trim().is_empty() && !text.contains('\n') && old.text.contains(text)
+                    })
+            }),
             is_applicable: old.contains_half(&Vec::from_iter(&old_lines)),
         })
     }
 
     /// Returns whether the call states what `change` inserts or, if that is nothing, what it deletes.
     pub fn covers_change(&self, change: &Replacement, old: &str, new: &str) -> bool {
+        if let Some(ranges) = self.old_ranges.as_ref().filter(|_| self.is_inline)
+            && !shares_line(ranges, old, &change.old)
+        {
+            return false;
+        }
         if !new[change.new.clone()].trim().is_empty() {
             return covers_range(&self.new_ranges, new, &change.new);
         }
         let ranges = self.old_ranges.as_ref();
         ranges.is_none_or(|ranges| covers_range(ranges, old, &change.old))
     }
+}
+
+/// Returns whether one of `ranges` overlaps `range`, or no line break of `text` separates them.
+fn shares_line(ranges: &[Range<usize>], text: &str, range: &Range<usize>) -> bool {
+    let is_same_line = |start: usize, end: usize| start >= end || !text[start..end].contains('\n');
+    let (before, after) =
+        ranges.split_at(ranges.partition_point(|stated| stated.end <= range.start));
+    before
+        .last()
+        .is_some_and(|stated| is_same_line(stated.end, range.start))
+        || after
+            .first()
+            .is_some_and(|stated| is_same_line(range.end, stated.start))
 }
 
 /// A diff may shift the punctuation at the ends of a change, so only words need to be in `ranges`.
