@@ -1,8 +1,8 @@
 # Hover shows another line's prompt as the "exact cause"
-- Status: open
+- Status: fixed
 - Scripts: `hover_shows_other_line`
 - Finder: a model that tested the links from edits to prompts
 - Symptom: If the buffer differs from the disk, hover shows another line's prompt as the "exact cause".
-- Cause: The position comes from the buffer, but blame reads the disk, and nothing compares the two. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/links/hover_shows_other_line.py`, an expected failure
+- Cause: The position comes from the buffer, but blame reads the disk, and nothing compares the two.
+- Fix: Hover maps its line to the disk by a line diff, and shows nothing for a line that differs.
+- Test: `crates/cdg/tests/worktree/editors.rs::hover_in_a_stale_buffer_describes_the_hovered_line`
