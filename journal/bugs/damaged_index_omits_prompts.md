@@ -1,8 +1,9 @@
 # A flipped bit in a running node's index silently omits search results
-- Status: open
+- Status: fixed
 - Scripts: `damaged_index_omits_prompts`
 - Finder: a model that tested the links from edits to prompts
 - Symptom: A flipped bit in a running node's index silently omits search results.
-- Cause: Checksums are validated only when the worker starts. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/links/damaged_index_omits_prompts.py`, an expected failure
+- Cause: Checksums were verified only when the worker started, and a merge gave damaged records a valid checksum.
+- Fix: The worker verifies the inputs of each merge, and all files continually. Damage ends it, and the next worker rebuilds the index. Queries between the damage and the next verification can still miss results: verifying each read would need the term dictionaries in memory. Cost: up to 1% of the time of one low-priority thread.
+- Test: `tests/scenarios/links/damaged_index_omits_prompts.py`
+- Scenario: keep

@@ -58,6 +58,9 @@ impl<'a> DocumentCache<'a> {
         };
         extend_document(&mut document, revision.end_offset)?;
         let content = extract_thread(&mut document)?;
+        if content.has_missing_text {
+            return Ok(content);
+        }
         self.documents.push_front(CachedDocument {
             document,
             revision,

@@ -41,6 +41,8 @@ pub(crate) struct ThreadContent {
     pub prompt_terms: BTreeMap<DeltaId, SearchTerms>,
     /// Each with the time of the earliest commit that it can explain.
     pub files: Vec<(FileRecord, u64)>,
+    /// Whether the cluster lacks the text of a message, as after a restore.
+    pub has_missing_text: bool,
 }
 
 /// The changes of files on one branch since its last checkpoint.
@@ -108,7 +110,7 @@ impl Extractor<'_, '_> {
         let mut branches = BTreeMap::<Arc<str>, BranchChanges>::new();
         self.content.thread.start_ms = u64::MAX;
         for delta in list_runs(self.document)? {
-            let header = self.document.get_run_header(delta)?;
+            let header = self.load_header(delta)?;
             if header.is_redaction() {
                 continue;
             }
@@ -127,7 +129,7 @@ impl Extractor<'_, '_> {
                 Operation::Message {
                     role: Role::Tool, ..
                 } => {
-                    let text = self.document.get_message(header.id)?.text;
+                    let text = self.load_message(header.id)?.text;
                     is_checkpoint = text.contains("git ") && text.contains(" commit");
                 }
                 Operation::Git(record) => {
@@ -215,12 +217,44 @@ impl Extractor<'_, '_> {
         Ok(())
     }
 
+    /// Returns the message `id`, with no text if that is lost.
+    fn load_message(&mut self, id: DeltaId) -> Result<Message> {
+        match self.document.get_message(id) {
+            Err(cdg_core::Error::MissingTranscript(_)) => self.content.has_missing_text = true,
+            result => return Ok(result?),
+        }
+        let header = self.load_header(id)?;
+        Ok(Message {
+            message: id,
+            role: match header.operation {
+                Operation::Message { role, .. } => role,
+                _ => Role::System,
+            },
+            text: String::new(),
+            parent: self.document.get_message_parent(id)?,
+            author: header.author,
+            time: header.time_ms,
+        })
+    }
+
+    /// Times are stored with the text. If that is lost, the header has the latest known time.
+    fn load_header(&mut self, delta: DeltaId) -> Result<RunHeader> {
+        match self.document.get_run_header(delta) {
+            Err(cdg_core::Error::MissingTranscript(_)) => self.content.has_missing_text = true,
+            result => return Ok(result?),
+        }
+        Ok(RunHeader {
+            time_ms: self.content.thread.end_ms,
+            ..self.document.get_run_structure(delta)?
+        })
+    }
+
     /// Adds `message` and its ancestors, and returns the prompts among them.
     fn add_message_chain(&mut self, message: DeltaId) -> Result<Vec<DeltaId>> {
         let (mut chain, mut next) = (Vec::new(), Some(message));
         while let Some(id) = next.filter(|id| !chain.contains(id)) {
             if !self.content.messages.contains_key(&id) {
-                let message = self.document.get_message(id)?;
+                let message = self.load_message(id)?;
                 self.add_message(id, message)?;
             }
             chain.push(id);
@@ -377,7 +411,7 @@ impl Extractor<'_, '_> {
                 .get_graph()
                 .get_depth(known_delta)
                 .map_or(0, u64::from),
-            time_s: self.document.get_run_header(known_delta)?.time_ms / 1000,
+            time_s: self.load_header(known_delta)?.time_ms / 1000,
         }))
     }
 }

@@ -1,4 +1,5 @@
-//! The worker process. One thread answers the node, one indexes threads, and one compacts segments.
+//! The worker process. One thread answers the node, one indexes threads, and one compacts and
+//! verifies segments.
 
 use std::cell::RefCell;
 use std::fs::{self, File};
@@ -24,7 +25,7 @@ use crate::storage::Storage;
 use crate::{Answer, Error, Query, Result, Scope, WorkerInput, WorkerOutput};
 
 /// Its number is the version of the records and keys. Other versions are deleted and rebuilt.
-const STORAGE_DIRECTORY: &str = "records-1";
+const STORAGE_DIRECTORY: &str = "records-2";
 /// Holds a file for the thread that is being read, and for each that has crashed a worker.
 const ATTEMPT_DIRECTORY: &str = "attempts";
 const CRASH_RETRY_DELAY: Duration = Duration::from_secs(3600);
@@ -36,6 +37,10 @@ const MAX_BATCH_THREAD_COUNT: usize = 16_384;
 /// While the node is busy, the worker pauses for this multiple of the time that it has worked.
 const BUSY_PAUSE_FACTOR: u32 = 50;
 const BUSY_COMMIT_INTERVAL: Duration = Duration::from_millis(20);
+/// After a verification of all files, the worker waits for this multiple of its duration.
+const VERIFICATION_PAUSE_FACTOR: u32 = 100;
+const MIN_VERIFICATION_PAUSE: Duration = Duration::from_secs(2);
+const MAX_VERIFICATION_PAUSE: Duration = Duration::from_secs(3600);
 const NICENESS: i32 = 19;
 
 /// The indexing thread's access to the node.
@@ -130,9 +135,7 @@ fn start_worker(directory: &Path, config: ServerConfig, shard_count: u32) -> Res
     spawn_thread(&worker, move |worker| {
         // Held until the process exits, because the threads write until then.
         let _lock = lock;
-        std::iter::once(())
-            .chain(receiver)
-            .try_for_each(|()| worker.run_compaction())
+        worker.maintain_storage(&receiver)
     });
     spawn_thread(&worker, |worker| {
         let node = NodeConnection {
@@ -232,6 +235,24 @@ impl Worker {
         Ok(())
     }
 
+    /// Damage ends the process, and the next worker rebuilds the index.
+    fn maintain_storage(&self, compactions: &Receiver<()>) -> Result<()> {
+        self.run_compaction()?;
+        let mut pause = MIN_VERIFICATION_PAUSE;
+        loop {
+            let due_time = Instant::now() + pause;
+            while let Some(timeout) = due_time.checked_duration_since(Instant::now()) {
+                if compactions.recv_timeout(timeout).is_ok() {
+                    self.run_compaction()?;
+                }
+            }
+            let start_time = Instant::now();
+            self.storage.verify_files()?;
+            pause = (start_time.elapsed() * VERIFICATION_PAUSE_FACTOR)
+                .clamp(MIN_VERIFICATION_PAUSE, MAX_VERIFICATION_PAUSE);
+        }
+    }
+
     fn run_compaction(&self) -> Result<()> {
         let version = self.unconfirmed_version.lock().take();
         self.storage.compact_segments()?;
@@ -300,7 +321,7 @@ impl Worker {
 
     fn index_thread(&self, documents: &mut DocumentCache<'_>, thread: &ThreadName) -> Result<()> {
         let revision = self.schedule.lock().get_revision(thread);
-        let Some(revision) =
+        let Some(mut revision) =
             revision.filter(|_| self.schedule.lock().is_due(thread, Instant::now()))
         else {
             return Ok(());
@@ -309,13 +330,18 @@ impl Worker {
             documents.clear();
         }
         let extract = || documents.extract_thread(thread, revision);
-        let Some(mut content) = self.run_attempt(thread, extract)? else {
+        let content = self.run_attempt(thread, extract)?;
+        if (content.as_ref()).is_none_or(|content| content.has_missing_text) {
             let has_failed = self.schedule.lock().record_failure(thread, Instant::now());
             if has_failed {
                 WorkerOutput::FailedThread(thread.to_string()).send_to_node()?;
             }
+        }
+        let Some(mut content) = content else {
             return Ok(());
         };
+        // Text can return without a new revision. An older one keeps the thread pending.
+        revision.end_offset -= u64::from(content.has_missing_text);
         content.thread.revision = revision;
         self.storage.replace_thread(
             thread,

@@ -1,18 +1,19 @@
 //! Exports line attribution as an Agent Trace 0.1.0 record.
 //!
 //! The format has no columns, so a line belongs to every message that wrote a character in it other
-//! than whitespace. Imported text is left out: its author is in git.
+//! than whitespace. Imported text is left out, unless an earlier thread on this disk wrote it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
+use cdg_client::Document;
 use cdg_delta::{Certainty, Operation, Role};
 use cdg_graph::DeltaId;
 use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::error::Result;
-use crate::origins::{OriginSources, TracedSpan, is_from_git};
+use crate::origins::{OriginSources, TracedSpan, VersionId, is_from_git};
 use crate::other_threads::OtherThreads;
 use crate::worktree::Worktree;
 
@@ -24,6 +25,12 @@ type LineRanges = Vec<(u64, u64)>;
 
 /// A message, its thread, and how text was linked to it.
 type Link = (DeltaId, Arc<str>, Certainty);
+
+/// A thread, and one of its messages.
+type MessageKey = (Arc<str>, DeltaId);
+
+/// A message and its ancestors.
+type MessageChain = Vec<(DeltaId, Role)>;
 
 /// A record can have millions of ranges, so its repeated parts are not [`Value`] trees.
 #[derive(Serialize)]
@@ -74,18 +81,38 @@ enum RelatedResource {
 }
 
 /// `commit` is the git commit that has the files of `version`, if there is one. `format_url`
-/// returns the link to a message of a thread.
+/// returns the link to a message of a thread. `fetch_chains` looks up the messages of threads that
+/// are not on this disk.
 pub fn build_agent_trace(
     worktree: &mut Worktree,
     version: &[DeltaId],
     commit: Option<&str>,
     format_url: &dyn Fn(&str, DeltaId) -> String,
+    fetch_chains: &dyn Fn(BTreeSet<MessageKey>) -> BTreeMap<MessageKey, MessageChain>,
 ) -> Result<impl Serialize + use<>> {
     let (mut traced_files, mut links) = (Vec::new(), HashMap::<DeltaId, BTreeSet<Link>>::new());
-    let mut entries = worktree.get_document().list_files(version)?;
-    entries.retain(|entry| entry.blob.is_none() && entry.imported_blob.is_none());
-    let paths = Vec::from_iter(entries.iter().map(|entry| &*entry.path));
+    let entries = worktree.get_document().list_files(version)?;
     let mut sources = None;
+    let paths = OriginSources::use_finder(
+        &mut sources,
+        &worktree.capture,
+        worktree.replica.get_document(),
+        |finder| {
+            let mut paths = Vec::new();
+            for entry in entries.iter().filter(|entry| entry.blob.is_none()) {
+                // An unedited file matters only if a thread has recorded its path.
+                if entry.imported_blob.is_none()
+                    || !(finder
+                        .index
+                        .list_path_versions(&entry.path, VersionId::MAX)?)
+                    .is_empty()
+                {
+                    paths.push(&*entry.path);
+                }
+            }
+            Ok(paths)
+        },
+    )?;
     for paths in paths.chunks(MERGED_FILE_COUNT) {
         let texts = worktree.get_document().read_files(version, paths)?;
         let span_lists = OriginSources::use_finder(
@@ -102,12 +129,29 @@ pub fn build_agent_trace(
             traced_files.extend((!ranges.is_empty()).then_some((path, ranges)));
         }
     }
-    let (mut threads, mut templates) = (OtherThreads::new(worktree.get_layout()), HashMap::new());
+    let mut threads = OtherThreads::new(worktree.get_layout());
+    let (mut chains, mut remote_keys) = (BTreeMap::new(), BTreeSet::new());
     let mut messages = Vec::from_iter(links.keys().copied());
     worktree.get_document().sort_for_reading(&mut messages);
-    for link in messages.iter().flat_map(|message| &links[message]) {
-        templates.insert(link, describe_conversation(&mut threads, link, format_url)?);
+    for (message, thread, _) in messages.iter().flat_map(|message| &links[message]) {
+        let key = (thread.clone(), *message);
+        match threads.open_replica(thread)? {
+            Some(replica) => {
+                drop(chains.insert(key, read_chain(replica.get_document(), *message)?))
+            }
+            None => drop(remote_keys.insert(key)),
+        }
     }
+    if !remote_keys.is_empty() {
+        chains.append(&mut fetch_chains(remote_keys));
+    }
+    let templates = HashMap::<_, _>::from_iter(links.values().flatten().map(|link| {
+        let chain = chains.get(&(link.1.clone(), link.0));
+        (
+            link,
+            describe_conversation(link, chain.map_or(&[], |chain| chain), format_url),
+        )
+    }));
     let files = Vec::from_iter(traced_files.into_iter().map(|(path, ranges)| {
         let convert_range = |(start_line, end_line)| LineRange {
             start_line,
@@ -158,22 +202,23 @@ fn list_line_ranges(text: &str, spans: &[TracedSpan]) -> BTreeMap<Link, LineRang
     ranges
 }
 
-fn describe_conversation(
-    threads: &mut OtherThreads,
-    (message, thread, certainty): &Link,
-    format_url: &dyn Fn(&str, DeltaId) -> String,
-) -> Result<Arc<Conversation>> {
-    let mut chain = Vec::new();
-    if let Some(replica) = threads.open_replica(thread)? {
-        let (document, mut next) = (replica.get_document(), Some(*message));
-        while let Some(id) = next {
-            chain.push(match document.get_run_structure(id)?.operation {
-                Operation::Message { role, .. } => (id, role),
-                _ => (id, Role::System),
-            });
-            next = document.get_message_parent(id)?;
-        }
+fn read_chain(document: &mut Document, message: DeltaId) -> Result<MessageChain> {
+    let (mut chain, mut next) = (Vec::new(), Some(message));
+    while let Some(id) = next {
+        chain.push(match document.get_run_structure(id)?.operation {
+            Operation::Message { role, .. } => (id, role),
+            _ => (id, Role::System),
+        });
+        next = document.get_message_parent(id)?;
     }
+    Ok(chain)
+}
+
+fn describe_conversation(
+    (message, thread, certainty): &Link,
+    chain: &[(DeltaId, Role)],
+    format_url: &dyn Fn(&str, DeltaId) -> String,
+) -> Arc<Conversation> {
     let contributor = match chain.first().map(|(_, role)| role) {
         Some(Role::Tool | Role::Assistant) => Contributor::Ai,
         // An editor, a formatter and an agent without hooks all look the same on disk.
@@ -183,10 +228,10 @@ fn describe_conversation(
     let related = prompts.map(|(prompt, _)| RelatedResource::Prompt {
         url: format_url(thread, *prompt),
     });
-    Ok(Arc::new(Conversation {
+    Arc::new(Conversation {
         url: format_url(thread, *message),
         contributor,
         related: related.collect(),
         certainty: *certainty,
-    }))
+    })
 }

@@ -16,7 +16,7 @@ use serde::Serialize;
 use tantivy::directory::MmapDirectory;
 use tantivy::indexer::{LogMergePolicy, MergePolicy, NoMergePolicy};
 use tantivy::schema::{FAST, Field, STORED, STRING, Schema};
-use tantivy::{Index, IndexReader, IndexWriter, ReloadPolicy, TantivyError, Term};
+use tantivy::{Index, IndexMeta, IndexReader, IndexWriter, ReloadPolicy, TantivyError, Term};
 
 use crate::extraction::{SearchTerms, ThreadContent};
 use crate::{Error, Result};
@@ -82,9 +82,7 @@ impl Storage {
         fs::create_dir_all(directory)?;
         let files = MmapDirectory::open(directory).map_err(TantivyError::from)?;
         let index = Index::open_or_create(files, schema.build())?;
-        if !index.validate_checksum()?.is_empty() {
-            return Err(Error::Checksum);
-        }
+        verify_segments(&index, &index.load_metas()?)?;
         let writer = index.writer_with_num_threads(1, WRITER_MEMORY_BYTES)?;
         // Only `compact_segments` merges, so that no other merge can copy an erased record.
         writer.set_merge_policy(Box::new(NoMergePolicy));
@@ -186,6 +184,14 @@ impl Storage {
         Ok(self.reader.reload()?)
     }
 
+    /// Reads every file, and fails if one is damaged. Queries check no checksum.
+    pub fn verify_files(&self) -> Result<()> {
+        let writer = self.writer.lock();
+        let metadata = self.index.load_metas()?;
+        drop(writer);
+        verify_segments(&self.index, &metadata)
+    }
+
     /// Merges small segments, and rewrites those that hold erased records. Calls must not overlap.
     pub fn compact_segments(&self) -> Result<()> {
         let mut policy = LogMergePolicy::default();
@@ -208,11 +214,33 @@ impl Storage {
             let Some(candidate) = candidate else {
                 return Ok(());
             };
-            let merge = writer.merge(&candidate);
+            // A merge would give damaged records a valid checksum.
+            let mut inputs = self.index.load_metas()?;
+            (inputs.segments).retain(|segment| candidate.contains(&segment.id()));
             drop(writer);
-            merge.wait()?;
+            verify_segments(&self.index, &inputs)?;
+            let mut writer = self.writer.lock();
+            // A commit in the meantime may have dropped a segment whose records are all deleted.
+            let ids = self.index.searchable_segment_ids()?;
+            if candidate.iter().all(|id| ids.contains(id)) {
+                let merge = writer.merge(&candidate);
+                drop((writer, inputs));
+                merge.wait()?;
+            }
         }
     }
+}
+
+/// While `metadata` exists, no garbage collection deletes the files of its segments.
+fn verify_segments(index: &Index, metadata: &IndexMeta) -> Result<()> {
+    let directory = index.directory();
+    let paths = metadata.list_segment_files();
+    for path in paths.intersection(&directory.list_managed_files()) {
+        if !(directory.validate_checksum(path)).map_err(TantivyError::from)? {
+            return Err(Error::Checksum);
+        }
+    }
+    Ok(())
 }
 
 fn encode_record(record: &impl Serialize) -> Vec<u8> {

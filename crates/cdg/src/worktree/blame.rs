@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -10,6 +11,7 @@ use cdg_client::{Authorship, Document, find_newest_span};
 use cdg_core::{BlameSpan, Unit};
 use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
+use cdg_index::Coverage;
 use cdg_web::Link;
 use cdg_worktree::{OtherThreads, PendingInputs, TracedSpan, Worktree, read_with_transcripts};
 use serde::Serialize;
@@ -51,6 +53,9 @@ struct CharacterBlame<'a> {
     offset: u64,
     version: &'a Frontier,
     link: String,
+    /// What the project index lacked, if it was asked for text from git and knew no cause.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    coverage: Option<Coverage>,
 }
 
 #[derive(Serialize)]
@@ -107,13 +112,21 @@ pub fn run_blame(arguments: BlameArguments) -> Result<()> {
         traced.find_newest_character(threads.worktree.get_document(), offset, length)?;
     let is_remote = threads.open_document(span.get_thread())?.is_none();
     let worktree = &mut threads.worktree;
+    let mut coverage = None;
     if is_from_git(span) {
         let print_character =
             |tracer: ImportTracer<'_>| tracer.print_character(&arguments, &location, &line);
-        if ImportTracer::run_optional(&arguments, worktree, &version, path, &text, print_character)
-            == Some(true)
-        {
-            return Ok(());
+        match ImportTracer::run_optional(
+            &arguments,
+            worktree,
+            &version,
+            path,
+            &text,
+            print_character,
+        ) {
+            Some(ControlFlow::Break(())) => return Ok(()),
+            Some(ControlFlow::Continue(searched)) => coverage = Some(searched),
+            None => {}
         }
     } else if is_remote {
         threads.indexed_messages =
@@ -149,6 +162,7 @@ pub fn run_blame(arguments: BlameArguments) -> Result<()> {
         column: offset - line.offset + 1,
         offset,
         version: &version,
+        coverage,
     };
     arguments.format.print_result(&blame, |printer| {
         print_character_blame(printer, &blame, line.text)

@@ -10,6 +10,7 @@ use cdg_worktree::{Worktree, build_agent_trace, export_commit, read_with_transcr
 use serde_json::json;
 
 use super::arguments::{LinkArguments, resolve_revision};
+use super::git_blame::fetch_role_chains;
 use super::output::{FormatArguments, truncate_text};
 
 const MAX_SUBJECT_LENGTH: usize = 69;
@@ -96,6 +97,7 @@ pub fn run_export(command: ExportCommand) -> Result<()> {
                 &version,
                 arguments.commit.as_deref(),
                 &format_url,
+                &fetch_role_chains,
             )?;
             FormatArguments { json: true }.print_result(&record, |_| Ok(()))
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -247,21 +247,23 @@ impl<'a> ImportTracer<'a> {
             .trace_positions(file, &committed_text, committed_positions)
     }
 
-    /// Returns false, and prints nothing, if no thread is known to have written the text at `location`.
+    /// If no thread is known to have written the text at `location`, prints no result, and continues
+    /// with the coverage of the search.
     pub fn print_character(
         mut self,
         arguments: &BlameArguments,
         location: &Location,
         line: &Line<'_>,
-    ) -> Result<bool> {
+    ) -> Result<ControlFlow<(), Coverage>> {
         let (offset, length) = location.get_range(line);
         let findings = self.trace_offsets(offset..offset + length)?;
         if findings.iter().all(|finding| finding.links.is_empty()) {
-            return Ok(false);
+            print_coverage_warning(&self.tracer.coverage);
+            return Ok(ControlFlow::Continue(self.tracer.coverage));
         }
         GitBlame::load(self.tracer, arguments, &location.path, offset, findings)?
             .print_character(line)?;
-        Ok(true)
+        Ok(ControlFlow::Break(()))
     }
 
     /// Gives the `spans` from git the origins that the index knows. Returns the messages behind the
@@ -338,19 +340,57 @@ fn fetch_messages(
     tracer: &mut HistoryTracer,
     keys: BTreeSet<MessageKey>,
 ) -> Result<IndexedMessages> {
+    let messages = query_messages(&keys, |query| tracer.run_query(query))?;
+    print_coverage_warning(&tracer.coverage);
+    Ok(messages)
+}
+
+/// Returns the IDs and roles of each message and its ancestors. Warns of those that the index lacks.
+pub fn fetch_role_chains(keys: BTreeSet<MessageKey>) -> BTreeMap<MessageKey, Vec<(DeltaId, Role)>> {
+    let fetch = || {
+        let client = AdminClient::new(ServerConfig::from_environment(None)?, REQUEST_TIMEOUT)?;
+        query_messages(&keys, |query| Ok(client.query_index(query)?))
+    };
+    let (messages, reason) = match fetch() {
+        Ok(messages) => (messages, "the project index lacks them".to_owned()),
+        Err(error) => (
+            IndexedMessages::new(),
+            escape_controls(&format!("{error:#}")),
+        ),
+    };
+    let chains = BTreeMap::from_iter(keys.into_iter().map(|(thread, message)| {
+        let chain = list_message_chain(&messages, &thread, message).into_iter();
+        let roles = Vec::from_iter(chain.map(|message| (message.message, message.role)));
+        ((thread, message), roles)
+    }));
+    let count = chains.values().filter(|chain| chain.is_empty()).count();
+    if count > 0 {
+        eprintln!(
+            "warning: {count} messages of other threads have the contributor \"unknown\": {reason}"
+        );
+    }
+    chains
+}
+
+fn query_messages(
+    keys: &BTreeSet<MessageKey>,
+    mut run_query: impl FnMut(&Query) -> Result<Answer>,
+) -> Result<IndexedMessages> {
     let mut messages = BTreeMap::new();
-    for keys in Vec::from_iter(keys).chunks(MAX_QUERY_MESSAGE_COUNT) {
-        let records = tracer
-            .run_query(&Query::GetMessages(keys.to_vec()))?
+    for keys in Vec::from_iter(keys.iter().cloned()).chunks(MAX_QUERY_MESSAGE_COUNT) {
+        let records = run_query(&Query::GetMessages(keys.to_vec()))?
             .messages
             .into_iter();
         messages
             .extend(records.map(|record| ((record.thread.clone(), record.message), record.into())));
     }
-    if let Some(warning) = tracer.coverage.format_warning() {
+    Ok(messages)
+}
+
+fn print_coverage_warning(coverage: &Coverage) {
+    if let Some(warning) = coverage.format_warning() {
         eprintln!("warning: {warning}");
     }
-    Ok(messages)
 }
 
 /// Lists `message`, and then its parents up to the prompt.

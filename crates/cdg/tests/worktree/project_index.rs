@@ -533,7 +533,7 @@ fn the_index_obeys_erasures_and_survives_lost_and_damaged_nodes() {
     let wait_for_secret_count = |count: usize| {
         let has_count = |node| {
             search_files(
-                &cluster.get_node(node).data_dir.join("index/records-1"),
+                &cluster.get_node(node).data_dir.join("index/records-2"),
                 &secrets,
             )
             .len()
@@ -567,7 +567,7 @@ fn the_index_obeys_erasures_and_survives_lost_and_damaged_nodes() {
             cluster
                 .get_node(node)
                 .data_dir
-                .join("index/records-1/meta.json"),
+                .join("index/records-2/meta.json"),
             "{",
         )
         .unwrap();
