@@ -33,6 +33,61 @@ impl Authorship {
             author,
         })
     }
+
+    /// As [`Self::read`], for `message` with all its chunks.
+    pub fn read_message(
+        document: &Document,
+        message: DeltaId,
+        author: Arc<str>,
+    ) -> Result<Self, StoreError> {
+        let store = document.get_source();
+        Ok(Self {
+            relayed_by: find_message_relayer(document, message, &author, |delta| {
+                store.get_uploader(delta)
+            })?,
+            restored_by: store.get_restorer(message)?,
+            author,
+        })
+    }
+
+    /// Adds the uploaders to `value`, which names the author itself.
+    pub fn annotate_value<T>(self, value: T) -> Uploaded<T> {
+        Uploaded {
+            value,
+            relayed_by: self.relayed_by,
+            restored_by: self.restored_by,
+        }
+    }
+}
+
+/// A value with the uploaders of its [`Authorship`].
+#[derive(Serialize)]
+pub struct Uploaded<T> {
+    #[serde(flatten)]
+    pub value: T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub relayed_by: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restored_by: Option<String>,
+}
+
+/// Returns a user other than `author` who uploaded text of `message`. One who has extended another
+/// user's upload comes first.
+pub fn find_message_relayer<E>(
+    document: &cdg_core::Document<impl cdg_core::Source>,
+    message: DeltaId,
+    author: &str,
+    get_uploader: impl Fn(DeltaId) -> Result<Option<String>, E>,
+) -> Result<Option<String>, E> {
+    let (creator, mut users) = (get_uploader(message)?, Vec::new());
+    for delta in document.list_message_run_ends(message) {
+        users.extend(get_uploader(delta)?.filter(|user| user != author));
+    }
+    let users = users.into_iter();
+    Ok(users
+        .map(|user| (Some(&user) == creator.as_ref(), user))
+        .min()
+        .map(|(_, user)| user))
 }
 
 impl From<Arc<str>> for Authorship {

@@ -1,9 +1,10 @@
 //! Turns a thread into records.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use cdg_client::{TracedSpan, trace_stored_origins};
+use cdg_client::{TracedSpan, find_message_relayer, trace_stored_origins};
 use cdg_core::{HistoryFilter, Message, Source};
 use cdg_delta::{Certainty, FileId, Operation, Role, RunHeader};
 use cdg_graph::{ActorId, DeltaId, Frontier};
@@ -273,7 +274,10 @@ impl Extractor<'_, '_> {
             time,
             ..
         } = message;
-        let relayed_by = self.document.get_source().get_relayer(id, &author);
+        let source = self.document.get_source();
+        let Ok(relayed_by) = find_message_relayer(self.document, id, &author, |delta| {
+            Ok::<_, Infallible>(source.get_relayer(delta, &author))
+        });
         if role == Role::User {
             let terms = SearchTerms {
                 words: list_words(&text),

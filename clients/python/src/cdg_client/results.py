@@ -74,6 +74,8 @@ class Comment(TypedDict):
     text: str
     author: str
     deleted_text: NotRequired[str]
+    relayed_by: NotRequired[str]
+    restored_by: NotRequired[str]
 
 
 class CommentPage(TypedDict):
@@ -88,6 +90,8 @@ class ConflictSide(TypedDict):
     branch: str
     line: int | None
     text: str | None
+    relayed_by: NotRequired[str]
+    restored_by: NotRequired[str]
 
 
 class ConflictDetail(TypedDict):

@@ -158,6 +158,12 @@ impl<S: Source> Document<S> {
         Ok(self.load_message(message, scope)?.0)
     }
 
+    /// Lists the first and the last delta of each run that holds text of `message`, on any branch.
+    pub fn list_message_run_ends(&self, message: DeltaId) -> impl Iterator<Item = DeltaId> {
+        let ranges = self.index.list_message_ranges(message, None);
+        ranges.flat_map(|(id, count)| [id, id.advance_by(count - 1)])
+    }
+
     /// Returns `message`, then its parent, and so on.
     pub fn list_message_chain(&mut self, message: DeltaId) -> Result<Vec<Message>> {
         let mut chain = vec![self.get_message(message)?];

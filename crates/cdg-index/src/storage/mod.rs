@@ -197,7 +197,7 @@ impl Storage {
         let mut policy = LogMergePolicy::default();
         policy.set_del_docs_ratio_before_merge(0.5);
         loop {
-            let mut writer = self.writer.lock();
+            let writer = self.writer.lock();
             self.reader.reload()?;
             writer.garbage_collect_files().wait()?;
             let segments = self.index.searchable_segment_metas()?;

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use cdg_client::Authorship;
 use cdg_core::Message;
 use cdg_delta::{Operation, Role};
 use cdg_graph::DeltaId;
@@ -43,7 +44,7 @@ impl QueryReader<'_> {
             "message": id,
             "role": role,
             "parent": self.document.get_message_parent(id)?,
-            "authorship": self.read_authorship(id, header.author)?,
+            "authorship": Authorship::read_message(self.document, id, header.author)?,
         }))
     }
 
@@ -53,7 +54,7 @@ impl QueryReader<'_> {
             "message": message.message,
             "role": message.role,
             "parent": message.parent,
-            "authorship": self.read_authorship(message.message, message.author)?,
+            "authorship": Authorship::read_message(self.document, message.message, message.author)?,
             "time": message.time,
             "byte_count": message.text.len(),
             "is_truncated": text != message.text,

@@ -5,6 +5,7 @@ use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use cdg_client::{Authorship, Uploaded};
 use cdg_core::{Conflict, ConflictKind, ConflictSide, Unit};
 use cdg_graph::{DeltaId, Frontier};
 use cdg_worktree::Worktree;
@@ -55,7 +56,7 @@ pub struct ConflictView {
     excerpt: Option<Excerpt>,
     /// The conflicting lines before either side changed them.
     base: Option<String>,
-    sides: Vec<ConflictSide>,
+    sides: Vec<Uploaded<ConflictSide>>,
 }
 
 #[derive(Default, Serialize)]
@@ -195,9 +196,13 @@ pub fn describe_conflicts(
                     text: truncate_text(line.text, MAX_PREVIEW_LINE_LENGTH).into_owned(),
                 }
             });
+            let store = worktree.get_document().get_source();
+            let sides = detail.sides.into_iter().map(|side| {
+                Ok(Authorship::read(store, side.delta, side.author.clone())?.annotate_value(side))
+            });
             report.conflicts.push(ConflictView {
                 base: detail.base,
-                sides: detail.sides,
+                sides: sides.collect::<Result<_>>()?,
                 conflict: conflict.clone(),
                 excerpt,
             });
@@ -239,12 +244,22 @@ pub fn print_conflicts(printer: &mut Printer, report: &ConflictReport) -> io::Re
             printer.print_line("  base")?;
             print_lines(printer, base)?;
         }
-        for side in sides {
+        for Uploaded {
+            value: side,
+            relayed_by,
+            restored_by,
+        } in sides
+        {
+            let authorship = Authorship {
+                author: side.author.clone(),
+                relayed_by: relayed_by.clone(),
+                restored_by: restored_by.clone(),
+            };
             let line = side
                 .line
                 .map(|line| format!(", line {line}"))
                 .unwrap_or_default();
-            printer.print_line(format!("  {} on {}{line}", side.author, side.branch))?;
+            printer.print_line(format!("  {authorship} on {}{line}", side.branch))?;
             print_lines(printer, side.text.as_deref().unwrap_or_default())?;
             let chain = &report.chains[&side.message];
             printer.print_line(format!("  * {}", chain[0].format_summary()))?;

@@ -3,7 +3,7 @@
 use std::io;
 
 use anyhow::Result;
-use cdg_client::{Authorship, Document, Store};
+use cdg_client::{Authorship, Document};
 use cdg_core::Message;
 use cdg_delta::Role;
 use cdg_graph::DeltaId;
@@ -44,7 +44,7 @@ impl From<MessageRecord> for MessageView {
 impl MessageView {
     pub fn load(document: &mut Document, inputs: &PendingInputs, message: DeltaId) -> Result<Self> {
         let message = read_with_transcripts(document, |document| document.get_message(message))?;
-        Self::new(document.get_source(), inputs, message)
+        Self::new(document, inputs, message)
     }
 
     /// Loads `message`, and then its parents up to the prompt.
@@ -62,11 +62,11 @@ impl MessageView {
             read_with_transcripts(document, |document| document.list_message_chain(message))?;
         chain
             .into_iter()
-            .map(|message| Self::new(document.get_source(), inputs, message))
+            .map(|message| Self::new(document, inputs, message))
             .collect()
     }
 
-    fn new(store: &Store, inputs: &PendingInputs, mut message: Message) -> Result<Self> {
+    fn new(document: &Document, inputs: &PendingInputs, mut message: Message) -> Result<Self> {
         message
             .text
             .extend(inputs.get(&message.message).map(String::as_str));
@@ -78,7 +78,7 @@ impl MessageView {
             author,
             time,
         } = message;
-        let authorship = Authorship::read(store, message, author)?;
+        let authorship = Authorship::read_message(document, message, author)?;
         Ok(Self {
             message,
             role,

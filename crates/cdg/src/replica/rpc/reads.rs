@@ -1,7 +1,7 @@
 //! The methods that save nothing.
 
-use cdg_client::{Document, Replica, Store};
-use cdg_core::{Conflict, ConflictDetail, Message};
+use cdg_client::{Authorship, Document, Replica, Store, Uploaded};
+use cdg_core::{Conflict, ConflictDetail, ConflictSide, Message};
 use cdg_graph::Frontier;
 
 use super::error::Result;
@@ -41,24 +41,9 @@ fn select_page<'a>(
     Ok(names.take(limit).collect())
 }
 
-#[derive(serde::Serialize)]
-struct MessageResult {
-    #[serde(flatten)]
-    message: Message,
-    /// The uploader, unless that is the author.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    relayed_by: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    restored_by: Option<String>,
-}
-
-fn describe_message(store: &Store, message: Message) -> Result<MessageResult> {
-    let uploader = store.get_uploader(message.message)?;
-    Ok(MessageResult {
-        relayed_by: uploader.filter(|uploader| **uploader != *message.author),
-        restored_by: store.get_restorer(message.message)?,
-        message,
-    })
+fn describe_message(document: &Document, message: Message) -> Result<Uploaded<Message>> {
+    let authorship = Authorship::read_message(document, message.message, message.author.clone())?;
+    Ok(authorship.annotate_value(message))
 }
 
 pub fn get_message(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
@@ -68,7 +53,7 @@ pub fn get_message(replica: &mut Replica, parameters: &Parameters) -> Result<Jso
         Some(version) => document.get_message_at(&version, id)?,
         None => document.get_message(id)?,
     };
-    describe_message(replica.get_store(), message).map(JsonObject::from_struct)
+    describe_message(document, message).map(JsonObject::from_struct)
 }
 
 pub fn list_messages(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
@@ -81,8 +66,7 @@ pub fn list_messages(replica: &mut Replica, parameters: &Parameters) -> Result<J
         .get_optional_version("since")?
         .unwrap_or_default();
     let messages = document.list_messages_since(&version, &since, after, limit)?;
-    let messages =
-        (messages.into_iter()).map(|message| describe_message(document.get_source(), message));
+    let messages = (messages.into_iter()).map(|message| describe_message(document, message));
     Ok(JsonObject::default()
         .with("messages", messages.collect::<Result<Vec<_>>>()?)
         .with("version", version))
@@ -175,8 +159,16 @@ pub fn list_comments(replica: &mut Replica, parameters: &Parameters) -> Result<J
         limit,
         parameters.get_unit()?,
     )?;
+    let comments = comments.into_iter().map(|comment| {
+        let authorship = Authorship::read(
+            document.get_source(),
+            comment.comment,
+            comment.author.clone(),
+        )?;
+        Ok(authorship.annotate_value(comment))
+    });
     Ok(JsonObject::default()
-        .with("comments", comments)
+        .with("comments", comments.collect::<Result<Vec<_>>>()?)
         .with("version", version))
 }
 
@@ -185,7 +177,27 @@ struct ConflictResult {
     #[serde(flatten)]
     conflict: Conflict,
     #[serde(skip_serializing_if = "Option::is_none")]
-    details: Option<ConflictDetail>,
+    details: Option<DetailResult>,
+}
+
+#[derive(serde::Serialize)]
+struct DetailResult {
+    line: Option<usize>,
+    base: Option<String>,
+    merged: Option<String>,
+    sides: Vec<Uploaded<ConflictSide>>,
+}
+
+fn describe_detail(store: &Store, detail: ConflictDetail) -> Result<DetailResult> {
+    let sides = detail.sides.into_iter().map(|side| {
+        Ok(Authorship::read(store, side.delta, side.author.clone())?.annotate_value(side))
+    });
+    Ok(DetailResult {
+        line: detail.line,
+        base: detail.base,
+        merged: detail.merged,
+        sides: sides.collect::<Result<_>>()?,
+    })
 }
 
 pub fn list_conflicts(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
@@ -200,7 +212,9 @@ pub fn list_conflicts(replica: &mut Replica, parameters: &Parameters) -> Result<
     let conflicts =
         document.list_conflict_page(&version, path.as_deref(), skip_count, limit, unit)?;
     let details = has_details.then(|| document.describe_conflicts(&version, &conflicts, unit));
-    let mut details = details.transpose()?.into_iter().flatten();
+    let details = details.transpose()?.into_iter().flatten();
+    let details = details.map(|detail| describe_detail(document.get_source(), detail));
+    let mut details = details.collect::<Result<Vec<_>>>()?.into_iter();
     let conflicts = conflicts.into_iter().map(|conflict| ConflictResult {
         conflict,
         details: details.next(),
