@@ -7,6 +7,7 @@ or report incomplete coverage.
 import json
 import os
 import time
+from contextlib import suppress
 
 from support.case import IS_CONTROL, run_check, wait_until
 from support.local_cluster import Cluster
@@ -34,7 +35,8 @@ def check_case():
     )
 
     def flip_bit(offset):
-        with open(path, "r+b", buffering=0) as file:
+        # A rebuild of the index deletes the file.
+        with suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
             os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
 
     # The term dictionary is compressed, so each byte is tried in turn, and restored if it has no

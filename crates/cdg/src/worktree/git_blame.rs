@@ -348,14 +348,14 @@ fn fetch_messages(
 /// Returns the IDs and roles of each message and its ancestors. Warns of those that the index lacks.
 pub fn fetch_role_chains(keys: BTreeSet<MessageKey>) -> BTreeMap<MessageKey, Vec<(DeltaId, Role)>> {
     let fetch = || {
-        let client = AdminClient::new(ServerConfig::from_environment(None)?, REQUEST_TIMEOUT)?;
+        let mut client = AdminClient::new(ServerConfig::from_environment(None)?, REQUEST_TIMEOUT)?;
         query_messages(&keys, |query| Ok(client.query_index(query)?))
     };
     let (messages, reason) = match fetch() {
         Ok(messages) => (messages, "the project index lacks them".to_owned()),
         Err(error) => (
             IndexedMessages::new(),
-            escape_controls(&format!("{error:#}")),
+            escape_controls(&format!("{error:#}")).into_owned(),
         ),
     };
     let chains = BTreeMap::from_iter(keys.into_iter().map(|(thread, message)| {

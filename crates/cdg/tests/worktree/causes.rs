@@ -411,6 +411,17 @@ fn an_inline_edit_does_not_cause_a_similar_change_on_another_line() {
 }
 
 #[test]
+fn an_edit_of_several_lines_does_not_cause_a_similar_change_elsewhere() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("a.txt", "name = a\nrate = 7\nkind = b\ntimeout = 30\n");
+    let agent = checkout.start_agent("claude");
+    let call = agent.with_edit("t1", "a.txt", "a\nrate = 7", "timeout\n90");
+    call.run_call(|| checkout.write_file("a.txt", "name = timeout\n90\nkind = b\ntimeout = 90\n"));
+    checkout.assert_cause("a.txt:2:1", "exact", "Edit");
+    checkout.assert_ambiguous("a.txt:4:11", 1);
+}
+
+#[test]
 fn blame_maps_a_line_on_disk_to_the_stored_text() {
     let checkout = Checkout::create_repository();
     checkout.run_shell("git config filter.strip.clean 'sed /^local/d'");

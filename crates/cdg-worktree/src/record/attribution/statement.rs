@@ -28,8 +28,8 @@ pub struct Statement {
     /// `None` if the call replaces the whole file.
     old_ranges: Option<Vec<Range<usize>>>,
     new_ranges: Vec<Range<usize>>,
-    /// Whether each edit replaces part of one line of the old content, and adds no line.
-    is_inline: bool,
+    /// Where the old content has the old texts of the edits, if it has them all.
+    target_ranges: Option<Vec<Range<usize>>>,
     /// Whether the old content has the text that the call replaces.
     pub is_applicable: bool,
 }
@@ -63,16 +63,32 @@ impl<'a> IndexedText<'a> {
             let offsets = self.text.match_indices(fragment);
             ranges.extend(offsets.map(|(offset, _)| offset..offset + fragment.len()));
         }
-        ranges.sort_unstable_by_key(|range| range.start);
-        ranges.dedup_by(|next, range| {
-            let overlaps = next.start <= range.end;
-            if overlaps {
-                range.end = range.end.max(next.end);
-            }
-            overlaps
-        });
-        ranges
+        merge_ranges(ranges)
     }
+}
+
+/// Sorts `ranges`, and joins those that overlap or touch.
+fn merge_ranges(mut ranges: Vec<Range<usize>>) -> Vec<Range<usize>> {
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.dedup_by(|next, range| {
+        let overlaps = next.start <= range.end;
+        if overlaps {
+            range.end = range.end.max(next.end);
+        }
+        overlaps
+    });
+    ranges
+}
+
+fn locate_targets(edits: &[&StatedEdit], old: &str) -> Option<Vec<Range<usize>>> {
+    let mut ranges = Vec::new();
+    for edit in edits {
+        let text = edit.old_text.as_deref();
+        let text = text.filter(|text| !text.trim().is_empty() && old.contains(text))?;
+        let offsets = old.match_indices(text);
+        ranges.extend(offsets.map(|(offset, _)| offset..offset + text.len()));
+    }
+    Some(merge_ranges(ranges))
 }
 
 fn list_stated_lines(text: &str, is_whole_file: bool) -> impl Iterator<Item = StatedLine<'_>> {
@@ -119,7 +135,7 @@ impl Statement {
             return Some(Self {
                 old_ranges: None,
                 new_ranges: Vec::from_iter(std::iter::once(0..new.text.len())),
-                is_inline: false,
+                target_ranges: None,
                 is_applicable: true,
             });
         }
@@ -147,21 +163,19 @@ impl Statement {
         is_included.then(|| Self {
             old_ranges: (!is_whole_file).then(|| old.locate_lines(&old_lines)),
             new_ranges: new.locate_lines(&new_lines),
-            is_inline: edits.iter().all(|edit| {
-                let old_text = edit.old_text.as_ref();
-                !edit.new_text.contains('\n')
-                    && old_text.is_some_and(|text| {
-                        !text.trim().is_empty() && !text.contains('\n') && old.text.contains(text)
-                    })
-            }),
+            target_ranges: locate_targets(edits, old.text),
             is_applicable: old.contains_half(&Vec::from_iter(&old_lines)),
         })
     }
 
     /// Returns whether the call states what `change` inserts or, if that is nothing, what it deletes.
     pub fn covers_change(&self, change: &Replacement, old: &str, new: &str) -> bool {
-        if let Some(ranges) = self.old_ranges.as_ref().filter(|_| self.is_inline)
-            && !shares_line(ranges, old, &change.old)
+        // A diff may shift an insertion along repeated text, so the size of the change is allowed for.
+        let margin = change.new.len() * usize::from(new[change.new.clone()].contains('\n'));
+        let start = old.floor_char_boundary(change.old.start.saturating_sub(margin));
+        let end = old.floor_char_boundary(change.old.end + margin);
+        if let Some(ranges) = &self.target_ranges
+            && !shares_line(ranges, old, &(start..end))
         {
             return false;
         }
