@@ -37,10 +37,9 @@ const MAX_BATCH_THREAD_COUNT: usize = 16_384;
 /// While the node is busy, the worker pauses for this multiple of the time that it has worked.
 const BUSY_PAUSE_FACTOR: u32 = 50;
 const BUSY_COMMIT_INTERVAL: Duration = Duration::from_millis(20);
-/// After a verification of all files, the worker waits for this multiple of its duration.
-const VERIFICATION_PAUSE_FACTOR: u32 = 100;
+/// After a verification of all files, the worker pauses as long as reading them at this rate takes.
+const VERIFIED_BYTES_PER_SECOND: u64 = 8 << 20;
 const MIN_VERIFICATION_PAUSE: Duration = Duration::from_secs(2);
-const MAX_VERIFICATION_PAUSE: Duration = Duration::from_secs(3600);
 const NICENESS: i32 = 19;
 
 /// The indexing thread's access to the node.
@@ -246,10 +245,9 @@ impl Worker {
                     self.run_compaction()?;
                 }
             }
-            let start_time = Instant::now();
-            self.storage.verify_files()?;
-            pause = (start_time.elapsed() * VERIFICATION_PAUSE_FACTOR)
-                .clamp(MIN_VERIFICATION_PAUSE, MAX_VERIFICATION_PAUSE);
+            let byte_count = self.storage.verify_files()?;
+            pause = MIN_VERIFICATION_PAUSE
+                + Duration::from_secs(byte_count / VERIFIED_BYTES_PER_SECOND);
         }
     }
 

@@ -184,12 +184,13 @@ impl Storage {
         Ok(self.reader.reload()?)
     }
 
-    /// Reads every file, and fails if one is damaged. Queries check no checksum.
-    pub fn verify_files(&self) -> Result<()> {
+    /// Reads every file, and fails if one is damaged. Queries check no checksum. Returns their size.
+    pub fn verify_files(&self) -> Result<u64> {
         let writer = self.writer.lock();
         let metadata = self.index.load_metas()?;
         drop(writer);
-        verify_segments(&self.index, &metadata)
+        verify_segments(&self.index, &metadata)?;
+        Ok(self.reader.searcher().space_usage()?.total().get_bytes())
     }
 
     /// Merges small segments, and rewrites those that hold erased records. Calls must not overlap.

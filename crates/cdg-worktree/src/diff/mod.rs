@@ -76,8 +76,14 @@ pub fn diff_text(old: &str, new: &str) -> Vec<Replacement> {
 }
 
 /// Returns the index in `new` of the line at `line_index` in `old`, or `None` if that line differs.
-/// Line endings and a byte-order mark are not compared.
-pub fn map_line_index(old: &str, new: &str, line_index: usize) -> Option<usize> {
+/// Line endings and a byte-order mark are not compared. With `is_converted`, as by a filter, lines
+/// that are replaced by as many others correspond to those.
+pub fn map_line_index(
+    old: &str,
+    new: &str,
+    line_index: usize,
+    is_converted: bool,
+) -> Option<usize> {
     let [old_lines, new_lines] =
         [old, new].map(|text| Vec::from_iter(text.trim_start_matches('\u{feff}').lines()));
     let blocks = diff_lines(&old_lines, &new_lines).into_iter();
@@ -85,6 +91,9 @@ pub fn map_line_index(old: &str, new: &str, line_index: usize) -> Option<usize> 
         .take_while(|block| block.old.start <= line_index)
         .last()
     {
+        Some(block) if is_converted && block.old.len() == block.new.len() => {
+            Some(block.new.start + line_index - block.old.start)
+        }
         Some(block) => Some(block.new.end + line_index.checked_sub(block.old.end)?),
         None => Some(line_index),
     }

@@ -83,7 +83,12 @@ impl EditorBuffer {
             Some(_) => &self.text,
             None => &self.saved_text,
         };
-        map_line_index(text, &fs::read_to_string(&self.path).ok()?, line_index)
+        map_line_index(
+            text,
+            &fs::read_to_string(&self.path).ok()?,
+            line_index,
+            false,
+        )
     }
 
     /// Text that the change repeats keeps its origin, since some editors send whole lines or files.
