@@ -24,6 +24,9 @@ pub(super) const STATE_KEY: &str = "sync/state";
 /// repository's cluster, so that they refuse any other.
 const INITIAL_STATE_KEY: &str = "sync/initial_state";
 
+/// Each of these keys ends with the ID of a removed fingerprint, which is also its value.
+const REMOVAL_KEY_PREFIX: &str = "removed_fingerprint/";
+
 pub(super) const PARTIAL_DOWNLOAD_FILE: &str = "partial-download";
 const PARTIAL_UPLOAD_FILE: &str = "partial-upload";
 
@@ -292,6 +295,26 @@ impl ReplicaStore for Store {
         (targets.blobs).retain(|blob| !state.redactions.named_blobs.contains(blob));
         (targets.blob_ranges).retain(|range| !state.redactions.named_blob_ranges.contains(range));
         Ok((targets.blobs, targets.blob_ranges))
+    }
+
+    fn list_removal_ids(&mut self) -> Result<Option<Vec<BlobId>>> {
+        let entries = self.list_metadata(REMOVAL_KEY_PREFIX)?;
+        let ids = entries.iter().filter_map(|(_, value)| value.first_chunk());
+        Ok(Some(ids.copied().map(BlobId).collect()))
+    }
+
+    fn save_removal_ids(&mut self, ids: &[BlobId]) -> Result<()> {
+        let mut batch = Batch::default();
+        for id in ids {
+            let key = format!("{REMOVAL_KEY_PREFIX}{id}");
+            if self.get_metadata(&key)?.is_none() {
+                batch.metadata.push((key, Some(id.0.to_vec())));
+            }
+        }
+        if !batch.metadata.is_empty() {
+            self.commit_unsynced(batch)?;
+        }
+        Ok(())
     }
 
     fn erase_blobs(&mut self, ids: &[BlobId], ranges: &[BlobRange]) -> Result<()> {

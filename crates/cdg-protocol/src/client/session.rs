@@ -13,8 +13,8 @@ use super::uploader::Uploader;
 use super::{Cause, ReplicaStore, SyncError, SyncStatus};
 use crate::wire::negotiation::ClusterHash;
 use crate::wire::{
-    ClientFrame, Delegation, Delivery, FailoverHint, FetchRequest, OpenRequest, ServerFrame,
-    SessionInfo,
+    BlobRedaction, ClientFrame, Delegation, Delivery, FailoverHint, FetchRequest, OpenRequest,
+    ServerFrame, SessionInfo,
 };
 use crate::{ClusterIdentity, ExpectedCluster, Refusal, ThreadName};
 
@@ -390,6 +390,8 @@ impl Session {
             status.new_timeline_count += 1;
             if info.has_write_role {
                 self.uploader.blobs.is_restoring = true;
+                let removal_ids = store.list_removal_ids()?.into_iter().flatten();
+                (self.uploader.blobs).add_redactions(removal_ids.map(BlobRedaction::new_erasure));
                 for header in store.list_blob_headers()? {
                     self.uploader.blobs.add_header(&header);
                 }

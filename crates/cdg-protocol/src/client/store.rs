@@ -190,6 +190,17 @@ pub trait ReplicaStore {
         Ok(Default::default())
     }
 
+    /// Lists the IDs of the project's removed fingerprints, which a restored cluster may have lost.
+    /// Returns `None` if this kind of store does not keep them.
+    fn list_removal_ids(&mut self) -> Result<Option<Vec<BlobId>>, StoreError> {
+        Ok(None)
+    }
+
+    /// Adds `ids` to those.
+    fn save_removal_ids(&mut self, _ids: &[BlobId]) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Lists the redacted ranges of a blob.
     fn list_blob_ranges(&mut self, _id: &BlobId) -> Result<Vec<BlobRange>, StoreError> {
         Ok(Vec::new())

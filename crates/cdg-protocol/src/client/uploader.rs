@@ -336,6 +336,8 @@ impl Uploader {
             || self.was_interrupted
             || *is_sample
             || count_deltas(ranges) > MAX_EARLY_DELTA_COUNT
+            // A restored cluster must get these first, or it would erase text that was allowed.
+            || store.list_removal_ids()?.is_some_and(|ids| !ids.is_empty())
         {
             return Ok(());
         }

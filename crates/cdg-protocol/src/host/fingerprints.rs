@@ -3,22 +3,28 @@
 //! A redaction names deltas, so it cannot cover a copy that is still on an offline laptop, or that a
 //! restore has lost. Every shard therefore keeps the project's fingerprints, but never the text.
 //!
+//! A backup may hold a fingerprint that was removed later. So a removal also records the fingerprint's
+//! *removal ID* as an erased blob. Replicas keep those IDs and return them to a restored cluster.
+//!
 //! ```text
 //! key   = 'f' project 0 hash
 //! value = version varint(byte count) varint(prefix code) varint(expiry_ms) bytes(user) is_ascii? varint(revision)?
+//!         removal_id?
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
 use cdg_delta::limits::check_limit;
+use cdg_delta::{BlobId, DecodeError};
 use serde::{Deserialize, Serialize};
 
+use super::blobs::{read_removal_ids, write_removal_id};
 use super::{ConnectionId, Host};
 use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::wire::FINGERPRINT_TEXT_BYTES;
+use crate::wire::blobs::REMOVAL_ID_PREFIX;
 use crate::{ClusterId, Refusal, ShardId};
 
 const KEY_PREFIX: u8 = b'f';
@@ -43,6 +49,33 @@ struct Fingerprint {
     is_ascii: bool,
     /// The number of writes of this fingerprint. Releases up to 0.3 neither write nor read it.
     revision: u64,
+    /// The fingerprint counts as removed once this ID is recorded.
+    removal_id: BlobId,
+}
+
+fn build_removal_id(hasher: &blake3::Hasher) -> BlobId {
+    let mut id = BlobId(hasher.finalize().into());
+    id.0[..REMOVAL_ID_PREFIX.len()].copy_from_slice(&REMOVAL_ID_PREFIX);
+    id
+}
+
+/// Returns the first ID of `hash` on `timeline` that is not in `used_ids`, so a renewal keeps its ID
+/// and all shards choose the same. `key` is secret, so that a replica cannot test guesses of the text.
+fn select_removal_id(
+    key: &[u8; 32],
+    timeline: u64,
+    project: &str,
+    hash: &TextHash,
+    used_ids: &BTreeSet<BlobId>,
+) -> BlobId {
+    let mut hasher = blake3::Hasher::new_keyed(&blake3::derive_key("cdg removal ID", key));
+    (hasher.update(&timeline.to_le_bytes()).update(hash)).update(project.as_bytes());
+    loop {
+        let id = build_removal_id(hasher.update(&[0]));
+        if !used_ids.contains(&id) {
+            return id;
+        }
+    }
 }
 
 fn compute_prefix_code(prefix: [u8; PREFIX_BYTES]) -> u16 {
@@ -64,8 +97,9 @@ impl Fingerprint {
         [&build_key(project, &[0])[..], &self.hash].concat()
     }
 
-    /// Returns the write that adds this fingerprint to `others`. Expired ones are deleted only at
-    /// the count limit, because `unix_ms` may come from a clock that is far ahead.
+    /// Returns the write that adds this fingerprint to `others`. Expired and removed ones are deleted
+    /// only at the count limit, because `unix_ms` may come from a clock that is far ahead, and because
+    /// their revisions reject delayed requests.
     fn build_write(
         &self,
         project: &str,
@@ -73,13 +107,9 @@ impl Fingerprint {
         unix_ms: u64,
     ) -> Result<WriteBatch, Refusal> {
         let mut batch = WriteBatch::default();
-        let max_expiry_ms = if others.len() < MAX_FINGERPRINT_COUNT {
-            0
-        } else {
-            unix_ms
-        };
+        let is_full = others.len() >= MAX_FINGERPRINT_COUNT;
         let is_replaced =
-            |other: &mut Self| other.expiry_ms <= max_expiry_ms || other.hash == self.hash;
+            |other: &mut Self| (is_full && other.expiry_ms <= unix_ms) || other.hash == self.hash;
         for replaced in others.extract_if(.., is_replaced) {
             batch.delete(replaced.build_key(project));
         }
@@ -104,32 +134,41 @@ impl Fingerprint {
         write_bytes(&mut output, self.user.as_bytes());
         output.push(self.is_ascii.into());
         write_varint(&mut output, self.revision);
+        output.extend(self.removal_id.0);
         output
     }
 
     fn decode(key: &[u8], value: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(value);
         reader.expect_version(FORMAT_VERSION)?;
-        Ok(Self {
+        let mut fingerprint = Self {
             hash: *key.last_chunk().ok_or(DecodeError::Truncated)?,
             byte_count: reader.read_u32()? as usize,
             prefix_code: reader.read_u32()? as u16,
             expiry_ms: reader.read_varint()?,
             user: reader.read_str()?.into(),
-            is_ascii: reader.get_remaining().first() == Some(&1),
-            revision: match reader.get_remaining() {
-                [] | [_] => 0,
-                [_, bytes @ ..] => Reader::new(bytes).read_varint()?,
+            is_ascii: !reader.is_empty() && reader.read_u8()? == 1,
+            revision: match reader.is_empty() {
+                true => 0,
+                false => reader.read_varint()?,
             },
-        })
+            removal_id: BlobId([0; 32]),
+        };
+        fingerprint.removal_id = match reader.is_empty() {
+            // Releases up to 0.3 store no ID. Each of their writes has another expiry time.
+            true => build_removal_id(blake3::Hasher::new().update(key).update(value)),
+            false => BlobId(reader.read_array()?),
+        };
+        Ok(fingerprint)
     }
 }
 
+/// Returns the fingerprints of `project`, and its recorded removal IDs.
 fn read_fingerprints(
     reader: &mut dyn ShardReader,
     shard: ShardId,
     project: &str,
-) -> Result<Vec<Fingerprint>, ReadError> {
+) -> Result<(Vec<Fingerprint>, BTreeSet<BlobId>), ReadError> {
     let mut results = Vec::new();
     reader.scan(
         shard,
@@ -140,7 +179,14 @@ fn read_fingerprints(
             true
         },
     )?;
-    Ok(results.into_iter().collect::<Result<_, _>>()?)
+    let mut fingerprints = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let removal_ids = read_removal_ids(reader, shard, project)?;
+    for fingerprint in &mut fingerprints {
+        if removal_ids.contains(&fingerprint.removal_id) {
+            fingerprint.expiry_ms = 0;
+        }
+    }
+    Ok((fingerprints, removal_ids))
 }
 
 /// The active fingerprints of a project.
@@ -174,7 +220,7 @@ impl FingerprintSet {
         project: &str,
         unix_ms: u64,
     ) -> Result<Self, ReadError> {
-        let mut fingerprints = read_fingerprints(reader, shard, project)?;
+        let (mut fingerprints, _) = read_fingerprints(reader, shard, project)?;
         let [unexpired_digest, digest] = [0, unix_ms].map(|time_ms| {
             fingerprints.retain(|fingerprint| fingerprint.expiry_ms > time_ms);
             compute_digest(&fingerprints)
@@ -273,6 +319,7 @@ impl Host {
     ) -> impl FnOnce(&mut dyn ShardReader) -> Result<(u64, WriteBatch), Refusal> + use<> {
         let (cluster, unix_ms) = (self.get_cluster(), self.get_unix_ms());
         let user = self.connections[&connection].identity.user.clone();
+        let [key, _] = self.config.receipt_keys;
         move |reader| {
             let prefix = text
                 .as_bytes()
@@ -284,10 +331,14 @@ impl Host {
                     text.len()
                 ))
             })?;
-            let hash = compute_text_hash(&cluster?.id, text.as_bytes());
-            let stored = read_fingerprints(reader, shard, &project)?;
+            let cluster = cluster?;
+            let hash = compute_text_hash(&cluster.id, text.as_bytes());
+            let (stored, used_ids) = read_fingerprints(reader, shard, &project)?;
             let previous = stored.iter().find(|other| other.hash == hash);
             let revision = previous.map_or(0, |previous| previous.revision);
+            let removed_id = previous
+                .filter(|previous| !is_active && previous.expiry_ms > 0)
+                .map(|previous| previous.removal_id);
             let fingerprint = Fingerprint {
                 hash,
                 revision: revision.wrapping_add(1),
@@ -296,11 +347,13 @@ impl Host {
                 expiry_ms: if is_active { unix_ms + LIFETIME_MS } else { 0 },
                 user,
                 is_ascii: text.is_ascii(),
+                removal_id: select_removal_id(&key, cluster.timeline, &project, &hash, &used_ids),
             };
-            Ok((
-                revision,
-                fingerprint.build_write(&project, stored, unix_ms)?,
-            ))
+            let mut batch = fingerprint.build_write(&project, stored, unix_ms)?;
+            if let Some(id) = removed_id {
+                write_removal_id(&mut batch, &project, id);
+            }
+            Ok((revision, batch))
         }
     }
 }

@@ -29,6 +29,9 @@ const OPERATION_BYTES: usize = 48;
 /// A redaction is written to every shard, and a certification decodes a manifest part.
 const EXPENSIVE_OPERATION_COST: usize = 16 << 10;
 const COMPRESSION_LEVEL: i32 = 3;
+/// The start of each ID whose erasure records the removal of a fingerprint. No blob has such an ID,
+/// and it sorts after those of all blobs.
+pub(crate) const REMOVAL_ID_PREFIX: [u8; 12] = [u8::MAX; 12];
 
 /// Compressed content with a verified hash. The hash is not sent: the receiver computes it.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -364,3 +364,27 @@ fn fingerprints_follow_the_clock_and_a_renewal_after_the_expiry_needs_another_sc
     let state = set_fingerprint(&mut world, "second-secret", 101);
     assert_eq!(state.fingerprints.get_max_text_bytes(), Some(18));
 }
+
+#[test]
+fn a_delayed_request_does_not_revive_a_fingerprint_after_a_write_of_another_one() {
+    let mut world = World::new();
+    let mut set_fingerprint = |text: &str, is_active, expected_revision| {
+        let request = Request::SetFingerprint {
+            shard: 0,
+            project: "project".into(),
+            text: text.into(),
+            is_active,
+            expected_revision: Some(expected_revision),
+        };
+        let response = world.send_request("admin:write", request).unwrap();
+        world.advance_time(100);
+        response
+    };
+    set_fingerprint("allowed-text", true, 0);
+    set_fingerprint("allowed-text", false, 1);
+    set_fingerprint("another-secret", true, 0);
+    assert_eq!(
+        set_fingerprint("allowed-text", true, 0),
+        cdg_protocol::wire::Response::RevisionMismatch(2)
+    );
+}

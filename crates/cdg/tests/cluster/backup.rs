@@ -5,7 +5,7 @@ use std::process::Command;
 
 use cdg_client::{Replica, Store};
 use cdg_delta::{BlobId, FileMode};
-use cdg_testkit::{Cluster, run_command, run_json_command};
+use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_command, run_json_command, wait_until};
 use serde_json::Value;
 
 use crate::failover::check_uploads_during;
@@ -92,6 +92,54 @@ fn restore_keeps_tokens_and_replicas_upload_what_the_backup_lacks() {
     );
     let messages = download_messages(&alice, THREAD);
     assert!(messages.len() == backed_up_messages.len() + 2 && messages == client.list_messages());
+}
+
+#[test]
+fn a_replica_returns_the_removal_of_a_fingerprint_that_the_backup_holds() {
+    let (cluster, texts) = (start_cluster(), ["allowed-text", "second-secret"]);
+    let (endpoint, backup_directory) = (cluster.get_endpoint(), cluster.get_scratch_path("backup"));
+    let mut client = Client::start(&endpoint, THREAD);
+    let store = client.store.path().to_owned();
+    let run_redact = |endpoint: &_, arguments: &str| {
+        let mut command = create_command(endpoint, &format!("redact --text {arguments} --store"));
+        run_command(command.arg(&store)).unwrap();
+    };
+    // Returns the last message, once a scan has erased `secret` in it.
+    let upload_texts = |client: &mut Client, secret: &str| {
+        client.append_message(&texts.join(" "));
+        let probe = || {
+            client.sync_thread().unwrap();
+            (client.list_messages().pop()).filter(|text| !text.contains(secret))
+        };
+        wait_until("the scan erases the secret", DEFAULT_TIMEOUT, probe).unwrap()
+    };
+    client.append_message(&texts.join(" "));
+    texts.iter().for_each(|text| run_redact(&endpoint, text));
+    back_up_cluster(&cluster, &backup_directory);
+    client.append_message(texts[0]);
+    run_redact(&endpoint, "allowed-text");
+    run_redact(&endpoint, "allowed-text --allow");
+    client.sync_thread().unwrap();
+    client.process.close().unwrap();
+
+    let restored = restore_cluster(&cluster, &backup_directory, 3);
+    let endpoint = restored.get_endpoint();
+    let mut client = Client::open_store(client.store, &endpoint, THREAD);
+    assert_eq!(
+        upload_texts(&mut client, texts[1]),
+        "allowed-text *************"
+    );
+    let mut other_client = Client::start(&endpoint, &format!("{THREAD}/other"));
+    assert_eq!(
+        upload_texts(&mut other_client, texts[1]),
+        "allowed-text *************"
+    );
+
+    run_redact(&endpoint, "allowed-text");
+    assert_eq!(
+        upload_texts(&mut client, texts[0]),
+        "************ *************"
+    );
 }
 
 #[test]

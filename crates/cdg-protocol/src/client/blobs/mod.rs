@@ -20,7 +20,7 @@ pub use self::upload::{BlobResults, BlobUpload};
 use super::socket::{Socket, Transport};
 use super::{ReplicaStore, SyncError};
 use crate::Refusal;
-use crate::wire::blobs::collect_batch;
+use crate::wire::blobs::{REMOVAL_ID_PREFIX, collect_batch};
 use crate::wire::{BLOB_PIECE_BYTES, BlobOperation, BlobResult, ClientFrame, Request, Response};
 
 const UPLOAD_WINDOW_BYTES: usize = 32 << 20;
@@ -94,7 +94,7 @@ fn record_progress(
         (Purpose::Upload, ..) => transport.record_upload_progress(),
         (_, _, BlobResult::Unavailable(_)) | (_, BlobOperation::Get { max_bytes: 0, .. }, _) => {}
         (Purpose::RedactionCheck, BlobOperation::ListRedactions { after, .. }, _)
-            if after.is_empty() => {}
+            if after.is_empty() || *after == REMOVAL_ID_PREFIX[..] => {}
         _ => transport.progress_ms = transport.now_ms,
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! The threads of a project share their blobs, so the cluster can erase one that no delta of this
 //! thread redacts. A store that holds blobs therefore reads the project's redactions in each sync,
-//! from the shard of its own thread.
+//! from the shard of its own thread. That list ends with the IDs of removed fingerprints, which a store
+//! without blobs reads too.
 //!
 //! A blob that was downloaded with redacted ranges does not hash to its ID, and the cluster may have
 //! had only an uploader's word for it. It is downloaded again once the cluster has a verified copy.
@@ -12,6 +13,7 @@ use cdg_delta::BlobId;
 
 use super::{BlobDownload, create_result_error};
 use crate::client::{ReplicaStore, SyncError};
+use crate::wire::blobs::REMOVAL_ID_PREFIX;
 use crate::wire::{BlobKind, BlobOperation, BlobResult};
 use crate::{ThreadName, get_thread_shard};
 
@@ -80,8 +82,13 @@ impl RedactionCheck {
     ) -> Result<(), SyncError> {
         if !self.is_running() && self.due_ms <= now_ms {
             self.request_ids = [self.request_ids[1], last_request_id];
-            (self.due_ms, self.is_listing) = (now_ms + CHECK_INTERVAL_MS, store.has_blobs()?);
-            self.next = self.is_listing.then(Bytes::new);
+            self.next = match store.has_blobs()? {
+                true => Some(Bytes::new()),
+                false => {
+                    (store.list_removal_ids()?).map(|_| Bytes::from_static(&REMOVAL_ID_PREFIX))
+                }
+            };
+            (self.due_ms, self.is_listing) = (now_ms + CHECK_INTERVAL_MS, self.next.is_some());
         }
         Ok(())
     }
@@ -118,9 +125,17 @@ impl RedactionCheck {
             }
             return Ok(());
         }
-        let BlobResult::Redactions { redactions, next } = result else {
+        let BlobResult::Redactions {
+            mut redactions,
+            next,
+        } = result
+        else {
             return Err(create_result_error());
         };
+        let removals = redactions.extract_if(.., |redaction| {
+            redaction.blob.0.starts_with(&REMOVAL_ID_PREFIX)
+        });
+        store.save_removal_ids(&Vec::from_iter(removals.map(|removal| removal.blob)))?;
         download.save_completed(store)?;
         let (mut erased_blobs, mut new_ranges) = (Vec::new(), Vec::new());
         let mut unverified_blobs = store.list_unverified_blobs()?;

@@ -82,7 +82,7 @@ impl BlobUpload {
         }
     }
 
-    fn add_redactions(&mut self, redactions: impl IntoIterator<Item = BlobRedaction>) {
+    pub fn add_redactions(&mut self, redactions: impl IntoIterator<Item = BlobRedaction>) {
         self.steps.extend(
             redactions
                 .into_iter()

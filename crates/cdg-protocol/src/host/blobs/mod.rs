@@ -21,6 +21,7 @@ use self::expiry::UnfinishedBlobs;
 use self::format1::Migration;
 use self::storage::BlobScope;
 pub use self::storage::is_blob_erasure_key;
+pub(super) use self::storage::{read_removal_ids, write_removal_id};
 use super::completion::Completion;
 use super::jobs::{JobClass, get_request_queue};
 use super::{ConnectionId, Host, HostOutput};

@@ -14,6 +14,7 @@
 //! A copy that was redacted before its upload does not hash to its ID. Every later uploader must
 //! therefore send its own copy, the *candidate*, and the blob is served only while all are equal.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -25,7 +26,7 @@ use super::format1;
 use crate::ShardId;
 use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::wire::blobs::{
-    REDACTION_PAGE_BYTES, compress_piece, decompress_piece, merge_piece_hashes,
+    REDACTION_PAGE_BYTES, REMOVAL_ID_PREFIX, compress_piece, decompress_piece, merge_piece_hashes,
 };
 use crate::wire::{
     BlobKind, BlobOperation, BlobPiece, BlobReceipt, BlobRedaction, BlobResult, MAX_PIECE_BYTES,
@@ -99,7 +100,7 @@ impl BlobScope {
     }
 
     fn build_key(&self, kind: u8, suffix: &[u8]) -> Vec<u8> {
-        [b"B", self.project.as_bytes(), &[0, kind], suffix].concat()
+        build_key(&self.project, kind, suffix)
     }
 
     fn build_piece_key(&self, id: BlobId, index: u32) -> Vec<u8> {
@@ -120,6 +121,44 @@ impl BlobScope {
     fn compute_receipt(&self, kind: BlobKind, id: BlobId) -> BlobReceipt {
         BlobReceipt::compute(&self.receipt_keys, &self.project, kind, id)
     }
+}
+
+fn build_key(project: &str, kind: u8, suffix: &[u8]) -> Vec<u8> {
+    [b"B", project.as_bytes(), &[0, kind], suffix].concat()
+}
+
+/// Returns the key and the value that record `redaction`.
+fn encode_redaction(project: &str, redaction: &BlobRedaction) -> (Vec<u8>, Vec<u8>) {
+    let mut value = Vec::new();
+    redaction.encode(&mut value);
+    let suffix = [&redaction.blob.0, &blake3::hash(&value).as_bytes()[..16]].concat();
+    (build_key(project, b'r', &suffix), value)
+}
+
+/// Records the removal of a fingerprint among the redactions of `project`, which replicas list.
+pub fn write_removal_id(batch: &mut WriteBatch, project: &str, id: BlobId) {
+    let (key, value) = encode_redaction(project, &BlobRedaction::new_erasure(id));
+    batch.put(key, value);
+}
+
+/// Reads the IDs that [`write_removal_id`] has recorded, or that a replica has restored.
+pub fn read_removal_ids(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+    project: &str,
+) -> Result<BTreeSet<BlobId>, ReadError> {
+    let start = build_key(project, b'r', &REMOVAL_ID_PREFIX);
+    let mut ids = BTreeSet::new();
+    reader.scan(
+        shard,
+        &start,
+        &build_key(project, b'r' + 1, &[]),
+        &mut |_, value| {
+            ids.extend(value.first_chunk().copied().map(BlobId));
+            true
+        },
+    )?;
+    Ok(ids)
 }
 
 /// Returns whether `key` holds a redaction of a blob. Such keys are never deleted.
@@ -452,12 +491,8 @@ impl BlobStorage<'_> {
     }
 
     fn apply_redaction(&mut self, redaction: &BlobRedaction) -> Result<BlobResult, ReadError> {
-        let (id, mut value) = (redaction.blob, Vec::new());
-        redaction.encode(&mut value);
-        let key = self.scope.build_key(
-            b'r',
-            &[&id.0, &blake3::hash(&value).as_bytes()[..16]].concat(),
-        );
+        let id = redaction.blob;
+        let (key, value) = encode_redaction(&self.scope.project, redaction);
         let is_new = self.read_value(&key)?.is_none();
         if is_new {
             self.batch.put(key, value);
