@@ -62,7 +62,7 @@ use self::delegation::Balancer;
 use self::jobs::JobQueues;
 pub use self::jobs::{HostJob, HostJobResult, WORKER_COUNT};
 use self::joining::JoinQueue;
-pub use self::keys::ERASURE_VERSION_KEY;
+pub use self::keys::{ERASURE_VERSION_KEY, build_catalog_key, parse_thread_name};
 pub use self::late_redactions::{append_late_redactions, find_redacted_thread};
 pub use self::local_log::{LogEntry, read_log_page};
 pub use self::log_reader::read_stored_chunks;

@@ -47,26 +47,21 @@ impl Backup {
             ServerError::wrap_content(directory)("the directory has no complete backup")
         })?;
         let manifest = repository.read_manifest(generation.unwrap_or(last))?;
-        let source = match manifest.source {
-            Some(source) => Some(source),
-            None => repository.read_manifest(last)?.source,
-        };
         // A damaged manifest must not prevent the restore of another generation.
-        let sources = generations
+        let sources: Vec<_> = generations
             .iter()
-            .filter_map(|&generation| repository.read_manifest(generation).ok()?.source);
+            .filter_map(|&generation| repository.read_manifest(generation).ok()?.source)
+            .collect();
+        let source = manifest.source.or(sources.last().copied());
         Ok(Self {
-            timelines: sources
-                .chain(source)
-                .map(|source| source.timeline)
-                .collect(),
+            timelines: sources.iter().map(|source| source.timeline).collect(),
             cluster_id: source.map(|source| source.cluster_id),
             manifest,
             repository,
         })
     }
 
-    /// `None` if the directory has only generations of format 1.
+    /// `None` if the directory has no intact generation of a format after 1.
     pub(crate) fn get_cluster_id(&self) -> Option<ClusterId> {
         self.cluster_id
     }

@@ -1,16 +1,18 @@
 //! Decides whether a backup directory belongs to a cluster, before anything is written or pruned.
 
-use bytes::Bytes;
 use cdg_node::ShardId;
-use cdg_protocol::store::{WriteBatch, WriteOperation};
+use cdg_protocol::host::{build_catalog_key, parse_thread_name};
+use cdg_protocol::store::WriteBatch;
 use cdg_protocol::timeline::is_superseded;
 
+use super::page::list_entries;
 use super::repository::{BackupSource, Manifest, Repository};
 use super::scanner::ScanFunction;
 use crate::ServerError;
 use crate::admin::{ScanRequest, create_decode_error};
 
-const CATALOG_SECTION_START: &[u8] = b"c";
+/// The catalog, then the logs.
+const SAMPLED_SECTION_STARTS: [&[u8]; 2] = [b"c", b"t"];
 const CATALOG_PREFIX: &[u8] = b"n";
 const MAX_SAMPLE_COUNT: usize = 64;
 
@@ -70,26 +72,42 @@ fn has_format1_threads(
     Ok(10 * found_count >= 9 * samples.len())
 }
 
+/// Returns catalog keys. The logs of a shard name its threads if its catalog page is unreadable.
+/// Fails if unreadable pages leave no sample.
 fn list_sample_keys(
     repository: &Repository,
     manifest: &Manifest,
-) -> Result<Vec<(ShardId, Bytes)>, ServerError> {
-    let mut samples = Vec::new();
+) -> Result<Vec<(ShardId, Vec<u8>)>, ServerError> {
+    let (mut samples, mut last_error) = (Vec::new(), None);
     for (shard, pages) in (0..).zip(&manifest.shards) {
-        let page = pages
-            .iter()
-            .find(|page| page.start_key == CATALOG_SECTION_START);
-        let Some(page) = page.filter(|_| samples.len() < MAX_SAMPLE_COUNT) else {
-            continue;
-        };
-        for operation in repository.read_page(page.digest)?.operations {
-            if let WriteOperation::Put { key, .. } = operation
-                && key.starts_with(CATALOG_PREFIX)
-            {
-                samples.push((shard, key));
+        if samples.len() >= MAX_SAMPLE_COUNT {
+            break;
+        }
+        let sections = SAMPLED_SECTION_STARTS.iter();
+        for page in sections.filter_map(|start| pages.iter().find(|page| page.start_key == *start))
+        {
+            match repository.read_page(page.digest) {
+                Ok(page) => {
+                    let keys = list_entries(&page).filter_map(|(key, _)| find_catalog_key(key));
+                    samples.extend(keys.map(|key| (shard, key)));
+                    samples.dedup();
+                    break;
+                }
+                Err(error) => last_error = Some(error),
             }
         }
     }
     samples.truncate(MAX_SAMPLE_COUNT);
-    Ok(samples)
+    match last_error {
+        Some(error) if samples.is_empty() => Err(error),
+        _ => Ok(samples),
+    }
+}
+
+/// Returns the key of the catalog record of the thread that `key` belongs to.
+fn find_catalog_key(key: &[u8]) -> Option<Vec<u8>> {
+    match key.starts_with(CATALOG_PREFIX) {
+        true => Some(key.to_vec()),
+        false => parse_thread_name(key).map(|thread| build_catalog_key(thread.as_str())),
+    }
 }

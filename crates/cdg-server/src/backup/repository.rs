@@ -13,8 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::page::{HEADER_BYTES, apply_changes, decode_base, decode_batch, encode_changes};
 use crate::admin::PageDigest;
 use crate::files::{
-    TEMPORARY_FILE_PREFIX, create_private_directory, read_text_file, sync_directory,
-    write_private_file,
+    TEMPORARY_FILE_PREFIX, create_private_directory, sync_directory, write_private_file,
 };
 use crate::{ClusterId, ServerError};
 
@@ -100,24 +99,38 @@ impl Repository {
         Ok(generations)
     }
 
-    pub fn read_last_generation(&self) -> Result<Option<(u64, Manifest)>, ServerError> {
-        let generation = self.list_generations()?.pop();
-        generation
-            .map(|generation| Ok((generation, self.read_manifest(generation)?)))
-            .transpose()
+    pub fn read_manifest(&self, generation: u64) -> Result<Manifest, ServerError> {
+        self.read_intact_manifest(generation)?.ok_or_else(|| {
+            ServerError::wrap_content(&self.get_manifest_path(generation))(
+                "the manifest is damaged; select another generation",
+            )
+        })
     }
 
-    pub fn read_manifest(&self, generation: u64) -> Result<Manifest, ServerError> {
-        let path = self.get_manifest_path(generation);
-        let manifest: Manifest = serde_json::from_str(&read_text_file(&path)?)
-            .map_err(ServerError::wrap_content(&path))?;
-        match manifest.format_version {
-            1..=FORMAT_VERSION if manifest.is_intact() => Ok(manifest),
-            1..=FORMAT_VERSION => Err(ServerError::wrap_content(&path)("the manifest is damaged")),
-            version => Err(ServerError::wrap_content(&path)(format!(
-                "format_version is {version}, expected at most {FORMAT_VERSION}"
-            ))),
+    /// Returns `None` if the manifest is damaged. A failed read or a later format is an error.
+    pub fn read_intact_manifest(&self, generation: u64) -> Result<Option<Manifest>, ServerError> {
+        #[derive(Deserialize)]
+        struct Header {
+            format_version: u32,
         }
+        let content = self.read_manifest_file(generation)?;
+        if let Ok(Header { format_version }) = serde_json::from_slice(&content)
+            && format_version > FORMAT_VERSION
+        {
+            return Err(ServerError::wrap_content(
+                &self.get_manifest_path(generation),
+            )(format!(
+                "format_version is {format_version}, expected at most {FORMAT_VERSION}"
+            )));
+        }
+        Ok(serde_json::from_slice(&content)
+            .ok()
+            .filter(Manifest::is_intact))
+    }
+
+    fn read_manifest_file(&self, generation: u64) -> Result<Vec<u8>, ServerError> {
+        let path = self.get_manifest_path(generation);
+        fs::read(&path).map_err(ServerError::wrap_file("read", &path))
     }
 
     pub fn write_manifest(
@@ -226,15 +239,34 @@ impl Repository {
         Ok(digest)
     }
 
-    /// Deletes all but the last `keep_count` generations, then every page that no generation uses.
-    /// Nothing is deleted until every kept page is durable without the deleted ones.
-    pub fn prune_generations(&self, keep_count: usize) -> Result<(), ServerError> {
+    /// Deletes the generations before the last `keep_count` intact ones, then every page that no
+    /// generation uses. Nothing is deleted until every kept page is durable without the deleted ones.
+    /// Returns the kept generations whose manifest is damaged.
+    pub fn prune_generations(&self, keep_count: usize) -> Result<Vec<u64>, ServerError> {
         let mut expired = self.list_generations()?;
         // The last generation that uses each page.
         let mut used_pages = HashMap::new();
-        for generation in expired.split_off(expired.len().saturating_sub(keep_count)) {
-            let pages = self.read_manifest(generation)?.shards.into_iter().flatten();
-            used_pages.extend(pages.map(|page| (page.digest.0, generation)));
+        let (mut intact_count, mut damaged_generations) = (0, Vec::new());
+        while intact_count < keep_count
+            && let Some(generation) = expired.pop()
+        {
+            let digests: Vec<_> = match self.read_intact_manifest(generation)? {
+                Some(manifest) => {
+                    intact_count += 1;
+                    let pages = manifest.shards.iter().flatten();
+                    pages.map(|page| page.digest.0).collect()
+                }
+                // The pages that it still names remain, so that it can be repaired.
+                None => {
+                    damaged_generations.push(generation);
+                    let content = self.read_manifest_file(generation)?;
+                    let fields = content.split(|&byte| byte == b'"');
+                    fields.filter_map(parse_digest).collect()
+                }
+            };
+            for digest in digests {
+                used_pages.entry(digest).or_insert(generation);
+            }
         }
         let (kept_digests, unused_digests): (HashSet<_>, HashSet<_>) = self
             .list_page_digests()?
@@ -256,14 +288,14 @@ impl Repository {
                 parse_digest(name).is_some_and(|digest| unused_digests.contains(&digest))
             })?;
         }
-        Ok(())
+        Ok(damaged_generations)
     }
 
     fn list_page_digests(&self) -> Result<Vec<[u8; 32]>, ServerError> {
         let mut digests = Vec::new();
         for prefix in 0..=u8::MAX {
             let names = list_file_names(&self.get_prefix_directory(prefix))?;
-            digests.extend(names.iter().filter_map(|name| parse_digest(name)));
+            digests.extend(names.iter().filter_map(parse_digest));
         }
         Ok(digests)
     }
@@ -306,8 +338,8 @@ fn parse_generation(file_name: &str) -> Option<u64> {
     file_name.strip_suffix(".json")?.parse().ok()
 }
 
-fn parse_digest(file_name: &str) -> Option<[u8; 32]> {
-    hex::FromHex::from_hex(file_name).ok()
+fn parse_digest(text: impl AsRef<[u8]>) -> Option<[u8; 32]> {
+    hex::FromHex::from_hex(text).ok()
 }
 
 /// Durably deletes the files that `is_unused` selects by name, and those of interrupted writes.

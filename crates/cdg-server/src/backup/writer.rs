@@ -63,6 +63,9 @@ pub struct BackupReport {
     pub page_count: usize,
     pub unchanged_page_count: usize,
     pub downloaded_bytes: usize,
+    /// The kept generations that cannot be restored, because their manifest is damaged.
+    #[serde(skip)]
+    pub damaged_generations: Vec<u64>,
 }
 
 struct ShardWriter<'a> {
@@ -92,7 +95,7 @@ pub fn create_backup(
     let (source, status) = identify_source(client)?;
     let _lock = lock_directory(directory)?;
     let repository = Repository::new(directory);
-    let (shards, report) = copy_generation(
+    let (shards, mut report) = copy_generation(
         &mut create_scan_function(client, status.restore_id),
         &repository,
         source,
@@ -104,7 +107,7 @@ pub fn create_backup(
         return Err(SyncError::Unavailable(reason.into()).into());
     }
     repository.write_manifest(report.generation, source, shards)?;
-    repository.prune_generations(keep_count.get())?;
+    report.damaged_generations = repository.prune_generations(keep_count.get())?;
     Ok(report)
 }
 
@@ -138,17 +141,20 @@ fn copy_generation(
             .sum()
     };
     repository.create_directories()?;
+    let generations = repository.list_generations()?;
     let mut report = BackupReport {
-        generation: 1,
+        generation: generations.last().map_or(1, |last| last + 1),
         ..BackupReport::default()
     };
     let (mut previous_shards, mut erased_blob_count) = (Vec::new(), 0);
-    if let Some((generation, manifest)) = repository.read_last_generation()? {
+    let last_intact_manifest = (generations.iter().rev())
+        .find_map(|&generation| repository.read_intact_manifest(generation).transpose());
+    if let Some(manifest) = last_intact_manifest.transpose()? {
         check_owner(scan_shards, repository, &manifest, source)?;
         if manifest.source == Some(source) {
             erased_blob_count = count_erased_blobs(&manifest.shards);
         }
-        (report.generation, previous_shards) = (generation + 1, manifest.shards);
+        previous_shards = manifest.shards;
     }
     previous_shards.resize(shard_count, Vec::new());
     repository.merge_unfinished_pages(&mut previous_shards);
@@ -475,6 +481,26 @@ mod tests {
         assert!(restore_model(directory.path(), 3).is_err());
         back_up_model(&model, directory.path());
         assert!(restore_model(directory.path(), 4).unwrap() == model);
+    }
+
+    #[test]
+    fn damaged_manifest_does_not_count_as_a_kept_generation() {
+        let directory = tempfile::tempdir().unwrap();
+        let (directory, repository) = (directory.path(), Repository::new(directory.path()));
+        back_up_model(&create_log(1), directory);
+        back_up_model(&create_log(2), directory);
+        let path = directory.join("generations/2.json");
+        let content = std::fs::read(&path).unwrap();
+        std::fs::write(&path, [b"\xff", &content[1..]].concat()).unwrap();
+        assert!(Backup::open(directory, None).is_err());
+        assert_eq!(back_up_model(&create_log(3), directory).generation, 3);
+        assert_eq!(repository.prune_generations(2).unwrap(), [2]);
+        std::fs::write(&path, content).unwrap();
+        for generation in 1..=3 {
+            assert!(restore_model(directory, generation).unwrap() == create_log(generation as u8));
+        }
+        std::fs::write(&path, r#"{"format_version": 4}"#).unwrap();
+        repository.prune_generations(2).unwrap_err();
     }
 
     #[test]

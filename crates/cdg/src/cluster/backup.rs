@@ -26,6 +26,9 @@ pub struct Arguments {
 pub fn run_backup(arguments: Arguments) -> Result<()> {
     let mut client = arguments.connection.create_admin_client()?;
     let report = create_backup(&mut client, &arguments.directory, arguments.keep)?;
+    for generation in &report.damaged_generations {
+        eprintln!("warning: generation {generation} cannot be restored: its manifest is damaged");
+    }
     if arguments.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
