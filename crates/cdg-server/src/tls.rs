@@ -4,9 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use cdg_client::sync::AuthorityVerifier;
+use cdg_protocol::compute_certificate_pin;
 use cdg_protocol::wire::negotiation::{PROTOCOL_NAME, RELAY_PROTOCOL_NAME};
 use parking_lot::RwLock;
-use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, kx_group};
@@ -40,7 +41,10 @@ pub(crate) struct Tls {
 struct NodeIdentity {
     key: RwLock<Arc<CertifiedKey>>,
     provider: Arc<CryptoProvider>,
-    verifier: Arc<WebPkiServerVerifier>,
+    /// Those of peers and, with `pin_ca`, of tokens. Each must accept the served chain.
+    verifiers: Vec<Arc<AuthorityVerifier>>,
+    /// Tokens find it only in the served chain.
+    pinned_authority: Option<CertificateDer<'static>>,
 }
 
 impl ResolvesServerCert for NodeIdentity {
@@ -52,13 +56,9 @@ impl ResolvesServerCert for NodeIdentity {
 impl NodeIdentity {
     fn verify_chain(&self, key: &CertifiedKey, address: &NodeAddress) -> Result<(), ServerError> {
         let (name, now) = (address.get_server_name(), UnixTime::now());
-        self.verifier.verify_server_cert(
-            key.end_entity_cert()?,
-            &key.cert[1..],
-            &name,
-            &[],
-            now,
-        )?;
+        for verifier in &self.verifiers {
+            verifier.verify_server_cert(key.end_entity_cert()?, &key.cert[1..], &name, &[], now)?;
+        }
         Ok(())
     }
 }
@@ -74,22 +74,31 @@ impl Tls {
             kx_groups: vec![kx_group::X25519, kx_group::SECP256R1],
             ..ring::default_provider()
         });
-        let key = RwLock::new(read_certified_key(config, &provider)?);
-        let mut roots = RootCertStore::empty();
-        for certificate in read_certificates(&config.ca_file)? {
-            roots.add(certificate)?;
+        let authorities = read_certificates(&config.ca_file)?;
+        for authority in &authorities {
+            RootCertStore::empty().add(authority.clone())?;
         }
-        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone())
-            .build()
-            .map_err(ServerError::wrap_content(&config.ca_file))?;
+        let pinned_authority = config.pin_ca.then(|| authorities[0].clone());
+        let certificate_pin = pinned_authority.as_deref().map(compute_certificate_pin);
+        let key = RwLock::new(read_certified_key(
+            config,
+            pinned_authority.as_ref(),
+            &provider,
+        )?);
+        let algorithms = provider.signature_verification_algorithms;
+        let verifier = Arc::new(AuthorityVerifier::from_file(&config.ca_file, algorithms)?);
+        let pin_verifier = (certificate_pin.as_ref())
+            .map(|pin| Arc::new(AuthorityVerifier::from_pin(pin, algorithms)));
         let client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
-            .with_webpki_verifier(verifier.clone())
+            .dangerous()
+            .with_custom_certificate_verifier(verifier.clone())
             .with_no_client_auth();
         let identity = Arc::new(NodeIdentity {
             key,
             provider: provider.clone(),
-            verifier,
+            verifiers: pin_verifier.into_iter().chain([verifier]).collect(),
+            pinned_authority,
         });
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
@@ -105,10 +114,7 @@ impl Tls {
             acceptor: Arc::new(server).into(),
             connector: Arc::new(client).into(),
             client_config: client_server.into(),
-            certificate_pin: config
-                .pin_ca
-                .then(|| read_certificate_pin(&config.ca_file))
-                .transpose()?,
+            certificate_pin,
             identity,
         })
     }
@@ -120,7 +126,11 @@ impl Tls {
         config: &TlsConfig,
         address: &NodeAddress,
     ) -> Result<(), ServerError> {
-        let key = read_certified_key(config, &self.identity.provider)?;
+        let key = read_certified_key(
+            config,
+            self.identity.pinned_authority.as_ref(),
+            &self.identity.provider,
+        )?;
         if key.cert != self.identity.key.read().cert {
             self.identity.verify_chain(&key, address)?;
             *self.identity.key.write() = key;
@@ -177,19 +187,21 @@ impl Tls {
 
 fn read_certified_key(
     config: &TlsConfig,
+    pinned_authority: Option<&CertificateDer<'static>>,
     provider: &CryptoProvider,
 ) -> Result<Arc<CertifiedKey>, ServerError> {
     let key = PrivateKeyDer::from_pem_slice(read_text_file(&config.key_file)?.as_bytes())
         .map_err(ServerError::wrap_content(&config.key_file))?;
-    let chain = read_certificates(&config.certificate_file)?;
+    let mut chain = read_certificates(&config.certificate_file)?;
+    if let Some(authority) = pinned_authority.filter(|authority| !chain[1..].contains(authority)) {
+        chain.push(authority.clone());
+    }
     Ok(CertifiedKey::from_der(chain, key, provider)?.into())
 }
 
 /// Returns the pin of the first certificate in `ca_file`.
 pub(crate) fn read_certificate_pin(ca_file: &Path) -> Result<String, ServerError> {
-    Ok(cdg_protocol::compute_certificate_pin(
-        &read_certificates(ca_file)?[0],
-    ))
+    Ok(compute_certificate_pin(&read_certificates(ca_file)?[0]))
 }
 
 /// Returns at least one certificate.

@@ -18,3 +18,4 @@ pub use connection::SocketEvent;
 pub use driver::SyncDriver;
 pub use network::Network;
 pub use requests::RequestClient;
+pub use tls::AuthorityVerifier;

@@ -1,12 +1,13 @@
 //! The certificates to trust.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cdg_protocol::wire::negotiation::{CLUSTER_HASH_REQUEST, PROTOCOL_NAME};
 use cdg_protocol::{compute_certificate_pin, split_token};
+use parking_lot::RwLock;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::verify_server_cert_signed_by_trust_anchor;
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::ring::kx_group;
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
@@ -74,66 +75,114 @@ fn build_tls_config(
     let pin = split_token(&config.token)
         .1
         .filter(|_| verification == Verification::PinnedNode);
-    let certificates = match (&config.ca_file, pin) {
-        (Some(path), None) => read_certificates(path)?,
-        (None, None) => rustls_native_certs::load_native_certs().certs,
-        (_, Some(pin)) => {
-            let verifier = Arc::new(PinVerifier {
-                pin: pin.to_owned(),
-                algorithms,
-            });
-            return Ok(builder
-                .dangerous()
-                .with_custom_certificate_verifier(verifier)
-                .with_no_client_auth());
+    let verifier = match (&config.ca_file, pin) {
+        (_, Some(pin)) => AuthorityVerifier::from_pin(pin, algorithms),
+        (Some(path), None) => AuthorityVerifier::from_file(path, algorithms)?,
+        (None, None) => {
+            let mut roots = RootCertStore::empty();
+            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+            return Ok(builder.with_root_certificates(roots).with_no_client_auth());
         }
     };
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates);
-    Ok(builder.with_root_certificates(roots).with_no_client_auth())
+    Ok(builder
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
+        .with_no_client_auth())
 }
 
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, SyncError> {
-    CertificateDer::pem_file_iter(path)
+fn read_roots(path: &Path) -> Result<RootCertStore, SyncError> {
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
         .map_err(|error| {
             SyncError::Invalid(Cause::UnreadableCertificates {
                 path: path.to_owned(),
                 reason: error.to_string(),
             })
-        })
+        })?;
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(certificates);
+    Ok(roots)
 }
 
-/// Accepts a server whose chain leads to the certificate authority that the token pins. That
-/// authority signs only the cluster's nodes, so the host name adds nothing and is not checked.
+/// Accepts a server whose chain leads to a pinned authority, or to one in a file.
 #[derive(Debug)]
-struct PinVerifier {
-    pin: String,
+pub struct AuthorityVerifier {
+    authorities: Authorities,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
-impl ServerCertVerifier for PinVerifier {
+#[derive(Debug)]
+enum Authorities {
+    Pin(String),
+    File {
+        path: PathBuf,
+        roots: RwLock<RootCertStore>,
+    },
+}
+
+impl AuthorityVerifier {
+    /// The pinned authority signs only the cluster's nodes, so the host name adds nothing and is not checked.
+    pub fn from_pin(pin: &str, algorithms: WebPkiSupportedAlgorithms) -> Self {
+        Self {
+            authorities: Authorities::Pin(pin.to_owned()),
+            algorithms,
+        }
+    }
+
+    /// Reads `path` again before it refuses a chain, so that a running process trusts a new authority.
+    pub fn from_file(
+        path: &Path,
+        algorithms: WebPkiSupportedAlgorithms,
+    ) -> Result<Self, SyncError> {
+        Ok(Self {
+            authorities: Authorities::File {
+                path: path.to_owned(),
+                roots: read_roots(path)?.into(),
+            },
+            algorithms,
+        })
+    }
+}
+
+impl ServerCertVerifier for AuthorityVerifier {
     fn verify_server_cert(
         &self,
         end_entity: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
-        _server_name: &ServerName<'_>,
+        server_name: &ServerName<'_>,
         _ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        let authority = intermediates
-            .iter()
-            .find(|certificate| compute_certificate_pin(certificate) == self.pin);
-        let mut roots = RootCertStore::empty();
-        roots.add(authority.ok_or(CertificateError::UnknownIssuer)?.clone())?;
         let certificate = ParsedCertificate::try_from(end_entity)?;
-        verify_server_cert_signed_by_trust_anchor(
-            &certificate,
-            &roots,
-            intermediates,
-            now,
-            self.algorithms.all,
-        )?;
+        let verify_chain = |roots: &RootCertStore| {
+            let algorithms = self.algorithms.all;
+            verify_server_cert_signed_by_trust_anchor(
+                &certificate,
+                roots,
+                intermediates,
+                now,
+                algorithms,
+            )
+        };
+        match &self.authorities {
+            Authorities::Pin(pin) => {
+                let authority = intermediates
+                    .iter()
+                    .find(|certificate| compute_certificate_pin(certificate) == *pin);
+                let mut roots = RootCertStore::empty();
+                roots.add(authority.ok_or(CertificateError::UnknownIssuer)?.clone())?;
+                verify_chain(&roots)?;
+            }
+            Authorities::File { path, roots } => {
+                let result = verify_chain(&roots.read());
+                if let Err(error) = result {
+                    let current_roots = read_roots(path).map_err(|_| error)?;
+                    verify_chain(&current_roots)?;
+                    *roots.write() = current_roots;
+                }
+                verify_server_name(&certificate, server_name)?;
+            }
+        }
         Ok(ServerCertVerified::assertion())
     }
 
