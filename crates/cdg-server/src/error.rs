@@ -30,6 +30,11 @@ pub enum ServerError {
          complete it with --finish, and then rotate the secret again"
     )]
     UnfinishedRotation,
+    #[error(
+        "a restore has replaced this cluster: a node of the restored cluster runs at {address}, the \
+         address of a member. Keep this node stopped, or stop that one to return to this cluster"
+    )]
+    Superseded { address: String },
     #[error("invalid configuration: {0}")]
     InvalidConfig(String),
     #[error("failed to listen on {address}")]

@@ -30,7 +30,7 @@ use crate::transport::bind_listener;
 use crate::turn_pacer::{ThreadGroup, TurnPacer};
 use crate::viewer::ClusterThreads;
 use crate::worker::WorkerCommandFactory;
-use crate::{ServerError, Service};
+use crate::{ServerError, Service, TokenHash};
 
 /// More workers than this only contend for the one node thread.
 const MAX_CLIENT_WORKER_COUNT: usize = 8;
@@ -40,7 +40,7 @@ const CERTIFICATE_WARNING_TIME: Duration = Duration::from_secs(14 * 24 * 60 * 60
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Runs a node until `stop_signal` completes or its storage fails.
+/// Runs a node until `stop_signal` completes, its storage fails or a restore replaces its cluster.
 pub fn run_server(
     config: &Config,
     create_viewer_command: WorkerCommandFactory,
@@ -85,7 +85,11 @@ pub fn run_server(
     let counters = Arc::new(Counters::default());
     let admin_client = AdminClient::new(config.create_client_config()?, TOKEN_READ_TIMEOUT)?;
     let authenticator = Arc::new(Authenticator::new(config, admin_client, counters.clone()));
+    let (successor_sender, mut successors) = tokio::sync::mpsc::channel(1);
     let peer_context = Arc::new(PeerContext {
+        cluster_id: config.get_cluster_id(),
+        restore_timeline: u64::from_le_bytes(config.restore_id.0),
+        successor_sender,
         node_id: config.node_id,
         secrets: config.get_member_secrets(),
         tls: tls.clone(),
@@ -127,6 +131,10 @@ pub fn run_server(
     let backend = Backend::Member {
         authenticator: authenticator.clone(),
         admin: AdminService {
+            node_id: config.node_id,
+            node_token_hashes: (config.get_member_secrets().list_node_tokens().iter())
+                .map(|token| TokenHash::compute(token))
+                .collect(),
             inbox: inbox.clone(),
             index: IndexService::start(
                 config,
@@ -196,13 +204,17 @@ pub fn run_server(
     };
     let result = client_runtime.block_on(async {
         tokio::select! {
-            result = node_result => result.expect("the node thread panicked"),
+            result = node_result => Ok(result.expect("the node thread panicked")?),
             result = stop_node => result,
+            Some(address) = successors.recv() => {
+                inbox.push_event(Event::Stop);
+                Err(ServerError::Superseded { address })
+            }
         }
     });
     client_runtime.shutdown_background();
     peer_runtime.shutdown_background();
-    Ok(result?)
+    result
 }
 
 pub(crate) fn open_disk(config: &Config) -> Result<Arc<RealDisk>, ServerError> {

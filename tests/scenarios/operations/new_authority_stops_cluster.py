@@ -1,4 +1,4 @@
-""" "Replace the files; nodes reload them. A new ca.pem needs a restart of the nodes in turn" must
+"""Replacing the files of certificates and authorities, and restarting the nodes in turn, must
 keep the cluster available.
 
 Each node gets a certificate from a new authority, and a ca.pem with both authorities. Clients

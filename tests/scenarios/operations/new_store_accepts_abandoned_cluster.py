@@ -25,9 +25,10 @@ def compute_results():
     )
     for node_id in [1, 2]:
         cluster.nodes[node_id].send_signal(signal.SIGKILL if IS_CONTROL else signal.SIGCONT)
-    assert IS_CONTROL or wait_until(
-        lambda: cluster.get_status("--server", cluster.addresses[1]).get("writable"), 60
+    have_exited = wait_until(
+        lambda: all(cluster.nodes[node_id].poll() is not None for node_id in [1, 2]), 30
     )
+    assert have_exited or cluster.get_status("--server", cluster.addresses[1]).get("writable")
     # Any one store may reach the restored cluster first.
     threads = [f"web/task-{index}" for index in range(24)]
     for thread in threads:

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_index::{Answer, Query};
-use cdg_node::{ClusterStatus, MembershipChange, ShardId};
+use cdg_node::{ClusterStatus, MembershipChange, NodeId, ShardId};
 use cdg_protocol::Identity;
 use cdg_protocol::client::SyncError;
 use cdg_protocol::store::{WriteBatch, WriteOperation};
@@ -78,6 +78,16 @@ impl AdminClient {
             ..ScanRequest::default()
         };
         self.scan_shard(request).map(drop)
+    }
+
+    /// Returns whether the member `node_id` accepts `node_token`, which must have one secret.
+    pub fn check_node_token(
+        &mut self,
+        node_id: NodeId,
+        node_token: &str,
+    ) -> Result<bool, SyncError> {
+        let hash = TokenHash::compute(node_token);
+        self.exchange_json(&AdminRequest::CheckNodeToken { node_id, hash })
     }
 
     /// Returns a new token and its record. Only its hash is sent to the cluster.

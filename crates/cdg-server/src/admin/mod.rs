@@ -8,7 +8,7 @@ mod scan;
 mod service;
 
 use cdg_index::{Query, Scope};
-use cdg_node::MembershipChange;
+use cdg_node::{MembershipChange, NodeId};
 pub use client::AdminClient;
 pub(crate) use client::create_decode_error;
 pub(crate) use scan::{KnownContent, MAX_PAGE_BYTES, PageDigest, ScanPage, ScanRequest};
@@ -32,6 +32,12 @@ pub(crate) enum AdminRequest {
     PollSearch(SearchPoll),
     /// See [`crate::forwarding::ProbeResponder`].
     Probe,
+    /// Returns whether the member `node_id` accepts the node token with `hash`. Other nodes forward it
+    /// to that member. Nodes up to release 0.3 lack it.
+    CheckNodeToken {
+        node_id: NodeId,
+        hash: TokenHash,
+    },
     PutToken(TokenRecord),
     DeleteToken(TokenHash),
     Scan(ScanRequest),

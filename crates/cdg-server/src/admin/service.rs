@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_node::{ShardRequest, ShardResponse};
+use cdg_node::{NodeId, ShardRequest, ShardResponse};
 use cdg_protocol::store::WriteBatch;
 use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
 
@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use super::membership::execute_membership_request;
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
+use crate::TokenHash;
 use crate::forwarding::{Hop, ProbeResponder};
 use crate::inbox::Inbox;
 use crate::index::IndexService;
@@ -21,6 +22,8 @@ use crate::tokens::{self, TOKEN_SHARD};
 const MAX_REQUEST_BYTES: usize = 256 * 1024;
 
 pub(crate) struct AdminService {
+    pub node_id: NodeId,
+    pub node_token_hashes: Vec<TokenHash>,
     pub inbox: Arc<Inbox>,
     pub index: Box<IndexService>,
     pub redaction: Arc<RedactionService>,
@@ -72,6 +75,18 @@ impl AdminService {
                 encode_json(self.redaction.poll_search(identity, poll).await?)
             }
             AdminRequest::Scan(request) => Ok(self.scan_shard(request).await?.encode()),
+            AdminRequest::CheckNodeToken { node_id, hash } if node_id == self.node_id => {
+                encode_json(self.node_token_hashes.contains(&hash))
+            }
+            AdminRequest::CheckNodeToken { node_id, .. } => {
+                let address = (self.inbox)
+                    .call_node(move |node| node.get_address(node_id).map(str::to_owned))
+                    .await?;
+                Err(match address {
+                    Some(address) => Refusal::Redirect { address },
+                    None => create_retry_refusal(format!("node {node_id} has no known address")),
+                })
+            }
             AdminRequest::PutToken(record) => {
                 self.write_tokens(tokens::create_put_batch(&record)).await?;
                 tracing::info!(

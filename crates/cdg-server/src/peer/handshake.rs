@@ -4,25 +4,32 @@
 //! dialer   -> acceptor   MAGIC, dialer nonce
 //! acceptor -> dialer     acceptor nonce
 //! dialer   -> acceptor   2 x MAC("dialer", transcript)
-//! acceptor -> dialer     2 x MAC("acceptor", transcript)
+//! acceptor -> dialer     2 x MAC("acceptor", transcript) | refusal
+//!
+//! refusal = MAC(nonces, TLS value, restore), restore
+//! restore = restore_timeline: u64 (little-endian), 24 zero bytes
 //! ```
 //!
 //! The transcript holds both nonces, the acceptor's node ID and a value exported from the TLS
 //! session, so a proof is valid on no other connection. A certificate alone does not prove
 //! membership, because a supplied authority also signs hosts outside the cluster.
 //! There is one MAC for the current secret and one for the previous one, and either suffices.
+//!
+//! The key of a refusal is the cluster ID, which a restore keeps. It tells a node of a replaced cluster
+//! that it has dialed its successor. Releases up to 0.3 send none, and take one for a wrong proof.
 
 use std::io;
 
 use cdg_node::NodeId;
+use cdg_protocol::timeline::is_superseded;
 use rustls::ConnectionCommon;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::PeerContext;
-use crate::NodeAddress;
 use crate::secret::MemberSecrets;
 use crate::transport::Stream;
+use crate::{ClusterId, NodeAddress};
 
 /// Its version also covers the replicated values, because any follower can become their host.
 const MAGIC: [u8; 8] = *b"cdgpeer3";
@@ -30,8 +37,15 @@ const EARLIER_MAGICS: [[u8; 8]; 2] = [*b"cdgpeer1", *b"cdgpeer2"];
 
 type Nonce = [u8; 32];
 
+/// The dialed node belongs to a later restore of this node's cluster.
+#[derive(Debug, thiserror::Error)]
+#[error("the peer belongs to a later restore of the cluster")]
+pub(super) struct SuccessorError;
+
 /// What both ends know before the first message.
 struct Session<'a> {
+    cluster_id: ClusterId,
+    restore_timeline: u64,
     secrets: &'a MemberSecrets,
     acceptor_id: NodeId,
     /// Zero without TLS.
@@ -56,6 +70,8 @@ pub(super) async fn authenticate_outbound(
         None => ([0; 32], Box::new(socket)),
     };
     Session {
+        cluster_id: context.cluster_id,
+        restore_timeline: context.restore_timeline,
         secrets: &context.secrets,
         acceptor_id: peer,
         tls_binding,
@@ -77,6 +93,8 @@ pub(super) async fn authenticate_inbound(
         None => ([0; 32], Box::new(socket)),
     };
     Session {
+        cluster_id: context.cluster_id,
+        restore_timeline: context.restore_timeline,
         secrets: &context.secrets,
         acceptor_id: context.node_id,
         tls_binding,
@@ -97,8 +115,14 @@ impl Session<'_> {
                 .as_flattened(),
         )
         .await?;
-        verify_proof(&mut stream, self.compute_proofs("acceptor", &nonces)).await?;
-        Ok(stream)
+        let answer = read_proofs(&mut stream).await?;
+        let timeline = u64::from_le_bytes(*answer[1].as_bytes().first_chunk().expect("32 bytes"));
+        if answer == self.create_refusal(timeline, &nonces)
+            && is_superseded(self.restore_timeline, timeline)
+        {
+            return Err(io::Error::other(SuccessorError));
+        }
+        verify_proofs(answer, self.compute_proofs("acceptor", &nonces)).map(|()| stream)
     }
 
     async fn run_acceptor(&self, mut stream: Stream) -> io::Result<Stream> {
@@ -112,15 +136,26 @@ impl Session<'_> {
         .map_err(io::Error::other)?;
         let nonces = [read_array(&mut stream).await?, rand::random()];
         write_message(&mut stream, &nonces[1]).await?;
-        verify_proof(&mut stream, self.compute_proofs("dialer", &nonces)).await?;
-        write_message(
-            &mut stream,
-            self.compute_proofs("acceptor", &nonces)
-                .map(<[u8; 32]>::from)
-                .as_flattened(),
-        )
-        .await?;
-        Ok(stream)
+        let proofs = read_proofs(&mut stream).await?;
+        let result = verify_proofs(proofs, self.compute_proofs("dialer", &nonces));
+        let answer = match result {
+            Ok(()) => self.compute_proofs("acceptor", &nonces),
+            Err(_) => self.create_refusal(self.restore_timeline, &nonces),
+        };
+        let written = write_message(&mut stream, answer.map(<[u8; 32]>::from).as_flattened()).await;
+        result.and(written).map(|()| stream)
+    }
+
+    fn create_refusal(&self, restore_timeline: u64, nonces: &[Nonce; 2]) -> [blake3::Hash; 2] {
+        let mut restore = [0; 32];
+        restore[..8].copy_from_slice(&restore_timeline.to_le_bytes());
+        let key = blake3::derive_key("cdg peer refusal v1", &self.cluster_id.0);
+        let mac = blake3::Hasher::new_keyed(&key)
+            .update(nonces.as_flattened())
+            .update(&self.tls_binding)
+            .update(&restore)
+            .finalize();
+        [mac, restore.into()]
     }
 
     fn compute_proofs(&self, role: &str, nonces: &[Nonce; 2]) -> [blake3::Hash; 2] {
@@ -141,10 +176,12 @@ fn export_tls_binding<Side>(connection: &ConnectionCommon<Side>) -> io::Result<[
         .map_err(io::Error::other)
 }
 
-async fn verify_proof(stream: &mut Stream, expected: [blake3::Hash; 2]) -> io::Result<()> {
+async fn read_proofs(stream: &mut Stream) -> io::Result<[blake3::Hash; 2]> {
+    Ok([read_array(stream).await?, read_array(stream).await?].map(blake3::Hash::from_bytes))
+}
+
+fn verify_proofs(proofs: [blake3::Hash; 2], expected: [blake3::Hash; 2]) -> io::Result<()> {
     // `blake3::Hash` compares in constant time.
-    let proofs =
-        [read_array(stream).await?, read_array(stream).await?].map(blake3::Hash::from_bytes);
     if proofs.iter().any(|proof| expected.contains(proof)) {
         return Ok(());
     }
@@ -166,6 +203,8 @@ async fn write_message(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use cdg_protocol::timeline::create_timeline;
+
     use super::*;
     use crate::secret::ClusterSecret;
 
@@ -184,6 +223,8 @@ mod tests {
             let (mut near, far) = tokio::io::duplex(1024);
             near.write_all(&magic).await.unwrap();
             let session = Session {
+                cluster_id: ClusterId([1; 16]),
+                restore_timeline: 0,
                 secrets: &ClusterSecret::generate().into(),
                 acceptor_id: 1,
                 tls_binding: [0; 32],
@@ -194,9 +235,46 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn only_a_later_restore_of_the_same_cluster_is_a_successor() {
+        let first = create_timeline([0], 0, 0);
+        let second = create_timeline([first], 0, 0);
+        let [secret, other_secret] = [(); 2].map(|()| ClusterSecret::generate().into());
+        let dialer = Session {
+            cluster_id: ClusterId([1; 16]),
+            restore_timeline: first,
+            secrets: &secret,
+            acceptor_id: 1,
+            tls_binding: [0; 32],
+        };
+        for (id, restore_timeline, is_successor) in [
+            (1, second, true),
+            (1, first, false),
+            (1, 0, false),
+            (2, second, false),
+        ] {
+            let acceptor = Session {
+                cluster_id: ClusterId([id; 16]),
+                restore_timeline,
+                secrets: &other_secret,
+                acceptor_id: 2,
+                ..dialer
+            };
+            let (near, far) = tokio::io::duplex(1024);
+            let (result, _) = tokio::join!(
+                dialer.run_dialer(Box::new(near)),
+                acceptor.run_acceptor(Box::new(far))
+            );
+            let error = result.err().unwrap();
+            assert_eq!(error.downcast::<SuccessorError>().is_ok(), is_successor);
+        }
+    }
+
+    #[tokio::test]
     async fn handshake_requires_equal_secret_node_id_and_tls_session() {
         let [secret, other_secret] = [(); 2].map(|()| ClusterSecret::generate().into());
         let acceptor = Session {
+            cluster_id: ClusterId([1; 16]),
+            restore_timeline: 0,
             secrets: &secret,
             acceptor_id: 1,
             tls_binding: [1; 32],

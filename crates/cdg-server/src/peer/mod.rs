@@ -23,6 +23,11 @@ use crate::tls::Tls;
 
 pub(crate) struct PeerContext {
     pub node_id: cdg_node::NodeId,
+    pub cluster_id: crate::ClusterId,
+    /// The first timeline of this node's restore.
+    pub restore_timeline: u64,
+    /// Takes the address of a member at which a later restore of this cluster answers.
+    pub successor_sender: tokio::sync::mpsc::Sender<String>,
     pub secrets: MemberSecrets,
     pub tls: Option<Tls>,
     pub address_map: BTreeMap<String, String>,

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cdg_node::{Lane, NodeId};
+use cdg_replication::MemberState;
 use rustc_hash::FxHashMap;
 use tokio::io::WriteHalf;
 
@@ -13,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::PeerContext;
-use super::handshake::authenticate_outbound;
+use super::handshake::{SuccessorError, authenticate_outbound};
 use super::probes::{receive_echoes, write_padding, write_probe};
 use crate::budget::ByteBudget;
 use crate::bulk_pacer::Probe;
@@ -138,6 +139,12 @@ impl LinkTask {
                 Err(error) => Err(error),
             };
             let Err(error) = result else { return };
+            if error
+                .get_ref()
+                .is_some_and(|cause| cause.is::<SuccessorError>())
+            {
+                self.report_successor().await;
+            }
             if self.lane == Lane::Control {
                 self.context
                     .inbox
@@ -148,6 +155,20 @@ impl LinkTask {
             }
             self.discard_packets();
             tokio::time::sleep(REDIAL_DELAY).await;
+        }
+    }
+
+    /// Stops the node if the link's address is that of an active member. Clients that list that address
+    /// reach both clusters. The address of a former member may serve a restore drill.
+    async fn report_successor(&self) {
+        let members = self.context.inbox.call_node(|node| node.get_status().nodes);
+        let is_member =
+            members.await.unwrap_or_default().iter().any(|member| {
+                member.state == MemberState::Active && member.address == self.address
+            });
+        if is_member {
+            // A full channel already stops the node.
+            drop(self.context.successor_sender.try_send(self.address.clone()));
         }
     }
 

@@ -1,8 +1,9 @@
 //! `cdg cluster rotate-secret`. Each of its two steps can be repeated until its result is deployed.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cdg_client::sync::ServerConfig;
 use cdg_protocol::client::SyncError;
 use cdg_protocol::split_token;
@@ -39,10 +40,7 @@ pub fn rotate_secret(arguments: Arguments) -> Result<()> {
     } else {
         directory.begin_secret_rotation(|node_token| -> Result<bool> {
             let config = create_node_config(&connection, &node_token)?;
-            match AdminClient::new(config, connection.timeout)?.get_status() {
-                Err(SyncError::Unauthorized(_)) => Ok(false),
-                result => Ok(result.map(|_| true)?),
-            }
+            Ok(is_token_accepted(config, connection.timeout)?)
         })?;
         "Then repeat this command with --finish."
     };
@@ -65,17 +63,30 @@ fn check_nodes(
     connection: &ConnectionArguments,
     node_token: &str,
 ) -> Result<()> {
+    let mut client = connection.create_admin_client()?;
     for member in directory.list_members() {
-        let mut config = create_node_config(connection, node_token)?;
-        config.servers = vec![member.address.to_string()];
-        AdminClient::new(config, connection.timeout)?
-            .get_status()
-            .with_context(|| {
-                format!(
-                    "node {} does not accept the new secret; copy secret.toml to it and restart it",
-                    member.id
-                )
-            })?;
+        let is_accepted = match client.check_node_token(member.id, node_token) {
+            // Nodes up to release 0.3 lack that request, and must be dialed.
+            Err(SyncError::Invalid(_)) => {
+                let mut config = create_node_config(connection, node_token)?;
+                config.servers = vec![member.address.to_string()];
+                is_token_accepted(config, connection.timeout)
+            }
+            result => result,
+        };
+        ensure!(
+            is_accepted
+                .with_context(|| format!("cannot check the secret of node {}", member.id))?,
+            "node {} does not accept the new secret; copy secret.toml to it and restart it",
+            member.id
+        );
     }
     Ok(())
+}
+
+fn is_token_accepted(config: ServerConfig, timeout: Duration) -> Result<bool, SyncError> {
+    match AdminClient::new(config, timeout)?.get_status() {
+        Err(SyncError::Unauthorized(_)) => Ok(false),
+        result => result.map(|_| true),
+    }
 }
