@@ -26,9 +26,9 @@ pub enum Base {
 }
 
 pub struct SharedHistory {
-    /// The latest version that was exported to the target, or else the import.
+    /// The union of the versions that were exported to the target, or else the import.
     pub start: Frontier,
-    /// The commit of that export or import, if the repository has it.
+    /// The commit of the latest export, or of the import, if the repository has it.
     pub start_commit: Option<String>,
     pub is_exported: bool,
     pub base: Base,
@@ -173,7 +173,8 @@ fn find_shared_commit(
     )
 }
 
-/// Returns the latest export of an ancestor of `version` in the history of `commit`, and that ancestor.
+/// Returns the latest export of an ancestor of `version` in the history of `commit`, and the union
+/// of all such ancestors.
 fn find_exported_version(
     document: &mut Document,
     version: &[DeltaId],
@@ -186,13 +187,20 @@ fn find_exported_version(
             .map(|id| id.parse().ok())
             .collect::<Option<Frontier>>()
     };
-    let mut exported = repository
+    let exported = repository
         .list_trailers(commit, VERSION_TRAILER)?
         .into_iter()
         .filter_map(|(commit, value)| Some((commit, parse_version(value)?)));
-    Ok(exported.find(|(_, exported)| {
-        document
-            .contains_version(version, exported)
+    let (mut latest_commit, mut tips) = (None, Vec::new());
+    for (commit, exported) in exported {
+        // The version of another thread is unknown.
+        if document
+            .contains_version(version, &exported)
             .unwrap_or(false)
-    }))
+        {
+            latest_commit.get_or_insert(commit);
+            tips.extend(exported.iter());
+        }
+    }
+    Ok(latest_commit.map(|commit| (commit, document.get_graph().reduce_frontier(&tips))))
 }

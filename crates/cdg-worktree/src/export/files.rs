@@ -11,6 +11,7 @@ use super::{Files, merge_file};
 use crate::disk::content::FileContent;
 use crate::error::Result;
 use crate::git::{Repository, Settings, compute_object_id};
+use crate::git_records::IMPORT_AUTHOR;
 use crate::record::read_content;
 
 pub struct FileSides {
@@ -219,7 +220,10 @@ fn find_committed_files(
                     .into_values(),
             );
         }
-        for delta in deltas {
+        if contents.is_empty() {
+            continue;
+        }
+        for delta in remove_replaced_git_changes(document, deltas)? {
             if contents.is_empty() {
                 break;
             }
@@ -231,6 +235,25 @@ fn find_committed_files(
         }
     }
     Ok(files)
+}
+
+/// Removes those of one file's `deltas` that git wrote before it wrote the file again, as in an
+/// aborted merge. The thread has not chosen to undo them, even if a commit has their content.
+fn remove_replaced_git_changes(
+    document: &mut Document,
+    mut deltas: Vec<DeltaId>,
+) -> Result<Vec<DeltaId>> {
+    let mut git_deltas = BTreeSet::new();
+    for &delta in &deltas {
+        if *document.get_run_structure(delta)?.author == *IMPORT_AUTHOR {
+            git_deltas.insert(delta);
+        }
+    }
+    let latest = document
+        .get_graph()
+        .reduce_frontier(&Vec::from_iter(git_deltas.iter().copied()));
+    deltas.retain(|delta| !git_deltas.contains(delta) || latest.contains(delta));
+    Ok(deltas)
 }
 
 /// Lists the deltas of `version` that `start` lacks under the paths that they change.

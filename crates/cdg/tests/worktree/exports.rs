@@ -86,6 +86,39 @@ fn an_edit_beside_a_reverted_commit_is_a_conflict() {
 }
 
 #[test]
+fn an_aborted_merge_is_not_exported() {
+    let [origin, checkout] = create_clone("");
+    commit_script(&origin, "sed -i 10s/$/x/ lines.txt; echo new > new.txt");
+    record_script(&checkout, "git fetch -q origin main:review");
+    record_script(&checkout, "git merge -q --no-ff --no-commit review");
+    record_script(&checkout, "git merge --abort");
+    record_script(&checkout, "echo own > own.txt");
+    assert_eq!(
+        export_changes(&checkout),
+        "1\t0\town.txt\n create mode 100644 own.txt\n"
+    );
+}
+
+#[test]
+fn deleting_the_work_of_an_exported_fork_is_exported() {
+    let checkout = Checkout::create_thread();
+    for name in ["first", "second"] {
+        record_script(
+            &checkout.create_fork(name),
+            &format!("echo {name} > {name}.txt"),
+        );
+        checkout.run_cdg(&format!("export git {name} -b review"));
+    }
+    checkout.run_cdg("merge first");
+    checkout.run_cdg("merge second");
+    record_script(&checkout, "rm first.txt");
+    assert_eq!(
+        export_changes(&checkout),
+        "0\t1\tfirst.txt\n delete mode 100644 first.txt\n"
+    );
+}
+
+#[test]
 fn moving_to_an_older_commit_is_not_exported() {
     for command in ["git switch -qc older HEAD~", "git reset -q --hard HEAD~"] {
         for has_export in [false, true] {

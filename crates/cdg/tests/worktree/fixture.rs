@@ -1,7 +1,7 @@
 //! Temporary checkouts, scripted agents and watcher processes.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, mpsc};
@@ -16,17 +16,17 @@ pub const THREAD: &str = "shop/tax";
 pub const TAX_SOURCE: &str =
     "RATE = 7\n\ndef add_tax(price):\n    return price * (100 + RATE) / 100\n";
 
-/// As [`fs::write`], but returns only when no process has the descriptor. A child that another test
-/// thread is starting holds a copy until its `exec`, and cdg does not record a file that is open for writing.
+/// As [`fs::write`], but in a child process. A child that another test thread is starting would hold a
+/// copy of this process's descriptor, and cdg does not record a file that is open for writing.
 pub fn save_file(path: &Path, content: impl AsRef<[u8]>) -> std::io::Result<()> {
-    let mut writer = fs::File::create(path)?;
-    let reader = fs::File::open(path);
-    writer.write_all(content.as_ref())?;
-    // The lock lasts until the last copy of the descriptor is closed.
-    writer.lock()?;
-    drop(writer);
-    // A watcher may have moved the file.
-    reader.map_or(Ok(()), |reader| reader.lock_shared())
+    let mut source = tempfile::tempfile()?;
+    source.write_all(content.as_ref())?;
+    source.rewind()?;
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"exec cat > "$0""#]).arg(path);
+    let output = command.stdin(source).output()?;
+    let message = String::from_utf8_lossy(&output.stderr);
+    (output.status.success().then_some(())).ok_or_else(|| std::io::Error::other(message))
 }
 
 /// Returns `true`, and reports the test as skipped, unless the shell `command` succeeds here.

@@ -1,0 +1,8 @@
+# An export kept deleted work after two forks were exported
+- Status: fixed
+- Scripts: `export_keeps_deleted_fork_work`
+- Finder: a model that tested the clients
+- Symptom: After both forks were merged, `cdg export git` exited 0 and kept a line and a file that the thread had deleted. Release 0.3 was not affected.
+- Cause: The start of an export was only the newest exported version, which lacked the other fork's work.
+- Fix: The start is the union of all exported versions that the new one contains.
+- Test: `crates/cdg/tests/worktree/exports.rs::deleting_the_work_of_an_exported_fork_is_exported`
