@@ -185,7 +185,7 @@ impl Log {
             };
             let collision_count = file.collision_count;
             let interval_count = file.count_seal_intervals(self.seal_interval_bytes);
-            if edits.is_empty() || file.try_append_commit(edits, || self.watermark.read_number())? {
+            if file.try_append_commit(edits, || self.watermark.read_number())? {
                 (self.required_number).fetch_max(file.get_last_number(), Ordering::SeqCst);
                 let is_seal_due =
                     file.count_seal_intervals(self.seal_interval_bytes) > interval_count;

@@ -262,7 +262,7 @@ impl LogFile {
     /// Appends and applies a commit. Returns false if another handle has appended since the last read.
     ///
     /// The record includes any copies that its flush needs, so a full disk refuses the commit and
-    /// not that flush.
+    /// not that flush. Without `edits`, only those copies are appended.
     pub fn try_append_commit(
         &mut self,
         edits: Vec<Edit>,
@@ -271,11 +271,14 @@ impl LogFile {
         if self.unverified_number > 0 {
             let durable_number = read_durable_number().min(self.get_last_number());
             if self.unverified_number > durable_number {
-                return self.try_append_on_new_page(durable_number, Some(edits));
+                return match edits.is_empty() {
+                    true => self.try_append_copies(durable_number),
+                    false => self.try_append_on_new_page(durable_number, Some(edits)),
+                };
             }
             self.unverified_number = 0;
         }
-        self.try_append_record(self.get_last_number(), 0, Some(edits))
+        Ok(edits.is_empty() || self.try_append_record(self.get_last_number(), 0, Some(edits))?)
     }
 
     /// Copies the commits after `durable_number` to new pages. After a failed write the kernel marks
