@@ -1,8 +1,8 @@
 # `cdg redact --text` leaves the text of an interrupted upload on the node
-- Status: open
+- Status: fixed
 - Scripts: `redaction_misses_interrupted_upload`
 - Finder: a model that tested the documented limits
 - Symptom: The node's files and a new backup held the text of a blob, or of the first pieces of a message, whose delta had not arrived.
-- Cause: The search covers only committed deltas and their blobs.
-- Fix: A new fingerprint erases the unfinished pieces of the project's loaded threads, such as those of a large message. Remaining: blobs that no delta names are not searched, and the pieces of a thread that its host has not loaded stay until they expire.
-- Test: `crates/cdg-protocol/tests/protocol/pieces.rs::fingerprint_erases_the_unfinished_pieces_of_its_project`; `tests/scenarios/general/redaction_misses_interrupted_upload.py`, an expected failure
+- Cause: The search covered only committed deltas and their blobs.
+- Fix: The search of [all stored blobs](redaction_misses_blob_of_deleted_thread.md) also erases the text in a blob whose delta has not arrived, and discards the pieces of an unfinished blob that has it. A new fingerprint erases the unfinished chunk pieces of its project, also in threads that a new host has yet to load. Cost: those uploads start again.
+- Test: `crates/cdg/tests/rpc/redaction.rs::the_blobs_of_a_deleted_thread_and_of_interrupted_uploads_are_redacted`; `crates/cdg-protocol/tests/protocol/pieces.rs::fingerprint_erases_the_unfinished_pieces_of_its_project`, `fingerprint_erases_the_pieces_of_a_thread_that_a_new_host_has_not_loaded`

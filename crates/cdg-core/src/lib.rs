@@ -35,10 +35,10 @@ pub use error::{Error, ErrorKind, Result};
 pub use memory::MemorySource;
 pub use options::Options;
 pub use query::{
-    BlameOrigin, BlameSpan, ChangeSpan, CharacterPosition, CharacterSpan, CharacterTrace, Comment,
-    Conflict, ConflictDetail, ConflictKind, ConflictPaths, ConflictSide, FileDiff, FileReader,
-    GitBases, GitChange, HistoryFilter, MarkedText, Message, MessageEdit, Occurrences, OriginSpan,
-    Redaction, SearchGap, SearchedBlobs, StateHash, TextBounds, Timeline,
+    BlameOrigin, BlameSpan, BlobPatterns, ChangeSpan, CharacterPosition, CharacterSpan,
+    CharacterTrace, Comment, Conflict, ConflictDetail, ConflictKind, ConflictPaths, ConflictSide,
+    FileDiff, FileReader, GitBases, GitChange, HistoryFilter, MarkedText, Message, MessageEdit,
+    Occurrences, OriginSpan, Redaction, SearchGap, SearchedBlobs, StateHash, TextBounds, Timeline,
 };
 pub use source::Source;
 pub use tree::FileEntry;

@@ -183,6 +183,11 @@ impl<'a, S: Source> Transaction<'a, S> {
         self.author = author.into();
     }
 
+    /// Gives the later writes a Unix time of at least `time_ms`.
+    pub fn advance_time(&mut self, time_ms: u64) {
+        self.time_ms = self.time_ms.max(time_ms);
+    }
+
     /// Returns the message that has `external_id`, in this transaction or on any branch.
     pub fn find_external_message(&mut self, external_id: &str) -> Result<Option<DeltaId>> {
         self.find_scoped_message(external_id, None)

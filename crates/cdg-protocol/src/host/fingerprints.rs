@@ -268,6 +268,16 @@ impl FingerprintSet {
         (self.fingerprints.iter().map(|stored| stored.byte_count)).max()
     }
 
+    /// Returns the Unix time of the latest write, by the clock of the node that made it.
+    pub fn get_write_time_ms(&self) -> u64 {
+        let expiry_ms = self
+            .fingerprints
+            .iter()
+            .map(|stored| stored.expiry_ms)
+            .max();
+        expiry_ms.unwrap_or(0).saturating_sub(LIFETIME_MS)
+    }
+
     pub fn is_ascii(&self) -> bool {
         self.fingerprints.iter().all(|stored| stored.is_ascii)
     }

@@ -55,7 +55,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use self::blobs::BlobService;
-pub use self::blobs::is_blob_erasure_key;
+pub use self::blobs::{StoredBlob, is_blob_erasure_key, read_next_blobs};
 use self::cache::Cache;
 pub use self::config::{HostConfig, HostMetrics};
 use self::delegation::Balancer;

@@ -15,12 +15,12 @@ use cdg_delta::limits::{MAX_CHUNK_BYTES, check_limit};
 use super::entry::ItemNumber;
 use super::items::{ItemState, StagedItem, write_item_erasure};
 use super::jobs::JobClass;
-use super::keys::build_piece_key;
+use super::keys::{ThreadKey, WORK_BOUNDS, build_piece_key, parse_thread_name};
 use super::log_reader::LogReader;
 use super::{ConnectionId, Host, SessionKind, ThreadId};
-use crate::store::WriteBatch;
+use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::wire::{ContentHash, ServerFrame, compute_content_hash};
-use crate::{Refusal, ShardId};
+use crate::{Refusal, ShardId, ThreadName};
 
 /// Beyond this many unfinished items in a thread, the least recently used one is erased.
 const MAX_UNFINISHED_ITEM_COUNT: usize = 1024;
@@ -64,6 +64,25 @@ impl ChunkSource {
         let bytes = bytes.filter(|bytes| compute_content_hash(bytes) == item.hash);
         Ok(bytes.map(Chunk::from_bytes).transpose()?)
     }
+}
+
+/// Lists the threads of `project` that have a stored, unfinished item.
+pub(super) fn list_staging_threads(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+    project: &str,
+) -> Result<Vec<ThreadName>, ReadError> {
+    let [start, end] =
+        [0, u8::MAX].map(|byte| [WORK_BOUNDS.0, project.as_bytes(), &[byte]].concat());
+    let mut threads = Vec::new();
+    reader.scan(shard, &start, &end, &mut |key, _| {
+        let is_item = key.iter().rev().nth(size_of::<u64>()) == Some(&(ThreadKey::Item as u8));
+        threads
+            .extend(parse_thread_name(key).filter(|name| is_item && name.get_project() == project));
+        true
+    })?;
+    threads.dedup();
+    Ok(threads)
 }
 
 impl Host {
@@ -195,8 +214,26 @@ impl Host {
         }
     }
 
-    /// Erases the unfinished items of the loaded threads of `project` in `shard`.
-    pub(super) fn erase_project_items(&mut self, shard: ShardId, project: &str) {
+    /// Erases the unfinished items of `project` in `shard`. A new host may not have loaded its
+    /// `stored_threads` yet.
+    pub(super) fn erase_project_items(
+        &mut self,
+        shard: ShardId,
+        project: &str,
+        stored_threads: &[ThreadName],
+    ) {
+        for name in stored_threads {
+            // The only error is a deletion, which erases the items too.
+            if let Ok(id) = self.find_or_load_thread(shard, name)
+                && let Some(continuations) = &mut self.threads[id].load_continuations
+            {
+                continuations.push(Box::new(move |host| {
+                    if host.threads.get_mut(id).is_some() {
+                        host.erase_unfinished_items(id, |_, _| true);
+                    }
+                }));
+            }
+        }
         for id in self.staging_threads.clone() {
             if (self.threads.get_mut(id))
                 .is_some_and(|thread| thread.shard == shard && thread.name.get_project() == project)

@@ -5,6 +5,7 @@ use super::catalog::{self, ThreadStatus};
 use super::completion::{Completion, ConfirmedRead};
 use super::jobs::JobClass;
 use super::loading::create_deletion_refusal;
+use super::pieces::list_staging_threads;
 use super::uploads::OVERLOAD_RETRY_DELAY_MS;
 use super::{ConnectionId, Host};
 use crate::store::{ShardReader, WriteBatch};
@@ -107,19 +108,24 @@ impl Host {
                 expected_revision,
                 ..
             } => {
-                if is_active {
-                    self.erase_project_items(shard, &project);
-                }
-                let run = self.prepare_fingerprint(connection, shard, project, text, is_active);
+                let build_write =
+                    self.prepare_fingerprint(connection, shard, project.clone(), text, is_active);
+                let run = move |reader: &mut dyn ShardReader| {
+                    let threads = list_staging_threads(reader, shard, &project)?;
+                    Ok((build_write(reader)?, project, threads))
+                };
                 self.spawn_request_job(
                     connection,
                     shard,
                     id,
                     run,
-                    move |host, (revision, batch)| {
+                    move |host, ((revision, batch), project, threads)| {
                         if expected_revision.is_some_and(|expected| expected != revision) {
                             let response = Response::RevisionMismatch(revision);
                             return host.answer_request(connection, id, Ok(response));
+                        }
+                        if is_active {
+                            host.erase_project_items(shard, &project, &threads);
                         }
                         host.propose_batch(shard, batch, Completion::Erasure { connection, id });
                     },

@@ -218,7 +218,7 @@ impl BlobRedaction {
     }
 
     /// Groups `ranges` by blob.
-    pub(crate) fn from_ranges(ranges: &[BlobRange]) -> Vec<Self> {
+    pub fn from_ranges(ranges: &[BlobRange]) -> Vec<Self> {
         let mut ranges = ranges.to_vec();
         ranges.sort_unstable();
         let groups = ranges.chunk_by(|left, right| left.blob == right.blob);

@@ -101,6 +101,25 @@ fn fingerprint_erases_the_unfinished_pieces_of_its_project() {
 }
 
 #[test]
+fn fingerprint_erases_the_pieces_of_a_thread_that_a_new_host_has_not_loaded() {
+    let mut world = World::new();
+    upload_secret_piece(&mut world, None);
+    world.job_duration_ms = 200;
+    world.elect_leader(1);
+    let request = Request::SetFingerprint {
+        shard: get_thread_shard(&parse_name(THREAD), SHARD_COUNT),
+        project: "project".into(),
+        text: "unfinished".into(),
+        is_active: true,
+        expected_revision: None,
+    };
+    let mut connection = world.connect_raw("admin:write");
+    world.send_frame(&mut connection, ClientFrame::Request { id: 1, request });
+    world.advance_time(5000);
+    assert!(!holds_secret(&world));
+}
+
+#[test]
 fn returning_replica_does_not_send_the_pieces_of_a_redacted_delta() {
     for job_duration_ms in [0, 5, 50] {
         let mut world = World::new();

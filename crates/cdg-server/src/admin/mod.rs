@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use service::AdminService;
 
 use crate::TokenHash;
-use crate::redaction::SearchPoll;
+use crate::redaction::{BlobQuery, SearchPoll};
 use crate::tokens::TokenRecord;
 
 /// Every request is idempotent, because the client repeats it after a failure.
@@ -30,6 +30,8 @@ pub(crate) enum AdminRequest {
     QueryLocalIndex(Scope, Query),
     /// Needs only a role in the project.
     PollSearch(SearchPoll),
+    /// Needs only a role in the project. Nodes up to release 0.3 lack it.
+    SearchBlobs(BlobQuery),
     /// See [`crate::forwarding::ProbeResponder`].
     Probe,
     /// Returns whether the member `node_id` accepts the node token with `hash`. Other nodes forward it

@@ -43,7 +43,10 @@ impl AdminService {
         let user = &*identity.user;
         if !matches!(
             request,
-            AdminRequest::GetStatus | AdminRequest::QueryIndex(_) | AdminRequest::PollSearch(_)
+            AdminRequest::GetStatus
+                | AdminRequest::QueryIndex(_)
+                | AdminRequest::PollSearch(_)
+                | AdminRequest::SearchBlobs(_)
         ) && !identity.has_role(ALL_PROJECTS, AccessRole::Admin)
         {
             return Err(Refusal::Unauthorized(format!(
@@ -73,6 +76,9 @@ impl AdminService {
             AdminRequest::Probe => encode_json(self.probes.answer_probe()),
             AdminRequest::PollSearch(poll) => {
                 encode_json(self.redaction.poll_search(identity, poll).await?)
+            }
+            AdminRequest::SearchBlobs(query) => {
+                encode_json(self.redaction.search_blobs(identity, query).await?)
             }
             AdminRequest::Scan(request) => Ok(self.scan_shard(request).await?.encode()),
             AdminRequest::CheckNodeToken { node_id, hash } if node_id == self.node_id => {

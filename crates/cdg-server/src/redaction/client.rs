@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use cdg_client::sync::RequestClient;
 use cdg_delta::BlobRange;
 use cdg_protocol::client::SyncError;
-use cdg_protocol::wire::{Request, Response};
+use cdg_protocol::wire::{BlobOperation, BlobRedaction, BlobResult, Request, Response};
 use cdg_protocol::{ThreadName, get_thread_shard};
 
+use super::blobs::{BlobMatch, BlobPage, BlobQuery};
 use super::wire::{
     MAX_SHARED_RANGE_COUNT, ReportCursor, Search, SearchPoll, SearchProgress, ThreadReport,
 };
@@ -33,7 +34,7 @@ pub fn search_project(
     let (shard_count, start_time) = (client.get_shard_count()?, Instant::now());
     let mut cursors =
         BTreeMap::from_iter((0..shard_count).map(|shard| (shard, ReportCursor::default())));
-    let mut on_start = Some(on_start);
+    let (mut on_start, mut is_time_request) = (Some(on_start), !search.is_dry_run);
     loop {
         let requests = Vec::from_iter(cursors.iter().map(|(&shard, &cursor)| {
             let skipped = (skipped_threads.iter())
@@ -42,6 +43,7 @@ pub fn search_project(
                 search: search.clone(),
                 shard,
                 cursor,
+                is_time_request,
                 elapsed_ms: start_time.elapsed().as_millis() as u64,
                 skipped_threads: skipped.map(ToString::to_string).collect(),
                 blob_ranges: (blob_ranges.iter().copied().take(MAX_SHARED_RANGE_COUNT)).collect(),
@@ -62,6 +64,9 @@ pub fn search_project(
                 receive_report(report);
             }
         }
+        if std::mem::take(&mut is_time_request) && !cursors.is_empty() {
+            continue;
+        }
         if let Some(on_start) = on_start.take() {
             on_start();
         }
@@ -70,4 +75,103 @@ pub fn search_project(
         }
         std::thread::sleep((start_time.elapsed() / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
     }
+}
+
+/// Finds `text` in all stored blobs of `project`. Nodes up to release 0.3 answer that the request is
+/// invalid. `timeout` limits the wait for a migration of the blobs.
+pub fn search_blobs(
+    client: &mut RequestClient,
+    project: &str,
+    text: &str,
+    timeout: Duration,
+) -> Result<Vec<BlobMatch>, SyncError> {
+    let mut cursors = Vec::from_iter((0..client.get_shard_count()?).map(|shard| (shard, None)));
+    run_blob_operations(
+        client,
+        project,
+        vec![BlobOperation::AwaitMigration],
+        timeout,
+    )?;
+    let mut matches = Vec::new();
+    while !cursors.is_empty() {
+        let payloads = cursors.iter().map(|&(shard, after)| {
+            let request = AdminRequest::SearchBlobs(BlobQuery {
+                project: project.to_owned(),
+                text: text.to_owned(),
+                shard,
+                after,
+            });
+            serde_json::to_vec(&request)
+                .expect("requests are serializable")
+                .into()
+        });
+        let responses = client.send_admin_batch(payloads)?;
+        for ((shard, _), payload) in std::mem::take(&mut cursors).into_iter().zip(responses) {
+            let page: BlobPage = serde_json::from_slice(&payload).map_err(create_decode_error)?;
+            cursors.extend(page.last_id.map(|id| (shard, Some(id))));
+            matches.extend(page.matches);
+        }
+    }
+    Ok(matches)
+}
+
+/// Erases `matches` in the blobs of `project`, without a delta.
+pub fn erase_blob_matches(
+    client: &mut RequestClient,
+    project: &str,
+    matches: &[BlobMatch],
+    timeout: Duration,
+) -> Result<(), SyncError> {
+    let mut operations = Vec::new();
+    for found in matches {
+        match found.is_finished {
+            true => operations.extend(
+                BlobRedaction::from_ranges(&found.ranges)
+                    .into_iter()
+                    .map(Into::into),
+            ),
+            false => operations.push(BlobOperation::Discard { id: found.blob }),
+        }
+    }
+    run_blob_operations(client, project, operations, timeout)
+}
+
+/// Repeats `operations` until all are done, or until none has advanced for `timeout`.
+fn run_blob_operations(
+    client: &mut RequestClient,
+    project: &str,
+    mut operations: Vec<BlobOperation>,
+    timeout: Duration,
+) -> Result<(), SyncError> {
+    let mut progress_time = Instant::now();
+    while !operations.is_empty() {
+        let requests = Vec::from_iter(operations.iter().map(|operation| Request::Blobs {
+            project: project.into(),
+            operations: vec![operation.clone()],
+        }));
+        let (responses, mut failure) = (client.send_requests(&requests)?, None);
+        for (operation, response) in std::mem::take(&mut operations).into_iter().zip(responses) {
+            let Response::Blobs(mut results) = response else {
+                return Err(create_decode_error("it has another type"));
+            };
+            match results.pop() {
+                Some(BlobResult::Unavailable(reason)) => {
+                    failure = Some(reason);
+                    operations.push(operation);
+                }
+                Some(result @ (BlobResult::Done | BlobResult::Incomplete)) => {
+                    progress_time = Instant::now();
+                    operations.extend((result == BlobResult::Incomplete).then_some(operation));
+                }
+                _ => return Err(create_decode_error("it has another result")),
+            }
+        }
+        if let Some(reason) = failure {
+            if progress_time.elapsed() > timeout {
+                return Err(SyncError::Unavailable(reason.to_string().into()));
+            }
+            std::thread::sleep(MAX_POLL_INTERVAL);
+        }
+    }
+    Ok(())
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cdg_node::ShardRequest;
 use cdg_protocol::host::ScanState;
-use cdg_protocol::{Refusal, ThreadName, get_thread_shard};
+use cdg_protocol::{Refusal, ShardId, ThreadName, get_thread_shard};
 use tokio::sync::oneshot;
 
 use super::wire::{ScanResult, ScanTask, SearchTask, ThreadReport};
@@ -68,6 +68,17 @@ impl ScanContext {
             create_command,
             directory,
         }
+    }
+
+    /// Redirects to the leader of `shard`, or waits until all acknowledged writes are applied.
+    pub async fn confirm_leadership(&self, shard: ShardId) -> Result<(), Refusal> {
+        let barrier = ShardRequest::Scan {
+            shard,
+            start: vec![u8::MAX].into(),
+            end: None,
+            max_bytes: 1,
+        };
+        self.inbox.execute_request(barrier).await.map(drop)
     }
 }
 

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cdg_delta::BlobRange;
-use cdg_node::ShardRequest;
 use cdg_protocol::host::ScanState;
 use cdg_protocol::{AccessRole, Identity, Refusal, ShardId, ThreadName};
 use parking_lot::Mutex;
@@ -19,7 +18,7 @@ use tokio::sync::Semaphore;
 use super::scanner::{ScanContext, ScanError, Scanner, get_unix_ms};
 use super::wire::{
     MAX_SHARED_RANGE_COUNT, ReportCursor, Search, SearchPoll, SearchProgress, SearchTask,
-    ThreadReport,
+    ThreadReport, UNSEARCHED_PREFIX,
 };
 use crate::refusal::create_retry_refusal;
 
@@ -44,6 +43,7 @@ struct SearchState {
     shards: HashMap<ShardId, ShardReports>,
     blob_ranges: BTreeSet<BlobRange>,
     start_time_ms: u64,
+    min_write_time_ms: u64,
     poll_time: Instant,
 }
 
@@ -67,8 +67,11 @@ impl SearchState {
     /// Returns `None` if the search has not started in the shard.
     fn answer_poll(&mut self, poll: &SearchPoll) -> Option<SearchProgress> {
         self.poll_time = Instant::now();
-        self.start_time_ms =
-            (self.start_time_ms).min(get_unix_ms().saturating_sub(poll.elapsed_ms));
+        self.start_time_ms = (self.start_time_ms)
+            .min(get_unix_ms().saturating_sub(poll.elapsed_ms))
+            .min(poll.cursor.start_time_ms.unwrap_or(u64::MAX));
+        self.min_write_time_ms =
+            (self.min_write_time_ms).max(poll.cursor.start_time_ms.unwrap_or(0));
         self.add_blob_ranges(&poll.blob_ranges);
         let shard = self.shards.get(&poll.shard)?;
         let start_index = match poll.cursor.list_id == shard.list_id {
@@ -89,6 +92,7 @@ impl SearchState {
             cursor: ReportCursor {
                 list_id: shard.list_id,
                 report_count,
+                start_time_ms: Some(self.start_time_ms),
             },
             remaining_count: shard.thread_count - report_count,
         })
@@ -137,14 +141,18 @@ impl Searches {
         if let Some(progress) = state.and_then(|state| state.lock().answer_poll(&poll)) {
             return Ok(progress);
         }
-        // This empty read redirects to the leader, or waits until all acknowledged writes are applied.
-        let barrier = ShardRequest::Scan {
-            shard,
-            start: vec![u8::MAX].into(),
-            end: None,
-            max_bytes: 1,
-        };
-        self.context.inbox.execute_request(barrier).await?;
+        self.context.confirm_leadership(shard).await?;
+        if poll.is_time_request {
+            let start_time_ms = Some(get_unix_ms().saturating_sub(poll.elapsed_ms));
+            return Ok(SearchProgress {
+                reports: Vec::new(),
+                cursor: ReportCursor {
+                    start_time_ms,
+                    ..poll.cursor
+                },
+                remaining_count: 1,
+            });
+        }
         let state = self.start_search(key)?;
         let threads = self.context.inbox.read_shard(shard, move |reader| {
             ScanState::list_threads(reader, shard, &project)
@@ -185,6 +193,7 @@ impl Searches {
             shards: HashMap::new(),
             blob_ranges: BTreeSet::new(),
             start_time_ms: u64::MAX,
+            min_write_time_ms: 0,
             poll_time: Instant::now(),
         }));
         states.insert(key.clone(), state.clone());
@@ -210,8 +219,10 @@ impl Searches {
                 permit = self.worker_permits.acquire().await.ok();
             }
             let start_time_ms = state.lock().start_time_ms;
+            let min_write_time_ms = state.lock().min_write_time_ms;
             let task = SearchTask {
                 start_time_ms,
+                min_write_time_ms,
                 search: key.0.clone(),
                 user: key.1.clone(),
                 blob_ranges: state.lock().blob_ranges.clone(),
@@ -239,7 +250,7 @@ async fn scan_with_retries(
             Ok(Some(report)) => return report,
             Ok(None) => break,
             Err(error) => {
-                failures.push(format!("it was not searched: {error}"));
+                failures.push(format!("{UNSEARCHED_PREFIX}{error}"));
                 if matches!(error, ScanError::Process(_))
                     && std::mem::replace(&mut has_crashed, true)
                 {

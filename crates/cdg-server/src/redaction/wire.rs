@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 /// shares their blob gets no delta for them.
 pub(super) const MAX_SHARED_RANGE_COUNT: usize = 256;
 
+/// The start of the failure of a thread that a node could not scan.
+pub(super) const UNSEARCHED_PREFIX: &str = "it was not searched: ";
+
 /// One run of `cdg redact --text`.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Search {
@@ -40,6 +43,10 @@ pub(crate) struct SearchPoll {
     pub search: Search,
     pub shard: ShardId,
     pub cursor: ReportCursor,
+    /// Asks only for [`ReportCursor::start_time_ms`], so that the client has it before any redaction.
+    /// Nodes up to release 0.3 ignore this, and start the search.
+    #[serde(default)]
+    pub is_time_request: bool,
     /// The time since the client started the search.
     pub elapsed_ms: u64,
     /// The threads that need no search, because the client has done it.
@@ -53,6 +60,9 @@ pub(crate) struct ReportCursor {
     /// Identifies a list of reports. A new leader starts another.
     pub list_id: u64,
     pub report_count: usize,
+    /// See [`SearchTask::start_time_ms`]. Releases up to 0.3 omit it.
+    #[serde(default)]
+    pub start_time_ms: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,13 +85,17 @@ pub struct ThreadReport {
     pub messages: BTreeSet<DeltaId>,
     /// What could not be searched or erased.
     pub failures: Vec<String>,
-    pub(super) blob_ranges: Vec<BlobRange>,
+    pub blob_ranges: Vec<BlobRange>,
     /// See [`Occurrences::reused_blob_ranges`]. A node of release 0.3 omits them.
     #[serde(default)]
     pub reused_blob_ranges: Vec<BlobRange>,
 }
 
 impl ThreadReport {
+    pub fn is_searched(&self) -> bool {
+        !(self.failures.iter()).any(|failure| failure.starts_with(UNSEARCHED_PREFIX))
+    }
+
     pub fn new(thread: &str, found: &Occurrences) -> Self {
         let (ranges, blob_ranges) = (&found.redaction.ranges, &found.redaction.blob_ranges);
         let lengths = (ranges.iter().map(|range| range.length))
@@ -117,8 +131,11 @@ pub(super) struct ScanTask {
 pub(super) struct SearchTask {
     pub search: Search,
     pub user: Arc<str>,
-    /// The Unix time at which the client started the search, by this node's clock.
+    /// The Unix time at which the client started the search, by the earliest clock among this node
+    /// and the previous leaders.
     pub start_time_ms: u64,
+    /// The start time that the client would give a later leader.
+    pub min_write_time_ms: u64,
     pub blob_ranges: BTreeSet<BlobRange>,
 }
 

@@ -118,7 +118,13 @@ impl Worker {
 
         let is_dry_run = (task.search.as_ref()).is_some_and(|task| task.search.is_dry_run);
         if !is_dry_run && !matches.redactions.is_empty() {
+            // A search reports the redactions since its start, which this node's clock may precede.
+            let min_time_ms = match &task.search {
+                Some(search) => search.min_write_time_ms,
+                None => task.fingerprints.get_write_time_ms(),
+            };
             replica.write(|transaction| {
+                transaction.advance_time(min_time_ms);
                 matches
                     .redactions
                     .iter()

@@ -3,7 +3,9 @@
 use cdg_client::Replica;
 use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_delta::{BlobId, FileMode, ManifestEntry};
-use cdg_protocol::wire::MAX_PIECE_BYTES;
+use cdg_protocol::wire::{
+    BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobResult, MAX_PIECE_BYTES, Request, Response,
+};
 use cdg_server::redaction::{Search, search_project};
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_json_command, wait_until};
 use rand::SeedableRng;
@@ -220,6 +222,114 @@ fn create_other_store() -> TempDir {
     let directory = TempDir::new().unwrap();
     Replica::open(directory.path(), &format!("{THREAD}/other"), "joelle").unwrap();
     directory
+}
+
+#[test]
+fn the_blobs_of_a_deleted_thread_and_of_interrupted_uploads_are_redacted() {
+    let cluster = Cluster::start_with_arguments(BINARY, &["--shards", "2"]).unwrap();
+    let (endpoint, store) = (cluster.get_endpoint(), create_other_store());
+    let config = ServerConfig::new(&endpoint.addresses.join(","), &endpoint.token);
+    let mut client = RequestClient::new(config, DEFAULT_TIMEOUT).unwrap();
+    let (directory, mut author) = create_replica(Some(&endpoint));
+    // The secret spans two pieces of the blob.
+    let imported = format!("{}{SECRET}\n", "é".repeat(BLOB_PIECE_BYTES / 2 - 4));
+    let entry = ManifestEntry {
+        path: PATH.into(),
+        mode: FileMode::Regular,
+        blob: BlobId::compute(imported.as_bytes()),
+        scalar_count: Some(imported.chars().count() as u32),
+    };
+    let mut library = Replica::open(directory.path(), THREAD, "joelle").unwrap();
+    let result = library.write_batch(|transaction, batch| {
+        batch.blobs.push((entry.blob, imported.clone().into()));
+        Ok::<_, cdg_client::Error>(transaction.import_tree("c0", vec![entry.clone()])?)
+    });
+    result.unwrap();
+    author.sync();
+    client.delete_thread(&THREAD.parse().unwrap()).unwrap();
+
+    let small = [b"\xff", SECRET.as_bytes()].concat();
+    let large = [SECRET.as_bytes(), &[1; BLOB_PIECE_BYTES]].concat();
+    let unrelated = vec![2; 2 * BLOB_PIECE_BYTES];
+    let run_operation = |client: &mut RequestClient, project: &str, operation| {
+        let (project, operations) = (project.into(), vec![operation]);
+        client
+            .send_request(&Request::Blobs {
+                project,
+                operations,
+            })
+            .unwrap()
+    };
+    for (project, content) in [
+        ("project", &small),
+        ("project", &large),
+        ("project", &unrelated),
+        ("project2", &small),
+    ] {
+        run_operation(
+            &mut client,
+            project,
+            BlobOperation::new_put(BlobId::compute(content), content, 0),
+        );
+    }
+
+    for arguments in [&["--text", SECRET, "--dry-run"][..], &["--text", SECRET]] {
+        let report = run_redact(store.path(), Some(&endpoint), arguments);
+        assert_eq!(report["unreferenced_blob_count"], 3);
+    }
+    let placeholder = "*".repeat(SECRET.len());
+    for (project, original, expected) in [
+        (
+            "project",
+            imported.as_bytes(),
+            imported.replace(SECRET, &placeholder).into_bytes(),
+        ),
+        (
+            "project",
+            &small,
+            [b"\xff", placeholder.as_bytes()].concat(),
+        ),
+        ("project2", &small, small.clone()),
+    ] {
+        let content = client.download_blob(project, BlobId::compute(original));
+        assert!(content.unwrap().unwrap() == expected);
+    }
+    for (content, stored_piece_count) in [(large, 0), (unrelated, 1)] {
+        let (id, kind) = (BlobId::compute(&content), BlobKind::File);
+        assert_eq!(
+            run_operation(&mut client, "project", BlobOperation::Check { id, kind }),
+            Response::Blobs(vec![BlobResult::Missing { stored_piece_count }])
+        );
+    }
+}
+
+#[test]
+fn a_search_for_a_path_keeps_the_manifest() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let (endpoint, store) = (cluster.get_endpoint(), create_other_store());
+    let (directory, mut author) = create_replica(Some(&endpoint));
+    let entry = ManifestEntry {
+        path: SECRET.into(),
+        mode: FileMode::Regular,
+        blob: BlobId::compute(b"text"),
+        scalar_count: Some(4),
+    };
+    let mut library = Replica::open(directory.path(), THREAD, "joelle").unwrap();
+    let result = library.write_batch(|transaction, batch| {
+        batch.blobs.push((entry.blob, "text".into()));
+        Ok::<_, cdg_client::Error>(transaction.import_tree("c0", vec![entry.clone()])?)
+    });
+    result.unwrap();
+    author.sync();
+    let mut command = create_command("redact", store.path());
+    endpoint.apply_to(command.args(["--text", SECRET]));
+    assert!(!command.output().unwrap().status.success());
+    let (_directory, mut reader) = create_replica(Some(&endpoint));
+    reader.sync();
+    assert_eq!(
+        reader.request("read_file", json!({"path": SECRET}))["text"],
+        "text"
+    );
 }
 
 fn sync_until_erased(replica: &mut RpcProcess, store: &Path, text: &str) {

@@ -57,6 +57,36 @@ pub(super) fn convert_to_scalars(
     })
 }
 
+/// The encodings of a text, for the search of a blob that no known file has.
+pub struct BlobPatterns(BTreeSet<Vec<u8>>);
+
+impl BlobPatterns {
+    pub fn new(text: &str) -> Self {
+        Self(list_encodings(text))
+    }
+
+    /// Lists the occurrences in the `content` of `blob`. In UTF-8 they count scalars, so that the
+    /// blob keeps its length as imported text.
+    pub fn find_ranges(&self, blob: BlobId, content: &[u8]) -> Vec<BlobRange> {
+        let ranges = find_byte_ranges(content, &self.0);
+        let text = str::from_utf8(content).ok();
+        let ranges = match text {
+            Some(text) => Vec::from_iter(convert_to_scalars(text, ranges)),
+            None => Vec::from_iter(
+                ranges
+                    .iter()
+                    .map(|range| range.start as u32..range.end as u32),
+            ),
+        };
+        Vec::from_iter(ranges.into_iter().map(|range| BlobRange {
+            blob,
+            is_text: text.is_some(),
+            offset: range.start,
+            length: range.len() as u32,
+        }))
+    }
+}
+
 /// A file that has a blob in some version.
 pub(super) struct BlobUse {
     file: FileId,

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use cdg_delta::{BlobId, BlobRange, Run, TextRange};
 use cdg_graph::DeltaId;
 
+pub use self::blob_search::BlobPatterns;
 use self::replacements::SecretForms;
 use self::selection::Selection;
 pub use self::traversal::TextBounds;

@@ -20,7 +20,7 @@ pub(super) use self::erasures::check_stored_erasures;
 use self::expiry::UnfinishedBlobs;
 use self::format1::Migration;
 use self::storage::BlobScope;
-pub use self::storage::is_blob_erasure_key;
+pub use self::storage::{StoredBlob, is_blob_erasure_key, read_next_blobs};
 pub(super) use self::storage::{read_removal_ids, write_removal_id};
 use super::completion::Completion;
 use super::jobs::{JobClass, get_request_queue};

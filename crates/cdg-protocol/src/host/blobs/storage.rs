@@ -58,6 +58,25 @@ struct Record {
 }
 
 impl Record {
+    fn decode(value: Option<Bytes>) -> Result<Self, DecodeError> {
+        let Some(value) = value else {
+            return Ok(Self::default());
+        };
+        let mut reader = Reader::new(&value);
+        let states = [
+            State::Intact,
+            State::HasRedactedRanges,
+            State::Erased,
+            State::Unverified,
+            State::Conflicting,
+        ];
+        let state = states.get(usize::from(reader.read_u8()?));
+        Ok(Self {
+            state: *state.ok_or(DecodeError::Invalid("unknown blob state"))?,
+            piece_count: reader.read_u32()?,
+        })
+    }
+
     /// Returns whether the blob needs no upload.
     fn is_final(self) -> bool {
         (self.piece_count > 0 && self.state != State::Unverified) || self.state == State::Erased
@@ -173,6 +192,58 @@ pub fn parse_hash_key(key: &[u8]) -> Option<(Arc<str>, BlobId)> {
     Some((project.into(), BlobId(*id)))
 }
 
+/// The pieces of one copy of a blob.
+pub struct StoredBlob {
+    pub id: BlobId,
+    pub content: Vec<u8>,
+    /// `false` for the pieces of an unfinished upload.
+    pub is_finished: bool,
+}
+
+/// Reads the blobs of `project` that follow the ID `after`, until they have `max_bytes`.
+pub fn read_next_blobs(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+    project: &str,
+    after: Option<BlobId>,
+    max_bytes: usize,
+) -> Result<Vec<StoredBlob>, ReadError> {
+    let cursor = after.map_or(Vec::new(), |id| [&id.0[..], &[u8::MAX; 3]].concat());
+    let [start, end] = [(b'p', &cursor[..]), (b'p' + 1, &[])]
+        .map(|(kind, suffix)| build_key(project, kind, suffix));
+    let (mut blobs, mut byte_count, mut result) = (Vec::<StoredBlob>::new(), 0, Ok(()));
+    let mut add_piece = |key: &[u8], value: Bytes| -> Result<bool, DecodeError> {
+        let (prefix, index) = key.split_last_chunk().ok_or(DecodeError::Truncated)?;
+        let id = BlobId(*prefix.last_chunk().ok_or(DecodeError::Truncated)?);
+        if byte_count >= max_bytes && blobs.last().is_some_and(|blob| blob.id != id) {
+            return Ok(false);
+        }
+        let is_finished = u32::from(u16::from_be_bytes(*index)) < CANDIDATE_START_INDEX;
+        let content = decompress_piece(&value)?;
+        byte_count += key.len() + content.len();
+        match blobs.last_mut() {
+            Some(blob) if (blob.id, blob.is_finished) == (id, is_finished) => {
+                blob.content.extend(content)
+            }
+            _ => blobs.push(StoredBlob {
+                id,
+                content,
+                is_finished,
+            }),
+        }
+        Ok(true)
+    };
+    reader.scan(shard, &start, &end, &mut |key, value| {
+        add_piece(key, value).map_err(|error| result = Err(error)) == Ok(true)
+    })?;
+    result?;
+    for blob in &mut blobs {
+        let record = Record::decode(reader.get(shard, &build_key(project, b'm', &blob.id.0))?)?;
+        blob.is_finished &= record.piece_count > 0;
+    }
+    Ok(blobs)
+}
+
 struct BlobStorage<'a> {
     scope: &'a BlobScope,
     reader: &'a mut dyn ShardReader,
@@ -249,22 +320,9 @@ impl BlobStorage<'_> {
     }
 
     fn read_record(&mut self, id: BlobId) -> Result<Record, ReadError> {
-        let Some(value) = self.read_value(&self.scope.build_key(b'm', &id.0))? else {
-            return Ok(Record::default());
-        };
-        let mut reader = Reader::new(&value);
-        let states = [
-            State::Intact,
-            State::HasRedactedRanges,
-            State::Erased,
-            State::Unverified,
-            State::Conflicting,
-        ];
-        let state = states.get(usize::from(reader.read_u8()?));
-        Ok(Record {
-            state: *state.ok_or(DecodeError::Invalid("unknown blob state"))?,
-            piece_count: reader.read_u32()?,
-        })
+        Ok(Record::decode(
+            self.read_value(&self.scope.build_key(b'm', &id.0))?,
+        )?)
     }
 
     fn write_record(&mut self, id: BlobId, state: State, piece_count: u32) {

@@ -128,7 +128,7 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
         eprintln!("incomplete: {}", escape_controls(failure));
     }
     ensure!(
-        !report.threads.is_empty() || report.running_call_count > 0,
+        report.has_stored_matches() || report.running_call_count > 0,
         "nothing matches in the {} searched threads",
         report.searched_thread_count
     );

@@ -1,13 +1,17 @@
 //! Extends a redaction to the other threads of the project.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use cdg_client::Store;
-use cdg_client::sync::RequestClient;
+use cdg_client::sync::{RequestClient, SyncError};
+use cdg_delta::BlobId;
 use cdg_protocol::ThreadName;
 use cdg_protocol::wire::FINGERPRINT_TEXT_BYTES;
-use cdg_server::redaction::{Search, ThreadReport, search_project};
+use cdg_server::redaction::{
+    Search, ThreadReport, erase_blob_matches, search_blobs, search_project,
+};
 use cdg_worktree::Layout;
 
 use super::Redactor;
@@ -108,6 +112,15 @@ impl Redactor<'_> {
             true => Ok(()),
             false => self.set_fingerprint(project, text),
         };
+        let local_ranges = self.blob_ranges.iter().chain(&self.reused_blob_ranges);
+        let mut covered_blobs = BTreeSet::from_iter(local_ranges.map(|range| range.blob));
+        let mut are_threads_searched = true;
+        let receive_report = |thread: ThreadReport| {
+            let ranges = thread.blob_ranges.iter().chain(&thread.reused_blob_ranges);
+            covered_blobs.extend(ranges.map(|range| range.blob));
+            are_threads_searched &= thread.is_searched();
+            report.add_thread(thread);
+        };
         let result = self.connect_client().and_then(|mut client| {
             Ok(search_project(
                 &mut client,
@@ -115,7 +128,7 @@ impl Redactor<'_> {
                 &searched_threads,
                 self.blob_ranges.clone(),
                 || fingerprint_result = Some(set_fingerprint()),
-                |thread| report.add_thread(thread),
+                receive_report,
             )?)
         });
         if let Err(error) = fingerprint_result.unwrap_or_else(set_fingerprint) {
@@ -126,7 +139,42 @@ impl Redactor<'_> {
             self.report.failures.push(format!(
                 "the threads of project {project:?} on the cluster were not searched: {error:#}"
             ));
+        } else if !are_threads_searched {
+            // The blobs of such a thread may hold characters that a replacement has reused.
+            (self.report.failures).push("the blobs that no thread names were not searched".into());
+        } else if let Err(error) = self.redact_unreferenced_blobs(text, project, &covered_blobs) {
+            (self.report.failures).push(format!(
+                "the blobs that no thread names may hold the text: {error:#}"
+            ));
         }
+    }
+
+    /// Erases `text` in the blobs of deleted threads and of interrupted uploads. `covered_blobs` are
+    /// those in which the search of a thread has found it.
+    fn redact_unreferenced_blobs(
+        &mut self,
+        text: &str,
+        project: &str,
+        covered_blobs: &BTreeSet<BlobId>,
+    ) -> Result<()> {
+        let (mut client, timeout) = (self.connect_client()?, self.get_timeout());
+        let mut matches = match search_blobs(&mut client, project, text, timeout) {
+            Err(SyncError::Invalid(_)) => {
+                eprintln!("Nodes up to release 0.3 do not search the blobs that no thread names");
+                return Ok(());
+            }
+            Err(SyncError::Unauthorized(_)) if self.arguments.dry_run => {
+                eprintln!("Only the role write can search the blobs that no thread names");
+                return Ok(());
+            }
+            result => result?,
+        };
+        matches.retain(|found| !(found.is_finished && covered_blobs.contains(&found.blob)));
+        if !self.arguments.dry_run {
+            erase_blob_matches(&mut client, project, &matches, timeout)?;
+        }
+        matches.iter().for_each(|found| self.report.add_blob(found));
+        Ok(())
     }
 
     /// Makes the cluster erase `text` in the later uploads of `project`, or stops that for `--allow`.

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use cdg_graph::{DeltaId, Frontier};
-use cdg_server::redaction::ThreadReport;
+use cdg_server::redaction::{BlobMatch, ThreadReport};
 use serde::Serialize;
 
 #[derive(Default, Serialize)]
@@ -22,6 +22,8 @@ pub struct Report {
     searched_threads: BTreeSet<String>,
     /// The running tool calls whose input has a match.
     pub running_call_count: usize,
+    /// The blobs with a match that no thread names.
+    unreferenced_blob_count: usize,
     /// The threads with a match.
     pub threads: Vec<MatchedThread>,
     /// What could not be searched or erased.
@@ -59,6 +61,24 @@ impl Report {
         }
     }
 
+    pub fn add_blob(&mut self, found: &BlobMatch) {
+        self.unreferenced_blob_count += 1;
+        self.blob_count += 1;
+        self.character_count +=
+            (found.ranges.iter().map(|range| u64::from(range.length))).sum::<u64>();
+        if found.is_truncated {
+            (self.failures).push(format!(
+                "blob {} has more than {} matches; repeat the command",
+                found.blob,
+                found.ranges.len()
+            ));
+        }
+    }
+
+    pub fn has_stored_matches(&self) -> bool {
+        !self.threads.is_empty() || self.unreferenced_blob_count > 0
+    }
+
     pub fn write_text(&self, output: &mut impl Write, is_dry_run: bool) -> io::Result<()> {
         for MatchedThread {
             thread,
@@ -81,11 +101,18 @@ impl Report {
                 self.running_call_count
             )?;
         }
+        if self.unreferenced_blob_count > 0 {
+            writeln!(
+                output,
+                "Blobs that no thread names: {}",
+                self.unreferenced_blob_count
+            )?;
+        }
         let amount = format!(
             "{} characters and {} blobs",
             self.character_count, self.blob_count
         );
-        if self.threads.is_empty() {
+        if !self.has_stored_matches() {
             Ok(())
         } else if is_dry_run {
             writeln!(output, "Would redact {amount}")
