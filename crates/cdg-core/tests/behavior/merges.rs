@@ -285,3 +285,24 @@ fn a_comment_on_a_duplicate_covers_the_copy_that_stayed() {
         }
     }
 }
+
+#[test]
+fn the_sides_of_a_conflict_have_the_later_edits_of_its_lines() {
+    let mut fixture = Fixture::with_fork("start\nend\n");
+    fixture.edit_branch("main", &[(6, 0, "own\n")]);
+    fixture.edit_branch("fork", &[(6, 0, "one\ntwo\nthree\nfour\nfive\nsix\n")]);
+    fixture.merge_into("main", "fork");
+    fixture.edit_branch("fork", &[(14, 6, "corrected\n"), (29, 0, "new\n")]);
+    let expected = fixture.read_text("a");
+    fixture.merge_into("main", "fork");
+    assert_eq!(fixture.read_with_side("fork"), expected);
+    assert_eq!(fixture.read_with_side("main"), "start\nown\nend\n");
+
+    // An edit after the merge leaves the conflict, because the first line is still mixed.
+    let mut fixture = Fixture::with_fork("1.2.3\nold\nend\n");
+    fixture.edit_branch("main", &[(0, 1, "4")]);
+    fixture.edit_branch("fork", &[(6, 3, "new"), (4, 1, "5")]);
+    fixture.merge_into("main", "fork");
+    fixture.edit_branch("main", &[(6, 3, "corrected")]);
+    assert_eq!(fixture.read_with_side("fork"), "1.2.5\ncorrected\nend\n");
+}

@@ -199,7 +199,22 @@ fn check_version(
         comments
     );
     let conflicts = expected.list_conflicts(&files);
-    check_conflicts(document, version, &conflicts);
+    let has_later_edit = |conflict: &cdg_core::Conflict| {
+        let file = &files[&*conflict.path];
+        let (start, mut offset) = (conflict.offset.unwrap(), 0);
+        let end = start + conflict.length.unwrap();
+        file.characters.iter().any(|character| {
+            let is_visible = u64::from(character.deleters.is_empty());
+            let is_inside = start <= offset && offset + is_visible <= end;
+            offset += is_visible;
+            is_inside
+                && character.origin.iter().chain(&character.deleters).any(|&id| {
+                    !conflict.deltas.iter().any(|&side| expected.model.is_ancestor(id, side))
+                        && !expected.is_merge_splice(file, id)
+                })
+        })
+    };
+    check_conflicts(document, version, &conflicts, has_later_edit);
     conflicts.iter().map(|conflict| conflict.kind).collect()
 }
 
@@ -208,6 +223,7 @@ fn check_conflicts(
     document: &mut Document<MemorySource>,
     version: &[DeltaId],
     expected: &[cdg_core::Conflict],
+    has_later_edit: impl Fn(&cdg_core::Conflict) -> bool,
 ) {
     let paths = document.list_conflicted_paths(version, |_| true).unwrap();
     assert_eq!(
@@ -231,16 +247,19 @@ fn check_conflicts(
         .describe_conflicts(version, expected, Unit::Scalar)
         .unwrap();
     for (conflict, detail) in expected.iter().zip(details) {
-        for side in detail
-            .sides
-            .into_iter()
-            .filter(|_| conflict.offset.is_some())
-        {
-            let file = document
-                .find_file(version, &conflict.path)
-                .unwrap()
-                .unwrap()
-                .file;
+        let Some(merged) = &detail.merged else { continue };
+        let file = document.find_file(version, &conflict.path).unwrap().unwrap().file;
+        let texts = String::from_iter(detail.sides.iter().filter_map(|side| side.text.clone()));
+        for character in merged.chars() {
+            assert!(
+                merged.matches(character).count() <= texts.matches(character).count(),
+                "no side has {character:?} of {detail:?}"
+            );
+        }
+        if has_later_edit(conflict) {
+            continue;
+        }
+        for side in detail.sides {
             let entries = document.list_files(&[side.delta]).unwrap();
             let entry = entries
                 .iter()

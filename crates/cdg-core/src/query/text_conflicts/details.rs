@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cdg_graph::DeltaId;
 use serde::Serialize;
 
+use super::later_edits::ConflictSides;
 use super::line_breaks::LineBreaks;
 use super::side_texts::read_ancestor_texts;
 use crate::query::merge_sides::intersect_clocks;
@@ -31,6 +32,7 @@ pub struct ConflictSide {
     pub branch: Arc<str>,
     /// The number of the first line in the version `delta`.
     pub line: Option<usize>,
+    /// Its lines in the version `delta`, with the edits of them that no side's version has.
     pub text: Option<String>,
 }
 
@@ -110,7 +112,7 @@ impl<S: Source> Document<S> {
             let clocks = overlap.deltas.iter().map(|&id| self.get_clock(&[id]));
             let mut clocks = clocks.collect::<Result<Vec<_>>>()?;
             clocks.insert(0, intersect_clocks(&mut self.index.graph, &clocks)?);
-            ancestor_lists.push(clocks);
+            ancestor_lists.push((&overlap.deltas, clocks, self.get_clock(&overlap.deltas)?));
         }
         let (clock, state) = self.open_text_file(version, &overlaps[0].path)?;
         self.map_weave(&state, &[clock], |index, weave, offsets| {
@@ -122,11 +124,23 @@ impl<S: Source> Document<S> {
             let ranges = ranges.collect::<Result<Vec<_>>>()?;
             let end = ranges.iter().map(|range| range.start).max().unwrap_or(0);
             let line_breaks = LineBreaks::read(weave, graph, clock, end)?;
-            for ((detail, range), ancestors) in details.iter_mut().zip(ranges).zip(&ancestor_lists)
+            let record = index.files.find_record(state.entry.file);
+            let is_merge_edit =
+                |id| record.is_some_and(|file| file.list_writing_merges(graph, id).next().is_some());
+            for ((detail, range), (deltas, ancestors, union_clock)) in details.iter_mut().zip(ranges).zip(&ancestor_lists)
             {
                 let mut texts =
                     read_ancestor_texts(weave, graph, clock, range.clone(), ancestors)?.into_iter();
                 detail.base = texts.next();
+                let sides = ConflictSides {
+                    graph,
+                    deltas,
+                    clocks: &ancestors[1..],
+                    union_clock: *union_clock,
+                    is_merge_edit: &is_merge_edit,
+                };
+                let edited_texts = sides.read_edited_texts(weave, clock, range.clone())?;
+                let mut texts = edited_texts.map_or(texts, Vec::into_iter);
                 for (side, &side_clock) in detail.sides.iter_mut().zip(&ancestors[1..]) {
                     side.line = Some(line_breaks.count_before(graph, side_clock, range.start) + 1);
                     side.text = texts.next();

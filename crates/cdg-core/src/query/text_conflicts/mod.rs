@@ -4,6 +4,7 @@ mod details;
 mod duplicates;
 mod edit_map;
 mod excerpts;
+mod later_edits;
 mod line_breaks;
 mod markers;
 mod merge_check;
