@@ -1,8 +1,8 @@
 # Random workflows duplicate a line or file
-- Status: open
+- Status: fixed
 - Scripts: none
 - Finder: the random workflow test
-- Symptom: Rare sequences of copies, renames and git commands duplicate a line or a file.
-- Cause: In seed 900025 a copied checkout receives a file that git restored, beside the same file under its new name. The others are not diagnosed.
-- Fix: none yet.
-- Test: `random_workflows::seeds_of_open_bugs_still_fail`, seeds 900025 and 901411. In the second, a copy with a pending rename gets the file at both `PATH` and `PATH~ID`. The intermittent seeds 900306 and 901054 doubled a line in 3 and 5 of 12 runs on 9364776. Both copy a checkout that has unsynced edits of a file which is also renamed.
+- Symptom: After a checkout was copied with pending edits, a line or a file existed twice.
+- Cause: Four. Seed 900025: the copy's guessed base was the original's record of the edit, which followed a git change, so the copy received that change. Seed 901411: a move to a path that the thread already had was never paired, although no version explained the file. Seed 900306 (4 of 14 runs): a guessed base joined both records of one creation, and a delta at that version counted as a decision to keep both files. Seed 901054 (1 of 5 runs): a third insertion, ordered between the two copies, split their position.
+- Fix: A guessed base has no git change that the disk lacks, and its duplicates are removed first. Both files that had a path are searched, and an unexplained file can be the target of a move. Only an ancestor of an insertion ends its position. Cost: a copy reads each file of the git changes that it has not seen, for each spool entry.
+- Test: the last tests of `crates/cdg/tests/worktree/duplicates.rs`, one for each cause. Afterwards, seed 900306 passed 25 of 25 runs, and seed 901054 14 of 14.

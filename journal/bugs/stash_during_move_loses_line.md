@@ -1,8 +1,8 @@
 # A stash between the halves of a move loses a line
-- Status: open
+- Status: fixed
 - Scripts: none
-- Finder: the random workflow test
-- Symptom: If a guest stashes and pops between the two saves of a move, the moved line stays only on that guest's own branch.
-- Cause: In seed 900985 the stash and the pop precede the move, and rewrite an unscanned edit of the destination file, which is then recorded as git's change. A hook runs while that file is half written, so the deletion from the other file is recorded first, on the shared branch. The next scan finds git's change, and the guest leaves the branch before it records the insertion. No fix has confirmed this.
-- Fix: none yet.
-- Test: `random_workflows::seeds_of_open_bugs_still_fail`, seed 900985.
+- Finder: the random workflow test, seed 900985
+- Symptom: A guest ran git, and then moved a line into a file that git had written. The deletion reached the shared branch, and the insertion only the guest's own.
+- Cause: A hook ran while the destination was half written, so the deletion was recorded before git's change. That change then moved the guest to its own branch.
+- Fix: While a file that git may have replaced is being written, the other edits wait too, for up to four scans. A shell call that ends meanwhile can lose the link to a file that it does not name.
+- Test: `crates/cdg/tests/worktree/duplicates.rs::a_move_into_a_file_that_git_wrote_stays_on_one_branch`

@@ -208,10 +208,17 @@ fn check_version(
             let is_inside = start <= offset && offset + is_visible <= end;
             offset += is_visible;
             is_inside
-                && character.origin.iter().chain(&character.deleters).any(|&id| {
-                    !conflict.deltas.iter().any(|&side| expected.model.is_ancestor(id, side))
-                        && !expected.is_merge_splice(file, id)
-                })
+                && character
+                    .origin
+                    .iter()
+                    .chain(&character.deleters)
+                    .any(|&id| {
+                        !conflict
+                            .deltas
+                            .iter()
+                            .any(|&side| expected.model.is_ancestor(id, side))
+                            && !expected.is_merge_splice(file, id)
+                    })
         })
     };
     check_conflicts(document, version, &conflicts, has_later_edit);
@@ -247,8 +254,14 @@ fn check_conflicts(
         .describe_conflicts(version, expected, Unit::Scalar)
         .unwrap();
     for (conflict, detail) in expected.iter().zip(details) {
-        let Some(merged) = &detail.merged else { continue };
-        let file = document.find_file(version, &conflict.path).unwrap().unwrap().file;
+        let Some(merged) = &detail.merged else {
+            continue;
+        };
+        let file = document
+            .find_file(version, &conflict.path)
+            .unwrap()
+            .unwrap()
+            .file;
         let texts = String::from_iter(detail.sides.iter().filter_map(|side| side.text.clone()));
         for character in merged.chars() {
             assert!(

@@ -163,7 +163,10 @@ impl Capture {
         let access_times = self.get_checkout().and_then(Repository::read_access_times);
         let known_git = old_git.clone().unwrap_or_default();
         let mut new_git = self.refresh_git_state(&known_git)?;
-        let mut is_complete = !matches!(scope, Scope::Paths(_)) || new_git != known_git;
+        let (undecided_paths, _) = self.load_undecided_paths()?;
+        let mut is_complete = !matches!(scope, Scope::Paths(_))
+            || new_git != known_git
+            || !undecided_paths.is_empty();
         for attempt_count in 1.. {
             let rules = self.refresh_rules()?;
             let scope = if is_complete {
@@ -221,7 +224,10 @@ impl Capture {
                     self.find_removal_time(&scan, times.listing_time_ms, written_paths)?,
                 ))
             });
-            let state = self.select_changes(scan, &rules, written_paths, is_urgent)?;
+            let mut delayed_paths = self.list_edits_after_git(&scan, [&known_git, &new_git])?;
+            delayed_paths.retain(|path| !written_paths.contains(path));
+            delayed_paths.append(&mut self.list_unsettled_moves(&scan, is_urgent)?);
+            let state = self.select_changes(scan, &rules, written_paths, delayed_paths)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
             let latest_git = self.refresh_git_state(&new_git)?;
             if latest_git == new_git || attempt_count > MAX_SCAN_ATTEMPT_COUNT {
@@ -353,6 +359,56 @@ impl Capture {
         changes.map(|change| change.path.clone()).collect()
     }
 
+    /// Returns the unsettled files that git may have written since an earlier scan, and git's state
+    /// at that scan. It omits the files that no longer delay other changes.
+    fn load_undecided_paths(&self) -> Result<(BTreeSet<String>, GitState)> {
+        let (mut paths, state): (BTreeSet<String>, GitState) =
+            (self.database.get_value(UNSETTLED_GIT_KEY)?).unwrap_or_default();
+        if !paths.is_empty() {
+            let delay_counts = self.load_delay_counts()?;
+            paths.retain(|path| delay_counts.get(path) != Some(&MAX_DELAY_COUNT));
+        }
+        Ok((paths, state))
+    }
+
+    /// Git's change may move the directory to another branch, so no later edit may be recorded before
+    /// it. If a file that git may have replaced is being written, lists the edited files that must wait.
+    fn list_edits_after_git(
+        &self,
+        scan: &Scan,
+        [old, new]: [&GitState; 2],
+    ) -> Result<BTreeSet<String>> {
+        let (undecided_paths, earlier) = self.load_undecided_paths()?;
+        let is_needed = old != new || !undecided_paths.is_empty();
+        let Some(repository) = self.get_checkout().filter(|_| is_needed) else {
+            return Ok(BTreeSet::new());
+        };
+        let (delay_counts, root) = (self.load_delay_counts()?, self.open_root()?);
+        let is_replaced = |path: &String| match undecided_paths.contains(path) {
+            true => repository.is_created_since(path, &earlier),
+            false => old != new && repository.is_created_since(path, old),
+        };
+        let edits = (scan.changes.iter()).filter(|change| !change.is_tree_change());
+        if !edits.clone().any(|change| {
+            is_replaced(&change.path)
+                && delay_counts.get(&change.path) != Some(&MAX_DELAY_COUNT)
+                && !change.is_settled(&root)
+        }) {
+            return Ok(BTreeSet::new());
+        }
+        // What git has written needs the evidence of this scan. Only one earlier state of git is kept.
+        let may_wait = |path: &&String| {
+            !is_replaced(path)
+                || (!repository.has_run_since_write(path)
+                    && (old == new || undecided_paths.is_empty()))
+        };
+        Ok(edits
+            .map(|change| &change.path)
+            .filter(may_wait)
+            .cloned()
+            .collect())
+    }
+
     /// Converts the changes of `scan` to their stored form. One that may not be recorded, or not
     /// yet, keeps its old index entry, so no checkout overwrites the file.
     fn select_changes(
@@ -360,12 +416,9 @@ impl Capture {
         mut scan: Scan,
         rules: &FileRules,
         written_paths: &[String],
-        is_urgent: bool,
+        mut unsettled_paths: BTreeSet<String>,
     ) -> Result<DiskState> {
-        let (mut unsettled_paths, mut refused_paths) = (
-            self.list_unsettled_moves(&scan, is_urgent)?,
-            BTreeSet::new(),
-        );
+        let mut refused_paths = BTreeSet::new();
         unsettled_paths.append(&mut self.list_possible_git_removals(&scan));
         let filtered_paths = self.follow_filtered_files(&scan)?;
         for copy in list_temporary_copies(

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use cdg_client::Document;
 use cdg_core::{HistoryFilter, MAIN_BRANCH};
 use cdg_delta::{FileId, Operation};
-use cdg_graph::Frontier;
+use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
 use super::attribution::Attribution;
@@ -297,7 +297,8 @@ impl Recorder<'_> {
     ) -> Result<Vec<&'c String>> {
         let mut paths = Vec::new();
         self.create_deferred_branch()?;
-        let moves = self.find_moves(changes)?;
+        let absent_changes = self.list_absent_git_changes(changes)?;
+        let moves = self.find_moves(changes, &absent_changes)?;
         let moved_paths: HashSet<&String> = moves.iter().flatten().copied().collect();
         for change in changes {
             let (path, content) = (&change.path, &self.mask_for_comparison(change)?);
@@ -309,7 +310,9 @@ impl Recorder<'_> {
                 _ if is_moved => None,
                 _ if self.state.unverified_paths.contains(path) => {
                     let later = match content {
-                        Some(content) => self.find_closest_version(path, content)?,
+                        Some(content) => {
+                            self.create_closest_base(path, content, &absent_changes)?
+                        }
                         // The thread may already have this removal or move.
                         None => self.find_version_without(path)?,
                     };
@@ -334,7 +337,7 @@ impl Recorder<'_> {
             let index = changes.binary_search_by_key(&to, |change| &change.path);
             let base = match index.ok().and_then(|index| changes[index].content.as_ref()) {
                 Some(content) if self.state.unverified_paths.contains(from) => {
-                    self.find_closest_version(from, content)?
+                    self.create_closest_base(from, content, &absent_changes)?
                 }
                 Some(content) => self.find_copied_base(from, to, Some(content))?,
                 None => None,
@@ -355,7 +358,11 @@ impl Recorder<'_> {
     }
 
     /// Lists the old and the new path of each moved file, if any file may not show the directory's base.
-    fn find_moves<'c>(&mut self, changes: &'c [FileChange]) -> Result<Vec<[&'c String; 2]>> {
+    fn find_moves<'c>(
+        &mut self,
+        changes: &'c [FileChange],
+        absent_changes: &[DeltaId],
+    ) -> Result<Vec<[&'c String; 2]>> {
         let mut has_own_base = false;
         for FileChange { path, .. } in changes.iter().filter(|_| changes.len() > 1) {
             has_own_base = has_own_base
@@ -364,16 +371,20 @@ impl Recorder<'_> {
                 || self.state.path_bases.contains_key(path)
                 || !self.load_older_bases(path)?.is_empty();
         }
-        let (state, document) = (&self.state, self.replica.get_document());
         let (mut removed, mut created) = ((Vec::new(), Vec::new()), (Vec::new(), Vec::new()));
         for FileChange { path, content } in changes.iter().filter(|_| has_own_base) {
-            let old = read_content(document, state.get_base(path), path)?;
+            let old = read_content(self.replica.get_document(), self.state.get_base(path), path)?;
             let pair = old.as_ref().zip(content.as_ref());
             if pair.is_none_or(|(old, new)| old.bytes != new.bytes && is_replaced(old, new)) {
                 removed.extend(old.map(|old| (path, (path.clone(), old))));
                 // The thread may already have a move to an unverified path.
-                if !state.unverified_paths.contains(path) {
-                    created.extend(content.clone().map(|new| (path, (path.clone(), new))));
+                if let Some(new) = content
+                    && !(self.state.unverified_paths.contains(path)
+                        && self
+                            .find_closest_version(path, new, absent_changes)?
+                            .is_some())
+                {
+                    created.extend([(path, (path.clone(), new.clone()))]);
                 }
             }
         }

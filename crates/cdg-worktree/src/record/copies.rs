@@ -1,12 +1,14 @@
 //! Finds the version that a file shows after a directory has joined a thread, or after the directory,
 //! its state or its store was copied or restored. A guessed version never causes a deletion.
 
-use cdg_core::HistoryFilter;
-use cdg_graph::Frontier;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::duplicates::SourceKeys;
+use cdg_core::HistoryFilter;
+use cdg_graph::{DeltaId, Frontier};
+
+use super::duplicates::{SourceKeys, reconcile_changes};
 use super::{Recorder, read_content};
-use crate::disk::content::FileContent;
+use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::lineage::{has_own_line_count, measure_distance, undoes_change};
 
@@ -104,26 +106,104 @@ impl Recorder<'_> {
         Ok(None)
     }
 
+    /// Lists the changes by another directory's git that the disk does not show, if it has `changes`.
+    /// A base that contained one of them would bring it to this disk.
+    pub(super) fn list_absent_git_changes(
+        &mut self,
+        changes: &[FileChange],
+    ) -> Result<Vec<DeltaId>> {
+        let head = self.replica.get_head()?;
+        if self.state.unverified_paths.is_empty() || self.find_foreign_git_change(&head)?.is_none()
+        {
+            return Ok(Vec::new());
+        }
+        let document = self.replica.get_document();
+        let (mut first_deltas, mut absent_paths) = (BTreeMap::new(), BTreeSet::new());
+        let mut absent_changes = Vec::new();
+        for change in document.list_unmerged_git_changes(&head, &self.state.base)? {
+            let entries = change
+                .files
+                .into_iter()
+                .flat_map(|diff| [diff.old, diff.new]);
+            for path in BTreeSet::from_iter(entries.flatten().map(|entry| entry.path)) {
+                // A later change may undo an earlier one, as `git stash pop` does.
+                let first_delta = *first_deltas.entry(path.clone()).or_insert(change.delta);
+                let old = read_content(document, &[first_delta], &path)?;
+                let new = read_content(document, &[change.last_delta], &path)?;
+                let saved = match changes.binary_search_by_key(&&*path, |change| &change.path) {
+                    Ok(index) => changes[index].content.clone(),
+                    Err(_) => read_content(document, self.state.get_base(&path), &path)?,
+                };
+                let is_absent = saved.map_or(old.is_none() && new.is_some(), |saved| {
+                    measure_distance(old.as_ref(), &saved) < measure_distance(new.as_ref(), &saved)
+                });
+                match is_absent {
+                    true => absent_paths.insert(path),
+                    false => absent_paths.remove(&path),
+                };
+            }
+            match absent_paths.is_empty() {
+                true => absent_changes.clear(),
+                false => absent_changes.push(change.delta),
+            }
+        }
+        Ok(absent_changes)
+    }
+
+    /// As [`Self::find_closest_version`], without the duplicates of what this directory has already
+    /// recorded again. A delta whose version had both copies would count as a decision to keep them.
+    pub(super) fn create_closest_base(
+        &mut self,
+        path: &str,
+        saved: &FileContent,
+        absent_changes: &[DeltaId],
+    ) -> Result<Option<Frontier>> {
+        let Some(version) = self.find_closest_version(path, saved, absent_changes)? else {
+            return Ok(None);
+        };
+        let base = self.restrict_to_branch(self.state.get_base(path).clone())?;
+        if base.is_empty() {
+            return Ok(Some(version));
+        }
+        let tips = Vec::from_iter(version.iter().copied().filter(|tip| !base.contains(tip)));
+        let merged = reconcile_changes(self.replica, &base, &tips)?;
+        let document = self.replica.get_document();
+        let is_equal =
+            read_content(document, &merged, path)? == read_content(document, &version, path)?;
+        Ok(Some(if is_equal { merged } else { version }))
+    }
+
     /// Returns the version after the file's base whose content is closest to `saved`, if any is closer.
-    /// That is only a guess, so `saved` must have all changes of the version.
+    /// That is only a guess, so `saved` must have all changes of the version, and the version none of
+    /// `absent_changes`.
     pub(super) fn find_closest_version(
         &mut self,
         path: &str,
         saved: &FileContent,
+        absent_changes: &[DeltaId],
     ) -> Result<Option<Frontier>> {
         let (head, base) = (self.replica.get_head()?, self.state.get_base(path).clone());
         let document = self.replica.get_document();
-        let Some(file) = document
-            .find_file(&head, path)?
-            .or(document.find_file(&base, path)?)
-        else {
-            return Ok(None);
-        };
-        let mut deltas = document.list_history(&head, HistoryFilter::File(file.file))?;
-        deltas.retain(|delta| !document.contains_version(&base, &[*delta]).unwrap_or(true));
+        // Another file may have taken the path since the base.
+        let entries = [
+            document.find_file(&head, path)?,
+            document.find_file(&base, path)?,
+        ];
+        let mut files = Vec::from_iter(entries.into_iter().flatten().map(|entry| entry.file));
+        files.dedup();
+        let mut candidates = Vec::new();
+        for file in files {
+            let mut deltas = document.list_history(&head, HistoryFilter::File(file))?;
+            deltas.retain(|delta| !document.contains_version(&base, &[*delta]).unwrap_or(true));
+            let graph = document.get_graph();
+            let deltas = deltas.into_iter().rev().filter(|delta| {
+                !(absent_changes.iter()).any(|change| graph.is_ancestor(*change, *delta))
+            });
+            candidates.extend(deltas.take(MAX_CANDIDATE_COUNT));
+        }
         let base_content = read_content(document, &base, path)?;
         let mut closest = (measure_distance(base_content.as_ref(), saved), None);
-        for delta in deltas.into_iter().rev().take(MAX_CANDIDATE_COUNT) {
+        for delta in candidates {
             let version = self.join_versions([&base, &delta.into()]);
             let content = read_content(self.replica.get_document(), &version, path)?;
             let size = measure_distance(content.as_ref(), saved);

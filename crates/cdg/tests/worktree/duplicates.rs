@@ -141,3 +141,96 @@ fn a_copy_records_a_move_that_reuses_the_path_of_a_changed_file() {
     sync_all(&[original.clone(), original.get_sibling("copy")]);
     assert_eq!(original.read_file("old.py"), expected);
 }
+
+#[test]
+fn a_concurrent_insertion_between_two_copies_of_a_pending_edit_does_not_hide_them() {
+    let (_cluster, origin) = create_origin();
+    // Random actor IDs order the three insertions.
+    for index in 0..8 {
+        let [owner, guest] = create_pair(&origin, &index.to_string());
+        guest.run_shell(&format!(
+            "echo pending >> notes.txt; cp -a . ../copy-{index}"
+        ));
+        owner.run_shell("echo concurrent >> notes.txt");
+        owner.run_cdg("sync");
+        guest.get_sibling(&format!("copy-{index}")).run_cdg("sync");
+        // The guest then leaves the branch without receiving the edit of its copy.
+        owner.run_git("restore tax.py");
+        for checkout in [&owner, &guest, &owner] {
+            checkout.run_cdg("sync");
+        }
+        assert_eq!(
+            owner.run_shell("sort notes.txt"),
+            "concurrent\nfirst\npending\n"
+        );
+    }
+}
+
+#[test]
+fn a_copy_does_not_receive_a_git_change_that_precedes_the_record_of_its_pending_edit() {
+    let (_cluster, origin) = create_origin();
+    let [original, _] = create_pair(&origin, "tax");
+    original.run_shell("echo pending >> notes.txt; cp -a . ../copy; git restore tax.py");
+    let checkouts = [original.clone(), original.get_sibling("copy")];
+    let expected = checkouts.each_ref().map(read_files);
+    sync_all(&checkouts);
+    assert_eq!(checkouts.each_ref().map(read_files), expected);
+}
+
+#[test]
+fn a_pending_rename_of_a_copy_leaves_one_file() {
+    let (_cluster, origin) = create_origin();
+    for (index, later_script) in [":", "echo later >> moved.txt"].iter().enumerate() {
+        let [original, _] = create_pair(&origin, &index.to_string());
+        for script in [
+            "seq 100 120 >> notes.txt",
+            "mv notes.txt moved.txt; echo replacement > notes.txt",
+        ] {
+            let call = original.start_agent("claude").with_shell(script, script);
+            call.run_call(|| drop(original.run_shell(script)));
+        }
+        original.run_shell(&format!("cp -a . ../copy-{index}; {later_script}"));
+        let expected = read_files(&original);
+        let checkouts = [
+            original.clone(),
+            original.get_sibling(&format!("copy-{index}")),
+        ];
+        sync_all(&checkouts);
+        assert_eq!(checkouts.each_ref().map(read_files), [expected.as_str(); 2]);
+    }
+}
+
+#[test]
+fn a_move_into_a_file_that_git_wrote_stays_on_one_branch() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    let (expected, guest) = (read_files(&checkouts[0]), &checkouts[1]);
+    guest.run_git("merge -q origin/topic");
+    guest.replace_text("tax.py", "def add_tax(price):\n", "");
+    let file = std::fs::File::create(guest.root.join("notes.txt")).unwrap();
+    guest.start_agent("claude").submit_prompt("Unrelated");
+    guest.write_file("notes.txt", "first\ntopic\ndef add_tax(price):\n");
+    drop(file);
+    sync_all(&checkouts);
+    assert_eq!(read_files(&checkouts[0]), expected);
+}
+
+#[test]
+fn a_file_that_a_copy_created_again_is_united_although_its_next_edit_follows_the_original() {
+    let (_cluster, origin) = create_origin();
+    let [original, _] = create_pair(&origin, "tax");
+    for script in ["seq 3 > a.txt", "echo pending >> notes.txt"] {
+        let call = original.start_agent("claude").with_shell(script, script);
+        call.run_call(|| drop(original.run_shell(script)));
+    }
+    original.run_shell("cp -a . ../copy; mv a.txt b.txt");
+    let checkouts = [original.clone(), original.get_sibling("copy")];
+    checkouts[1].run_shell("echo later >> notes.txt");
+    sync_all(&checkouts);
+    for checkout in &checkouts {
+        assert_eq!(
+            checkout.run_shell("cat *.txt* | xargs"),
+            "1 2 3 first pending later\n"
+        );
+    }
+}

@@ -13,7 +13,8 @@ pub struct GitChange {
     /// The git record, which is also the version before the change.
     pub delta: DeltaId,
     pub record: Arc<GitRecord>,
-    pub(super) last_delta: DeltaId,
+    /// The version after the change.
+    pub last_delta: DeltaId,
     /// Without splices.
     pub files: Vec<FileDiff>,
 }

@@ -125,9 +125,11 @@ impl<S: Source> Document<S> {
             let end = ranges.iter().map(|range| range.start).max().unwrap_or(0);
             let line_breaks = LineBreaks::read(weave, graph, clock, end)?;
             let record = index.files.find_record(state.entry.file);
-            let is_merge_edit =
-                |id| record.is_some_and(|file| file.list_writing_merges(graph, id).next().is_some());
-            for ((detail, range), (deltas, ancestors, union_clock)) in details.iter_mut().zip(ranges).zip(&ancestor_lists)
+            let is_merge_edit = |id| {
+                record.is_some_and(|file| file.list_writing_merges(graph, id).next().is_some())
+            };
+            for ((detail, range), (deltas, ancestors, union_clock)) in
+                details.iter_mut().zip(ranges).zip(&ancestor_lists)
             {
                 let mut texts =
                     read_ancestor_texts(weave, graph, clock, range.clone(), ancestors)?.into_iter();

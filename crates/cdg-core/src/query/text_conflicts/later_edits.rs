@@ -38,7 +38,10 @@ fn list_edits<'a>(
     let insertion = (span.origin).map(|id| id.advance_by(index * u32::from(span.is_typed)));
     let deletions = fragment.deleters.iter().map(move |deleter| {
         let DeltaId { actor, sequence } = deleter.id;
-        DeltaId::new(actor, sequence.wrapping_add_signed(deleter.step * index as i32))
+        DeltaId::new(
+            actor,
+            sequence.wrapping_add_signed(deleter.step * index as i32),
+        )
     });
     (insertion, deletions)
 }

@@ -119,7 +119,10 @@ pub(super) fn read_ancestor_texts(
 }
 
 /// Returns one text for each of `range_lists`, which refer to the content of `weave`.
-pub(super) fn read_texts(weave: &mut Weave, range_lists: &[Vec<Range<u32>>]) -> Result<Vec<String>> {
+pub(super) fn read_texts(
+    weave: &mut Weave,
+    range_lists: &[Vec<Range<u32>>],
+) -> Result<Vec<String>> {
     let content = weave.read_content(range_lists.iter().flatten().cloned())?;
     let mut remaining_text = &content[..];
     let texts = range_lists.iter().map(|ranges| {

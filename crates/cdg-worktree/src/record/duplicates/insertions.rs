@@ -38,9 +38,8 @@ pub fn find_duplicates(
     keys: &mut SourceKeys,
 ) -> Result<DuplicateInsertions> {
     let mut duplicates = DuplicateInsertions::default();
-    let is_unchanged =
-        |fragment: &Fragment| fragment.is_visible() && fragment.is_inserted == [true; 2];
-    let positions = file.fragments.split(is_unchanged);
+    let mut is_separator = list_separators(document.get_graph(), &file.fragments).into_iter();
+    let positions = file.fragments.split(|_| is_separator.next() == Some(true));
     for position in positions.filter(|position| position.iter().any(Fragment::is_visible)) {
         let mut fragments = FragmentsByDelta::new();
         for fragment in position {
@@ -72,6 +71,34 @@ pub fn find_duplicates(
     }
     duplicates.deletions = join_ranges(duplicates.deletions);
     Ok(duplicates)
+}
+
+/// Returns, for each of `fragments`, whether it separates two positions: both sides show it, and it
+/// is an ancestor of the adjacent insertions of one side. A concurrent one may be between two copies.
+fn list_separators(graph: &Graph, fragments: &[Fragment]) -> Vec<bool> {
+    let mut is_separator = vec![true; fragments.len()];
+    for is_reversed in [false, true] {
+        let mut new_deltas = Vec::<DeltaId>::new();
+        for step in 0..fragments.len() {
+            let index = if is_reversed {
+                fragments.len() - 1 - step
+            } else {
+                step
+            };
+            let fragment = &fragments[index];
+            if fragment.is_inserted != [true; 2] {
+                // Whatever is concurrent with a new delta is also concurrent with its new ancestors.
+                if !(new_deltas.last()).is_some_and(|last| graph.is_ancestor(*last, fragment.delta))
+                {
+                    new_deltas.push(fragment.delta);
+                }
+            } else if fragment.is_visible() {
+                new_deltas.retain(|delta| !graph.is_ancestor(fragment.delta, *delta));
+            }
+            is_separator[index] &= fragment.is_visible() && new_deltas.is_empty();
+        }
+    }
+    is_separator
 }
 
 /// Returns whether no two of `deltas`, which are sorted by causal depth, are concurrent.

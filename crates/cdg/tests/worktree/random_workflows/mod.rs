@@ -289,28 +289,6 @@ fn no_line_is_lost_doubled_garbled_leaked_or_wrongly_linked() {
     assert_eq!(failed_seeds.into_inner().unwrap(), [0u64; 0]);
 }
 
-/// Expected failures: the README lists these as known issues. Remove a seed when its bug is fixed.
-#[test]
-fn seeds_of_open_bugs_still_fail() {
-    // A seed does not fix the timing of watchers and kills.
-    const MAX_ATTEMPT_COUNT: usize = 5;
-    for (seed, expected_reason) in [
-        (900025, "doubled:"),
-        (900985, "lost:"),
-        (901411, "doubled:"),
-    ] {
-        let shows_bug = |_| {
-            let cluster = Cluster::start(BINARY, 1).unwrap();
-            run_seed(&cluster.get_endpoint(), seed)
-                .is_err_and(|reason| reason.starts_with(expected_reason))
-        };
-        assert!(
-            (0..MAX_ATTEMPT_COUNT).any(shows_bug),
-            "seed {seed} did not fail with {expected_reason:?}"
-        );
-    }
-}
-
 /// `git checkout .` restores a staged file after a remote rename of it.
 #[test]
 fn a_staged_file_that_git_restores_after_a_remote_rename_keeps_its_prompts() {
