@@ -317,10 +317,14 @@ impl Group {
             .filter(|(node, _)| voters.contains(node));
         let floor = voter_reports.map(|(_, report)| report.position).max();
         let is_contradicted = self.has_contradicting_report();
+        // A history serves only after a replica set has published it, and a committed one would
+        // decide between these reports. Without a proposed one, neither history has served a request.
+        let may_have_served = !self.list_missing_reports().is_empty()
+            || (self.list_usable_reports()).any(|(_, report)| !report.proposed_voters.is_empty());
         let is_undecided = if is_contradicted {
             floor.is_none()
         } else {
-            self.recovery.has_diverged_reports()
+            self.recovery.has_diverged_reports() && may_have_served
         };
         if is_undecided {
             return;

@@ -105,6 +105,49 @@ fn empty_replica_between_two_histories_follows_the_one_that_it_learned_first() {
     assert_recovers_with_keys(&mut cluster, &[KEY, "new"]);
 }
 
+/// Forces a recovery of `candidate` and `witness`, and kills both after `delivery_count` exchanges.
+fn interrupt_recovery(
+    cluster: &mut Cluster,
+    [candidate, witness]: [NodeId; 2],
+    delivery_count: u32,
+) {
+    cluster.start_node(candidate);
+    cluster.start_node(witness);
+    cluster.run_for(3 * SECOND);
+    cluster.force_recovery(witness);
+    cluster.set_links(candidate, &[witness], LinkState::Captured);
+    for _ in 0..delivery_count {
+        cluster.deliver_captured_packets();
+        cluster.run_for(SECOND / 10);
+    }
+    cluster.stop_node(candidate, StopMode::Kill);
+    cluster.stop_node(witness, StopMode::Kill);
+    cluster.deliver_captured_packets();
+    cluster.open_all_links();
+    cluster.run_for(SECOND);
+}
+
+#[test]
+fn two_interrupted_forced_recoveries_need_no_operator() {
+    let mut discard_count = 0;
+    for (first_count, second_count) in
+        (4..16).flat_map(|first| (4..16).map(move |second| (first, second)))
+    {
+        let (mut cluster, nodes @ [first, second, witness]) = start_group();
+        assert!(write_key(&mut cluster, first, KEY));
+        for node in nodes {
+            cluster.stop_node(node, StopMode::Kill);
+        }
+        interrupt_recovery(&mut cluster, [first, witness], first_count);
+        interrupt_recovery(&mut cluster, [second, witness], second_count);
+        assert_recovers_with_keys(&mut cluster, &[KEY]);
+        for node in nodes {
+            discard_count += get_metrics(&mut cluster, node).discarded_history_count;
+        }
+    }
+    assert_ne!(discard_count, 0, "no histories diverged");
+}
+
 #[test]
 fn repeated_requests_of_one_command_force_each_replica_once() {
     for delay_ticks in 0..18 {
