@@ -1,4 +1,4 @@
-//! Claims a new thread's name on the cluster, or takes a free one after a collision.
+//! Claims a thread's name on the cluster, or takes a free one after a collision.
 
 use std::fs;
 
@@ -11,17 +11,67 @@ use crate::origins::record_rename;
 use crate::state_files::lock_file;
 use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
 
+const CLAIM_LOCK_FILE_NAME: &str = "claim.lock";
+/// Each process that shares the store can reset it once.
+const MAX_CLAIM_ATTEMPT_COUNT: usize = 4;
+
 impl LocalThread {
-    /// Call this before uploading. The first time, it asks the host, through `download`, for a
-    /// thread of this name. If that one is unrelated, this one takes a free name.
+    /// Call this before uploading. The first time, and after the cluster has lost deltas of the thread,
+    /// it asks the host, through `download`, for a thread of this name. If that one is unrelated, this
+    /// one takes a free name.
     pub fn claim_name(&self, download: impl Fn(&Store) -> Result<()>) -> Result<Self> {
+        self.claim_new_name(&download)?.confirm_name(&download)
+    }
+
+    /// Claims the name and runs `sync_store`, again if that finds the name unconfirmed. Updates `self`
+    /// if the thread takes another name.
+    pub fn sync_with_claim<T>(
+        &mut self,
+        download: impl Fn(&Store) -> Result<()>,
+        mut sync_store: impl FnMut(&Store) -> Result<T>,
+    ) -> Result<T> {
+        let mut attempt_count = 0;
+        loop {
+            *self = self.claim_name(&download)?;
+            attempt_count += 1;
+            match sync_store(&self.open_store()?) {
+                Err(Error::Sync(SyncError::Invalid(Cause::UnconfirmedName)))
+                    if attempt_count < MAX_CLAIM_ATTEMPT_COUNT => {}
+                result => return result,
+            }
+        }
+    }
+
+    fn reload_description(&self) -> Result<Self> {
+        Ok(Self::load(&self.repository_directory, &self.key)?.unwrap_or_else(|| self.clone()))
+    }
+
+    fn confirm_name(self, download: impl Fn(&Store) -> Result<()>) -> Result<Self> {
+        if !self.open_store()?.has_unconfirmed_name()? {
+            return Ok(self);
+        }
+        let directory = self.get_directory();
+        let probe_directory =
+            tempfile::tempdir_in(&directory).add_context("create a directory in", &directory)?;
+        let remote_store = self.open_store_at(&probe_directory.path().join("store"))?;
+        download(&remote_store)?;
+        let _lock = lock_file(&directory.join(CLAIM_LOCK_FILE_NAME))?;
+        let mut thread = self.reload_description()?;
+        if thread == self && thread.open_store()?.has_unconfirmed_name()? {
+            thread.resolve_restored_collision(remote_store)?;
+        }
+        if let Some(old_name) = thread.get_requested_name() {
+            record_rename(&self.repository_directory, old_name, &thread)?;
+        }
+        thread.open_store()?.confirm_name()?;
+        Ok(thread)
+    }
+
+    fn claim_new_name(&self, download: impl Fn(&Store) -> Result<()>) -> Result<Self> {
         let directory = self.get_directory();
         let marker = directory.join(UNCLAIMED_FILE_NAME);
-        let reload = || {
-            Ok(Self::load(&self.repository_directory, &self.key)?.unwrap_or_else(|| self.clone()))
-        };
         if !marker.exists() {
-            return reload();
+            return self.reload_description();
         }
         let probe_directory =
             tempfile::tempdir_in(&directory).add_context("create a directory in", &directory)?;
@@ -36,8 +86,8 @@ impl LocalThread {
             Err(Error::Sync(SyncError::NotFound(_))) => true,
             result => result.map(|()| false)?,
         };
-        let _lock = lock_file(&directory.join("claim.lock"))?;
-        let mut thread = reload()?;
+        let _lock = lock_file(&directory.join(CLAIM_LOCK_FILE_NAME))?;
+        let mut thread = self.reload_description()?;
         if !marker.exists() {
             return Ok(thread);
         }

@@ -163,12 +163,7 @@ impl LocalThread {
         sync_store: impl Fn(&Store) -> Result<SyncReport>,
     ) -> (Self, Result<SyncReport>) {
         let mut thread = self.clone();
-        let result = self
-            .claim_name(|store| sync_store(store).map(drop))
-            .and_then(|claimed| {
-                thread = claimed;
-                sync_store(&thread.open_store()?)
-            });
+        let result = thread.sync_with_claim(|store| sync_store(store).map(drop), &sync_store);
         let noted = match &result {
             Ok(report) => thread.note_sync(Ok(report)),
             Err(Error::Sync(error)) => thread.note_sync(Err(error)),
@@ -242,16 +237,16 @@ impl LocalThread {
     }
 
     pub(crate) fn select_free_name(&mut self) {
+        self.set_name_suffix(&self.key.clone());
+    }
+
+    fn set_name_suffix(&mut self, suffix: &str) {
         let Description {
             name,
             requested_name,
             ..
         } = &mut self.description;
-        *name = format!(
-            "{}-{:.8}",
-            requested_name.get_or_insert(name.clone()),
-            self.key
-        );
+        *name = format!("{}-{suffix:.8}", requested_name.get_or_insert(name.clone()));
     }
 
     pub(crate) fn save_description(&self) -> Result<()> {
@@ -308,10 +303,10 @@ impl LocalThread {
         if self.get_requested_name().is_some() && Store::exists(&directory) {
             let store = Store::open_existing(&directory)?;
             if store.get_thread() != self.get_name() {
-                return Ok(store.rename_thread(self.get_name())?);
+                return Ok(store.rename_thread(self.get_name())?.with_name_check());
             }
         }
-        self.open_store_at(&directory)
+        Ok(self.open_store_at(&directory)?.with_name_check())
     }
 
     pub(crate) fn open_store_at(&self, directory: &Path) -> Result<Store> {
@@ -356,6 +351,29 @@ impl LocalThread {
             }
         }
         read_json_file(&path)
+    }
+
+    /// Takes another name if `remote_store` began at another commit. All replicas of the thread choose
+    /// the same one.
+    pub(crate) fn resolve_restored_collision(&mut self, remote_store: Store) -> Result<()> {
+        let list_imports = |store| -> Result<_> {
+            let mut replica = Replica::from_store(store, "")?;
+            let document = replica.get_document();
+            let head = document.get_head(MAIN_BRANCH)?;
+            Ok(document.list_imports(&head)?)
+        };
+        let (local, remote) = (
+            list_imports(self.open_store()?)?,
+            list_imports(remote_store)?,
+        );
+        if let (Some((_, commit)), Some((_, remote_commit))) = (local.first(), remote.first())
+            && commit != remote_commit
+            && !local.iter().any(|import| remote.contains(import))
+        {
+            self.set_name_suffix(commit);
+            self.save_description()?;
+        }
+        Ok(())
     }
 
     pub(crate) fn resolve_collision(&mut self, remote_store: Store) -> Result<()> {

@@ -1,12 +1,15 @@
 """One name that is initialized at two commits gives two threads, also if a restore has lost the
 first.
 
---control takes the backup after Alice's sync.
+`watch`: Alice's watcher sleeps through the restore, and syncs in place of her commands. A clone of
+her thread must follow it to its new name. --control takes the backup after Alice's sync.
 """
 
 import json
+import signal
+import sys
 
-from support.case import IS_CONTROL, ROOT, run_comparison
+from support.case import IS_CONTROL, ROOT, run_comparison, wait_until
 from support.local_cluster import Cluster
 from support.operations import create_repository, create_user, run_git
 
@@ -26,11 +29,27 @@ def measure():
     run_as_alice(first, "init", "--thread", "web/hotfix")
     (first / "a.txt").write_text("release 1\nby alice\n")
     run_as_alice(first, "sync")
+    run_as_bob(ROOT, "clone", "web/hotfix", "guest")
+    if "watch" in sys.argv:
+        watcher = cluster.start_command("watch", cwd=first)
+        assert any("onnected" in line for line in watcher.stdout), "the watcher has exited"
+        watcher.send_signal(signal.SIGSTOP)
     if IS_CONTROL:
         cluster.run_command("backup", ROOT / "backup")
     cluster.restore_backup("restored", ROOT / "backup")
     run_as_bob(second, "init", "--thread", "web/hotfix")
     (second / "b.txt").write_text("by bob\n")
+    if "watch" in sys.argv:
+        run_as_bob(second, "sync")
+        watcher.send_signal(signal.SIGCONT)
+        (first / "a.txt").write_text("release 1\nby alice\nlater\n")
+
+        def has_edit_arrived():
+            run_as_bob(ROOT / "guest", "sync", check=False)
+            return "later" in (ROOT / "guest/a.txt").read_text()
+
+        assert wait_until(has_edit_arrived, 60), "the watcher's edit did not reach the clone"
+        watcher.kill()
     expected = [list_files(first), list_files(second)]
     for _ in range(2):
         print(

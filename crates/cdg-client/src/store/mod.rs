@@ -83,6 +83,8 @@ pub struct Store {
     shared: Arc<SharedState>,
     /// Held while the sync client of this handle runs a large download.
     download_lease: Option<Arc<Lease>>,
+    /// See [`Self::with_name_check`].
+    checks_name: bool,
 }
 
 struct SharedState {
@@ -221,6 +223,7 @@ impl Store {
         let store = Self {
             shared,
             download_lease: None,
+            checks_name: false,
         };
         if !store.is_read_only() {
             store.try_finish_erasure();

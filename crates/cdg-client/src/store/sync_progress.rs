@@ -27,6 +27,9 @@ const INITIAL_STATE_KEY: &str = "sync/initial_state";
 /// Each of these keys ends with the ID of a removed fingerprint, which is also its value.
 const REMOVAL_KEY_PREFIX: &str = "removed_fingerprint/";
 
+/// Present from a reset until the store's owner has confirmed that the name is still this thread's.
+const UNCONFIRMED_NAME_KEY: &str = "sync/unconfirmed_name";
+
 pub(super) const PARTIAL_DOWNLOAD_FILE: &str = "partial-download";
 const PARTIAL_UPLOAD_FILE: &str = "partial-upload";
 
@@ -108,15 +111,41 @@ impl Store {
         self.update_initial_state(&self.read_own_state()?)
     }
 
+    /// Returns a handle whose sync stops when the cluster has lost the store's log, because an unrelated
+    /// thread may have taken the name. It continues after [`Self::confirm_name`].
+    pub fn with_name_check(mut self) -> Self {
+        self.checks_name = true;
+        self
+    }
+
+    pub fn has_unconfirmed_name(&self) -> super::error::Result<bool> {
+        Ok(self.get_metadata(UNCONFIRMED_NAME_KEY)?.is_some())
+    }
+
+    pub fn confirm_name(&self) -> super::error::Result<()> {
+        self.set_metadata_unsynced(UNCONFIRMED_NAME_KEY, None)
+    }
+
+    /// Returns whether another handle has given the store another thread name.
+    fn is_renamed(&self) -> super::error::Result<bool> {
+        let state = self.lock_state()?;
+        Ok((state.identity.as_ref()).is_some_and(|identity| identity.thread != self.get_thread()))
+    }
+
+    fn set_metadata_unsynced(&self, key: &str, value: Option<Vec<u8>>) -> super::error::Result<()> {
+        let batch = Batch {
+            metadata: vec![(key.into(), value)],
+            ..Batch::default()
+        };
+        self.commit_unsynced(batch).map(drop)
+    }
+
     fn update_initial_state(&self, state: &SyncState) -> super::error::Result<()> {
         if let Some(blob_store) = &self.shared.blob_store
             && let Some(bytes) = state.create_initial_state().map(|state| state.to_bytes())
             && blob_store.get_metadata(INITIAL_STATE_KEY)?.as_deref() != Some(&bytes)
         {
-            blob_store.commit_unsynced(Batch {
-                metadata: vec![(INITIAL_STATE_KEY.into(), Some(bytes))],
-                ..Batch::default()
-            })?;
+            blob_store.set_metadata_unsynced(INITIAL_STATE_KEY, Some(bytes))?;
         }
         Ok(())
     }
@@ -133,6 +162,10 @@ impl ReplicaStore for Store {
             (None, Some(blob_store)) => blob_store.get_metadata(INITIAL_STATE_KEY)?,
             (stored, _) => stored,
         };
+        // In this order, because a reset follows the key's creation, and a rename precedes its removal.
+        if (self.checks_name && self.has_unconfirmed_name()?) || self.is_renamed()? {
+            return Err(client::StoreError::UnconfirmedName);
+        }
         decode_state(stored.as_deref())
     }
 
@@ -241,6 +274,10 @@ impl ReplicaStore for Store {
     }
 
     fn reset_progress(&mut self, cluster: ClusterId) -> Result<()> {
+        // The computed cursor of format 1 can fail to match although nothing is lost.
+        if self.checks_name && !self.awaits_cluster_id()? {
+            self.set_metadata_unsynced(UNCONFIRMED_NAME_KEY, Some(Vec::new()))?;
+        }
         let batch = Batch {
             should_reset_acknowledgements: true,
             ..Batch::default()

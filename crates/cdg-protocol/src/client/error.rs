@@ -92,6 +92,11 @@ pub enum Cause {
     )]
     SupersededCluster { address: String, thread: ThreadName },
     #[error(
+        "the cluster has lost deltas of this thread, and another thread may have taken its name: \
+         run `cdg sync` in its checkout, and then open the store again"
+    )]
+    UnconfirmedName,
+    #[error(
         "user {user:?} lacks the write role in project {project:?}: the store keeps its \
          unacknowledged saves, and downloads continue"
     )]
@@ -156,6 +161,7 @@ impl From<StoreError> for SyncError {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Stale => Self::Unavailable(error.to_string().into()),
+            StoreError::UnconfirmedName => Self::Invalid(Cause::UnconfirmedName),
             StoreError::Corrupt(message) => Self::Corrupt(message.into()),
             StoreError::Storage(message) => Self::Storage(message.into()),
         }

@@ -72,6 +72,8 @@ pub struct PendingTranscript {
 pub enum StoreError {
     #[error("another process reset the store's sync state")]
     Stale,
+    #[error("{}", super::Cause::UnconfirmedName)]
+    UnconfirmedName,
     #[error("{0}")]
     Corrupt(String),
     #[error("{0}")]

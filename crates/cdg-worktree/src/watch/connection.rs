@@ -4,7 +4,9 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use cdg_client::Store;
-use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until};
+use cdg_client::sync::{
+    Cause, ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until,
+};
 
 use super::{FailureFilter, RETRY_DELAY, Reporter, WatchEvent};
 use crate::error::{Error, Result};
@@ -115,6 +117,11 @@ impl Connection {
                         start_time: Instant::now() + RETRY_DELAY,
                     });
             }
+            State::Live(live) if live.needs_claim() => {
+                self.state = State::Idle {
+                    start_time: Instant::now(),
+                }
+            }
             State::Live(live) => return live.run_tick(&self.thread, &mut self.failure, report),
             _ => {}
         }
@@ -144,6 +151,10 @@ impl Connection {
 }
 
 impl LiveSync {
+    fn needs_claim(&self) -> bool {
+        self.driver.get_status().last_error == Some(SyncError::Invalid(Cause::UnconfirmedName))
+    }
+
     fn run_tick(
         &mut self,
         thread: &LocalThread,

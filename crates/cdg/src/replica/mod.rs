@@ -52,7 +52,7 @@ impl StoreArgument {
         }
         let layout = Layout::discover(&std::env::current_dir()?)?;
         Ok((
-            Store::open_existing(&layout.get_store_directory())?,
+            Store::open_existing(&layout.get_store_directory())?.with_name_check(),
             Some(layout),
         ))
     }

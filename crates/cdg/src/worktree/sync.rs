@@ -336,7 +336,8 @@ fn sync_previous_threads(
 /// Syncs `threads`, which have nothing to upload, and returns those that may lack a redaction.
 fn download_redactions(threads: &[LocalThread], arguments: &SyncArguments) -> Vec<PreviousThread> {
     let sync_thread = |thread: &LocalThread| {
-        let result = (thread.open_store()).and_then(|store| arguments.sync_store(&store));
+        let sync_store = |store: &Store| arguments.sync_store(store).map(drop);
+        let result = thread.clone().sync_with_claim(sync_store, sync_store);
         match result {
             // The thread is deleted, or the token is for another project.
             Ok(_)

@@ -44,6 +44,9 @@ impl ReplicaStore for DownloadOnlyStore {
 
     /// With an empty list, the store would record that a restored cluster has all its blobs.
     fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>> {
+        if self.0.get_counts()?.delta_count == 0 {
+            return Ok(Vec::new());
+        }
         Err(StoreError::Storage(
             "the cluster may have lost blobs of this thread; sync it first".into(),
         ))

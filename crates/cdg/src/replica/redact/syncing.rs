@@ -64,16 +64,23 @@ impl Redactor<'_> {
         Ok(())
     }
 
-    fn claim_name(
+    /// Runs `transfer` on the store of `thread`, once the name of a repository's thread is claimed.
+    fn run_with_claim(
         &self,
         thread: &mut StoredThread,
         server: &ServerConfig,
+        mut transfer: impl FnMut(&Store) -> cdg_worktree::Result<()>,
     ) -> cdg_worktree::Result<()> {
-        if let Some(local_thread) = &mut thread.local_thread {
-            *local_thread = local_thread.claim_name(|store| self.download_store(store, server))?;
-            thread.store = local_thread.open_store()?;
-        }
-        Ok(())
+        let Some(local_thread) = &mut thread.local_thread else {
+            return transfer(&thread.store);
+        };
+        local_thread.sync_with_claim(
+            |store| self.download_store(store, server),
+            |store| {
+                thread.store = store.clone();
+                transfer(store)
+            },
+        )
     }
 
     /// Downloads `threads` until the first timeout. It uploads nothing.
@@ -87,8 +94,8 @@ impl Redactor<'_> {
             if is_unavailable {
                 thread.download = DownloadStatus::Skipped;
             } else if is_claimed || !self.arguments.dry_run {
-                let result = (self.claim_name(thread, server))
-                    .and_then(|()| self.download_store(&thread.store, server));
+                let result =
+                    self.run_with_claim(thread, server, |store| self.download_store(store, server));
                 thread.download =
                     result.map_or_else(DownloadStatus::Failed, |()| DownloadStatus::Complete);
                 is_unavailable = thread.is_unavailable();
@@ -107,9 +114,9 @@ impl Redactor<'_> {
         };
         let was_downloaded = matches!(thread.download, DownloadStatus::Complete);
         let mut has_new_content = !was_downloaded;
-        let result = self.claim_name(thread, server).and_then(|()| {
-            let driver = start_sync_driver(&thread.store, server)?;
-            let result = self.wait_for_sync(&driver, &thread.store);
+        let result = self.run_with_claim(thread, server, |store| {
+            let driver = start_sync_driver(store, server)?;
+            let result = self.wait_for_sync(&driver, store);
             has_new_content |= driver.get_status().downloaded_count > 0;
             Ok(result?)
         });
