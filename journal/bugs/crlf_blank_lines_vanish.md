@@ -1,8 +1,8 @@
 # Blank lines of a CRLF file vanish
-- Status: open
-- Scripts: `crlf_blank_lines_vanish`
+- Status: fixed
+- Scripts: none
 - Finder: a model that tested the viewer in a browser
 - Symptom: Blank lines of a CRLF file have no height, and line numbers overlap.
-- Cause: Not diagnosed.
-- Fix: none yet.
-- Test: `crates/cdg-web/browser-tests/known-issues/crlf_blank_lines_vanish.test.js`, an expected failure
+- Cause: A line with only a carriage return has no glyph, and CodeMirror adds no line break element to it.
+- Fix: Each line has a minimum height.
+- Test: `crates/cdg-web/browser-tests/navigation.test.js`: "each line of a CRLF file has one row"

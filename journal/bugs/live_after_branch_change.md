@@ -1,8 +1,8 @@
 # The page stays "Live" on a branch that the checkout has left
-- Status: open
-- Scripts: `live_after_branch_change`
+- Status: fixed
+- Scripts: none
 - Finder: a model that tested the viewer in a browser
 - Symptom: After `git checkout -b`, or the start of the next thread, `cdg web` shows the old text under "Live".
-- Cause: The page polls only the branch and thread of its link. No fix has confirmed this.
-- Fix: none yet.
-- Test: `crates/cdg-web/browser-tests/known-issues/live_after_branch_change.test.js`, an expected failure
+- Cause: The page polled only the branch and thread of its link.
+- Fix: It also polls the working directory's thread and branch, and links to them if they differ. That is one more request each second.
+- Test: `crates/cdg-web/browser-tests/navigation.test.js`: "the page names the branch or thread to which the directory has moved"

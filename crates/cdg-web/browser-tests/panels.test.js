@@ -248,6 +248,7 @@ testViewer("a local viewer needs its token for every request", async (workspace,
     user: {},
     threads: {},
     search: { titles: [] },
+    checkout: {},
     query,
   })) {
     const headers = { "Content-Type": "application/json" };

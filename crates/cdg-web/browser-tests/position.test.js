@@ -82,7 +82,7 @@ testViewer(
     for (let index = 0; index < 30; index++)
       await call.appendMessage("tool", `call ${index}`, prompt);
     await call("extend_message", { message, text: "streamed" });
-    await tab.expectText(".message", /call 29.*streamed/s);
+    await tab.expectText(".message", /streamed.*call 29/s);
     await expectPosition();
     assert.equal(await tab.copySelection(), "output 300");
     await tab.clickText("output 303", ".message");

@@ -9,9 +9,9 @@ import { CauseMessages, CertaintyBadge } from "./origin";
 const COMMENT_PAGE_SIZE = 100;
 const CONFLICT_PAGE_SIZE = 10;
 
-function LineLink({ path, line }: { path: string; line: number | null }) {
+function LineLink({ path, file, line }: { path: string; file?: string; line: number | null }) {
   return (
-    <Link class="file-link" to={{ ...locateFile(path, undefined, line), message: undefined }}>
+    <Link class="file-link" to={{ ...locateFile(path, file, line), message: undefined }}>
       {line ? `${path}:${line}` : path}
     </Link>
   );
@@ -27,11 +27,11 @@ export function Comments({ scope }: { scope: Scope }) {
   return (
     <div id="comments" class="panel">
       <PagedList result={result} emptyText="No comments at this version" onMore={raiseLimit}>
-        {({ comment, path, line, text, authorship, quote, is_deleted }) => (
+        {({ comment, file, path, line, text, authorship, quote, is_deleted }) => (
           <article key={comment} class="card">
             <p class="summary">
               <strong>{formatAuthorship(authorship)}</strong>
-              <LineLink path={path} line={line} />
+              <LineLink path={path} file={file ?? undefined} line={line} />
               {is_deleted && (
                 <Badge kind="conflict">{line ? "text deleted" : "file removed or binary"}</Badge>
               )}

@@ -57,10 +57,13 @@ export interface Change {
   new: FileEntry | null;
   lines: [sign: " " | "+" | "-", number: number, text: string][];
   is_truncated: boolean;
+  /** The line of the first change in the displayed version. */
+  current_line: number | null;
 }
 
 export interface FileComment {
   comment: string;
+  file: string | null;
   path: string;
   line: number | null;
   text: string;
@@ -87,8 +90,13 @@ export interface Status {
   sync_error: string | null;
 }
 
+/** The thread and the branch of the working directory that a local viewer serves. */
+export type Checkout = { thread: string; branch: string };
+
 export interface FileResult {
-  kind: "text" | "binary" | "missing";
+  kind: "text" | "binary" | "missing" | "removed";
+  /** Whether another file has the path of this removed one. */
+  is_path_reused?: boolean;
   path: string;
   file?: string;
   text?: string;
@@ -125,9 +133,9 @@ export interface Results {
 }
 
 /** The inputs that fix every result. A version changes only by redactions and arriving transcripts. */
-export interface Scope {
+export type Scope = {
   thread: string;
   version: Version;
   redactionCount: number;
   hasTranscripts: boolean;
-}
+};

@@ -72,7 +72,7 @@ function RowGraph({
 
 export function BranchGraph({ thread, deltaCount }: { thread: string; deltaCount: number }) {
   const [limit, raiseLimit] = useLimit(PAGE_SIZE);
-  const result = useQuery("list_markers", { thread }, { deltaCount, limit });
+  const result = useQuery("list_markers", {}, { thread, deltaCount, limit });
   const { rows, laneCount } = assignLanes(result.value?.items ?? []);
   return (
     <div id="branches" class="panel">

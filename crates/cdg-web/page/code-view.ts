@@ -16,6 +16,9 @@ type SelectionListener = (content: FileContent, range: TextRange, isKeyboard: bo
 
 /** How far the search for the boundaries of a grapheme cluster looks, in UTF-16 code units. */
 const CLUSTER_CONTEXT_LENGTH = 256;
+const DIRECTIONAL_CONTROL = /\p{Bidi_Control}/u;
+/** How far from the nearest boundary a click is searched in such a line, in UTF-16 code units. */
+const MAX_CLICK_DISTANCE = 1000;
 const segmenter = new Intl.Segmenter();
 const language = new Compartment();
 const marksEffect = StateEffect.define<{ layer: Layer; marks: DecorationSet }>();
@@ -37,6 +40,8 @@ const theme = EditorView.theme({
     lineHeight: "20px",
   },
   ".cm-content": { cursor: "pointer", caretColor: "var(--accent) !important" },
+  // A line with only a carriage return has no height of its own.
+  ".cm-line": { minHeight: "20px" },
   ".cm-gutters": {
     border: "none",
     background: "var(--background)",
@@ -135,7 +140,14 @@ export class CodeView {
     // The nearest boundary is before or after the character under the pointer.
     const boundary = view.posAtCoords({ x, y }, false);
     const line = view.state.doc.lineAt(boundary);
-    const cluster = [boundary, boundary - 1]
+    const indexes = [boundary, boundary - 1];
+    // CodeMirror's own layout ignores directional overrides, so its boundary may be anywhere in the line.
+    if (DIRECTIONAL_CONTROL.test(line.text)) {
+      const start = Math.max(line.from, boundary - MAX_CLICK_DISTANCE);
+      for (let index = start; index < Math.min(line.to, boundary + MAX_CLICK_DISTANCE); index++)
+        indexes.push(index);
+    }
+    const cluster = indexes
       .filter((index) => index >= line.from && index < line.to)
       .map((index) => findCluster(view.state.doc, index))
       .find(({ from, to }) => {
@@ -146,7 +158,12 @@ export class CodeView {
         ];
         range.setStart(start.node, start.offset);
         range.setEnd(end.node, end.offset);
-        return [...range.getClientRects()].some(({ left, right }) => left <= x && x < right);
+        return [...range.getClientRects()].some(
+          ({ left, right, top, bottom }) =>
+            left <= x &&
+            x < right &&
+            Math.abs(y - (top + bottom) / 2) <= view.defaultLineHeight / 2 + 1,
+        );
       });
     if (cluster) this.#selectRange(cluster, false);
     else this.#selectLine(boundary);
@@ -191,7 +208,12 @@ export class CodeView {
     if (content.path !== previous.path)
       view.dispatch({ effects: language.reconfigure(findLanguage(content.path)) });
     if (content.text === previous.text) return;
-    if (update?.base === previous.text) view.dispatch({ changes: update.changes });
+    // CodeMirror's own scroll anchor is lost if marks are set before the next frame.
+    if (update?.base === previous.text)
+      view.dispatch({
+        changes: update.changes,
+        effects: view.scrollSnapshot().map(update.changes),
+      });
     // A redaction replaces the text, and keeps its offsets.
     else if (!content.text.eq(previous.text))
       view.dispatch({
@@ -246,6 +268,13 @@ export class CodeView {
       return start && end && start.top < bottom && end.bottom > top;
     };
     if (ranges.length > 0 && !ranges.some(isVisible)) this.#scrollToIndex(ranges[0].from);
+  }
+
+  /** Returns the line that `revealLine` needs to restore the scroll position, unless that is the top. */
+  getCenterLine() {
+    const { scrollTop, clientHeight } = this.#view.scrollDOM;
+    const { from } = this.#view.lineBlockAtHeight(scrollTop + clientHeight / 2);
+    return scrollTop > 0 ? this.#view.state.doc.lineAt(from).number : undefined;
   }
 
   revealLine(number: number) {

@@ -1,4 +1,4 @@
-// A window of the transcript, as a tree of prompts, calls and subagents. The window is anchored to
+// A window of the transcript, with each message indented below its parent. The window is anchored to
 // the message that the reader is at.
 
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
@@ -24,38 +24,41 @@ interface PageRequest {
 }
 type LoadedPage = MessagePage & { request: PageRequest };
 
-/** Orders the messages depth first. Siblings keep the order of the transcript. */
-function arrangeTree({ messages, ancestors }: MessagePage) {
+/**
+ * Lists the rows in the order of the transcript, which is also the order of the pages and of arrival.
+ * Only a parent moves, to precede its first child.
+ */
+function arrangeRows({ messages, ancestors }: MessagePage) {
   const byId = new Map([...ancestors, ...messages].map((message) => [message.message, message]));
-  const children = new Map<Message | undefined, Message[]>([[undefined, []]]);
-  const visited = new Set<Message>();
+  const rows: { message: Message; depth: number; isAncestor: boolean; distantParent?: Message }[] =
+    [];
+  const depths = new Map<Message, number>();
+  /** The rows that the indentation shows as the parents of the next one. */
+  const openRows: Message[] = [];
   const insertMessage = (message: Message) => {
-    if (visited.has(message)) return;
-    visited.add(message);
+    if (depths.has(message)) return;
+    depths.set(message, 0);
     const parent = byId.get(message.parent ?? "");
     if (parent) insertMessage(parent);
-    (children.get(parent) ?? children.get(undefined))?.push(message);
-    children.set(message, []);
+    const depth = parent ? (depths.get(parent) ?? 0) + 1 : 0;
+    const distantParent = openRows[depth - 1] === parent ? undefined : parent;
+    depths.set(message, depth);
+    openRows.length = distantParent ? 0 : depth;
+    openRows[depth] = message;
+    rows.push({ message, depth, isAncestor: ancestors.includes(message), distantParent });
   };
-  messages.forEach(insertMessage);
-  const listRows = (
-    parent: Message | undefined,
-    depth: number,
-  ): { message: Message; depth: number; isAncestor: boolean }[] =>
-    (children.get(parent) ?? []).flatMap((message) => [
-      { message, depth, isAncestor: ancestors.includes(message) },
-      ...listRows(message, depth + 1),
-    ]);
-  return listRows(undefined, 0);
+  // An ancestor without a child is a selected message that the version lacks.
+  const parentIds = new Set([...byId.values()].map(({ parent }) => parent));
+  const childlessAncestors = ancestors.filter(({ message }) => !parentIds.has(message));
+  [...childlessAncestors, ...messages].forEach(insertMessage);
+  return rows;
 }
 
 /** Returns the parameters of the window to load, or nothing if `previous` is still right. */
 function chooseWindow(request: PageRequest, panel: HTMLElement, previous?: LoadedPage) {
   const { selectedMessage } = request;
   const action = request.action === previous?.request.action ? undefined : request.action?.kind;
-  const isListed = [...(previous?.messages ?? []), ...(previous?.ancestors ?? [])].some(
-    ({ message }) => message === selectedMessage,
-  );
+  const isListed = previous?.messages.some(({ message }) => message === selectedMessage);
   const isSelectionElsewhere =
     selectedMessage && selectedMessage !== previous?.request.selectedMessage && !isListed;
   if (
@@ -105,13 +108,17 @@ export function Conversation(props: {
     const page =
       previous && !parameters
         ? previous
-        : await runQuery("list_messages", { ...scope, ...parameters }, signal);
+        : await runQuery(
+            "list_messages",
+            { ...scope, ...parameters, selected: selectedMessage },
+            signal,
+          );
     return { ...page, request };
   });
   const page = result.value;
-  const rows = useMemo(() => (page ? arrangeTree(page) : []), [page?.messages]);
+  const rows = useMemo(() => (page ? arrangeRows(page) : []), [page?.messages]);
 
-  const isSelectionListed = rows.some((row) => row.message.message === selectedMessage);
+  const selectedRow = rows.find((row) => row.message.message === selectedMessage);
   useLayoutEffect(() => {
     const panel = element.current as HTMLElement;
     const card = panel.querySelector('[aria-current="true"]')?.getBoundingClientRect();
@@ -122,7 +129,7 @@ export function Conversation(props: {
       ? card.top >= top && card.bottom <= bottom
       : card.bottom > top && card.top < bottom;
     if (!isVisible) panel.scrollTop += card.top - top - Math.max(8, (height - card.height) / 2);
-  }, [selectedMessage, location.character, isSelectionListed]);
+  }, [selectedMessage, location.character, selectedRow?.isAncestor]);
   useLayoutEffect(() => {
     if (page?.request.action?.kind === "latest")
       element.current?.scrollTo(0, element.current.scrollHeight);

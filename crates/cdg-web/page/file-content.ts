@@ -38,7 +38,7 @@ class OffsetMap {
   }
 }
 
-export interface FileContent extends Pick<FileResult, "kind" | "path" | "file"> {
+export interface FileContent extends Pick<FileResult, "kind" | "path" | "file" | "is_path_reused"> {
   scope: Scope;
   text: Text;
   offsets: OffsetMap;
@@ -72,12 +72,17 @@ async function readContent(
   cached?: FileContent,
 ): Promise<FileContent> {
   const base = cached?.scope.redactionCount === scope.redactionCount ? cached : undefined;
-  if (base && JSON.stringify(base.scope) === JSON.stringify(scope)) return base;
+  const isTarget = base?.file === target.file || base?.path === target.path;
+  if (base && isTarget && JSON.stringify(base.scope) === JSON.stringify(scope)) return base;
   const {
     text = "",
     splices,
     ...entry
-  } = await runQuery("read_file", { ...scope, ...target, base: base?.scope.version }, signal);
+  } = await runQuery(
+    "read_file",
+    { ...scope, ...target, base: base && [base.file, base.scope.version] },
+    signal,
+  );
   if (base && splices)
     return { ...base, ...entry, scope, ...(splices.length > 0 && applySplices(base, splices)) };
   return { ...entry, scope, text: Text.of(text.split("\n")), offsets: new OffsetMap(text) };
@@ -89,17 +94,14 @@ export function useFileContent(scope: Scope, { path, file }: ViewLocation) {
   return useLoader(Boolean(path || file), [scope, path, file], async (signal) => {
     const content = await readContent(scope, { path: path ?? "", file }, signal, cache.get(file));
     if (content.kind === "text") {
-      cache.delete(content.file);
-      cache.set(content.file, content);
+      cache.delete(file ?? content.file);
+      cache.set(file ?? content.file, content);
       if (cache.size > MAX_CACHED_FILE_COUNT) cache.delete(cache.keys().next().value);
     }
     const current = getLocation();
     if (!signal.aborted && current.path === path && current.file === file) {
-      // A character belongs to its file, even while another file has that path.
-      replaceLocation({
-        path: content.path || undefined,
-        file: current.character && file ? file : (content.file ?? file),
-      });
+      // The location keeps its file while an older version shows another one at that path.
+      replaceLocation({ path: content.path || undefined, file: file ?? content.file });
     }
     return content;
   });

@@ -9,13 +9,8 @@ import { locateFile, replaceLocation, type ViewLocation } from "./location";
 
 const PAGE_SIZE = 200;
 
-function groupByDirectory(entries: FileEntry[]) {
-  return entries
-    .map((entry) => ({ ...entry, directory: entry.path.slice(0, entry.path.lastIndexOf("/") + 1) }))
-    .sort(
-      (first, second) =>
-        Number(first.directory > second.directory) - Number(first.directory < second.directory),
-    );
+function addDirectory(entry: FileEntry) {
+  return { ...entry, directory: entry.path.slice(0, entry.path.lastIndexOf("/") + 1) };
 }
 
 export function FileList({ scope, location }: { scope: Scope; location: ViewLocation }) {
@@ -32,7 +27,7 @@ export function FileList({ scope, location }: { scope: Scope; location: ViewLoca
   const links = useMemo(
     () => (
       <PagedList
-        result={{ error, value: value && { ...value, items: groupByDirectory(value.items) } }}
+        result={{ error, value: value && { ...value, items: value.items.map(addDirectory) } }}
         emptyText="No files"
         onMore={raiseLimit}
       >

@@ -1,16 +1,21 @@
 // The open file, with marks for the selection, the selected message's text, comments and conflicts.
 
-import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { type MutableRef, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Scope } from "./api";
 import { CodeView, type Layer, type Mark } from "./code-view";
-import { useDebounce } from "./components";
+import { Link, useDebounce } from "./components";
 import { type FileContent, useFileContent } from "./file-content";
 import { useLoader } from "./loader";
-import { replaceLocation, type ViewLocation } from "./location";
+import { locateFile, replaceLocation, type ViewLocation } from "./location";
 import { runQuery } from "./requests";
 import type { CharacterSelection } from "./selection";
 
-const TITLE_SUFFIXES = { text: "", binary: " (binary file)", missing: " (absent at this version)" };
+const TITLE_SUFFIXES = {
+  text: "",
+  binary: " (binary file)",
+  missing: " (absent at this version)",
+  removed: " (removed)",
+};
 /** Longer than the interval at which a held key repeats. */
 const KEYBOARD_DELAY_MS = 60;
 const KEYBOARD_GESTURE = "arrow keys";
@@ -42,10 +47,12 @@ export function FilePane({
   scope,
   location,
   selection,
+  codeView,
 }: {
   scope: Scope;
   location: ViewLocation;
   selection: CharacterSelection;
+  codeView: MutableRef<CodeView | undefined>;
 }) {
   const { value: content, error } = useFileContent(scope, location);
   const host = useRef<HTMLDivElement>(null);
@@ -58,6 +65,7 @@ export function FilePane({
       debounce(isKeyboard ? () => selectRange(KEYBOARD_GESTURE) : undefined);
       if (!isKeyboard) selectRange();
     });
+    codeView.current = view;
     setView(view);
     return () => view.destroyView();
   }, []);
@@ -143,6 +151,14 @@ export function FilePane({
           : content
             ? content.path + TITLE_SUFFIXES[content.kind]
             : (location.path ?? "No file")}
+        {!error && content?.is_path_reused && (
+          <>
+            {" "}
+            <Link class="inline-link" to={locateFile(content.path)}>
+              Open the file that has this path now
+            </Link>
+          </>
+        )}
       </h2>
       <div
         id="code"

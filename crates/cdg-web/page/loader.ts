@@ -78,9 +78,26 @@ export function useLoader<Value>(
 export function useQuery<Method extends keyof Results>(
   method: Method,
   subject: object | false | undefined,
-  revision: object,
+  revision: { thread: string; [name: string]: unknown },
 ) {
   return useLoader(subject, revision, (signal) =>
     runQuery(method, { ...revision, ...subject }, signal),
   );
+}
+
+/** As `useLoader`, but loads again after `intervalMs` while the last value `shouldRepeat`. */
+export function usePoll<Value>(
+  revision: unknown,
+  load: Load<Value>,
+  shouldRepeat: (value?: Value) => boolean,
+  intervalMs: number,
+) {
+  const [pollCount, setPollCount] = useState(0);
+  const result = useLoader(true, [revision, pollCount], load);
+  useLayoutEffect(() => {
+    if (!shouldRepeat(result.value)) return;
+    const timer = setTimeout(() => setPollCount(pollCount + 1), intervalMs);
+    return () => clearTimeout(timer);
+  }, [result]);
+  return result;
 }

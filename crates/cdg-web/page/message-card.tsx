@@ -2,7 +2,14 @@
 
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Message, Scope } from "./api";
-import { Badge, formatAuthorship, formatTime, LoadState, PENDING_TEXT } from "./components";
+import {
+  Badge,
+  formatAuthorship,
+  formatTime,
+  LoadState,
+  MessageLink,
+  PENDING_TEXT,
+} from "./components";
 import { useLoader } from "./loader";
 import { getMessageGesture, NO_CHARACTER, pushLocation } from "./location";
 import { runQuery } from "./requests";
@@ -26,6 +33,8 @@ export function MessageCard(props: {
   message: Message;
   depth: number;
   isAncestor: boolean;
+  /** The parent, if the indentation does not show it. */
+  distantParent?: Message;
   isSelected: boolean;
 }) {
   const { message, role, authorship, time, text, byte_count, is_truncated } = props.message;
@@ -41,7 +50,7 @@ export function MessageCard(props: {
     const selection = getSelection();
     const hasSelectedText =
       selection?.type === "Range" && (currentTarget as Element).contains(selection.anchorNode);
-    if (!hasSelectedText && !(target as Element).closest("button")) selectMessage();
+    if (!hasSelectedText && !(target as Element).closest("a, button")) selectMessage();
   };
   return (
     <article
@@ -56,6 +65,7 @@ export function MessageCard(props: {
         key === "Enter" && target === currentTarget && selectMessage()
       }
     >
+      {props.distantParent && <MessageLink message={props.distantParent} />}
       <div class="card-header">
         <Badge kind={role} />
         <strong class="single-line" title={formatAuthorship(authorship)}>
@@ -74,6 +84,7 @@ export function MessageCard(props: {
           {isExpanded ? "Show less" : "Show the full message"}
         </button>
       )}
+      {props.isAncestor && <p class="gap muted">The messages around this one are not shown.</p>}
     </article>
   );
 }

@@ -27,7 +27,7 @@ function FileChange({ change }: { change: Change }) {
   return (
     <section class="change">
       <p class="summary">
-        <Link class="file-link" to={locateFile(path, file)}>
+        <Link class="file-link" to={locateFile(path, file, change.current_line)}>
           {path}
         </Link>
         <span>{describeChange(change)}</span>

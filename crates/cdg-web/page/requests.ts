@@ -18,8 +18,8 @@ const URGENT_METHODS: (keyof Results)[] = [
   "trace_range",
 ];
 
-const queue: { priority: number; run: () => Promise<void> }[] = [];
-let isQueryRunning = false;
+/** The waiting queries of each thread that has a running or scheduled one. */
+const queues = new Map<string, { priority: number; run: () => Promise<void> }[]>();
 
 export class ApiError extends Error {
   constructor(
@@ -34,10 +34,12 @@ export function hasErrorKind(error: unknown, kind: string): error is ApiError {
   return error instanceof ApiError && error.kind === kind;
 }
 
+type RequestOptions = { token?: string; signal?: AbortSignal };
+
 export async function postJson<Result>(
-  endpoint: "user" | "threads" | "search" | "query",
+  endpoint: "user" | "threads" | "search" | "checkout" | "query",
   body: object,
-  token = localStorage.getItem(TOKEN_KEY) ?? "",
+  { token = localStorage.getItem(TOKEN_KEY) ?? "", signal }: RequestOptions = {},
 ): Promise<Result> {
   if (/[^ -~]/.test(token)) throw new ApiError("unauthorized", "the token is not printable ASCII");
   const throwUnreachable = () => {
@@ -47,7 +49,7 @@ export async function postJson<Result>(
     method: "POST",
     headers: { "Content-Type": "application/json", Authorization: `Bearer ${token}` },
     body: JSON.stringify(body),
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    signal: AbortSignal.any([AbortSignal.timeout(REQUEST_TIMEOUT_MS), ...(signal ? [signal] : [])]),
   }).catch(throwUnreachable);
   if (response.headers.get("Content-Type") !== "application/json") {
     const kind = response.status >= 500 ? "unavailable" : "invalid_argument";
@@ -60,34 +62,33 @@ export async function postJson<Result>(
   throw new ApiError(result.kind, result.message);
 }
 
-function runNextQuery() {
-  const next = isQueryRunning ? undefined : queue.shift();
-  if (!next) return;
-  isQueryRunning = true;
-  next.run().finally(() => {
-    isQueryRunning = false;
-    // The timeout lets the queries that follow from this result join the queue first.
-    setTimeout(runNextQuery);
-  });
+function runNextQuery(thread: string) {
+  const next = queues.get(thread)?.shift();
+  // The timeout lets the queries that follow from this result join the queue first.
+  if (next) next.run().finally(() => setTimeout(runNextQuery, 0, thread));
+  else queues.delete(thread);
 }
 
 export function runQuery<Method extends keyof Results>(
   method: Method,
-  parameters: object,
+  parameters: { thread: string; [name: string]: unknown },
   signal?: AbortSignal,
 ): Promise<Results[Method]> {
-  const send = async () => {
+  const send = async (options?: RequestOptions) => {
     signal?.throwIfAborted();
-    return postJson<Results[Method]>("query", { ...parameters, method });
+    return postJson<Results[Method]>("query", { ...parameters, method }, options);
   };
-  // These open a thread, so they must not wait for the queries of the previous one.
-  if (method === "get_status" || method === "find_branch") return send();
+  // These are not queued, so aborting them is what limits a thread's share of the connections.
+  if (method === "get_status" || method === "find_branch") return send({ signal });
+  const { thread } = parameters;
+  if (!queues.has(thread)) queueMicrotask(() => runNextQuery(thread));
+  const queue = queues.get(thread) ?? [];
+  queues.set(thread, queue);
   return new Promise((resolve, reject) => {
     queue.push({
       priority: URGENT_METHODS.indexOf(method),
       run: () => send().then(resolve, reject),
     });
     queue.sort((first, second) => second.priority - first.priority);
-    queueMicrotask(runNextQuery);
   });
 }

@@ -13,6 +13,9 @@ interface Props {
 
 type Snapshot = "end" | { card: Element; top: number } | undefined;
 
+/** The height of each panel in the last frame. A banner that shrinks it does not move the reader. */
+const frameHeights = new WeakMap<HTMLElement, number>();
+
 /** Returns the card under the pointer, or else the first visible one. */
 export function findAnchorCard(panel: HTMLElement) {
   const { top } = panel.getBoundingClientRect();
@@ -29,10 +32,25 @@ export function isReaderAtEnd(panel: HTMLElement) {
   const isInUse =
     panel.querySelector(".card:hover") ||
     (selection?.type === "Range" && panel.contains(selection.anchorNode));
-  return !isInUse && panel.scrollTop + panel.clientHeight >= panel.scrollHeight - 1;
+  const height = Math.max(panel.clientHeight, frameHeights.get(panel) ?? 0);
+  return !isInUse && panel.scrollTop + height >= panel.scrollHeight - 1;
 }
 
 export class ScrollPanel extends Component<Props> {
+  readonly #observer = new ResizeObserver(([{ target }]) => {
+    const panel = target as HTMLElement;
+    if (this.props.canFollow && isReaderAtEnd(panel)) panel.scrollTop = panel.scrollHeight;
+    frameHeights.set(panel, panel.clientHeight);
+  });
+
+  componentDidMount() {
+    this.#observer.observe(this.props.element.current as HTMLElement);
+  }
+
+  componentWillUnmount() {
+    this.#observer.disconnect();
+  }
+
   getSnapshotBeforeUpdate(): Snapshot {
     const panel = this.props.element.current as HTMLElement;
     const card = findAnchorCard(panel);

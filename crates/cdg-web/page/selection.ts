@@ -4,7 +4,13 @@
 import { useRef, useState } from "preact/hooks";
 import type { Scope, TextRange, Trace } from "./api";
 import { type Loaded, useLoader } from "./loader";
-import { getNavigationCount, pushLocation, replaceLocation, type ViewLocation } from "./location";
+import {
+  getLocation,
+  getNavigationCount,
+  pushLocation,
+  replaceLocation,
+  type ViewLocation,
+} from "./location";
 import { ApiError, runQuery } from "./requests";
 
 /** A range in the text that was displayed. */
@@ -60,10 +66,13 @@ export function useSelection(scope: Scope, location: ViewLocation): CharacterSel
           JSON.stringify([file, character, scope])
       )
         return known;
-      return {
-        ...(await runQuery("trace_character", { ...scope, file, character }, signal)),
-        scope,
-      };
+      const trace = await runQuery("trace_character", { ...scope, file, character }, signal);
+      signal.throwIfAborted();
+      resolved.current = { ...trace, scope };
+      // Moved or restored text is another character, possibly in another file.
+      if (getLocation().file === file && getLocation().character === character)
+        replaceLocation({ file: trace.file, character: trace.character });
+      return resolved.current;
     },
   );
   return {

@@ -7,7 +7,7 @@ import { hasErrorKind, postJson, TOKEN_KEY } from "./requests";
 
 async function checkToken(token: string | null): Promise<{ user?: string; refusal?: string }> {
   try {
-    return token === null ? {} : { user: await postJson<string>("user", {}, token) };
+    return token === null ? {} : { user: await postJson<string>("user", {}, { token }) };
   } catch (error) {
     if (hasErrorKind(error, "unauthorized")) return { refusal: error.message };
     throw error;

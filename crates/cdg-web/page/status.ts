@@ -1,8 +1,9 @@
 // Polls the head of a branch, and reports when the page may be behind it.
 
 import { useLayoutEffect, useState } from "preact/hooks";
-import type { Status } from "./api";
-import { hasErrorKind, runQuery } from "./requests";
+import type { Checkout, Status } from "./api";
+import { usePoll } from "./loader";
+import { hasErrorKind, postJson, runQuery } from "./requests";
 
 const POLL_INTERVAL_MS = 1000;
 const SILENCE_TIMEOUT_MS = 3000;
@@ -14,15 +15,17 @@ export function useStatus(thread: string, branch?: string): BranchStatus {
   const [state, setState] = useState<BranchStatus>({});
   useLayoutEffect(() => {
     if (branch === undefined) return;
-    let [isStopped, lastState] = [false, ""];
+    const controller = new AbortController();
+    const { signal } = controller;
+    let lastState = "";
     let status: Status | undefined;
     const reportProblem = (problem?: string) => {
       const newState = JSON.stringify([status, problem]);
-      if (!isStopped && newState !== lastState) setState({ branch, status, problem });
+      if (!signal.aborted && newState !== lastState) setState({ branch, status, problem });
       lastState = newState;
     };
     const pollStatus = async () => {
-      if (isStopped) return;
+      if (signal.aborted) return;
       const timer = setTimeout(
         reportProblem,
         SILENCE_TIMEOUT_MS,
@@ -30,7 +33,7 @@ export function useStatus(thread: string, branch?: string): BranchStatus {
       );
       try {
         if (!document.hidden || !lastState) {
-          status = await runQuery("get_status", { thread, branch });
+          status = await runQuery("get_status", { thread, branch }, signal);
           reportProblem(
             status.sync_error
               ? `The thread cannot be synced, so this view may be outdated: ${status.sync_error}`
@@ -45,9 +48,17 @@ export function useStatus(thread: string, branch?: string): BranchStatus {
       setTimeout(pollStatus, POLL_INTERVAL_MS);
     };
     pollStatus();
-    return () => {
-      isStopped = true;
-    };
+    return () => controller.abort();
   }, [thread, branch]);
   return state;
+}
+
+/** Polls the thread and the branch of the working directory, if the server has one. */
+export function useCheckout() {
+  return usePoll(
+    [],
+    (signal) => postJson<Checkout | null>("checkout", {}, { signal }),
+    (checkout) => checkout !== null,
+    POLL_INTERVAL_MS,
+  ).value;
 }

@@ -11,10 +11,11 @@ import {
   useDebounce,
   useLimit,
 } from "./components";
-import { useLoader } from "./loader";
+import { useLoader, usePoll } from "./loader";
 import { postJson } from "./requests";
 
 const FILTER_DELAY_MS = 200;
+const TITLE_RETRY_DELAY_MS = 2000;
 const PROMPT_PAGE_SIZE = 50;
 
 function Prompts({ words }: { words: string }) {
@@ -53,9 +54,14 @@ export function ThreadList() {
     return { items: previous && filter.after ? [...previous.items, ...items] : items, has_more };
   });
   const names = result.value?.items ?? [];
-  const indexed = useLoader(names.length > 0, names, () =>
-    postJson<IndexAnswer | null>("search", { titles: names }),
+  const indexed = usePoll(
+    names,
+    async () =>
+      names.length > 0 ? postJson<IndexAnswer | null>("search", { titles: names }) : null,
+    (answer) => Boolean(answer?.warning),
+    TITLE_RETRY_DELAY_MS,
   );
+  const warning = indexed.error?.message ?? indexed.value?.warning;
   const titles = new Map(indexed.value?.titles);
   return (
     <section id="thread-list" class="page">
@@ -69,6 +75,11 @@ export function ThreadList() {
           debounce(() => setFilter({ text: value.trim(), after: "" }))
         }
       />
+      {warning && (
+        <p id="title-warning" class="note">
+          Titles may be missing: {warning}
+        </p>
+      )}
       <nav id="threads" aria-label="Threads">
         <PagedList
           result={result}

@@ -4,6 +4,7 @@ import { useLayoutEffect, useRef } from "preact/hooks";
 import { Comments, Conflicts } from "./annotations";
 import type { Scope, Status } from "./api";
 import { BranchGraph } from "./branch-graph";
+import type { CodeView } from "./code-view";
 import { Link, LoadState } from "./components";
 import { Conversation } from "./conversation";
 import { FileList } from "./file-list";
@@ -13,10 +14,26 @@ import { replaceLocation, type ViewLocation } from "./location";
 import { MessageDetails } from "./message-details";
 import { Origin } from "./origin";
 import { useSelection } from "./selection";
-import { useStatus } from "./status";
+import { useCheckout, useStatus } from "./status";
 import { Timeline } from "./timeline";
 
 const TABS = ["conversation", "comments", "conflicts", "branches"];
+
+/** Edits on disk reach only the working directory's branch, so a live view of another one says so. */
+function CheckoutNotice({ thread, location }: { thread: string; location: ViewLocation }) {
+  const checkout = useCheckout();
+  if (!checkout || location.version) return null;
+  if (checkout.thread === thread && checkout.branch === location.branch) return null;
+  return (
+    <p id="checkout" class="note" role="status">
+      The working directory is on{" "}
+      <Link class="inline-link" to={{ ...checkout, path: location.path }}>
+        branch {checkout.branch} of {checkout.thread}
+      </Link>
+      .
+    </p>
+  );
+}
 
 export function ThreadPage({ thread, location }: { thread: string; location: ViewLocation }) {
   const { version, message, path } = location;
@@ -42,6 +59,7 @@ export function ThreadPage({ thread, location }: { thread: string; location: Vie
       ) : (
         !problem && <LoadState result={{ error: implied.error }} />
       )}
+      {status && <CheckoutNotice thread={thread} location={shownLocation.current} />}
       {problem && (
         <p id="error" class="banner" role="alert">
           {problem}
@@ -66,12 +84,13 @@ function ThreadView(props: {
   };
   const selection = useSelection(scope, location);
   const { message } = selection;
+  const codeView = useRef<CodeView>();
   const tab = TABS.find((tab) => tab === location.tab) ?? TABS[0];
   return (
     <main id="thread">
       <FileList scope={scope} location={location} />
       <section id="file-pane">
-        <FilePane scope={scope} location={location} selection={selection} />
+        <FilePane scope={scope} location={location} selection={selection} codeView={codeView} />
         <div id="details">
           {selection.hasCharacter ? (
             <Origin scope={scope} result={selection.trace} />
@@ -111,7 +130,13 @@ function ThreadView(props: {
           </p>
         )}
       </aside>
-      <Timeline scope={scope} location={location} status={status} isCurrent={props.isCurrent} />
+      <Timeline
+        scope={scope}
+        location={location}
+        status={status}
+        isCurrent={props.isCurrent}
+        getLine={() => codeView.current?.getCenterLine()}
+      />
     </main>
   );
 }

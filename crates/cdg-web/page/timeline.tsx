@@ -4,7 +4,7 @@ import { useMemo, useRef, useState } from "preact/hooks";
 import type { Scope, Status } from "./api";
 import { formatAuthorship, formatTime, joinDetails } from "./components";
 import { useLoader, useQuery } from "./loader";
-import { getNavigationCount, pushLocation, type ViewLocation } from "./location";
+import { formatLink, getNavigationCount, pushLocation, type ViewLocation } from "./location";
 import { runQuery } from "./requests";
 
 /** Browsers limit the rate of changes to their history. */
@@ -15,6 +15,7 @@ export function Timeline(props: {
   location: ViewLocation;
   status: Status;
   isCurrent: boolean;
+  getLine: () => number | undefined;
 }) {
   const {
     scope,
@@ -56,10 +57,12 @@ export function Timeline(props: {
   const [copiedLink, setCopiedLink] = useState<string>();
   const copyLink = async () => {
     pushLocation({ version: scope.version.join(".") || undefined });
-    const link = window.location.href;
+    const { href } = window.location;
+    const line = location.character ? undefined : props.getLine()?.toString();
+    const link = new URL(formatLink({ line }), href).href;
     // Browsers offer the clipboard only over HTTPS and on loopback. The address bar has the link too.
     await navigator.clipboard?.writeText(link).then(
-      () => setCopiedLink(link),
+      () => setCopiedLink(href),
       () => setCopiedLink(undefined),
     );
   };

@@ -51,6 +51,11 @@ pub trait ThreadSource: Send + Sync + 'static {
         self.get_user(token).map(|_| serde_json::Value::Null)
     }
 
+    /// Returns the `thread` and the `branch` of the working directory, or null without one.
+    fn get_checkout(&self, token: Option<&str>) -> Result<serde_json::Value, WebError> {
+        self.get_user(token).map(|_| serde_json::Value::Null)
+    }
+
     /// Checks that `token` may read `thread`, and answers `query`.
     fn run_query(
         &self,
@@ -107,6 +112,7 @@ pub fn create_router(source: Arc<dyn ThreadSource>) -> Router {
         .route("/api/user", post(get_user))
         .route("/api/threads", post(list_threads))
         .route("/api/search", post(search_index))
+        .route("/api/checkout", post(get_checkout))
         .route("/api/query", post(run_query))
         .with_state(Arc::new(viewer))
         .merge(create_asset_router())
@@ -130,6 +136,13 @@ async fn add_security_headers(response: Response) -> impl IntoResponse {
 async fn get_user(State(viewer): State<Arc<Viewer>>, headers: HeaderMap) -> JsonResponse {
     run_blocking(viewer, headers, |viewer, token| {
         Ok(JsonResponse::new(&viewer.source.get_user(token)?.into()))
+    })
+    .await
+}
+
+async fn get_checkout(State(viewer): State<Arc<Viewer>>, headers: HeaderMap) -> JsonResponse {
+    run_blocking(viewer, headers, |viewer, token| {
+        Ok(JsonResponse::new(&viewer.source.get_checkout(token)?))
     })
     .await
 }

@@ -286,6 +286,72 @@ impl<S: Source> Document<S> {
         })
     }
 
+    /// Returns whether a splice of any version moved or restored text into or out of `file`.
+    pub fn has_moved_text(&self, file: FileId) -> bool {
+        (self.list_origins()).any(|(target, _, origin)| target == file || origin.file == file)
+    }
+
+    /// Lists the file, the ID and the origin of each splice that has one.
+    fn list_origins(&self) -> impl Iterator<Item = (FileId, DeltaId, &Origin)> {
+        let index = &self.index;
+        index.attributions.iter().filter_map(|(&id, attribution)| {
+            let origin = attribution.origin.as_ref()?;
+            let file = index.runs.find_record(id)?.file?;
+            Some((index.files[file].id, id, origin))
+        })
+    }
+
+    /// Returns the position, in scalars, of a visible character that has the same origin as
+    /// `character` of `file`. It prefers `character` itself, and then one in `file`. Returns `None`
+    /// without reading text if no other character has that origin.
+    pub fn follow_character(
+        &mut self,
+        version: &[DeltaId],
+        file: FileId,
+        character: CharacterId,
+    ) -> Result<Option<CharacterPosition>> {
+        self.index.check_delta(character.delta)?;
+        let attribution = self.index.get_attribution(character.delta);
+        let (thread, first_file, first) = match attribution.and_then(|found| found.origin.clone()) {
+            Some(mut origin) => {
+                origin.character.offset = origin.character.offset.saturating_add(character.offset);
+                (origin.thread, origin.file, origin.character)
+            }
+            None => (None, file, character),
+        };
+        let copies = self.list_origins().filter_map(|(target, delta, origin)| {
+            let offset = first.offset.checked_sub(origin.character.offset)?;
+            (origin.thread == thread
+                && origin.file == first_file
+                && origin.character.delta == first.delta)
+                .then_some((target, CharacterId { delta, offset }))
+        });
+        let mut candidates = vec![(file, character)];
+        let copies = copies.chain(thread.is_none().then_some((first_file, first)));
+        candidates.extend(copies.filter(|&copy| copy != (file, character)));
+        if candidates.len() == 1 {
+            return Ok(None);
+        }
+        candidates[1..]
+            .sort_unstable_by_key(|&(target, copy)| (target != file, target, copy.delta));
+        for group in candidates.chunk_by(|first, second| first.0 == second.0) {
+            let characters = Vec::from_iter(group.iter().map(|&(_, copy)| copy));
+            let positions =
+                self.locate_characters(version, group[0].0, &characters, Unit::Scalar)?;
+            let mut positions = positions.into_iter().flatten();
+            if let Some(position) = positions.find(|position| !position.is_deleted) {
+                return Ok(Some(position));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether `version` or an ancestor has `file`.
+    pub fn has_created_file(&mut self, version: &[DeltaId], file: FileId) -> Result<bool> {
+        self.check_out(version)?;
+        Ok(self.tree.find_last_state(file, &self.index).is_some())
+    }
+
     /// Returns where each of the `characters` of `file` is, or was before its deletion. The result
     /// is `None` for a character that `version` never had.
     pub fn locate_characters(

@@ -1,13 +1,11 @@
 //! Comments and conflicts.
 
-use std::sync::Arc;
-
-use cdg_core::Unit;
-use cdg_delta::{Operation, split_at_scalar};
+use cdg_core::{Comment, Unit};
+use cdg_delta::{CharacterId, FileId, Operation, split_at_scalar};
 use cdg_graph::DeltaId;
 use serde_json::{Value, json};
 
-use super::{QueryReader, Result, truncate_text};
+use super::{FileKey, QueryReader, Result, find_line, truncate_text};
 
 const MAX_MARKED_CONFLICT_COUNT: usize = 500;
 /// A click waits for this query, so it marks fewer conflicts in a file that is longer than this.
@@ -22,17 +20,103 @@ impl QueryReader<'_> {
             // Listing the conflicts reports any error that matters.
             _ => MAX_MARKED_CONFLICT_COUNT,
         };
-        let (path, limit) = (Some(path), Some(limit));
-        let mut conflicts = self
-            .document
-            .list_conflicts(version, path, limit, Unit::Scalar)?;
+        let mut conflicts =
+            self.document
+                .list_conflicts(version, Some(path), Some(limit), Unit::Scalar)?;
         conflicts.retain(|conflict| conflict.offset.is_some());
-        let comments = self.document.list_comments(version, path, Unit::Scalar)?;
+        let entry = self.document.find_file(version, path)?;
+        let has_moved_text = entry.is_some_and(|entry| self.document.has_moved_text(entry.file));
+        let path_filter = (!has_moved_text).then_some(path);
+        let mut comments = self
+            .document
+            .list_comments(version, path_filter, Unit::Scalar)?;
+        self.follow_comments(version, &mut comments)?;
+        comments.retain(|comment| *comment.path == *path);
         Ok(json!({ "comments": comments, "conflicts": conflicts }))
     }
 
+    /// Moves each of `comments` whose text is deleted to where `version` has that text again.
+    fn follow_comments(&mut self, version: &[DeltaId], comments: &mut [Comment]) -> Result<()> {
+        for comment in comments {
+            let Some(text) = &comment.deleted_text else {
+                continue;
+            };
+            let Some((file, ends)) = self.find_comment_ends(comment.comment, text)? else {
+                continue;
+            };
+            let [first, last] = ends.map(|end| self.document.follow_character(version, file, end));
+            let (Some(first), Some(last)) = (first?, last?) else {
+                continue;
+            };
+            // Replaced text can keep its first and last character.
+            let is_same_text = |moved: &str| moved.split_whitespace().eq(text.split_whitespace());
+            if first.path == last.path && first.offset <= last.offset {
+                let length = last.offset + 1 - first.offset;
+                let file_text = self.document.read_file(version, &first.path)?;
+                if slice_text(&file_text, first.offset, length).is_some_and(is_same_text) {
+                    (comment.path, comment.offset) = (first.path, first.offset);
+                    (comment.length, comment.deleted_text) = (length, None);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the file of `comment`, and the first and the last character of its `text` other than
+    /// whitespace, which a move can change. Returns `None` if no text of that file has moved.
+    fn find_comment_ends(
+        &mut self,
+        comment: DeltaId,
+        text: &str,
+    ) -> Result<Option<(FileId, [CharacterId; 2])>> {
+        if let Some(&ends) = self.cache.comment_ends.get(&comment) {
+            return Ok(Some(ends));
+        }
+        let header = self.document.get_run_structure(comment)?;
+        let Operation::Comment { file, offset, .. } = header.operation else {
+            return Ok(None);
+        };
+        if text.trim().is_empty() || !self.document.has_moved_text(file) {
+            return Ok(None);
+        }
+        let entry = self.document.find_entry(&header.parents, file)?;
+        let Some(entry) = entry.filter(|entry| entry.blob.is_none()) else {
+            return Ok(None);
+        };
+        let indent_length = text
+            .chars()
+            .take_while(|character| character.is_whitespace())
+            .count();
+        let [first, last] = [indent_length, text.trim_end().chars().count() - 1].map(|index| {
+            let offset = u64::from(offset) + index as u64;
+            self.document
+                .list_characters(&header.parents, &entry.path, offset, Some(1))
+        });
+        let ends = (file, [first?[0].character, last?[0].character]);
+        self.cache.comment_ends.insert(comment, ends);
+        Ok(Some(ends))
+    }
+
+    /// Returns the file that has the text of `comment`, or had it last.
+    fn find_comment_file(
+        &mut self,
+        version: &[DeltaId],
+        comment: &Comment,
+    ) -> Result<Option<FileId>> {
+        if comment.deleted_text.is_some()
+            && let Operation::Comment { file, .. } =
+                self.document.get_run_structure(comment.comment)?.operation
+        {
+            return Ok(Some(file));
+        }
+        Ok(self
+            .document
+            .find_file(version, &comment.path)?
+            .map(|entry| entry.file))
+    }
+
     pub(super) fn list_comments(&mut self, version: &[DeltaId], limit: usize) -> Result {
-        let comments = (self.document).list_comment_page(
+        let mut comments = (self.document).list_comment_page(
             version,
             &[],
             None,
@@ -40,29 +124,31 @@ impl QueryReader<'_> {
             Some(limit.saturating_add(1)),
             Unit::Scalar,
         )?;
+        self.follow_comments(version, &mut comments)?;
         let mut page = Vec::from_iter(comments.iter().take(limit).enumerate());
         page.sort_by_key(|(_, comment)| &comment.path);
         let mut items = vec![Value::Null; page.len()];
-        let (mut path, mut text) = (Arc::default(), None);
+        let (mut loaded_file, mut text) = (None, None);
         for (index, comment) in page {
-            if path != comment.path {
-                path = comment.path.clone();
-                let entry = self.document.find_file(version, &path)?;
-                let is_text = entry.is_some_and(|entry| entry.blob.is_none());
-                text = is_text
-                    .then(|| self.document.read_file(version, &path))
+            let file = self.find_comment_file(version, comment)?;
+            if loaded_file != file {
+                loaded_file = file;
+                let entry = file.map(|file| self.document.find_entry(version, file));
+                let entry = entry
+                    .transpose()?
+                    .flatten()
+                    .filter(|entry| entry.blob.is_none());
+                text = (entry.map(|entry| self.document.read_file(version, &entry.path)))
                     .transpose()?;
             }
-            let parts = text
-                .as_deref()
-                .and_then(|text| split_at_scalar(text, comment.offset as usize));
             let visible_text =
-                parts.and_then(|(_, rest)| split_at_scalar(rest, comment.length as usize));
-            let quote = comment.deleted_text.as_deref().or(visible_text.unzip().0);
+                (text.as_deref()).and_then(|text| slice_text(text, comment.offset, comment.length));
+            let quote = comment.deleted_text.as_deref().or(visible_text);
             items[index] = json!({
                 "comment": comment.comment,
-                "path": path,
-                "line": parts.map(|(prefix, _)| prefix.matches('\n').count() + 1),
+                "file": file.map(FileKey),
+                "path": comment.path,
+                "line": text.as_deref().and_then(|text| find_line(text, comment.offset)),
                 "text": comment.text,
                 "authorship": self.read_authorship(comment.comment, comment.author.clone())?,
                 "quote": truncate_text(quote.unwrap_or_default(), MAX_QUOTE_LENGTH),
@@ -116,6 +202,11 @@ impl QueryReader<'_> {
         }
         Ok(json!({ "items": items, "has_more": conflicts.len() > limit }))
     }
+}
+
+fn slice_text(text: &str, offset: u64, length: u64) -> Option<&str> {
+    let (_, rest) = split_at_scalar(text, offset as usize)?;
+    split_at_scalar(rest, length as usize).map(|(slice, _)| slice)
 }
 
 fn describe_operation(operation: &Operation) -> String {

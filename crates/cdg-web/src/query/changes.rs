@@ -1,14 +1,15 @@
 //! What a message and its descendants changed.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
-use cdg_core::{FileDiff, FileEntry, MessageEdit};
+use cdg_core::{FileDiff, FileEntry, MessageEdit, Unit};
+use cdg_delta::{CharacterId, FileId};
 use cdg_graph::{DeltaId, Frontier};
 use imara_diff::{Algorithm, Diff, InternedInput, Token};
 use serde_json::json;
 
-use super::{QueryReader, Result, truncate_text};
+use super::{QueryReader, Result, find_line, truncate_text};
 
 const CONTEXT_LINE_COUNT: u32 = 2;
 const MAX_DIFF_LINE_COUNT: usize = 1000;
@@ -24,7 +25,11 @@ pub(super) struct CachedEdits {
 type DiffLine = (char, u32, String);
 
 impl QueryReader<'_> {
-    fn list_edits(&mut self, version: &Frontier, message: DeltaId) -> Result<Vec<MessageEdit>> {
+    pub(super) fn list_edits(
+        &mut self,
+        version: &Frontier,
+        message: DeltaId,
+    ) -> Result<Vec<MessageEdit>> {
         let document = &mut *self.document;
         let key = (
             version.clone(),
@@ -63,17 +68,27 @@ impl QueryReader<'_> {
         message: DeltaId,
         limit: usize,
     ) -> Result {
-        let mut items = Vec::new();
-        for edit in self.list_edits(version, message)? {
+        let (mut items, mut has_more) = (Vec::new(), false);
+        let mut anchors = BTreeMap::<FileId, Vec<(usize, CharacterId)>>::new();
+        'edits: for edit in self.list_edits(version, message)? {
             for FileDiff { old, new, .. } in
                 self.document.list_changed_files(&edit.from, &edit.to)?
             {
                 if items.len() == limit {
-                    return Ok(json!({ "items": items, "has_more": true }));
+                    has_more = true;
+                    break 'edits;
                 }
                 let old_text = self.read_entry_text(&edit.from, old.as_ref())?;
-                let mut lines =
-                    diff_lines(&old_text, &self.read_entry_text(&edit.to, new.as_ref())?);
+                let new_text = self.read_entry_text(&edit.to, new.as_ref())?;
+                if let Some(entry) = new.as_ref().filter(|_| !new_text.is_empty()) {
+                    let offset = find_first_difference(&old_text, &new_text);
+                    let spans =
+                        self.document
+                            .list_characters(&edit.to, &entry.path, offset, Some(1))?;
+                    let anchor = (items.len(), spans[0].character);
+                    anchors.entry(entry.file).or_default().push(anchor);
+                }
+                let mut lines = diff_lines(&old_text, &new_text);
                 let is_truncated = lines.len() > MAX_DIFF_LINE_COUNT;
                 lines.truncate(MAX_DIFF_LINE_COUNT);
                 items.push(json!({
@@ -83,10 +98,23 @@ impl QueryReader<'_> {
                     "new": new,
                     "lines": lines,
                     "is_truncated": is_truncated,
+                    "current_line": null,
                 }));
             }
         }
-        Ok(json!({ "items": items, "has_more": false }))
+        for (file, anchors) in anchors {
+            let entry = self.document.find_entry(version, file)?;
+            let text = self.read_entry_text(version, entry.as_ref())?;
+            let (indexes, characters): (Vec<_>, Vec<_>) = anchors.into_iter().unzip();
+            let positions =
+                self.document
+                    .locate_characters(version, file, &characters, Unit::Scalar)?;
+            for (index, position) in indexes.into_iter().zip(positions) {
+                let line = position.and_then(|position| find_line(&text, position.offset));
+                items[index]["current_line"] = json!(line);
+            }
+        }
+        Ok(json!({ "items": items, "has_more": has_more }))
     }
 
     /// An absent or binary file counts as empty.
@@ -140,6 +168,13 @@ impl QueryReader<'_> {
             .map(|(offset, length)| json!({ "offset": offset, "length": length }))
             .collect())
     }
+}
+
+/// Returns the offset of the first character of `new` that differs from `old`, or else of its last.
+fn find_first_difference(old: &str, new: &str) -> u64 {
+    let pairs = old.chars().zip(new.chars());
+    let equal_count = pairs.take_while(|(old, new)| old == new).count();
+    equal_count.min(new.chars().count().saturating_sub(1)) as u64
 }
 
 /// Returns up to one line more than `MAX_DIFF_LINE_COUNT`.

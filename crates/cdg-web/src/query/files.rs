@@ -1,18 +1,27 @@
 //! The file list and the open file.
 
 use cdg_delta::FileId;
-use cdg_graph::DeltaId;
+use cdg_graph::{DeltaId, Frontier};
 use serde_json::json;
 
 use super::{FileKey, QueryReader, Result};
 
+/// Returns `path` up to and including its last slash.
+fn get_directory(path: &str) -> &str {
+    path.trim_end_matches(|character| character != '/')
+}
+
 impl QueryReader<'_> {
     pub(super) fn list_files(&mut self, version: &[DeltaId], filter: &str, limit: usize) -> Result {
         let filter = filter.to_lowercase();
-        let entries = self.document.list_files(version)?.into_iter();
-        let mut entries = entries.filter(|entry| entry.path.to_lowercase().contains(&filter));
-        let items = Vec::from_iter(entries.by_ref().take(limit));
-        Ok(json!({ "items": items, "has_more": entries.next().is_some() }))
+        let mut entries = self.document.list_files(version)?;
+        entries.retain(|entry| entry.path.to_lowercase().contains(&filter));
+        // The sort is stable, so the files of each directory stay in the order of their names.
+        entries
+            .sort_by(|first, second| get_directory(&first.path).cmp(get_directory(&second.path)));
+        let has_more = entries.len() > limit;
+        entries.truncate(limit);
+        Ok(json!({ "items": entries, "has_more": has_more }))
     }
 
     pub(super) fn read_file(
@@ -20,21 +29,28 @@ impl QueryReader<'_> {
         version: &[DeltaId],
         path: &str,
         file: Option<FileId>,
-        base: Option<&[DeltaId]>,
+        base: Option<&(FileKey, Frontier)>,
     ) -> Result {
         let document = &mut *self.document;
         let mut entry = document.find_file(version, path)?;
-        if file.is_some() && entry.as_ref().map(|entry| entry.file) != file {
-            let mut entries = document.list_files(version)?.into_iter();
-            entry = entries.find(|entry| Some(entry.file) == file).or(entry);
+        if let Some(file) = file
+            && document.has_created_file(version, file)?
+        {
+            let is_path_reused = entry.is_some();
+            entry = document.find_entry(version, file)?;
+            if entry.is_none() {
+                let result =
+                    json!({ "kind": "removed", "path": path, "is_path_reused": is_path_reused });
+                return Ok(result);
+            }
         }
         let Some(entry) = entry else {
             return Ok(json!({ "kind": "missing", "path": path }));
         };
         let mut result = json!({ "kind": "text", "path": entry.path, "file": FileKey(entry.file) });
-        match base.filter(|_| Some(entry.file) == file) {
+        match base.filter(|(file, _)| file.0 == entry.file) {
             _ if entry.blob.is_some() => result["kind"] = "binary".into(),
-            Some(base) => {
+            Some((_, base)) => {
                 result["splices"] = json!(document.diff_file(base, version, &entry.path)?)
             }
             None => result["text"] = document.read_file(version, &entry.path)?.into(),

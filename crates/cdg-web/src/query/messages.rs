@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use cdg_client::Authorship;
 use cdg_core::Message;
 use cdg_delta::{Operation, Role};
-use cdg_graph::DeltaId;
+use cdg_graph::{DeltaId, Frontier};
 use serde_json::json;
 
 use super::{QueryReader, Result, truncate_text};
@@ -48,7 +48,14 @@ impl QueryReader<'_> {
         }))
     }
 
-    fn format_message(&self, message: Message, max_length: usize) -> Result {
+    fn format_message(&mut self, mut message: Message, max_length: usize) -> Result {
+        // The input of a call is recorded when it ends, which can be after the edits that it caused.
+        if message.role == Role::Tool {
+            let complete = self.document.get_message(message.message);
+            if let Some(complete) = self.allow_missing_transcript(complete)? {
+                message.text = complete.text;
+            }
+        }
         let text = truncate_text(&message.text, max_length);
         Ok(json!({
             "message": message.message,
@@ -75,13 +82,15 @@ impl QueryReader<'_> {
         Ok(json!({ "messages": messages.collect::<Result>()?, "omitted_count": omitted_count }))
     }
 
-    /// `ancestors` has the summaries of the messages outside the page that led to those in it.
+    /// `ancestors` has the summaries of the messages outside the page that led to those in it, and
+    /// of `selected` if `version` has its edits but not the message.
     pub(super) fn list_messages(
         &mut self,
-        version: &[DeltaId],
+        version: &Frontier,
         anchor: Option<DeltaId>,
         before_count: usize,
         after_count: usize,
+        selected: Option<DeltaId>,
     ) -> Result {
         let mut ids = self
             .document
@@ -110,6 +119,12 @@ impl QueryReader<'_> {
                 },
             );
             listed_ids.insert(id);
+        }
+        if let Some(selected) = selected
+            && !self.document.contains_version(version, &[selected])?
+            && !self.list_edits(version, selected)?.is_empty()
+        {
+            parents.push(selected);
         }
         let mut ancestors = Vec::new();
         for _ in 0..MAX_CHAIN_LENGTH {

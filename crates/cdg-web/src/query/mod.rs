@@ -9,9 +9,11 @@ mod keys;
 mod messages;
 mod origins;
 
+use std::collections::HashMap;
 use std::time::Instant;
 
 use cdg_client::{Authorship, Document};
+use cdg_delta::{CharacterId, FileId};
 use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -38,13 +40,13 @@ pub enum Query {
         filter: String,
         limit: usize,
     },
-    /// Reads `file`, or `path` if `version` lacks that file. If `file` is text in the version `base`
-    /// too, the result has the splices from there in place of the text.
+    /// Reads `file`, or `path` if `version` never had that file. If `base` is a version of the same
+    /// text file, the result has the splices from there in place of the text.
     ReadFile {
         version: Frontier,
         path: String,
         file: Option<FileKey>,
-        base: Option<Frontier>,
+        base: Option<(FileKey, Frontier)>,
     },
     /// The identity and the origin of the newest character in a range.
     TraceRange {
@@ -67,6 +69,7 @@ pub enum Query {
         anchor: Option<DeltaId>,
         before_count: u16,
         after_count: u16,
+        selected: Option<DeltaId>,
     },
     GetMessage {
         version: Frontier,
@@ -120,6 +123,8 @@ pub(crate) struct QueryCache {
     /// A head, and its history.
     history: (Frontier, cdg_core::Timeline),
     edits: Option<changes::CachedEdits>,
+    /// The first and the last character of each comment that is not blank.
+    comment_ends: HashMap<DeltaId, (FileId, [CharacterId; 2])>,
     /// The time and the warning of the last failure of the project index.
     index_failure: Option<(Instant, String)>,
 }
@@ -149,7 +154,7 @@ impl QueryReader<'_> {
                 path,
                 file,
                 base,
-            } => self.read_file(version, path, file.map(|key| key.0), base.as_deref()),
+            } => self.read_file(version, path, file.map(|key| key.0), base.as_ref()),
             Query::TraceRange {
                 version,
                 path,
@@ -167,11 +172,13 @@ impl QueryReader<'_> {
                 anchor,
                 before_count,
                 after_count,
+                selected,
             } => self.list_messages(
                 version,
                 *anchor,
                 (*before_count).into(),
                 (*after_count).into(),
+                *selected,
             ),
             Query::GetMessage { version, message } => {
                 self.describe_message(version, *message, usize::MAX)
@@ -224,4 +231,10 @@ fn truncate_text(text: &str, max_length: usize) -> String {
         Some((end, _)) => format!("{}…", &text[..end]),
         None => text.to_owned(),
     }
+}
+
+/// Returns the number, from 1, of the line of `text` that has the scalar `offset`.
+fn find_line(text: &str, offset: u64) -> Option<usize> {
+    let (prefix, _) = cdg_delta::split_at_scalar(text, offset as usize)?;
+    Some(prefix.matches('\n').count() + 1)
 }

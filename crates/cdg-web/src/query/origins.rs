@@ -31,7 +31,8 @@ impl QueryReader<'_> {
         self.describe_trace(version, &traced, "visible", Some(traced.offset))
     }
 
-    /// A character that `version` does not show is traced in the version of its own delta.
+    /// Moved or restored text is traced where `version` shows it, and other text that it does not
+    /// show in the version of its own delta.
     pub(super) fn trace_character(
         &mut self,
         version: &[DeltaId],
@@ -43,6 +44,9 @@ impl QueryReader<'_> {
             Some(position) => return self.trace_range(version, &position.path, position.offset, 1),
             None => "unwritten",
         };
+        if let Some(copy) = self.document.follow_character(version, file, character)? {
+            return self.trace_range(version, &copy.path, copy.offset, 1);
+        }
         let own_version = [character.delta];
         let position = self.locate_character(&own_version, file, character)?;
         let position = position

@@ -57,6 +57,14 @@ pub struct PendingCheckout {
     pub target: Frontier,
 }
 
+impl Layout {
+    /// Returns the branch on which the directory records, from the `store` of its thread.
+    pub fn read_branch(&self, store: &Store) -> Result<String> {
+        let branch = RecorderState::load(store, self)?.branches.current;
+        Ok(branch.unwrap_or_else(|| self.get_first_branch().to_owned()))
+    }
+}
+
 impl RecorderState {
     pub fn load(store: &Store, layout: &Layout) -> Result<Self> {
         let key = format_key(layout);

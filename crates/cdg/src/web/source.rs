@@ -123,6 +123,18 @@ impl ThreadSource for LocalSource {
         Ok(names)
     }
 
+    fn get_checkout(&self, token: Option<&str>) -> Result<serde_json::Value, WebError> {
+        self.get_user(token)?;
+        let LocalStores::Repository(layout) = &self.stores else {
+            return Ok(serde_json::Value::Null);
+        };
+        let layout = Layout::discover(layout.get_root()).map_err(convert_worktree_error)?;
+        let thread = layout.get_thread();
+        let store = self.get_or_open_thread(thread)?.lock().store.clone();
+        let branch = layout.read_branch(&store).map_err(convert_worktree_error)?;
+        Ok(serde_json::json!({ "thread": thread, "branch": branch }))
+    }
+
     fn run_query(
         &self,
         token: Option<&str>,
