@@ -4,6 +4,7 @@
 use cdg_graph::DeltaId;
 use rustc_hash::FxHashMap;
 
+use super::blobs::CheckedRequestId;
 use super::inbox::Inbox;
 use super::socket::{Socket, Transport};
 use super::transcripts::TranscriptFetcher;
@@ -57,7 +58,7 @@ pub struct SessionProgress<'a> {
     pub transcripts: &'a TranscriptFetcher,
     pub is_reconciled: bool,
     /// The store has applied the project's blob redactions from before the requests up to this one.
-    pub checked_request_id: u64,
+    pub checked_request_id: CheckedRequestId,
 }
 
 struct SyncRequest {
@@ -293,22 +294,21 @@ impl SyncRequests {
             let is_ready = is_uploaded
                 && barrier_offset <= stored.downloaded.offset
                 && session.is_reconciled
-                && request.id <= session.checked_request_id;
+                && request.id <= session.checked_request_id.redactions;
             if is_ready {
                 request.ready_ms.get_or_insert(now_ms);
             }
-            let has_transcripts =
-                barrier_offset <= stored.transcript_offset && session.transcripts.is_settled();
+            let is_complete = barrier_offset <= stored.transcript_offset
+                && session.transcripts.is_settled()
+                && request.id <= session.checked_request_id.removals;
             let result = match &request.goal {
                 Goal::Transcripts(deltas) => session.transcripts.get_result(deltas),
-                Goal::Sync(until) if is_ready && (*until == Until::Files || has_transcripts) => {
-                    Some(
-                        uploader
-                            .get_write_refusal()
-                            .filter(|_| !unacknowledged.is_empty())
-                            .map_or(Ok(()), Err),
-                    )
-                }
+                Goal::Sync(until) if is_ready && (*until == Until::Files || is_complete) => Some(
+                    uploader
+                        .get_write_refusal()
+                        .filter(|_| !unacknowledged.is_empty())
+                        .map_or(Ok(()), Err),
+                ),
                 Goal::Sync(_) => None,
             };
             let output = result.map(|result| ClientOutput::SyncFinished {

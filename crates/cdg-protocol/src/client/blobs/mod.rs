@@ -15,7 +15,7 @@ use cdg_delta::{BlobId, ManifestEntry, decode_manifest_part};
 use rustc_hash::FxHashMap;
 
 pub use self::download::{BlobDownload, download_blob};
-pub use self::redaction_check::RedactionCheck;
+pub use self::redaction_check::{CheckedRequestId, RedactionCheck};
 pub use self::upload::{BlobResults, BlobUpload};
 use super::socket::{Socket, Transport};
 use super::{ReplicaStore, SyncError};

@@ -20,6 +20,22 @@ use crate::{ThreadName, get_thread_shard};
 /// The time between two checks of a live session.
 const CHECK_INTERVAL_MS: u64 = 60_000;
 
+/// A read of only the removed fingerprints. No file depends on it, and its answer may follow a large
+/// transcript, so it is no part of a check.
+struct RemovalListing {
+    /// The last request that does not wait for it.
+    previous_request_id: u64,
+    /// The cursor of the current page.
+    after: Bytes,
+    is_requested: bool,
+}
+
+/// The last request that each kind of finished read has followed.
+pub struct CheckedRequestId {
+    pub redactions: u64,
+    pub removals: u64,
+}
+
 pub struct RedactionCheck {
     shard_key: u32,
     due_ms: u64,
@@ -34,6 +50,7 @@ pub struct RedactionCheck {
     pending_check_count: usize,
     /// The blobs that are being downloaded again.
     replaced_blobs: Vec<BlobId>,
+    removals: Option<RemovalListing>,
 }
 
 impl RedactionCheck {
@@ -48,6 +65,7 @@ impl RedactionCheck {
             unchecked_blobs: Vec::new(),
             pending_check_count: 0,
             replaced_blobs: Vec::new(),
+            removals: None,
         }
     }
 
@@ -56,13 +74,17 @@ impl RedactionCheck {
         self.due_ms = 0;
     }
 
-    /// Returns the last request that a finished check has followed.
-    pub fn get_checked_request_id(&self) -> u64 {
+    pub fn get_checked_request_id(&self) -> CheckedRequestId {
         let [previous_id, latest_id] = self.request_ids;
-        if self.is_running() {
+        let redactions = if self.is_running() {
             previous_id
         } else {
             latest_id
+        };
+        CheckedRequestId {
+            redactions,
+            removals: (self.removals.as_ref())
+                .map_or(redactions, |listing| listing.previous_request_id),
         }
     }
 
@@ -82,13 +104,15 @@ impl RedactionCheck {
     ) -> Result<(), SyncError> {
         if !self.is_running() && self.due_ms <= now_ms {
             self.request_ids = [self.request_ids[1], last_request_id];
-            self.next = match store.has_blobs()? {
-                true => Some(Bytes::new()),
-                false => {
-                    (store.list_removal_ids()?).map(|_| Bytes::from_static(&REMOVAL_ID_PREFIX))
-                }
-            };
-            (self.due_ms, self.is_listing) = (now_ms + CHECK_INTERVAL_MS, self.next.is_some());
+            (self.due_ms, self.is_listing) = (now_ms + CHECK_INTERVAL_MS, store.has_blobs()?);
+            self.next = self.is_listing.then(Bytes::new);
+            if !self.is_listing && self.removals.is_none() && store.list_removal_ids()?.is_some() {
+                self.removals = Some(RemovalListing {
+                    previous_request_id: self.request_ids[0],
+                    after: Bytes::from_static(&REMOVAL_ID_PREFIX),
+                    is_requested: false,
+                });
+            }
         }
         Ok(())
     }
@@ -102,10 +126,17 @@ impl RedactionCheck {
             let kind = BlobKind::File;
             return Some(BlobOperation::Check { id, kind });
         }
+        let after = match &mut self.removals {
+            Some(listing) if !listing.is_requested => {
+                listing.is_requested = true;
+                listing.after.clone()
+            }
+            _ => self.next.take()?,
+        };
         Some(BlobOperation::ListRedactions {
             shard_key: self.shard_key,
             blob: None,
-            after: self.next.take()?,
+            after,
         })
     }
 
@@ -136,6 +167,17 @@ impl RedactionCheck {
             redaction.blob.0.starts_with(&REMOVAL_ID_PREFIX)
         });
         store.save_removal_ids(&Vec::from_iter(removals.map(|removal| removal.blob)))?;
+        if let BlobOperation::ListRedactions { after, .. } = &operation
+            && let Some(listing) =
+                (self.removals).take_if(|listing| listing.is_requested && listing.after == *after)
+        {
+            self.removals = (!next.is_empty()).then_some(RemovalListing {
+                after: next,
+                is_requested: false,
+                ..listing
+            });
+            return Ok(());
+        }
         download.save_completed(store)?;
         let (mut erased_blobs, mut new_ranges) = (Vec::new(), Vec::new());
         let mut unverified_blobs = store.list_unverified_blobs()?;
