@@ -37,6 +37,12 @@ impl Lease {
         is_linked_at(&self.file, &self.path) && self.file.set_modified(SystemTime::now()).is_ok()
     }
 
+    /// Makes the lease's file non-empty, until another process takes the lease.
+    pub(super) fn mark_progress(&self) {
+        // Without the mark, only a change of the store is progress for the other processes.
+        self.file.set_len(1).ok();
+    }
+
     /// Runs `operation` while another thread renews the lease.
     pub fn renew_during<T>(&self, operation: impl FnOnce() -> T) -> T {
         std::thread::scope(|scope| {
@@ -64,6 +70,9 @@ impl Lease {
             let file = File::options().append(true).create(true).open(path)?;
             // A new holder sets the time just after it takes the lock.
             if DiskFile::try_lock(&file)? {
+                if file.metadata()?.len() > 0 {
+                    file.set_len(0)?;
+                }
                 file.set_modified(SystemTime::now())?;
                 let path = path.to_owned();
                 return Ok(Some(Self { file, path }).filter(Self::renew));
@@ -122,6 +131,10 @@ impl Store {
 
     pub(crate) fn is_lease_held(&self, kind: LeaseKind) -> bool {
         Lease::is_held(&self.get_lease_path(kind)).unwrap_or(false)
+    }
+
+    pub(super) fn has_lease_progress(&self, kind: LeaseKind) -> bool {
+        (self.get_lease_path(kind).metadata()).is_ok_and(|metadata| metadata.len() > 0)
     }
 
     pub(crate) fn wait_for_write_lease(&self) {

@@ -236,6 +236,16 @@ impl ReplicaStore for Store {
         self.download_lease.is_some()
     }
 
+    fn mark_download_progress(&mut self) {
+        self.download_lease
+            .iter()
+            .for_each(|lease| lease.mark_progress());
+    }
+
+    fn has_download_progress(&mut self) -> bool {
+        self.has_lease_progress(LeaseKind::Download)
+    }
+
     fn release_download_lease(&mut self) {
         self.download_lease = None;
     }

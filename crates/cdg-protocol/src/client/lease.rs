@@ -19,6 +19,9 @@ pub struct LeaseState {
     acquired_ms: u64,
     /// Whether another process may have stored what the session has not received.
     pub is_store_ahead: bool,
+    /// Whether another process has the lease, and has received something since it took it. Taking
+    /// it is no progress, or stalled processes would reset each other's timeouts in turn.
+    pub is_holder_advancing: bool,
 }
 
 impl LeaseState {
@@ -56,6 +59,10 @@ impl LeaseState {
                 if !matches!(previous, Some((true, _))) {
                     (self.is_store_ahead, self.acquired_ms) = (true, now_ms);
                 }
+                if is_held && transport.progress_ms > self.acquired_ms {
+                    store.mark_download_progress();
+                }
+                self.is_holder_advancing = !is_held && store.has_download_progress();
                 self.attempt = Some((is_held, now_ms + interval_ms));
             }
         }

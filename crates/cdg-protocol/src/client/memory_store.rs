@@ -40,6 +40,8 @@ pub struct MemoryStore {
     partial_upload: Option<Vec<u8>>,
     /// Whether another process holds the download lease.
     pub is_lease_taken: bool,
+    /// Whether that process has received nothing since it took the lease.
+    pub is_lease_holder_stalled: bool,
     /// How often the download lease was acquired or renewed.
     pub lease_renewal_count: u64,
 }
@@ -300,6 +302,10 @@ impl ReplicaStore for MemoryStore {
     fn acquire_download_lease(&mut self) -> bool {
         self.lease_renewal_count += 1;
         !self.is_lease_taken
+    }
+
+    fn has_download_progress(&mut self) -> bool {
+        !self.is_lease_holder_stalled
     }
 
     fn get_sync_state(&mut self) -> Result<SyncState, StoreError> {

@@ -138,8 +138,7 @@ impl Session {
         let has_lease =
             self.lease
                 .update(transport, store, is_downloading, self.inbox.has_downloads());
-        if !has_lease {
-            // Its holder renews the lease only while the transfer for this store advances.
+        if !has_lease && self.lease.is_holder_advancing {
             transport.progress_ms = now_ms;
         }
         let may_download = has_lease && !self.inbox.is_blocked();

@@ -123,6 +123,14 @@ pub trait ReplicaStore {
 
     fn release_download_lease(&mut self) {}
 
+    /// Notes in the lease that its holder's transfer has advanced since it took the lease.
+    fn mark_download_progress(&mut self) {}
+
+    /// Returns whether the lease's holder has called [`Self::mark_download_progress`].
+    fn has_download_progress(&mut self) -> bool {
+        false
+    }
+
     /// Stores `progress` in one transaction, and returns the number of new deltas. After an error
     /// nothing has changed, and the call may be repeated.
     ///

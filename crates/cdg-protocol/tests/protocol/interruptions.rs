@@ -212,6 +212,20 @@ fn sync_waits_while_another_process_renews_the_download_lease() {
 }
 
 #[test]
+fn sync_times_out_while_the_holders_of_the_download_lease_receive_nothing() {
+    let mut world = World::new();
+    let (author, reader) = (world.add_replica(), world.add_replica());
+    world.save_run(author, Writer::new(1).write_random_message(5_000_000));
+    world.sync_replica(author).unwrap();
+    let store = &mut world.replicas[reader].store;
+    (store.is_lease_taken, store.is_lease_holder_stalled) = (true, true);
+    let request = start_sync_with_silence_timeout(&mut world, reader);
+    world.advance_time(10_000);
+    world.replicas[reader].store.is_lease_taken = false;
+    world.finish_sync(reader, request).unwrap_err();
+}
+
+#[test]
 fn reader_with_a_new_blob_still_downloads() {
     let mut world = World::new();
     sync_messages(&mut world, 30);
