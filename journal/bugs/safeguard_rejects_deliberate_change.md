@@ -2,7 +2,7 @@
 - Status: open
 - Scripts: `safeguard_rejects_deliberate_change`
 - Finder: a model that checked the fixes of checkouts
-- Symptom: Four regressions from 0.3. A new file is skipped if a private file of its name was removed in the same scan, if it starts like an ignored sibling whose name it extends, or if its directory was once ignored. A removal in a copy is dropped until its first command, even after hooks.
-- Cause: The rules against leaks and torn copies consult neither git's index nor the running call.
-- Fix: none yet. The rules stay: the files remain on disk, whereas 0.3 uploaded secrets and deleted teammates' files.
-- Test: the scenario of the same name, an expected failure
+- Symptom: A new file is skipped if a private file of its name was removed in the same scan. This is a regression from 0.3. Three others are fixed: a new file that starts like an ignored sibling whose name it extends, a new file in a directory that was once ignored, and a removal in a copy before its first command.
+- Cause: The rules against leaks and torn copies consulted neither git's index nor the running call.
+- Fix: A file that git tracks is no temporary copy. A formerly ignored directory is admitted once git has added all its files. In a copy, `git rm` and a call's `rm` are recorded. The remaining case leaves the same names and a new inode, as a private file that is rewritten and then moved. Only the order of two timestamps differs, and they can be equal in both, so the file stays private until `git add` or `cdg add`.
+- Test: `private_files::git_admits_a_file_that_a_safeguard_has_excluded` and `guessed_bases::a_copy_records_only_the_removals_of_git_rm_and_of_calls`; the scenario of the same name is an expected failure

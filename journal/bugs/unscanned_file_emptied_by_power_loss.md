@@ -1,8 +1,9 @@
 # A file that a power loss empties before a scan is recorded as empty
-- Status: open
+- Status: fixed
 - Scripts: `unscanned_file_emptied_by_power_loss`
 - Finder: a model that reviewed the fixed bugs
 - Symptom: If a power loss empties a file that was rewritten after the last scan, its text is deleted in every checkout; the history keeps it.
-- Cause: No scan has fsynced the new file, and the next one treats the empty file as an edit. The fix of [power_loss_recorded_as_edit](power_loss_recorded_as_edit.md) left this case.
-- Fix: none attempted.
-- Test: `tests/scenarios/disks/unscanned_file_emptied_by_power_loss.py`, an expected failure
+- Cause: No scan had fsynced the new file, and the next one treated the empty file as an edit.
+- Fix: Each full scan notes the boot ID and the mount ID. After either has changed, a recorded file that was left empty or with only zeros before the restart is not an edit: `cdg status` names it, and the next sync writes it again. Cost: a file that was emptied on purpose between the last scan and a restart returns. Only Linux has these IDs, and that of a mount only since 6.8.
+- Test: the scenario of the same name, which mounts the file system again; no test restarts the system
+- Scenario: keep

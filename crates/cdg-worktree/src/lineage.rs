@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::diff::{Replacement, diff_lines, diff_text};
+use crate::diff::{Replacement, diff_lines, diff_text, list_words};
 use crate::disk::content::FileContent;
 
 /// Bounds the lines of each hunk that [`Hunk::revises`] compares pairwise.
@@ -82,6 +82,36 @@ pub fn is_stale_save(contents: [&FileContent; 3]) -> bool {
                 .all(|change| is_absent(change) && !recorded[change.new.clone()].contains('\n'))
             && measure_changes(&own) < measure_changes(&diff_text(&recorded, &saved))
     }
+}
+
+/// Returns whether `saved` has a revision of a line that was inserted from `before` to `after`, with
+/// all of its words that `source` lacks. Its author has then read a later text than `source`.
+pub fn revises_insertion(
+    [before, after]: [&FileContent; 2],
+    source: &FileContent,
+    saved: &FileContent,
+) -> bool {
+    let [before, after, source, saved] = [before, after, source, saved].map(decode_text);
+    let known_words = FxHashSet::from_iter(list_words(&source));
+    let [originals, revisions] = [(&before, &after), (&source, &saved)].map(|(old, new)| {
+        let hunks = LineDiff::new(old, new).hunks.into_iter();
+        Vec::from_iter(
+            hunks
+                .flat_map(|hunk| hunk.distinctive_lines)
+                .take(MAX_COMPARED_LINE_COUNT),
+        )
+    });
+    originals.into_iter().any(|original| {
+        let new_words =
+            Vec::from_iter(list_words(original).filter(|word| !known_words.contains(word)));
+        !new_words.is_empty()
+            && revisions.iter().any(|line| {
+                is_revision(line, original)
+                    && new_words
+                        .iter()
+                        .all(|word| list_words(line).any(|other| other == *word))
+            })
+    })
 }
 
 /// Returns whether `saved` lacks a line that `later` has inserted into `base`, or keeps one that it has

@@ -229,7 +229,7 @@ impl Worktree {
         // The seed is a cache, and may be absent.
         fs::remove_file(layout.get_seed_database_path()).ok();
         database.run_transaction(|| {
-            capture.remove_command_time()?;
+            capture.remove_scan_times()?;
             for (path, bytes) in database.read_directories(&Scope::All)? {
                 let ignore_texts = DirectoryRecord::decode(&bytes)?.ignore_texts;
                 database.write_directory(

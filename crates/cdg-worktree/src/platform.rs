@@ -117,3 +117,43 @@ pub fn list_directory_readers(root: &Path) -> Vec<DirectoryReader> {
         })
         .collect()
 }
+
+/// Reads a file of one line, such as an ID. Returns `None` if it is absent or empty.
+fn read_line(path: &str) -> Option<String> {
+    let text = std::fs::read_to_string(path).ok()?;
+    Some(text.trim().to_owned()).filter(|line| !line.is_empty())
+}
+
+/// Changes at each start of the system. Only Linux has one.
+pub fn read_boot_id() -> Option<String> {
+    read_line("/proc/sys/kernel/random/boot_id")
+}
+
+/// Identifies the installation of the system. Most containers have none.
+pub fn read_machine_id() -> Option<String> {
+    read_line("/etc/machine-id")
+}
+
+/// Returns the start of the system, rounded up.
+pub fn read_boot_time_ms() -> Option<u64> {
+    let text = std::fs::read_to_string("/proc/stat").ok()?;
+    let seconds = text.lines().find_map(|line| line.strip_prefix("btime "))?;
+    Some((seconds.parse::<u64>().ok()? + 1) * 1000)
+}
+
+/// Returns an ID of the mount that has `path`, which no other mount gets until the next boot. Linux
+/// has them since 6.8.
+#[cfg(target_os = "linux")]
+pub fn read_mount_id(path: &Path) -> Option<u64> {
+    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+
+    const STATX_MNT_ID_UNIQUE: u32 = 0x4000;
+    let flags = StatxFlags::from_bits_retain(STATX_MNT_ID_UNIQUE);
+    let stat = statx(CWD, path, AtFlags::empty(), flags).ok()?;
+    (stat.stx_mask & STATX_MNT_ID_UNIQUE != 0).then_some(stat.stx_mnt_id)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn read_mount_id(_path: &Path) -> Option<u64> {
+    None
+}

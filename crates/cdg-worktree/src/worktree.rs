@@ -191,6 +191,14 @@ impl Worktree {
             paths.extend((!is_on_branch).then_some(path));
         }
         self.check_marker_edits(&paths)?;
+        let mut open_call_paths = state.list_open_call_paths(get_time_ms());
+        if let Some(path) = open_call_paths.find(|path| paths.contains(path)) {
+            return Err(Error::OpenCall(path.clone()));
+        }
+        let mut skipped = self.capture.list_skipped_paths()?.into_iter();
+        if let Some((path, reason)) = skipped.find(|(path, _)| paths.contains(path)) {
+            return Err(Error::NotRecorded { path, reason });
+        }
         let root = self.capture.open_root()?;
         let is_open = |path: &String| {
             self.unsettled_paths.contains(path)

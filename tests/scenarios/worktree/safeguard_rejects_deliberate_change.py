@@ -17,19 +17,6 @@ CASES = {
         "mkdir new; echo second > new/main.py",
         "new/main.py",
     ),
-    "directory": (
-        "mkdir lib; echo first > lib/first",
-        "echo lib/ > .git/info/exclude",
-        f"{INIT}; : > .git/info/exclude; touch other; cdg status; git add -A; echo new > lib/new",
-        "lib/new",
-    ),
-    "backup": (
-        "echo /run > .git/info/exclude",
-        "echo '#!/bin/bash' > run",
-        f"{INIT}; echo '#!/bin/sh' > run.sh; git add run.sh; sleep 5.2",
-        "run.sh",
-    ),
-    "copy": (INIT, "cp -a . ../copy; cd ../copy", "git rm -q app.py", "app.py"),
 }
 
 

@@ -321,6 +321,7 @@ mod tests {
             let observation = Observation::Changes {
                 precedes_hook: false,
                 old_blobs: Default::default(),
+                emptied_paths: Vec::new(),
             };
             database.append_entry(0, &observation, &[change]).unwrap();
             database

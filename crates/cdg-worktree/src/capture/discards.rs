@@ -12,7 +12,7 @@ use crate::error::Result;
 use crate::git::Repository;
 
 /// The start of the user's last git command whose effects have been scanned.
-const COMMAND_TIME_KEY: &str = "git_command_time";
+pub(super) const COMMAND_TIME_KEY: &str = "git_command_time";
 
 /// Why git may have made a change.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,11 +33,6 @@ impl Capture {
             return Ok(());
         }
         (self.database).set_value(COMMAND_TIME_KEY, &state.command_time_ms)
-    }
-
-    /// Call this when scans stop for long. The times of directories then no longer date a removal.
-    pub(crate) fn remove_command_time(&self) -> Result<()> {
-        self.database.remove_value(COMMAND_TIME_KEY)
     }
 
     pub(super) fn list_possible_discards(

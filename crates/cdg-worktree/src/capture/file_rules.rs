@@ -113,9 +113,11 @@ impl Capture {
         }
         self.request_excluded_entries(&mut index)?;
         self.add_sparse_ignore_rules(&mut index, &listing.absent_paths)?;
+        self.admit_unfiltered_files(&listing.visible_paths)?;
         let added_paths = self.list_paths_added_by_git(&mut index, &listing.visible_paths)?;
         self.database.run_transaction(|| {
             self.force_paths(&mut index, &added_paths)?;
+            self.admit_added_directories(&mut index, &listing.visible_paths)?;
             self.update_forced_flags(&mut index, |path| {
                 listing.visible_paths.contains(path) || rules.hidden_paths.contains(path)
             })?;

@@ -7,6 +7,7 @@ pub mod checksum;
 pub mod database;
 pub mod discards;
 pub(crate) mod disk_state;
+mod emptied_files;
 pub mod event_files;
 mod file_rules;
 mod filter_migration;
@@ -44,6 +45,7 @@ use crate::hooks::failures::{clear_failures, list_failures};
 use crate::layout::{Layout, LockKind};
 use database::Database;
 use disk_state::DiskState;
+use emptied_files::{MOUNT_KEY, Mount};
 use event_files::EventId;
 use spool::Observation;
 use unrecorded_writes::IgnoredChanges;
@@ -177,6 +179,8 @@ impl Capture {
             .iter()
             .filter(|change| change.content.is_none());
         let removed_paths = Vec::from_iter(removals.map(|change| change.path.clone()));
+        let mount = Mount::read(self.layout.get_root());
+        let emptied_paths = self.extract_emptied_files(&mut state, &mount)?;
         let git_change = self.extract_git_change(&mut state)?;
         (state.inspected_paths).retain(|path| !state.unsettled_paths.contains(path));
         sync_files(&self.open_root()?, &state.inspected_paths)
@@ -185,6 +189,17 @@ impl Capture {
             database.append_unspooled_events()?;
             database.add_ignored_paths(&state.ignored_paths)?;
             self.note_directory_changes(&Vec::from_iter(state.records.keys()), &removed_paths)?;
+            if state.is_exhaustive {
+                database.set_value(MOUNT_KEY, &mount)?;
+            }
+            if !emptied_paths.is_empty() {
+                let observation = Observation::Changes {
+                    precedes_hook: false,
+                    old_blobs: BTreeMap::new(),
+                    emptied_paths,
+                };
+                database.append_entry(time_ms, &observation, &[])?;
+            }
             if let Some((change, files)) = git_change {
                 database.append_entry(time_ms, &Observation::Git(change), &files)?;
             }
@@ -192,12 +207,20 @@ impl Capture {
                 let observation = Observation::Changes {
                     precedes_hook: append_event.is_some(),
                     old_blobs: std::mem::take(&mut state.old_blobs),
+                    emptied_paths: Vec::new(),
                 };
                 database.append_entry(time_ms, &observation, &state.changes)?;
             }
             append_event.map_or(Ok(()), |append_event| append_event())?;
             self.save_index(state)
         })
+    }
+
+    /// Call this when scans stop for long. The directory's changes meanwhile have no known time.
+    pub(crate) fn remove_scan_times(&self) -> Result<()> {
+        [MOUNT_KEY, discards::COMMAND_TIME_KEY]
+            .into_iter()
+            .try_for_each(|key| self.database.remove_value(key))
     }
 
     /// Adds a warning, and returns `true`, if `path` is in a submodule or another nested checkout.

@@ -9,11 +9,13 @@ use super::Capture;
 use super::disk_state::DiskState;
 use super::file_rules::FileIdentity;
 use super::index_editor::IndexEditor;
+use super::scanning::GIT_STATE_KEY;
 use crate::disk::ignore_rules::is_ignored_by_default;
 use crate::disk::scan::Scan;
 use crate::disk::{list_ancestors, split_path};
 use crate::error::Result;
 use crate::git::{Conversion, ConversionReport};
+use crate::lineage::is_unrelated;
 
 /// The files and directories that scans have left out, and that existed at the last complete one.
 const EXCLUDED_ENTRIES_KEY: &str = "excluded_entries";
@@ -78,6 +80,80 @@ impl Capture {
         let mut paths = self.list_filtered_paths()?;
         paths.remove(path);
         self.database.set_value(FILTERED_PATHS_KEY, &paths)
+    }
+
+    /// Forgets the filter of each file that git's index has without one, and in clear text: the file
+    /// equals its entry, or is an edit of it that git has written since the last scan.
+    pub(super) fn admit_unfiltered_files(&self, tracked_paths: &BTreeSet<String>) -> Result<()> {
+        let Some(repository) = self.get_checkout() else {
+            return Ok(());
+        };
+        let paths = self.list_filtered_paths()?;
+        let paths = repository
+            .select_unfiltered_paths(paths.intersection(tracked_paths).cloned().collect())?;
+        let entries = repository.list_index_entries(&paths.iter().map(String::as_str).collect())?;
+        let (old_git, root) = (
+            self.database.get_value(GIT_STATE_KEY)?.unwrap_or_default(),
+            self.open_root()?,
+        );
+        for entry in entries {
+            let path = &entry.path;
+            let saved = root.find_file(path).and_then(|(directory, metadata)| {
+                directory.read_file(split_path(path).1, &metadata).ok()
+            });
+            let indexed = repository
+                .read_files(std::slice::from_ref(&entry))?
+                .pop()
+                .flatten();
+            if let Some((saved, indexed)) = saved.zip(indexed)
+                && (saved.bytes == indexed.bytes
+                    || (!is_unrelated(&indexed, &saved)
+                        && repository.is_created_since(path, &old_git)
+                        && repository.is_indexed_since(path, &old_git)))
+            {
+                self.forget_filter(path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Admits each directory that has lost its ignore rule, and all of whose files git has added.
+    /// Call this inside a database transaction.
+    pub(super) fn admit_added_directories(
+        &self,
+        index: &mut IndexEditor<'_>,
+        tracked_paths: &BTreeSet<String>,
+    ) -> Result<()> {
+        let Some(repository) = self.get_checkout() else {
+            return Ok(());
+        };
+        let (root, mut private_paths) = (self.layout.get_root(), self.list_private_paths()?);
+        let mut entries = self.load_excluded_entries()?;
+        for directory in private_paths.clone() {
+            let prefix = format!("{directory}/");
+            let has_tracked_file = (tracked_paths.range(prefix.clone()..).next())
+                .is_some_and(|path| path.starts_with(&prefix));
+            if !has_tracked_file
+                || !(repository.list_all_untracked_paths(&directory)?.iter())
+                    .all(|path| repository.is_created_after_index(&root.join(path)))
+            {
+                continue;
+            }
+            private_paths.remove(&directory);
+            entries.retain(|path, _| *path != directory && !path.starts_with(&prefix));
+            self.database.set_value(PRIVATE_PATHS_KEY, &private_paths)?;
+            self.database.set_value(EXCLUDED_ENTRIES_KEY, &entries)?;
+            for path in self
+                .database
+                .list_directories()?
+                .into_iter()
+                .filter(|path| path.starts_with(&prefix))
+                .chain([directory])
+            {
+                index.get_directory(&path)?.fingerprint = Default::default();
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn forget_excluded_entry(&self, path: &str) -> Result<()> {

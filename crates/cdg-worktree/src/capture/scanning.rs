@@ -23,7 +23,7 @@ use crate::error::Result;
 use crate::git::{Conversion, GitState, RemovalTime, Repository, Settings};
 use crate::watch::change_log::query_changed_paths;
 
-const GIT_STATE_KEY: &str = "git";
+pub(super) const GIT_STATE_KEY: &str = "git";
 const UNSETTLED_GIT_KEY: &str = "unsettled_git";
 const SKIPPED_PATHS_KEY: &str = "skipped_paths";
 /// The paths that the next complete scan inspects, although no notification may name them.
@@ -421,12 +421,18 @@ impl Capture {
         let mut refused_paths = BTreeSet::new();
         unsettled_paths.append(&mut self.list_possible_git_removals(&scan));
         let filtered_paths = self.follow_filtered_files(&scan)?;
-        for copy in list_temporary_copies(
+        let mut copies = list_temporary_copies(
             self.layout.get_root(),
             &scan,
             &filtered_paths,
             written_paths,
-        ) {
+        );
+        if let Some(repository) = self.get_checkout() {
+            let tracked = repository
+                .list_index_entries(&copies.iter().map(|copy| copy.path.as_str()).collect())?;
+            copies.retain(|copy| tracked.iter().all(|entry| entry.path != copy.path));
+        }
+        for copy in copies {
             if copy.age_ms < OPEN_FILE_IDLE_MS {
                 unsettled_paths.insert(copy.path);
             } else if copy.is_certain {

@@ -25,6 +25,9 @@ pub enum Observation {
         /// The hash of each file's previous content on disk.
         #[serde(default)]
         old_blobs: BTreeMap<String, BlobId>,
+        /// The files whose data a power loss may have discarded. They are written again.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        emptied_paths: Vec<String>,
     },
     /// Git wrote files or changed its branch.
     #[serde(alias = "import")]
@@ -163,6 +166,7 @@ impl Database {
                     let observation = Observation::Changes {
                         precedes_hook: false,
                         old_blobs: Default::default(),
+                        emptied_paths: Vec::new(),
                     };
                     self.insert_entry(id.nonce, id.get_time_ms(), &observation, "")?;
                 }

@@ -113,6 +113,20 @@ impl Repository {
         Ok(paths)
     }
 
+    /// Returns those of `paths` that have no filter, by the attributes of the disk and of the index.
+    pub(crate) fn select_unfiltered_paths(&self, mut paths: Vec<String>) -> Result<Vec<String>> {
+        for options in [&[][..], &["--cached"]] {
+            if paths.is_empty() {
+                break;
+            }
+            let arguments = [&["check-attr", "-z", "--stdin"], options, &["filter"]].concat();
+            let output = self.run(&arguments, &join_fields(paths.iter().map(String::as_str)))?;
+            let mut values = split_fields(&output).into_iter().skip(2).step_by(3);
+            paths.retain(|_| matches!(values.next(), Some(Some("unspecified" | "unset"))));
+        }
+        Ok(paths)
+    }
+
     /// Gives `path`, the side of a path collision, the filter of `claimed_path`. The rule is in
     /// `info/attributes`, so that `git add` does not store the file in clear text either.
     pub(crate) fn copy_filter_attribute(&self, claimed_path: &str, path: &str) -> Result<()> {

@@ -13,6 +13,7 @@ use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
 use super::attribution::Attribution;
+use super::location::Location;
 use super::{Recorder, Timeouts, find_first_import, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::disk::content::{FileChange, FileContent};
@@ -30,6 +31,8 @@ struct Checkpoint {
     identity: Identity,
     /// A fork's state is in its repository, so only this shows that its files were restored.
     pointer_identity: Option<DirectoryIdentity>,
+    /// `None` if release 0.3 or earlier saved it.
+    location: Option<Location>,
     branch: String,
     version: Frontier,
     has_index: bool,
@@ -72,6 +75,10 @@ impl Recorder<'_> {
             .collect()
     }
 
+    fn read_location(&self) -> Result<Location> {
+        Location::read(self.capture.get_layout().get_repository_directory())
+    }
+
     fn read_pointer_identity(&self) -> Option<DirectoryIdentity> {
         identify_directory(
             self.capture
@@ -104,7 +111,12 @@ impl Recorder<'_> {
     /// Notes that the file index describes the store's present state, or that it has been dropped.
     pub fn save_checkpoint(&self, has_index: bool) -> Result<()> {
         self.replica.get_store().flush()?;
+        let mut location = self.read_location()?;
+        if let Some(old) = self.load_checkpoint()?.and_then(|old| old.location) {
+            location.inherit_machine_ids(old);
+        }
         let checkpoint = Checkpoint {
+            location: Some(location),
             identity: self.read_identity()?,
             pointer_identity: self.read_pointer_identity(),
             branch: self.replica.get_branch().to_owned(),
@@ -126,6 +138,13 @@ impl Recorder<'_> {
         let Some(checkpoint) = self.load_checkpoint()? else {
             return Ok(false);
         };
+        let location = self.read_location()?;
+        Ok(self.has_copied_files(&checkpoint)?
+            || (checkpoint.location).is_some_and(|old| location.is_snapshot_of(&old)))
+    }
+
+    /// Unlike a snapshot, a copy of single files may be incomplete.
+    fn has_copied_files(&mut self, checkpoint: &Checkpoint) -> Result<bool> {
         let graph = self.replica.get_document().get_graph();
         Ok(!checkpoint
             .version
@@ -142,14 +161,18 @@ impl Recorder<'_> {
             self.restore_branch(checkpoint.as_ref())?;
         } else if !is_copy
             && !self.reset_restored_fork(checkpoint.as_ref())?
-            && checkpoint.is_some_and(|checkpoint| checkpoint.has_index)
+            && checkpoint
+                .as_ref()
+                .is_some_and(|checkpoint| checkpoint.has_index)
         {
             return Ok(());
         }
-        if is_copy {
+        if let Some(checkpoint) = checkpoint.filter(|_| is_copy) {
             self.state.branches.owned.clear();
             self.state.is_source_name_shared = true;
-            self.state.copied_version = Some(self.state.base.clone());
+            if self.has_copied_files(&checkpoint)? {
+                self.state.copied_version = Some(self.state.base.clone());
+            }
         }
         let head = self.replica.get_head()?;
         let paths = self.list_outdated_paths(&head)?;
@@ -308,6 +331,9 @@ impl Recorder<'_> {
             }
             let base = match content {
                 _ if is_moved => None,
+                None if self.is_deliberate_removal(path, attribution) => self
+                    .find_version_without(path)?
+                    .filter(|_| self.state.unverified_paths.contains(path)),
                 _ if self.state.unverified_paths.contains(path) => {
                     let later = match content {
                         Some(content) => {
@@ -355,6 +381,15 @@ impl Recorder<'_> {
             }
         }
         Ok(paths)
+    }
+
+    /// Returns whether the file at `path` of a copied directory was removed by `git rm` or by a call
+    /// that names it, and so is not one that the copying missed.
+    fn is_deliberate_removal(&self, path: &str, attribution: &Attribution) -> bool {
+        self.state.copied_version.is_some()
+            && (attribution.has_removing_call(path)
+                || (self.capture.get_checkout())
+                    .is_some_and(|repository| repository.has_staged_removal(path)))
     }
 
     /// Lists the old and the new path of each moved file, if any file may not show the directory's base.

@@ -328,7 +328,9 @@ impl Recorder<'_> {
                 .map(|change| (change.path, change.content)),
         );
         self.retain_written_files(entry, change, &mut files)?;
-        if change.left_git_branch.is_none() && self.state.branches.deferred.is_none() {
+        let stays_on_branch =
+            change.left_git_branch.is_none() && self.state.branches.deferred.is_none();
+        if stays_on_branch {
             self.add_discards(entry, change, &mut files)?;
         }
         let record = change.create_record();
@@ -364,7 +366,7 @@ impl Recorder<'_> {
             _ if files.is_empty() => {}
             _ => self.create_deferred_branch()?,
         }
-        self.record_git_files(files, &record, entry.time_ms)?;
+        self.record_git_files(files, &record, entry.time_ms, stays_on_branch)?;
         self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
     }
 
@@ -538,14 +540,21 @@ impl Recorder<'_> {
         let mut files = Files::new();
         self.add_deferred_files(&mut files)?;
         self.fork_branch(&self.format_git_branch_name(&record), &Frontier::default())?;
-        self.record_git_files(files, &record, get_time_ms())?;
+        self.record_git_files(files, &record, get_time_ms(), false)?;
         self.write_at_base(get_time_ms(), |transaction, _| {
             Ok(transaction.add_git_record(record, None).map(drop)?)
         })
     }
 
     /// Saves the state together with the first change, so that no crash leaves the base without them.
-    fn record_git_files(&mut self, files: Files, record: &GitRecord, time_ms: u64) -> Result<()> {
+    /// `may_repeat` says that the spool has all of `files`.
+    fn record_git_files(
+        &mut self,
+        files: Files,
+        record: &GitRecord,
+        time_ms: u64,
+        may_repeat: bool,
+    ) -> Result<()> {
         let mut changes = Vec::new();
         for (path, content) in files {
             if read_content(
@@ -558,11 +567,10 @@ impl Recorder<'_> {
             }
         }
         self.index_older_bases(&changes)?;
-        self.remove_older_bases(changes.iter().map(|change| &change.path))?;
         if !changes.is_empty() && !self.is_owner() {
             self.leave_branch(&Frontier::default(), true)?;
         }
-        self.record_changes(changes, &Origin::Git(record), time_ms)?;
+        self.record_git_changes(changes, &Origin::Git(record), time_ms, may_repeat)?;
         self.state.branches.accepted = self.join_versions([&self.state.branches.accepted.clone()]);
         Ok(())
     }

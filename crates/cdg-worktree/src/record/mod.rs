@@ -16,12 +16,14 @@ mod discards;
 mod duplicates;
 mod files;
 mod journal;
+mod location;
 mod markers;
 mod migration;
 mod origins;
 mod outer_checkout;
 mod redactions;
 mod sessions;
+mod shelved_bases;
 mod stale_saves;
 pub mod state;
 mod unscanned_edits;
@@ -192,9 +194,14 @@ impl<'a> Recorder<'a> {
                 self.note_unscanned_edits(entry, &change.unscanned_edits, later)?;
                 self.record_git_change(entry, change)?
             }
+            Observation::Changes { emptied_paths, .. } if !emptied_paths.is_empty() => {
+                self.request_rewrite(emptied_paths)?;
+                self.update_state(|state| state.recorded_nonce = Some(entry.nonce))?;
+            }
             Observation::Changes {
                 precedes_hook,
                 old_blobs,
+                ..
             } => {
                 if age_ms < timeouts.open_call_ms {
                     let paths = self
@@ -222,6 +229,19 @@ impl<'a> Recorder<'a> {
             }
         }
         Ok(true)
+    }
+
+    /// Makes the next checkout write the files at `emptied_paths`. The caller saves the state.
+    fn request_rewrite(&mut self, emptied_paths: &[String]) -> Result<()> {
+        for path in emptied_paths {
+            let base = self.state.get_base(path).clone();
+            self.state.path_bases.insert(path.clone(), base);
+            let message = format!(
+                "{path} was empty after a restart, as after a power loss, which is not recorded; `cdg sync` writes it again"
+            );
+            self.capture.get_database().add_warning(&message, 1)?;
+        }
+        Ok(())
     }
 
     fn record_changes(

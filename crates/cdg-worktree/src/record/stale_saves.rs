@@ -10,7 +10,7 @@ use super::{Recorder, read_content};
 use crate::disk::content::FileContent;
 use crate::editor::{compute_buffer_digest, find_source_digest};
 use crate::error::Result;
-use crate::lineage::{is_stale_save, measure_distance};
+use crate::lineage::{is_stale_save, measure_distance, revises_insertion};
 use crate::renames::match_renames;
 
 /// Bounds the tips of all older bases of one path.
@@ -20,8 +20,20 @@ const MAX_FARTHER_COUNT: usize = 8;
 /// A save that moves a line can be closer to a version before that line than to its own base.
 const MAX_CANDIDATE_COUNT: usize = 4;
 
+struct ShellEdit {
+    before: FileContent,
+    after: FileContent,
+    /// Whether no checkout has replaced the file since.
+    is_latest: bool,
+}
+
 pub(super) fn format_key(path: &str) -> String {
     format!("older_bases/{path}")
+}
+
+/// The version before the file's latest edits by shell calls.
+fn format_shell_key(path: &str) -> String {
+    format!("shell_base/{path}")
 }
 
 impl Recorder<'_> {
@@ -56,8 +68,13 @@ impl Recorder<'_> {
         if paths.peek().is_none() {
             return Ok(());
         }
-        database
-            .run_transaction(|| paths.try_for_each(|path| database.remove_value(&format_key(path))))
+        let key_formats = [
+            format_key,
+            format_shell_key,
+            super::shelved_bases::format_key,
+        ];
+        let mut keys = paths.flat_map(|path| key_formats.map(|format| format(path)));
+        database.run_transaction(|| keys.try_for_each(|key| database.remove_value(&key)))
     }
 
     /// Drops the version that a restore has just replaced. A save that resembles it is a second
@@ -84,6 +101,9 @@ impl Recorder<'_> {
         attribution: &Attribution,
     ) -> Result<Option<Frontier>> {
         let bases = self.load_older_bases(path)?;
+        if bases.is_empty() && self.has_shelved_bases(path)? {
+            self.saved_paths.insert(path.to_owned());
+        }
         let Some(saved_text) = saved.as_text().filter(|_| !bases.is_empty()) else {
             return Ok(None);
         };
@@ -96,6 +116,7 @@ impl Recorder<'_> {
         let is_source = |content: &FileContent| {
             source_digest.is_some() && content.as_text().map(compute_buffer_digest) == source_digest
         };
+        let shell_edit = self.read_shell_edit(path, &bases)?;
         let closest = match &current {
             Some(current) if is_source(current) || current.as_text().is_none() => Vec::new(),
             _ => self.list_closest_bases(path, bases, current.as_ref(), saved, is_source)?,
@@ -110,7 +131,12 @@ impl Recorder<'_> {
         }
         let is_stale = |older: &FileContent| match &current {
             _ if is_source(older) => true,
-            Some(current) => is_stale_save([current, older, saved]),
+            Some(current) => {
+                is_stale_save([current, older, saved])
+                    && !(shell_edit.as_ref()).is_some_and(|edit| {
+                        revises_insertion([&edit.before, &edit.after], older, saved)
+                    })
+            }
             // The file has been moved or removed. Without an edit, this is a deliberate copy.
             None => {
                 let [older_file, saved_file] = [("older", older), ("saved", saved)]
@@ -124,6 +150,9 @@ impl Recorder<'_> {
             || (saved_text != current_text && !attribution.has_shell_call());
         if is_editor_save || stale_base.is_some() {
             self.saved_paths.insert(path.to_owned());
+        } else if saved_text != current_text && shell_edit.is_none_or(|edit| !edit.is_latest) {
+            (self.capture.get_database())
+                .set_value(&format_shell_key(path), self.state.get_base(path))?;
         }
         let Some((base, _)) = stale_base else {
             return Ok(None);
@@ -133,6 +162,30 @@ impl Recorder<'_> {
         );
         self.capture.get_database().add_warning(&message, 1)?;
         Ok(Some(base))
+    }
+
+    /// Returns the last edits that shell calls have made between two checkouts of the file at `path`.
+    fn read_shell_edit(&mut self, path: &str, bases: &[Frontier]) -> Result<Option<ShellEdit>> {
+        let Some(start) =
+            (self.capture.get_database()).get_value::<Frontier>(&format_shell_key(path))?
+        else {
+            return Ok(None);
+        };
+        let (document, current_base) = (self.replica.get_document(), self.state.get_base(path));
+        // A store that was rolled back may lack any of these versions.
+        let mut is_later =
+            |base: &&Frontier| document.contains_version(base, &start).unwrap_or(false);
+        let later_base = bases.iter().find(&mut is_later);
+        let Some(end) = later_base.or(Some(current_base).filter(is_later)) else {
+            return Ok(None);
+        };
+        let contents =
+            read_content(document, &start, path)?.zip(read_content(document, end, path)?);
+        Ok(contents.map(|(before, after)| ShellEdit {
+            before,
+            after,
+            is_latest: later_base.is_none(),
+        }))
     }
 
     /// Lists the one of `bases` whose content `is_source`, or else those closest to `saved`, closest first.

@@ -107,7 +107,7 @@ fn a_git_clean_on_another_thread_leaves_the_owner_unchanged() {
     sync_all(&checkouts);
     let status = guest.run_json("status");
     guest.run_cdg("init --thread shop/other");
-    guest.run_git("clean -fdq");
+    guest.run_git("clean -fq retry.py");
     guest.run_cdg("sync");
     // The directory's time then suggests a removal after the git command.
     guest.run_shell("git status; sleep 1.5; touch .swap; rm .swap");

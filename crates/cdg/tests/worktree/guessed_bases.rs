@@ -149,3 +149,17 @@ fn the_watcher_records_a_removal_only_after_its_program_has_left_the_directory()
     assert_eq!(parent.read_file("source/work.py"), "uncommitted\n");
     assert_eq!(parent.read_file("tax.py"), TAX_SOURCE);
 }
+
+#[test]
+fn a_copy_records_only_the_removals_of_git_rm_and_of_calls() {
+    let original = Checkout::create_thread();
+    original.run_shell("echo first > missed; echo second > named");
+    original.run_cdg("status");
+    original.run_shell("cp -a . ../copy; rm ../copy/missed");
+    let copy = original.get_sibling("copy");
+    copy.run_git("rm -q tax.py");
+    copy.start_agent("claude").run_shell("t1", "rm named");
+    copy.run_failing("show HEAD:tax.py");
+    copy.run_failing("show HEAD:named");
+    assert_eq!(copy.run_cdg("show HEAD:missed"), "first\n");
+}

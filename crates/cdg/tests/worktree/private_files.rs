@@ -177,3 +177,69 @@ fn an_older_untracked_file_that_is_stashed_stays_private_in_the_next_thread() {
     checkout.run_git("stash pop -q");
     assert_not_stored(&checkout);
 }
+
+#[test]
+fn git_admits_a_file_that_a_safeguard_has_excluded() {
+    let filter =
+        "git branch plain; echo '/tax.py filter=shift' > .gitattributes; git add --renormalize .";
+    for (setup, steps, path) in [
+        (
+            filter,
+            &["git switch -q plain", "echo edit >> tax.py"][..],
+            "tax.py",
+        ),
+        (
+            filter,
+            &["sleep 0.05; git switch -q plain; echo edit >> tax.py"],
+            "tax.py",
+        ),
+        (
+            "echo /run > .gitignore; echo '#!/bin/bash' > run",
+            &["echo '#!/bin/sh' > run.sh; git add run.sh"],
+            "run.sh",
+        ),
+        (
+            "echo lib/ > .git/info/exclude; mkdir lib; echo first > lib/first",
+            &[
+                ": > .git/info/exclude; touch other",
+                "git add -A",
+                "echo new > lib/new",
+            ],
+            "lib/new",
+        ),
+    ] {
+        let checkout = run_steps(setup, steps);
+        assert_eq!(
+            checkout.run_cdg(&format!("show HEAD:{path}")),
+            checkout.read_file(path),
+            "{steps:?}"
+        );
+    }
+}
+
+#[test]
+fn git_admits_neither_other_private_files_nor_an_edit_of_a_filtered_file() {
+    for (setup, steps) in [
+        (
+            "echo lib/ > .git/info/exclude; mkdir lib; touch lib/first; echo $secret > lib/key",
+            &[
+                ": > .git/info/exclude; touch other",
+                "git add lib/first",
+                "echo $secret > lib/new",
+            ][..],
+        ),
+        (
+            "echo '/key filter=shift' > .gitattributes; echo $secret > key",
+            &[": > .gitattributes; git add .gitattributes; echo more >> key"],
+        ),
+        (
+            "seq 100 > key",
+            &[
+                "echo '/key filter=shift' > .gitattributes; echo $secret >> key",
+                "rm .gitattributes; echo more >> key; git add tax.py",
+            ],
+        ),
+    ] {
+        assert_not_stored(&run_steps(setup, steps));
+    }
+}

@@ -227,3 +227,83 @@ fn a_stale_save_keeps_a_remote_change_after_a_shell_call_changed_the_file() {
         );
     }
 }
+
+#[test]
+fn a_stale_save_keeps_a_merged_change_after_git_has_rewritten_the_file() {
+    for steps in [
+        &["git stash -q", "git stash pop -q"][..],
+        &["git stash -q", "git merge -q topic", "git stash pop -q"],
+        &["git merge -q --autostash topic"],
+    ] {
+        let checkout = Checkout::create_repository();
+        checkout.run_shell(
+            "seq 20 > list; git add list; git commit -qm list; git switch -qc topic
+             sed -i '10a upstream' list; git commit -qam topic; git switch -q main",
+        );
+        checkout.init_thread();
+        let agent = checkout.start_agent("claude");
+        agent.run_edit("t1", "list", "2\n", "2\nown_limit = 100\n");
+        let buffer_text = checkout.read_file("list");
+        let fork = checkout.create_fork("fork");
+        fork.start_agent("claude")
+            .run_shell("t2", "echo merged_line >> list");
+        checkout.run_cdg("merge fork");
+        for step in steps {
+            checkout.run_shell(&format!("sleep 0.05; {step}"));
+            checkout.run_cdg("status");
+        }
+        let text = checkout.read_file("list");
+        assert_eq!(
+            checkout.list_causes("list:3:1"),
+            ["tool: Edit"],
+            "{steps:?}"
+        );
+        let location = format!("list:{}:1", text.lines().count());
+        assert_eq!(checkout.list_causes(&location), ["tool: Bash"], "{steps:?}");
+        let (old, new) = match steps.len() {
+            1 => ("5\n", "five\n"),
+            _ => ("100", "200"),
+        };
+        checkout.write_file("list", buffer_text.replacen(old, new, 1));
+        assert_eq!(
+            checkout.run_cdg("show HEAD:list"),
+            text.replacen(old, new, 1),
+            "{steps:?}"
+        );
+    }
+}
+
+#[test]
+fn text_that_is_typed_again_after_a_stash_is_not_a_stale_save() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("tax.py", format!("# own\n{TAX_SOURCE}"));
+    checkout
+        .create_fork("fork")
+        .run_shell("echo '# merged' >> tax.py");
+    checkout.run_cdg("merge fork");
+    checkout.run_git("stash -q");
+    checkout.run_cdg("status");
+    let expected = format!("# own\n{}", TAX_SOURCE.replace('7', "9"));
+    checkout.write_file("tax.py", &expected);
+    assert_eq!(checkout.run_cdg("show HEAD:tax.py"), expected);
+}
+
+#[test]
+fn a_save_that_revises_the_line_of_a_shell_call_is_not_stale() {
+    check_save(
+        [
+            "a b",
+            "a b remote",
+            "import_os,sys a b",
+            "import_os,sys a b",
+        ],
+        1,
+        |local| {
+            run_sync(local);
+            local
+                .start_agent("claude")
+                .run_shell("t1", &format!("sed -i 1iimport_os {PATH}"));
+            run_sync(local);
+        },
+    );
+}

@@ -256,3 +256,24 @@ fn no_command_prints_a_teammates_control_characters() {
         }
     }
 }
+
+#[test]
+fn a_switch_is_refused_while_a_call_names_a_file_of_the_old_branch() {
+    let checkout = Checkout::create_thread();
+    checkout.create_fork("attempt");
+    let (agent, expected) = (checkout.start_agent("claude"), checkout.read_file("tax.py"));
+    agent.submit_prompt("First attempt");
+    agent.run_edit("t1", "tax.py", "7", "9");
+    agent
+        .with_edit("t2", "tax.py", "9", "denied")
+        .send_event("PreToolUse");
+    assert!(
+        checkout
+            .run_failing("switch attempt")
+            .contains("has not ended")
+    );
+    assert_eq!(checkout.get_branch(), "main");
+    agent.submit_prompt("Second attempt");
+    checkout.run_cdg("switch attempt");
+    assert_eq!(checkout.read_file("tax.py"), expected);
+}

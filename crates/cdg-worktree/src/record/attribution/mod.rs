@@ -113,6 +113,32 @@ impl Attribution {
         self.candidates.iter().any(|candidate| candidate.is_shell)
     }
 
+    /// Returns whether a completed call has deleted `path` by a patch, or has passed it to `rm`.
+    pub fn has_removing_call(&self, path: &str) -> bool {
+        let removes_path = |command: &str| {
+            let mut words = command
+                .split_whitespace()
+                .map(|word| word.trim_matches(['"', '\'']));
+            words.any(|word| word == "rm")
+                && words.any(|word| {
+                    word == path
+                        || word
+                            .strip_suffix(path)
+                            .is_some_and(|prefix| prefix.ends_with('/'))
+                })
+        };
+        self.candidates.iter().any(|call| {
+            call.execution == Execution::Confirmed
+                && (call.paths.iter().any(|named| named == path)
+                    || (call.is_shell
+                        && call
+                            .input
+                            .text
+                            .split(['\n', ';', '&', '|'])
+                            .any(removes_path)))
+        })
+    }
+
     /// Returns `text`, which is at `path`, as it was before the edits that completed calls state.
     /// Returns `None` if that is ambiguous, or would reveal text that the call's message masks.
     pub fn reverse_edits(&self, path: &str, text: &str) -> Option<String> {

@@ -1,0 +1,81 @@
+//! Recognizes a file whose data a power loss has discarded before a scan made it durable.
+//!
+//! Such a file has no bytes, or only zeros. That is an edit only if the file system has stayed
+//! mounted since the last scan, or if the file was written after the system started again.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use super::Capture;
+use super::disk_state::DiskState;
+use crate::disk::split_path;
+use crate::error::Result;
+use crate::git::compute_object_id;
+use crate::platform::{read_boot_id, read_boot_time_ms, read_mount_id};
+
+/// The [`Mount`] at the last scan of all files.
+pub(super) const MOUNT_KEY: &str = "mount";
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Mount {
+    boot_id: Option<String>,
+    /// That of `/`. Each container and sandbox has its own mounts of the same file systems.
+    namespace_mount_id: Option<u64>,
+    mount_id: Option<u64>,
+}
+
+impl Mount {
+    pub fn read(root: &Path) -> Self {
+        Self {
+            boot_id: read_boot_id(),
+            namespace_mount_id: read_mount_id("/".as_ref()),
+            mount_id: read_mount_id(root),
+        }
+    }
+
+    /// Returns a time after the last write that may have been lost since `old`.
+    fn find_loss_time_ms(&self, old: &Self) -> Option<u64> {
+        if self.boot_id != old.boot_id {
+            return read_boot_time_ms();
+        }
+        (self.namespace_mount_id == old.namespace_mount_id && self.mount_id != old.mount_id)
+            .then_some(u64::MAX)
+    }
+}
+
+impl Capture {
+    /// Removes from `state` the changes that may be the loss of a file's data. Returns their paths.
+    pub(super) fn extract_emptied_files(
+        &self,
+        state: &mut DiskState,
+        mount: &Mount,
+    ) -> Result<Vec<String>> {
+        let old_mount = self.database.get_value(MOUNT_KEY)?;
+        let Some(time_ms) = old_mount.and_then(|old| mount.find_loss_time_ms(&old)) else {
+            return Ok(Vec::new());
+        };
+        let root = self.open_root()?;
+        let is_emptied = |path: &str| {
+            let (directory, metadata) = root.find_file(path)?;
+            let bytes = directory
+                .read_file(split_path(path).1, &metadata)
+                .ok()?
+                .bytes;
+            let is_in_git = || {
+                (self.get_checkout())
+                    .and_then(|repository| repository.find_indexed_object(path))
+                    .is_some_and(|object| object == compute_object_id(&bytes, object.len()))
+            };
+            Some(
+                metadata.get_change_time_ms() < time_ms
+                    && bytes.iter().all(|byte| *byte == 0)
+                    && !is_in_git(),
+            )
+        };
+        let changes = state.changes.extract_if(.., |change| {
+            !state.created_paths.contains(&change.path) && is_emptied(&change.path) == Some(true)
+        });
+        Ok(changes.map(|change| change.path).collect())
+    }
+}
