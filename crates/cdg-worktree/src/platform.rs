@@ -157,3 +157,40 @@ pub fn read_mount_id(path: &Path) -> Option<u64> {
 pub fn read_mount_id(_path: &Path) -> Option<u64> {
     None
 }
+
+/// As [`std::fs::read`], but leaves the access time unchanged where Linux permits that.
+pub fn read_without_access_time(path: &Path) -> io::Result<Vec<u8>> {
+    #[cfg(target_os = "linux")]
+    {
+        use std::io::Read;
+        use std::os::unix::fs::OpenOptionsExt;
+
+        // Only the file's owner may use this flag.
+        if let Ok(mut file) = File::options()
+            .read(true)
+            .custom_flags(libc::O_NOATIME)
+            .open(path)
+        {
+            let mut bytes = Vec::new();
+            return file.read_to_end(&mut bytes).map(|_| bytes);
+        }
+    }
+    std::fs::read(path)
+}
+
+/// Lists the arguments of each `git` process whose current directory is in `root`. Only Linux has `/proc`.
+pub fn list_git_commands(root: &Path) -> Vec<String> {
+    let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+    let read_command = |process: std::fs::DirEntry| {
+        let directory = process.path().join("cwd").read_link().ok()?;
+        let arguments = std::fs::read(
+            directory
+                .starts_with(root)
+                .then(|| process.path().join("cmdline"))?,
+        )
+        .ok()?;
+        let command = String::from_utf8_lossy(&arguments).replace('\0', " ");
+        (Path::new(command.split(' ').next()?).file_name()? == "git").then_some(command)
+    };
+    processes.filter_map(read_command).collect()
+}

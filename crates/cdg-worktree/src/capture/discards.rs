@@ -10,9 +10,12 @@ use super::disk_state::DiskState;
 use super::running_commands::RunningCommands;
 use crate::error::Result;
 use crate::git::Repository;
+use crate::platform::list_git_commands;
 
 /// The start of the user's last git command whose effects have been scanned.
 pub(super) const COMMAND_TIME_KEY: &str = "git_command_time";
+/// The start of the last git command of any program, and the end of the first scan after it.
+const OVERLAP_TIMES_KEY: &str = "git_overlap_times";
 
 /// Why git may have made a change.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,7 +35,32 @@ impl Capture {
         if (state.unsettled_paths.iter()).any(|path| root.join(path).symlink_metadata().is_err()) {
             return Ok(());
         }
+        // A command that ran during this scan may have removed a file after its directory was listed.
+        // If it started during a git command of cdg, it has no time of its own.
+        let (old_time_ms, _) = self.load_overlap_times()?;
+        if let Some(repository) = self.get_checkout()
+            && let Some(time_ms) = repository.read_last_command_time_ms()
+            && time_ms != old_time_ms
+        {
+            if RunningCommands(list_git_commands(root)).has_discarding_command() {
+                return self.database.remove_value(COMMAND_TIME_KEY);
+            }
+            let end_time_ms = repository.read_file_system_time_ms().unwrap_or_default();
+            (self.database).set_value(OVERLAP_TIMES_KEY, &(time_ms, end_time_ms))?;
+        }
         (self.database).set_value(COMMAND_TIME_KEY, &state.command_time_ms)
+    }
+
+    fn load_overlap_times(&self) -> Result<(u64, u64)> {
+        Ok((self.database.get_value(OVERLAP_TIMES_KEY)?).unwrap_or_default())
+    }
+
+    /// Returns the start of the user's last git command before the previous scan, unless a command
+    /// that ran during that scan may have made the removals of `state`.
+    pub(super) fn load_command_time(&self, state: &DiskState) -> Result<Option<u64>> {
+        let is_overlapping = state.changes.iter().any(|file| file.content.is_none())
+            && (1..self.load_overlap_times()?.1).contains(&state.rename_time_ms);
+        Ok((self.database.get_value(COMMAND_TIME_KEY)?).filter(|_| !is_overlapping))
     }
 
     pub(super) fn list_possible_discards(
@@ -51,7 +79,7 @@ impl Capture {
             stashed_paths.extend(entries.into_iter().map(|entry| entry.path));
         }
         let has_times = repository.has_command_times();
-        let old_time_ms = self.database.get_value(COMMAND_TIME_KEY)?;
+        let old_time_ms = self.load_command_time(state)?;
         let has_run = old != new || old_time_ms != Some(state.command_time_ms);
         let (is_discarding, has_removal) =
             (commands.has_discarding_command(), commands.has_removal());

@@ -668,6 +668,13 @@ impl Capture {
         let Some((times, removal)) = state.removal_times.filter(|_| is_possible) else {
             return Ok(false);
         };
+        // Other programs, such as search tools, read the ignore rules too.
+        if !times.precedes_removal(removal)
+            && self.load_command_time(state)? == Some(state.command_time_ms)
+            && repository.has_command_times()
+        {
+            return Ok(false);
+        }
         let is_new =
             |path: &str| state.created_paths.contains(path) || state.unsettled_paths.contains(path);
         repository.was_cleaned(&paths, is_new, times, removal)

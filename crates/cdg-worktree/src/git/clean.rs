@@ -36,6 +36,13 @@ pub struct RemovalTime {
     pub is_exact: bool,
 }
 
+impl AccessTimes {
+    /// Returns whether `removal` is known to have directly followed the listing.
+    pub fn precedes_removal(&self, removal: RemovalTime) -> bool {
+        removal.latest_ms <= self.listing_time_ms + MAX_REMOVAL_DELAY_MS
+    }
+}
+
 pub(super) fn convert_to_ms(time: SystemTime) -> Option<u64> {
     Some(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
 }

@@ -11,6 +11,7 @@ use super::Repository;
 
 const OWN_TIME_FILE_NAME: &str = "own_git_time";
 const USER_TIME_FILE_NAME: &str = "user_git_time";
+const CLOCK_FILE_NAME: &str = "current_time";
 /// Exceeds the lag of file timestamps behind the system clock.
 const MAX_TIMESTAMP_LAG: Duration = Duration::from_millis(50);
 
@@ -82,6 +83,18 @@ impl Repository {
             user_file.set_modified(time).ok();
         }
         super::clean::convert_to_ms(unsaved_time.or(self.read_saved_time(USER_TIME_FILE_NAME))?)
+    }
+
+    /// Returns when the last git command of any program started.
+    pub(crate) fn read_last_command_time_ms(&self) -> Option<u64> {
+        super::clean::convert_to_ms(self.read_config_access_time()?)
+    }
+
+    /// Returns the current time of the file system's clock, which lags behind that of the system.
+    pub(crate) fn read_file_system_time_ms(&self) -> Option<u64> {
+        let file = self.open_time_file(CLOCK_FILE_NAME)?;
+        file.set_len(0).ok()?;
+        super::clean::convert_to_ms(file.metadata().ok()?.modified().ok()?)
     }
 
     /// Returns whether the file system records the time of each command, unlike a `noatime` mount.

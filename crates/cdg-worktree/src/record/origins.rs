@@ -349,7 +349,13 @@ impl ChangeGroup<'_> {
             _ => Vec::new(),
         };
         let graph = finder.document.get_graph();
-        let is_local = |span: &TracedSpan| span.origin.thread.as_ref() == Some(&thread);
+        // The store may lack deltas of a thread of its name, as after pruning or before a download.
+        let is_stored = |origin: &cdg_delta::Origin| {
+            origin.thread.as_ref() == Some(&thread)
+                && graph.contains(origin.message)
+                && graph.contains(origin.character.delta)
+        };
+        let is_local = |span: &TracedSpan| is_stored(&span.origin);
         // A diff keeps equal tokens of unrelated lines. An unchanged line takes only an older origin:
         // deleting a copy does not make the original its move.
         let should_replace = |kept: &TracedSpan, span: &TracedSpan, offset: usize| {
@@ -376,9 +382,17 @@ impl ChangeGroup<'_> {
             hunk.origin.take_if(|origin| {
                 self.is_checkout && *origin.author == *crate::git_records::IMPORT_AUTHOR
             });
-            hunk.origin
-                .iter_mut()
-                .for_each(|origin| drop(origin.thread.take_if(|name| *name == thread)));
+            if hunk
+                .origin
+                .as_ref()
+                .is_some_and(|origin| origin.thread.as_ref() == Some(&thread))
+            {
+                let origin = hunk.origin.take().filter(is_stored);
+                hunk.origin = origin.map(|origin| cdg_delta::Origin {
+                    thread: None,
+                    ..origin
+                });
+            }
         }
         Ok(hunks)
     }

@@ -1,5 +1,6 @@
 //! Git commands that discard work without leaving an object, and edits that resemble git's writes.
 
+use crate::fixture::{BINARY, Checkout};
 use crate::owners::{create_origin, create_pair, read_files, sync_all};
 
 fn check_discards(is_agent: bool) {
@@ -117,4 +118,33 @@ fn a_git_clean_on_another_thread_leaves_the_owner_unchanged() {
     ));
     sync_all(&checkouts);
     assert!(owner.root.join("retry.py").exists());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_git_clean_that_outlasts_a_scan_leaves_the_owner_unchanged() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    // The prompt pauses the command between its listing and its removals.
+    checkouts[1].run_shell(&format!(
+        "(until grep -qs new.py ../prompt; do sleep 0.05; done; {BINARY} status > ../status; echo clean) |
+         git clean -i > ../prompt"
+    ));
+    assert!(!checkouts[1].root.join("new.py").exists());
+    sync_all(&checkouts);
+    assert!(checkouts[0].root.join("new.py").exists());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_scan_of_a_fork_does_not_make_a_removal_count_as_git_clean() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("obsolete.py", "obsolete = True\n");
+    let fork = checkout.create_fork("fork");
+    fork.write_file("helper.py", "helper = 1\n");
+    fork.run_cdg("status");
+    checkout.run_shell("rm obsolete.py; echo 'Unrelated text' > notes.md");
+    checkout.run_cdg("status");
+    fork.run_cdg("merge main");
+    assert!(!fork.root.join("obsolete.py").exists());
 }

@@ -295,3 +295,27 @@ fn status_names_a_fork_with_unrecorded_changes_and_records_none() {
     checkout.run_cdg("sync");
     assert!(checkout.run_cdg("status").contains("all acknowledged"));
 }
+
+#[test]
+fn a_checkout_can_return_to_a_pruned_thread_with_its_uncommitted_text() {
+    let (_cluster, checkout) = start_host();
+    let agent = checkout.start_agent("claude");
+    agent.run_edit(
+        "t1",
+        "tax.py",
+        "RATE",
+        "DISCOUNT_OF_THE_FIRST_THREAD = 5\nRATE",
+    );
+    checkout.run_cdg("sync");
+    checkout.run_cdg("init --thread shop/second");
+    checkout.run_cdg("sync --prune");
+    checkout.init_thread();
+    checkout.run_cdg("blame tax.py");
+    checkout.run_cdg("blame tax.py:1:1");
+    checkout.run_cdg("sync");
+    assert_eq!(
+        checkout.run_cdg("show HEAD:tax.py"),
+        checkout.read_file("tax.py")
+    );
+    assert_eq!(checkout.read_file("tax.py").matches("DISCOUNT").count(), 1);
+}
