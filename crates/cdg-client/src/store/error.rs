@@ -42,7 +42,7 @@ pub enum StoreError {
     RequestExists,
     #[error("another process changed the store during the write")]
     Outdated,
-    #[error("a write error lost commits that this process had read; reopen the store")]
+    #[error("a write error or a restore lost commits that this process had read; reopen the store")]
     Poisoned,
     #[error("the store in {0} was deleted, moved or replaced while it was open; reopen it")]
     Unlinked(PathBuf),

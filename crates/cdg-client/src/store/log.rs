@@ -153,6 +153,8 @@ impl Log {
     fn ensure_exclusive_file(&self) -> Result<()> {
         let read_link_state = || -> Result<_> {
             let file = self.lock_file()?;
+            // The file may have been overwritten with content of the same length.
+            file.verify_commits()?;
             Ok((file.generation, file.get_link_state()?))
         };
         let (generation, link_state) = read_link_state()?;

@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes};
 
 use super::disk::{Disk, DiskFile, LinkState, OpenMode, ignore_not_found, is_read_only_error};
 use super::error::{APPEND_OPERATION, IoContext, Result, StoreError};
-use super::record::{CommitId, FILE_HEADER_BYTES, Record, Salt};
+use super::record::{CommitId, FILE_HEADER_BYTES, RECORD_HEADER_BYTES, Record, Salt};
 use super::state::{Edit, State, decode_edits, encode_edits};
 
 /// A multiple of every file system's block size and of every page size in common use.
@@ -43,6 +43,8 @@ pub(super) struct LogFile {
     last_commit_end_offset: u64,
     /// The end of the last valid record.
     scan_offset: u64,
+    /// The offset of that record, and its header, which has the checksum of its commits.
+    last_record: Option<(u64, [u8; RECORD_HEADER_BYTES])>,
     length: u64,
 }
 
@@ -154,6 +156,7 @@ impl LogFile {
             commits: Vec::new(),
             last_commit_end_offset: 0,
             scan_offset: FILE_HEADER_BYTES as u64,
+            last_record: None,
             length: 0,
         };
         log.read_new_records()?;
@@ -189,18 +192,43 @@ impl LogFile {
         if length == self.length {
             return Ok(());
         }
-        let byte_count = (length.checked_sub(self.scan_offset))
-            .ok_or_else(|| StoreError::new_corrupt("log", "truncated while it was open"))?;
+        let byte_count = (length.checked_sub(self.scan_offset)).ok_or(StoreError::Poisoned)?;
+        self.verify_commits()?;
         let mut bytes = vec![0; byte_count as usize];
         (self.file.read_at(&mut bytes, self.scan_offset)).add_context("read", &self.path)?;
         let mut bytes = Bytes::from(bytes);
         while let Some(record) = self.salt.find_record(&bytes, self.scan_offset) {
             self.read_record(&record)?;
+            let record_bytes = &bytes[(record.start_offset - self.scan_offset) as usize..];
+            self.set_last_record(record.start_offset, record_bytes);
             bytes.advance((record.end_offset - self.scan_offset) as usize);
             self.scan_offset = record.end_offset;
         }
         self.length = length;
         Ok(())
+    }
+
+    fn set_last_record(&mut self, offset: u64, record_bytes: &[u8]) {
+        self.last_record = record_bytes.first_chunk().map(|&header| (offset, header));
+    }
+
+    /// Fails if the file has other commits than this handle has read, as after a restore that keeps
+    /// its inode. Commits that are only absent pass, because a copy returns those that a write error lost.
+    pub fn verify_commits(&self) -> Result<()> {
+        let Some((offset, expected_header)) = self.last_record else {
+            return Ok(());
+        };
+        let mut header = [0; RECORD_HEADER_BYTES];
+        (self.file.read_at(&mut header, offset)).add_context("read", &self.path)?;
+        if header == expected_header {
+            return Ok(());
+        }
+        let stored = Self::read_file(self.generation, self.path.clone(), self.file.clone(), true)?;
+        let mut pairs = stored.commits.iter().zip(&self.commits);
+        match stored.salt.0 == self.salt.0 && pairs.all(|(stored, known)| stored.0 == known.0) {
+            true => Ok(()),
+            false => Err(StoreError::Poisoned),
+        }
     }
 
     fn find_commit_id(&self, number: u64) -> Option<CommitId> {
@@ -330,6 +358,10 @@ impl LogFile {
             return Ok(false);
         }
         self.collision_count = 0;
+        self.set_last_record(
+            self.length + padding_bytes,
+            &bytes[padding_bytes as usize..],
+        );
         (self.length, self.scan_offset) = (end_offset, end_offset);
         if let Some((edits, commit)) = edits.zip(commits.pop()) {
             self.apply_commit((last.compute_next(&commit), commit), edits, end_offset)?;

@@ -21,7 +21,7 @@ pub(super) const FORMAT_VERSION: u32 = 2;
 pub(super) const FILE_HEADER_BYTES: usize = 16;
 const MAGIC: [u8; 4] = *b"cdgl";
 const TERMINATOR: u8 = 0x0a;
-const RECORD_HEADER_BYTES: usize = 16;
+pub(super) const RECORD_HEADER_BYTES: usize = 16;
 
 /// A random value of one log file, so that no payload or stale block looks like a record.
 #[derive(Clone, Copy)]

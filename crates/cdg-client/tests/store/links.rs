@@ -101,3 +101,31 @@ fn a_deleted_or_replaced_store_refuses_saves() {
         );
     }
 }
+
+#[test]
+fn a_store_that_is_restored_in_place_refuses_saves() {
+    // One of these lengths restores the log's former length exactly.
+    for text_length in (1..40).chain([8000]) {
+        let (directory, idle_store) = create_store();
+        let first = create_message(1, 0, "first");
+        (idle_store.commit(create_batch(std::slice::from_ref(&first)))).unwrap();
+        let backup = copy_store(directory.path(), false);
+        let lost = create_message(2, 0, &generate_text(1, 20));
+        idle_store.commit(create_batch(&[lost])).unwrap();
+        let entries = fs::read_dir(backup.path()).unwrap().map(Result::unwrap);
+        for entry in entries.filter(|entry| entry.path().is_file()) {
+            fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+        }
+        let second = create_message(3, 0, &generate_text(2, text_length));
+        let store = Store::open_existing(directory.path()).unwrap();
+        (store.commit(create_batch(std::slice::from_ref(&second)))).unwrap();
+
+        let result = idle_store.commit(create_batch(&[create_message(4, 0, "last")]));
+        assert_eq!(
+            result.unwrap_err().get_kind(),
+            cdg_client::ErrorKind::Storage
+        );
+        let reopened = Store::open_existing(directory.path()).unwrap();
+        assert!(read_all_runs(&reopened).unwrap() == [first, second]);
+    }
+}
