@@ -1,20 +1,13 @@
-"""Alice replaces three leaked values, and Bob redacts them before she syncs. Her file holds none
-of them, so it must not change. --control syncs the replacements before the redaction.
+"""Alice replaces a leaked key by one with the same prefix, and Bob redacts it before she syncs. Her
+file does not hold it, so it must not change. --control syncs the replacement before the redaction.
 """
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, read_cluster_files, start_cluster
 
-SECRETS = [
-    "3f2b8c1e-7a4d-4e9b-a1c5-0d6e8f7a9b21",
-    "XX.Qm7xT2pLw9Rk4ZsB.Xy12Zz99Lk",
-    "wJalr/K7MDENG+bPxRfiCYQ==",
-]
-OLD_TEXT = 'import os\nBILLING = "{}"\nMAIL = "{}"\nSTORAGE = "{}"\n'.format(*SECRETS)
-NEW_TEXT = (
-    'import os\nBILLING = "9c1d4e7a-2b3f-4c8d-b6e0-5a7f1d3c8e42"\nMAIL = os.environ.get("MAIL")\n'
-    'STORAGE = "Zp0qe/T9HHAQW+mNvDkuEEw=="\n'
-)
+SECRET = "xx-live-v03-Qm7xT2pLw9Rk4ZsB"
+OLD_TEXT = f'import os\nBILLING = "{SECRET}"\n'
+NEW_TEXT = OLD_TEXT.replace("Qm7xT2pLw9Rk4ZsB", "Hn3cV8yDu5Ge1JaF")
 
 
 def compute_results():
@@ -25,8 +18,8 @@ def compute_results():
     alice.write_file("settings.py", NEW_TEXT)
     alice.run_shell("cdg sync" if IS_CONTROL else "cdg status")
     bob.run_shell("cdg sync")
-    for secret in SECRETS:
-        bob.run_shell(f"cdg redact --text {secret}")
+    # The command exits 1 if it sees the replacement, because it keeps the prefix.
+    bob.run_shell(f"cdg redact --text {SECRET}", check=not IS_CONTROL)
     alice.run_shell("cdg sync")
     return {NEW_TEXT}, {alice.read_file("settings.py"), read_cluster_files(cluster)["settings.py"]}
 

@@ -11,7 +11,8 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use cdg_delta::{Run, TextRange, convert_to_byte_ranges, list_redacted_parts};
+use cdg_delta::{FileId, Run, TextRange, convert_to_byte_ranges, list_redacted_parts};
+use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
 
 use super::Store;
@@ -19,6 +20,7 @@ use super::chunks::report_corrupt_chunk;
 use super::disk::ignore_not_found;
 use super::error::{IoContext, Result};
 use super::redactions::Redactions;
+use crate::Replica;
 
 const DIGEST_DIRECTORY: &str = "erased";
 const MIN_TEXT_BYTES: usize = 4;
@@ -125,6 +127,69 @@ impl ErasedContent {
     }
 }
 
+/// The erased characters of the splices of one file, by their deltas and their offsets in those.
+#[derive(Default)]
+struct ErasedPieces(BTreeMap<(DeltaId, u32), Vec<char>>);
+
+impl ErasedPieces {
+    fn append_run(&mut self, run: &Run, ranges: &[TextRange]) {
+        let mut redacted = run.clone();
+        if !redacted.redact(ranges) {
+            return;
+        }
+        let (mut erased_ranges, mut characters) = (Vec::<Range<u32>>::new(), Vec::new());
+        let pairs = run
+            .body
+            .get_text()
+            .chars()
+            .zip(redacted.body.get_text().chars());
+        for (index, (character, _)) in (0..).zip(pairs).filter(|(_, (old, new))| old != new) {
+            characters.push(character);
+            match erased_ranges.last_mut() {
+                Some(last) if last.end == index => last.end += 1,
+                _ => erased_ranges.push(index..index + 1),
+            }
+        }
+        let mut characters = characters.into_iter();
+        for range in run.locate_text(erased_ranges) {
+            let piece = characters.by_ref().take(range.length as usize).collect();
+            self.0.insert((range.delta, range.offset), piece);
+        }
+    }
+
+    fn read_range(&self, range: &TextRange) -> Option<&[char]> {
+        let mut pieces = self.0.range((range.delta, 0)..=(range.delta, range.offset));
+        let (&(_, offset), piece) = pieces.next_back()?;
+        piece
+            .get((range.offset - offset) as usize..)?
+            .get(..range.length as usize)
+    }
+
+    /// Lists the texts that several pieces form in `file`, in whichever order they were written.
+    fn list_joined_texts(
+        &self,
+        replica: &mut Replica,
+        file: FileId,
+    ) -> cdg_core::Result<Vec<String>> {
+        let ranges = Vec::from_iter(self.0.iter().map(|(&(delta, offset), piece)| TextRange {
+            delta,
+            offset,
+            length: piece.len() as u32,
+        }));
+        let groups = replica.get_document().list_adjacent_ranges(file, &ranges)?;
+        let read_group = |group: &Vec<TextRange>| {
+            let pieces =
+                Option::<Vec<_>>::from_iter(group.iter().map(|range| self.read_range(range)))?;
+            Some(String::from_iter(pieces.concat()))
+        };
+        Ok(groups
+            .iter()
+            .filter(|group| group.len() > 1)
+            .filter_map(read_group)
+            .collect())
+    }
+}
+
 fn write_digests(directory: &Path, extension: &str, digests: &[ErasedDigest]) -> Result<()> {
     if digests.is_empty() {
         return Ok(());
@@ -220,9 +285,10 @@ impl Store {
                 digests.insert(ErasedDigest::compute_with_samples(salt, text));
             }
         };
-        self.shared.log.retry_read(|| {
+        let mut files = self.shared.log.retry_read(|| {
             let entries = self.lock_state()?.chunks.clone();
             let mut insertions = BTreeMap::<_, ErasedContent>::new();
+            let mut files = BTreeMap::<_, ErasedPieces>::new();
             for entry in entries {
                 let ranges = (redactions.unapplied_ranges).find_ranges(entry.list_all_ranges());
                 if ranges.is_empty() {
@@ -239,14 +305,30 @@ impl Store {
                     if let Some(file) = run.header.operation.get_file() {
                         let content = insertions.entry((run.header.id.actor, file)).or_default();
                         content.append_run(&run, &ranges);
+                        files.entry(file).or_default().append_run(&run, &ranges);
                     }
                 }
             }
             (insertions.values_mut())
                 .flat_map(ErasedContent::list_joined_texts)
                 .for_each(&mut add_text);
-            Ok(())
+            Ok(files)
         })?;
+        files.retain(|_, pieces| pieces.0.len() > 1);
+        let list_joined_texts = || -> std::result::Result<_, crate::Error> {
+            let (mut replica, mut texts) = (Replica::from_store(self.clone(), "")?, Vec::new());
+            for (&file, pieces) in &files {
+                texts.append(&mut pieces.list_joined_texts(&mut replica, file)?);
+            }
+            Ok(texts)
+        };
+        match (!files.is_empty()).then(list_joined_texts) {
+            Some(Ok(texts)) => texts.iter().for_each(|text| add_text(text.as_bytes())),
+            Some(Err(error)) => {
+                tracing::debug!(%error, "failed to join the pieces of redacted text")
+            }
+            None => {}
+        }
         for (id, ranges) in
             (redactions.blob_ranges.iter()).filter(|_| redactions.has_unapplied_blobs)
         {

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cdg_delta::{BlobId, Operation, convert_to_byte_ranges};
+use cdg_delta::{BlobId, FileId, Operation, TextRange, convert_to_byte_ranges};
 use cdg_graph::{ActorId, DeltaId};
+use rustc_hash::FxHashSet;
 
 use super::Occurrences;
 use super::blob_search::convert_to_scalars;
@@ -123,10 +124,27 @@ impl<S: Source> Document<S> {
                 .map(|range| range.start as usize..range.end as usize)
                 .collect());
         }
-        let (index, mut erased) = (&self.index, Selection::default());
+        let mut erased = self.select_erased_insertions(file)?;
         blob_ranges
             .into_iter()
             .for_each(|range| erased.add_range((file, None), range));
+        if erased.0.is_empty() {
+            return Ok(Vec::new());
+        }
+        erased.0.values_mut().for_each(join_ranges);
+        self.map_weave(&state, &[clock], |index, weave, offsets| {
+            let spans = erased.list_visible_spans(weave, &index.graph, clock, file)?;
+            let offsets = offsets.get_map(weave, &index.graph, clock, crate::Unit::Utf8)?;
+            let ranges = (spans.iter()).map(|span| offsets.convert_to_units(span.get_file_range()));
+            Ok(ranges
+                .map(|(offset, length)| offset as usize..(offset + length) as usize)
+                .collect())
+        })
+    }
+
+    /// Selects the erased ranges of the splices of `file`, without joining them.
+    pub(super) fn select_erased_insertions(&mut self, file: FileId) -> Result<Selection> {
+        let (index, mut erased) = (&self.index, Selection::default());
         for (&id, ranges) in &index.redactions.ranges {
             let record = index
                 .graph
@@ -152,18 +170,50 @@ impl<S: Source> Document<S> {
                 }
             }
         }
-        if erased.0.is_empty() {
-            return Ok(Vec::new());
+        Ok(erased)
+    }
+
+    /// Lists the groups of `ranges`, which name splices of `file`, that form one text at a branch
+    /// head, or when the last of them was written. Each is in the order of that text.
+    pub fn list_adjacent_ranges(
+        &mut self,
+        file: FileId,
+        ranges: &[TextRange],
+    ) -> Result<BTreeSet<Vec<TextRange>>> {
+        let mut selection = Selection::default();
+        for range in ranges {
+            selection.add_range(
+                (file, Some(range.delta)),
+                range.offset..range.offset + range.length,
+            );
         }
-        erased.0.values_mut().for_each(join_ranges);
-        self.map_weave(&state, &[clock], |index, weave, offsets| {
-            let spans = erased.list_visible_spans(weave, &index.graph, clock, file)?;
-            let offsets = offsets.get_map(weave, &index.graph, clock, crate::Unit::Utf8)?;
-            let ranges = (spans.iter()).map(|span| offsets.convert_to_units(span.get_file_range()));
-            Ok(ranges
-                .map(|(offset, length)| offset as usize..(offset + length) as usize)
-                .collect())
-        })
+        selection.0.values_mut().for_each(join_ranges);
+        let splices = Vec::from_iter(selection.0.keys().filter_map(|&(_, splice)| splice));
+        let last_splices = splices.chunk_by(|left, right| left.actor == right.actor);
+        let version = Vec::from_iter(last_splices.filter_map(|splices| splices.last().copied()));
+        let mut clocks = FxHashSet::from_iter([self.get_clock(&version)?]);
+        clocks.extend(self.list_head_clocks()?.into_iter().map(|(_, clock)| clock));
+        let mut groups = BTreeSet::new();
+        for state in self.list_edited_files(|_, record| record.id == file)?.1 {
+            for &clock in &clocks {
+                let spans = self.map_weave(&state, &[clock], |index, weave, _| {
+                    selection.list_visible_spans(weave, &index.graph, clock, file)
+                })?;
+                let texts = spans.chunk_by(|left, right| {
+                    left.get_file_range().end == right.get_file_range().start
+                });
+                groups.extend(texts.map(|spans| {
+                    Vec::from_iter(spans.iter().filter_map(|span| {
+                        Some(TextRange {
+                            delta: span.key.1?,
+                            offset: span.range.start,
+                            length: span.range.len() as u32,
+                        })
+                    }))
+                }));
+            }
+        }
+        Ok(groups)
     }
 
     /// Lists the erased bytes of a binary file, or the erased scalars of a file's imported text.

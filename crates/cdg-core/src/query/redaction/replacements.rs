@@ -22,7 +22,12 @@ const MIN_FRAGMENT_LENGTH: usize = 8;
 
 /// Returns the number of kept characters of `secret` from which its redaction is incomplete.
 pub(super) fn get_min_reported_length(secret: &str) -> usize {
-    MIN_FRAGMENT_LENGTH.min(secret.chars().count() / 2 + 1)
+    get_min_fragment_length(secret.chars().count())
+}
+
+/// As [`get_min_reported_length`], for a secret of `scalar_count` characters.
+pub(super) fn get_min_fragment_length(scalar_count: usize) -> usize {
+    MIN_FRAGMENT_LENGTH.min(scalar_count / 2 + 1)
 }
 
 /// The forms in which selected characters are still the secret.

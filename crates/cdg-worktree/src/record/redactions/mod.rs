@@ -5,6 +5,7 @@
 
 mod copies;
 mod file;
+mod replacements;
 mod secrets;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -194,10 +195,12 @@ impl Recorder<'_> {
     }
 
     /// Applies the redactions that have arrived since the last checkout to the spooled inputs of calls.
+    /// First it records the characters that they must not erase, to which a spooled change is compared.
     pub(super) fn mask_spooled_events(&mut self) -> Result<()> {
         if self.replica.get_document().get_redaction_count() == self.state.redaction_count {
             return Ok(());
         }
+        self.restore_reused_characters()?;
         let (database, mut secrets) = (self.capture.get_database(), BTreeSet::new());
         let digests = self.replica.get_store().read_erased_digests();
         for text in database.list_event_texts()? {

@@ -3,7 +3,7 @@
 //! | Evidence | Exists |
 //! | --- | --- |
 //! | The original of a redacted blob | While git has it |
-//! | The digest of the text | Until every directory is updated and `HEAD` lacks it, if one actor wrote half of it in order |
+//! | The digest of the text | Until every directory is updated and `HEAD` lacks it |
 //! | The hash that the file last had on disk | Unless git or a stale editor wrote the file |
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -100,6 +100,74 @@ fn a_key_that_replaces_one_of_small_pieces_is_recorded() {
 }
 
 #[test]
+fn a_key_that_replaces_one_of_unordered_pieces_of_several_actors_is_recorded() {
+    for new_key in [NEW_KEY.to_owned(), format!("{NEW_KEY}9z")] {
+        let checkout = Checkout::create_thread();
+        let text = format!("FIRST = '{OLD_KEY}'\nDEBUG = 0\nSECOND = '{SECRET}'\n");
+        checkout.write_file("keys", "");
+        checkout.run_cdg("status");
+        let mut replicas = [checkout.open_replica(), checkout.open_replica()];
+        for offset in (0..text.len()).step_by(3).rev() {
+            let splices = [(0, 0, &text[offset..text.len().min(offset + 3)])];
+            replicas[offset % 2]
+                .write(|transaction| {
+                    transaction.edit_file("keys", &splices, cdg_core::Unit::Scalar)
+                })
+                .unwrap();
+        }
+        checkout.run_cdg("merge main");
+        redact_in_store(&checkout, &[OLD_KEY, SECRET]);
+        checkout.replace_text("keys", OLD_KEY, &new_key);
+        checkout.run_cdg("merge main");
+        let expected = mask_texts(&text.replace(OLD_KEY, &new_key), &[SECRET]);
+        assert_eq!(checkout.read_file("keys"), expected);
+        assert_eq!(checkout.run_cdg("show HEAD:keys"), expected);
+        assert_not_stored(&checkout, SECRET);
+    }
+}
+
+#[test]
+fn an_unsynced_replacement_keeps_its_punctuation() {
+    for (is_imported, suffix) in [(false, ""), (true, ""), (false, "DEBUG = 0\n")] {
+        let (_cluster, author) = start_host();
+        author.write_file("keys", format!("KEY = {OLD_KEY}\nOTHER = {SECRET}\n"));
+        if is_imported {
+            author.commit_all();
+            author.run_cdg("init --thread shop/first");
+        }
+        author.run_cdg("sync");
+        let thread = if is_imported { "shop/first" } else { THREAD };
+        author.run_cdg(&format!("clone {thread} ../redactor"));
+        let redactor = author.get_sibling("redactor");
+        author.replace_text("keys", OLD_KEY, NEW_KEY);
+        author.run_cdg("status");
+        for text in [OLD_KEY, SECRET] {
+            redactor.run_cdg(&format!("redact --text {text}"));
+        }
+        author.write_file("keys", author.read_file("keys") + suffix);
+        let expected = mask_texts(&author.read_file("keys"), &[SECRET]);
+        for checkout in [&author, &author, &redactor, &author] {
+            checkout.run_cdg("sync");
+            assert_eq!(checkout.read_file("keys"), expected);
+        }
+        assert_not_stored(&redactor, "Qm7xT2pLw9Rk4ZsB");
+    }
+}
+
+#[test]
+fn an_unsynced_edit_does_not_keep_most_of_a_secret() {
+    let (_cluster, author) = start_host();
+    author.write_file("keys", format!("KEY = {SECRET}-v1\n"));
+    author.run_cdg("sync");
+    author.run_cdg(&format!("clone {THREAD} ../redactor"));
+    author.replace_text("keys", "v1", "v2");
+    author.run_cdg("status");
+    (author.get_sibling("redactor")).run_cdg(&format!("redact --text {SECRET}-v1"));
+    author.run_cdg("sync");
+    assert_not_stored(&author, SECRET);
+}
+
+#[test]
 fn a_range_counts_in_the_file_on_disk() {
     let (_cluster, checkout) = start_host();
     checkout.run_git("switch -qc feature");

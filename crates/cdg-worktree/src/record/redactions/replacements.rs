@@ -1,0 +1,99 @@
+//! Keeps a redaction out of a new value that its author could not see, such as an unsynced one.
+//!
+//! An edit keeps the punctuation that the old and the new value share, and a redaction names those
+//! characters too. The file on disk still has them, so they are recorded again before a checkout.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use cdg_core::Unit;
+use cdg_delta::REDACTION_PLACEHOLDER;
+
+use crate::clock::get_time_ms;
+use crate::disk::split_path;
+use crate::error::Result;
+use crate::record::Recorder;
+
+/// Returns the splices that give the `ranges` of `recorded` their characters in `disk`. It omits the
+/// lines that `disk` no longer has.
+fn find_splices(recorded: &str, ranges: &[Range<u32>], disk: &str) -> Vec<(u64, u64, String)> {
+    let disk_lines = Vec::from_iter(disk.lines().map(|line| Vec::from_iter(line.chars())));
+    let (mut splices, mut line_start) = (Vec::new(), 0);
+    for (line_index, full_line) in recorded.split_inclusive('\n').enumerate() {
+        let start = line_start;
+        line_start += full_line.chars().count();
+        let line = Vec::from_iter(full_line.lines().flat_map(str::chars));
+        let line_ranges = (ranges.iter())
+            .filter(|range| {
+                start <= range.start as usize && range.end as usize <= start + line.len()
+            })
+            .map(|range| range.start as usize - start..range.end as usize - start);
+        let is_equal = |other: &&Vec<char>| {
+            other.len() == line.len()
+                && (line.iter().zip(*other))
+                    .all(|(old, new)| old == new || *old == REDACTION_PLACEHOLDER)
+        };
+        for range in line_ranges {
+            // Beside further placeholders, the characters are still a part of a secret.
+            let neighbors = [range.start.wrapping_sub(1), range.end];
+            if (neighbors.iter()).any(|&index| line.get(index) == Some(&REDACTION_PLACEHOLDER)) {
+                continue;
+            }
+            let candidates = match disk_lines.get(line_index).filter(is_equal) {
+                Some(other) => std::slice::from_ref(other),
+                None => &disk_lines[..],
+            };
+            let mut texts = BTreeSet::from_iter(
+                candidates
+                    .iter()
+                    .filter(is_equal)
+                    .map(|other| &other[range.clone()]),
+            );
+            if let Some(text) = texts.pop_first()
+                && texts.is_empty()
+                && *text != line[range.clone()]
+            {
+                splices.push((
+                    (start + range.start) as u64,
+                    range.len() as u64,
+                    String::from_iter(text),
+                ));
+            }
+        }
+    }
+    splices
+}
+
+impl Recorder<'_> {
+    /// Records again the characters that the redactions since the last checkout have erased in this
+    /// directory's replacements.
+    pub(super) fn restore_reused_characters(&mut self) -> Result<()> {
+        let (branch, base) = (self.replica.get_branch().to_owned(), &self.state.base);
+        let document = self.replica.get_document();
+        if self.state.branches.is_deferred() {
+            return Ok(());
+        }
+        let mut edits = Vec::new();
+        for (path, ranges) in document.list_reused_placeholders(base, self.author, &branch)? {
+            if !self.state.path_bases.contains_key(&*path)
+                && let Some((directory, metadata)) = self.capture.open_root()?.find_file(&path)
+                && let Ok(content) = directory.read_file(split_path(&path).1, &metadata)
+                && let Some(disk) = content.as_text()
+            {
+                let recorded = document.read_file_bytes(base, &path)?;
+                let splices = find_splices(&String::from_utf8_lossy(&recorded), &ranges, disk);
+                edits.extend((!splices.is_empty()).then_some((path, splices)));
+            }
+        }
+        if edits.is_empty() {
+            return Ok(());
+        }
+        self.write_at_base(get_time_ms(), |transaction, state| {
+            for (path, splices) in &edits {
+                transaction.edit_file(path, splices, Unit::Scalar)?;
+            }
+            state.branches.has_edits = true;
+            Ok(())
+        })
+    }
+}
