@@ -14,7 +14,7 @@ use crate::layout::{
     Directory, Layout, ListedLayout, LockKind, MEMBERSHIP_FILE_NAME, Membership, acquire_setup_lock,
 };
 use crate::record::{BatchFilter, Timeouts};
-use crate::state_files::create_private_directory;
+use crate::state_files::{create_private_directory, list_names};
 use crate::threads::LocalThread;
 use crate::worktree::Worktree;
 
@@ -29,8 +29,18 @@ impl Layout {
         self.get_thread_directory().join("retired")
     }
 
-    /// Records the spools that removed directories, and directories' earlier threads, have left.
+    /// Records the spools that removed directories, and directories' earlier threads, have left. Registers
+    /// the pruned thread of each directory that has returned.
     pub(crate) fn retire_inactive(repository_directory: &Path) -> Result<()> {
+        for id in list_names(&repository_directory.join("directories"))? {
+            if let Some(directory) = Directory::locate(repository_directory, &id)?
+                && directory
+                    .load_layout(&directory.get_state_directory())?
+                    .is_none()
+            {
+                directory.restore_pruned_thread()?;
+            }
+        }
         let layouts = Self::list_all(repository_directory)?.into_iter();
         let inactive = layouts
             .filter(|listed| !listed.is_active && !listed.layout.get_retirement_path().exists());
@@ -88,6 +98,23 @@ impl Layout {
         Ok(layouts)
     }
 
+    /// Drops this absent directory's index and its copies of file text, which no redaction would reach.
+    fn prepare_pruning(&self) -> Result<()> {
+        let mut worktree = Worktree::open(self.clone())?;
+        worktree.capture.remove_marked_files()?;
+        if self.get_displaced_directory().exists() {
+            discard_directory(
+                self.get_repository_directory(),
+                &self.get_displaced_directory(),
+            )?;
+        }
+        // Otherwise it has not recorded since an earlier pruning, whose checkpoint it still needs.
+        if worktree.load_state()?.has_joined() {
+            worktree.drop_index()?;
+        }
+        Ok(())
+    }
+
     /// Deletes the local copy of `thread`. Returns `false`, and keeps it, if it has unacknowledged
     /// deltas, its store is open, or a directory is on it. An absent directory may only have moved, so
     /// it keeps what [`Directory::restore_pruned_thread`] needs.
@@ -107,7 +134,7 @@ impl Layout {
         for ListedLayout { layout, .. } in &members {
             let current = layout.directory.load_layout(layout.get_state_directory())?;
             if current.as_ref() == Some(layout) {
-                Worktree::open(layout.clone())?.drop_index()?;
+                layout.prepare_pruning()?;
                 thread.save_description_in(&layout.get_thread_directory())?;
             } else {
                 directories.push(layout.get_thread_directory());

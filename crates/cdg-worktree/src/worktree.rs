@@ -23,7 +23,7 @@ use crate::record::{
     BatchFilter, BlockedFile, BranchStatus, CheckoutReport, Recorder, Timeouts, find_first_import,
     find_start_version,
 };
-use crate::watch::removals::has_unfinished_removal;
+use crate::watch::removals::RemovalTracker;
 
 const RESCAN_INTERVAL: Duration = Duration::from_millis(50);
 /// Longer than an unrelated process with an open directory postpones a removal.
@@ -342,12 +342,14 @@ impl Worktree {
                 self.replica.get_document().find_file(&head, "").ok()
             });
             let root = self.capture.get_layout().get_root().to_owned();
-            let deadline = Instant::now() + REMOVAL_TIMEOUT;
+            let (deadline, mut removals) =
+                (Instant::now() + REMOVAL_TIMEOUT, RemovalTracker::default());
             loop {
                 let time_ms = get_time_ms();
                 let is_kept = self.capture.observe_disk(&Scope::All, |scan| {
                     self.unsettled_paths.clone_from(&scan.unsettled_paths);
-                    !(self.is_other_directory && has_unfinished_removal(&root, scan, time_ms))
+                    !(self.is_other_directory
+                        && removals.has_unfinished_removal(&root, scan, time_ms))
                 })?;
                 if is_kept {
                     return Ok(());

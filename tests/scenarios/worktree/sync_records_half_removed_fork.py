@@ -1,9 +1,11 @@
 """A sync during the removal of a fork must not make its merge delete files.
 
-`rm -i` pauses the removal after one file. --control omits the sync.
+`rm -i` pauses the removal after one file. With `new_file`, the fork also has an unscanned file.
+--control omits the sync.
 """
 
 import subprocess
+import sys
 
 from support.case import IS_CONTROL, run_comparison, wait_until
 from support.directories import create_fork, create_shared_checkouts, sync_directories
@@ -16,6 +18,8 @@ def count_files(directory):
 def compute_results():
     owner, _ = create_shared_checkouts({"src/a.py": "a = 1\n", "src/b.py": "b = 2\n"})
     fork = create_fork(owner, "fork")
+    if "new_file" in sys.argv:
+        fork.write_file("notes.txt", "Unrelated text\n")
     removal = subprocess.Popen(
         ["rm", "-ri", fork.root / "src", fork.root],
         stdin=subprocess.PIPE,

@@ -83,6 +83,10 @@ impl MarkedFiles {
 }
 
 impl Capture {
+    pub(crate) fn remove_marked_files(&self) -> Result<()> {
+        self.database.remove_value(MARKERS_KEY)
+    }
+
     pub fn load_marked_files(&self) -> Result<MarkedFiles> {
         Ok(self.database.get_value(MARKERS_KEY)?.unwrap_or_default())
     }

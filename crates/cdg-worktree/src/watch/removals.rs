@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use super::SETTLE_DELAY;
 use crate::capture::disk_state::DiskState;
 use crate::clock::get_time_ms;
+use crate::disk::content::FileChange;
 use crate::disk::split_path;
 use crate::platform::{DirectoryReader, list_directory_readers};
 
@@ -21,10 +22,13 @@ const READER_IDLE_MS: u64 = 5_000;
 /// These remove files even while they are idle, as when they wait for a confirmation.
 const REMOVAL_PROGRAMS: [&str; 2] = ["rm", "find"];
 
-/// Returns the number of removals in `scan`, unless moves may explain all of them.
-fn count_removals(scan: &DiskState) -> Option<usize> {
-    let removals = (scan.changes.iter()).filter(|change| change.content.is_none());
-    Some(removals.count()).filter(|count| *count > scan.get_creation_count())
+fn list_removals(scan: &DiskState) -> impl Iterator<Item = &FileChange> {
+    (scan.changes.iter()).filter(|change| change.content.is_none())
+}
+
+/// A move creates a file for each that it removes.
+fn may_be_move(scan: &DiskState) -> bool {
+    list_removals(scan).count() <= scan.get_creation_count()
 }
 
 fn may_be_removing(reader: &DirectoryReader, scan: &DiskState) -> bool {
@@ -32,15 +36,6 @@ fn may_be_removing(reader: &DirectoryReader, scan: &DiskState) -> bool {
         || reader.is_suspended
         || REMOVAL_PROGRAMS.contains(&reader.program.as_str())
         || get_time_ms().abs_diff(reader.change_time_ms) < READER_IDLE_MS
-}
-
-/// As [`RemovalTracker::is_removal_running`], from the one `scan` that started at `scan_time_ms`.
-pub fn has_unfinished_removal(root: &Path, scan: &DiskState, scan_time_ms: u64) -> bool {
-    let is_remover = |reader: &DirectoryReader| may_be_removing(reader, scan);
-    count_removals(scan).is_some()
-        && (u128::from(scan_time_ms.abs_diff(scan.rename_time_ms)) < SETTLE_DELAY.as_millis()
-            || list_directory_readers(root).iter().any(is_remover)
-            || !root.exists())
 }
 
 #[derive(Default)]
@@ -54,35 +49,56 @@ pub struct RemovalTracker {
 impl RemovalTracker {
     /// Returns whether the program that removed files in `scan` may still be removing `root`.
     pub fn is_removal_running(&mut self, root: &Path, scan: &DiskState) -> bool {
-        let mut removals = scan
-            .changes
-            .iter()
-            .filter(|change| change.content.is_none());
-        let Some(count) = count_removals(scan) else {
+        let Some(duration) = self.measure_stable_duration(scan) else {
             if self.pending.take().is_some() {
-                self.unrelated_process_ids = Vec::from_iter(
-                    list_directory_readers(root)
-                        .iter()
-                        .map(|reader| reader.process_id),
-                );
+                let readers = list_directory_readers(root);
+                self.unrelated_process_ids =
+                    Vec::from_iter(readers.iter().map(|reader| reader.process_id));
             }
             return false;
         };
-        self.pending.take_if(|(old_count, _)| *old_count != count);
-        let duration = self
-            .pending
-            .get_or_insert((count, Instant::now()))
-            .1
-            .elapsed();
-        let delay = match removals.any(|change| !root.join(split_path(&change.path).0).exists()) {
+        let is_directory_gone =
+            |change: &FileChange| !root.join(split_path(&change.path).0).exists();
+        let delay = match list_removals(scan).any(is_directory_gone) {
+            _ if may_be_move(scan) => Duration::ZERO,
             true if !scan.has_git_activity() => DIRECTORY_REMOVAL_DELAY,
             _ => SETTLE_DELAY,
         };
-        let is_remover = |reader: &DirectoryReader| {
+        duration < delay || (duration < READER_TIMEOUT && self.has_remover(root, scan))
+    }
+
+    /// As [`Self::is_removal_running`], for a command that cannot wait long. `scan` started at `scan_time_ms`.
+    pub fn has_unfinished_removal(
+        &mut self,
+        root: &Path,
+        scan: &DiskState,
+        scan_time_ms: u64,
+    ) -> bool {
+        self.measure_stable_duration(scan).is_some_and(|duration| {
+            // The time of a directory also changes with the names of ignored files.
+            let age = Duration::from_millis(scan_time_ms.abs_diff(scan.rename_time_ms));
+            (duration.max(age) < SETTLE_DELAY && !may_be_move(scan))
+                || self.has_remover(root, scan)
+                || !root.exists()
+        })
+    }
+
+    /// Returns for how long scans have found as many removals as `scan`, if it has any.
+    fn measure_stable_duration(&mut self, scan: &DiskState) -> Option<Duration> {
+        let count = Some(list_removals(scan).count()).filter(|count| *count > 0)?;
+        self.pending.take_if(|(old_count, _)| *old_count != count);
+        Some(
+            self.pending
+                .get_or_insert((count, Instant::now()))
+                .1
+                .elapsed(),
+        )
+    }
+
+    fn has_remover(&self, root: &Path, scan: &DiskState) -> bool {
+        list_directory_readers(root).iter().any(|reader| {
             !self.unrelated_process_ids.contains(&reader.process_id)
                 && may_be_removing(reader, scan)
-        };
-        duration < delay
-            || (duration < READER_TIMEOUT && list_directory_readers(root).iter().any(is_remover))
+        })
     }
 }

@@ -272,3 +272,15 @@ fn a_fork_that_is_restored_from_a_backup_reverts_no_edit() {
         "renamed\nzero\nfirst\nlater\nlater\nlater\n"
     );
 }
+
+#[test]
+fn a_removal_is_merged_while_a_program_creates_ignored_files_in_the_fork() {
+    let checkout = Checkout::create_thread();
+    let fork = checkout.create_fork("fork");
+    fork.remove_file("tax.py");
+    fork.run_shell(&format!(
+        "(until [ -e ../done ]; do : > journal.tmp; rm journal.tmp; sleep 0.1; done) &
+         trap 'touch ../done; wait' EXIT; cd ../shop; {BINARY} merge fork"
+    ));
+    assert!(!checkout.root.join("tax.py").exists());
+}

@@ -319,3 +319,46 @@ fn a_checkout_can_return_to_a_pruned_thread_with_its_uncommitted_text() {
     );
     assert_eq!(checkout.read_file("tax.py").matches("DISCOUNT").count(), 1);
 }
+
+#[test]
+fn pruning_deletes_the_replaced_files_of_a_removed_fork() {
+    let (_cluster, checkout) = start_host();
+    checkout.write_file("key", "leaked_value");
+    let fork = checkout.create_fork("fork");
+    checkout.write_file("key", "new");
+    checkout.run_cdg("status");
+    fork.run_cdg("merge main");
+    checkout.run_shell("rm -r ../fork");
+    checkout.run_cdg("init --thread shop/next");
+    assert!(checkout.run_cdg("sync --prune").contains("Deleted"));
+    checkout.run_shell("! grep -r leaked_value .git/cdg/directories");
+}
+
+#[test]
+fn a_fork_that_returns_after_two_prunings_is_uploaded_by_its_parent() {
+    let (_cluster, checkout) = start_host();
+    checkout
+        .create_fork("fork")
+        .replace_text("tax.py", "7", "8");
+    checkout.run_cdg("sync");
+    checkout.run_cdg("init --thread shop/next");
+    checkout.rename_file("../fork", "../first");
+    checkout.run_cdg("sync --prune");
+    checkout.get_sibling("first").run_failing("status");
+    checkout.rename_file("../first", "../second");
+    assert!(checkout.run_cdg("sync --prune").contains("Deleted"));
+    checkout
+        .get_sibling("second")
+        .replace_text("tax.py", "8", "9");
+    checkout.rename_file("../second", "../first");
+    // The first sync downloads the thread, without which the fork cannot record.
+    for _ in 0..2 {
+        assert!(!checkout.run_cdg("status").contains("all acknowledged"));
+        checkout.run_cdg("sync");
+    }
+    checkout.run_cdg(&format!("clone {THREAD} ../reader --branch fork"));
+    assert_eq!(
+        checkout.get_sibling("reader").run_shell("cat *"),
+        TAX_SOURCE.replace('7', "9")
+    );
+}
