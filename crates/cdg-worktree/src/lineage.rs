@@ -114,6 +114,26 @@ pub fn revises_insertion(
     })
 }
 
+/// Returns whether `later` has changed lines of `source` apart from its byte `ranges`, and `saved` has
+/// no change at or beside any of them.
+pub fn lacks_changes_outside(contents: [&FileContent; 3], ranges: &[Range<usize>]) -> bool {
+    let [source, later, saved] = contents.map(decode_text);
+    let (own, lines) = (LineDiff::new(&source, &saved), split_lines(&later));
+    let mut offsets = vec![0];
+    for line in &lines {
+        offsets.push(offsets[offsets.len() - 1] + line.len());
+    }
+    let mut hunks = diff_lines(&split_lines(&source), &lines);
+    hunks.retain(|hunk| {
+        (ranges.iter())
+            .all(|range| range.end < offsets[hunk.new.start] || offsets[hunk.new.end] < range.start)
+    });
+    !hunks.is_empty()
+        && hunks
+            .iter()
+            .all(|hunk| own.find_adjacent_hunks(&hunk.old).is_empty())
+}
+
 /// Returns whether `saved` lacks a line that `later` has inserted into `base`, or keeps one that it has
 /// deleted. Recording `saved` as an edit of `later` would undo that change.
 pub fn undoes_change(contents: [Option<&FileContent>; 3]) -> bool {

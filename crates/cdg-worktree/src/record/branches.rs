@@ -21,6 +21,7 @@ use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
+use crate::git::compute_object_id;
 use crate::git_records::{IMPORT_AUTHOR, find_first_import, list_git_changes};
 use crate::lineage::{is_intermediate, measure_distance, undoes_change};
 use crate::renames::match_renames;
@@ -409,7 +410,12 @@ impl Recorder<'_> {
                             < measure_distance(recorded.as_ref(), saved)
                 }
                 false => match recorded {
-                    Some(recorded) => is_intermediate([&recorded, source, saved]),
+                    // `git add` hides whether git wrote the file, and a stale save explains it as well.
+                    Some(recorded) => {
+                        is_intermediate([&recorded, source, saved])
+                            && !(self.is_staged(&path, saved)
+                                && self.has_older_content(&path, source)?)
+                    }
                     // Git restores a file that a remote change has moved or removed.
                     None => !self.load_older_bases(&path)?.is_empty(),
                 },
@@ -427,6 +433,12 @@ impl Recorder<'_> {
             }
         }
         Ok(())
+    }
+
+    fn is_staged(&self, path: &str, content: &FileContent) -> bool {
+        (self.capture.get_checkout())
+            .and_then(|repository| repository.find_indexed_object(path))
+            .is_some_and(|object| object == compute_object_id(&content.bytes, object.len()))
     }
 
     /// Returns whether `path` had `content` when a remote change last replaced it on disk.

@@ -200,8 +200,7 @@ impl Recorder<'_> {
                 self.list_conflicted_paths(&checkout.target, &report.updated_paths)?;
         }
         if is_requested {
-            // The resolution of a conflict may take one side, as a stale save does.
-            self.remove_older_bases(&report.conflicted_paths)?;
+            self.note_merge_conflicts(&report.conflicted_paths, &checkout.target)?;
         }
         self.adopt_checkout_result()?;
         self.collect_displaced_files(BatchFilter::Expired)?;

@@ -1,11 +1,13 @@
 //! Converts what formats 1 and 2 knew about a directory's files.
 
+use cdg_core::HistoryFilter;
 use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
 use super::stale_saves::format_key;
 use super::{Recorder, read_content};
 use crate::error::Result;
+use crate::git::Conversion;
 
 /// The files that are in memory, and that one git process converts.
 const BATCH_FILE_COUNT: usize = 16;
@@ -56,8 +58,45 @@ impl Recorder<'_> {
         let head = self.replica.get_head()?;
         let outdated_paths = self.list_outdated_paths(&head)?;
         let mut paths = self.list_unfiltered_paths()?;
-        paths.retain(|path| !outdated_paths.contains(path));
-        self.capture.finish_filter_migration(paths)
+        for path in Vec::from_iter(paths.extract_if(.., |path| outdated_paths.contains(path))) {
+            if self.has_concurrent_conversion(&path, &head)? {
+                // The merged text mixes both forms, and the next scan replaces all of it.
+                self.state.path_bases.insert(path.clone(), head.clone());
+                paths.push(path);
+            }
+        }
+        self.capture.finish_filter_migration(paths)?;
+        self.update_state(|_| {})
+    }
+
+    /// Returns whether the only change of `path` from its base to `head` is the conversion of a text
+    /// that this directory has edited since.
+    fn has_concurrent_conversion(&mut self, path: &str, head: &Frontier) -> Result<bool> {
+        let (base, document) = (self.state.get_base(path), self.replica.get_document());
+        let Some(file) = document.find_file(head, path)? else {
+            return Ok(false);
+        };
+        let mut tips = document.list_history(head, HistoryFilter::File(file.file))?;
+        tips.retain(|delta| !document.contains_version(base, &[*delta]).unwrap_or(true));
+        let remote = document.get_graph().reduce_frontier(&tips);
+        let ancestor = document.intersect_versions(base, &remote)?;
+        let (Some(original), Some(mut converted)) = (
+            read_content(document, &ancestor, path)?,
+            read_content(document, &remote, path)?,
+        ) else {
+            return Ok(false);
+        };
+        if converted == original || read_content(document, base, path)?.as_ref() == Some(&original)
+        {
+            return Ok(false);
+        }
+        let settings = self.capture.get_settings()?;
+        let report = (self.capture).convert_files(
+            &settings,
+            Conversion::Smudge,
+            vec![(path, &mut converted)],
+        )?;
+        Ok(report.failures.is_empty() && converted == original)
     }
 
     /// Lists the files that format 1 recorded without their filter, and that the smudge filter does

@@ -3,6 +3,7 @@
 //! For each path, the capture database lists the versions that checkouts have replaced since a
 //! person last saved it. A stale save is recorded at one of those, and so deletes no later change.
 
+use cdg_core::Unit;
 use cdg_graph::Frontier;
 
 use super::attribution::Attribution;
@@ -10,7 +11,7 @@ use super::{Recorder, read_content};
 use crate::disk::content::FileContent;
 use crate::editor::{compute_buffer_digest, find_source_digest};
 use crate::error::Result;
-use crate::lineage::{is_stale_save, measure_distance, revises_insertion};
+use crate::lineage::{is_stale_save, lacks_changes_outside, measure_distance, revises_insertion};
 use crate::renames::match_renames;
 
 /// Bounds the tips of all older bases of one path.
@@ -36,7 +37,50 @@ fn format_shell_key(path: &str) -> String {
     format!("shell_base/{path}")
 }
 
+/// The version in which a merge by the user has left the file with conflicts.
+fn format_conflict_key(path: &str) -> String {
+    format!("conflicted_base/{path}")
+}
+
 impl Recorder<'_> {
+    /// The resolution of a conflict may take one side, as a stale save does. A save of one of `paths`
+    /// is therefore stale only if it also lacks the changes outside the conflicts of `version`.
+    pub(super) fn note_merge_conflicts(&self, paths: &[String], version: &Frontier) -> Result<()> {
+        let database = self.capture.get_database();
+        (paths.iter()).try_for_each(|path| database.set_value(&format_conflict_key(path), version))
+    }
+
+    /// Returns whether `saved` may be the resolution of a merge's conflicts rather than an edit of `older`.
+    fn may_resolve_conflicts(
+        &mut self,
+        path: &str,
+        [older, saved]: [&FileContent; 2],
+    ) -> Result<bool> {
+        let Some(version) =
+            (self.capture.get_database()).get_value::<Frontier>(&format_conflict_key(path))?
+        else {
+            return Ok(false);
+        };
+        let document = self.replica.get_document();
+        // A store that was rolled back may lack that version.
+        if !document
+            .contains_version(self.state.get_base(path), &version)
+            .unwrap_or(false)
+        {
+            return Ok(true);
+        }
+        let Some(merged) = read_content(document, &version, path)? else {
+            return Ok(true);
+        };
+        let conflicts = document.list_conflicts(&version, Some(path), None, Unit::Utf8)?;
+        let ranges = conflicts.iter().map(|conflict| {
+            let (offset, length) = conflict.offset.zip(conflict.length)?;
+            Some(offset as usize..(offset + length) as usize)
+        });
+        Ok(Option::<Vec<_>>::from_iter(ranges)
+            .is_none_or(|ranges| !lacks_changes_outside([older, &merged, saved], &ranges)))
+    }
+
     /// Oldest first.
     pub(super) fn load_older_bases(&self, path: &str) -> Result<Vec<Frontier>> {
         let bases = self.capture.get_database().get_value(&format_key(path))?;
@@ -71,6 +115,7 @@ impl Recorder<'_> {
         let key_formats = [
             format_key,
             format_shell_key,
+            format_conflict_key,
             super::shelved_bases::format_key,
         ];
         let mut keys = paths.flat_map(|path| key_formats.map(|format| format(path)));
@@ -144,7 +189,12 @@ impl Recorder<'_> {
                 older != saved && !match_renames(&[&older_file], &[&saved_file]).is_empty()
             }
         };
-        let stale_base = closest.into_iter().find(|(_, older)| is_stale(older));
+        let mut stale_base = closest.into_iter().find(|(_, older)| is_stale(older));
+        if let Some((_, older)) = &stale_base
+            && self.may_resolve_conflicts(path, [older, saved])?
+        {
+            stale_base = None;
+        }
         // Only a save by the editor shows that it no longer has an older text.
         let is_editor_save = source_digest.is_some()
             || (saved_text != current_text && !attribution.has_shell_call());

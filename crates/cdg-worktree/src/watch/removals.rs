@@ -40,8 +40,8 @@ fn may_be_removing(reader: &DirectoryReader, scan: &DiskState) -> bool {
 
 #[derive(Default)]
 pub struct RemovalTracker {
-    /// The number of unrecorded removals, and when a scan first found that many.
-    pending: Option<(usize, Instant)>,
+    /// The paths of the unrecorded removals, and when a scan first found exactly those.
+    pending: Option<(Vec<String>, Instant)>,
     /// The processes that have outlasted earlier removals.
     unrelated_process_ids: Vec<u32>,
 }
@@ -83,13 +83,16 @@ impl RemovalTracker {
         })
     }
 
-    /// Returns for how long scans have found as many removals as `scan`, if it has any.
+    /// Returns for how long scans have found the same removals as `scan`, if it has any.
     fn measure_stable_duration(&mut self, scan: &DiskState) -> Option<Duration> {
-        let count = Some(list_removals(scan).count()).filter(|count| *count > 0)?;
-        self.pending.take_if(|(old_count, _)| *old_count != count);
+        let paths = Vec::from_iter(list_removals(scan).map(|change| change.path.clone()));
+        if paths.is_empty() {
+            return None;
+        }
+        self.pending.take_if(|(old_paths, _)| *old_paths != paths);
         Some(
             self.pending
-                .get_or_insert((count, Instant::now()))
+                .get_or_insert((paths, Instant::now()))
                 .1
                 .elapsed(),
         )

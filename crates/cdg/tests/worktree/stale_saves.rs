@@ -307,3 +307,42 @@ fn a_save_that_revises_the_line_of_a_shell_call_is_not_stale() {
         },
     );
 }
+
+#[test]
+fn a_save_after_a_merge_with_conflicts_is_stale_only_if_it_lacks_the_clean_changes() {
+    for (fork_command, is_stale) in [("$a merged", true), ("$a merged", false), ("$d", false)] {
+        let checkout = Checkout::create_thread();
+        checkout.run_shell("seq 20 > list");
+        let fork = checkout.create_fork("fork");
+        fork.run_shell(&format!("sed -i -e s/^9$/fork/ -e '{fork_command}' list"));
+        checkout.replace_text("list", "9", "own");
+        let buffer_text = checkout.read_file("list");
+        checkout.run_failing("merge fork");
+        let text = match is_stale {
+            true => buffer_text,
+            false => fork.read_file("list").replace("fork", "own"),
+        };
+        let text = format!("typed\n{text}");
+        checkout.write_file("list", &text);
+        let recorded = checkout.run_cdg("show HEAD:list");
+        match is_stale {
+            true => assert!(recorded.starts_with("typed") && recorded.ends_with("merged\n")),
+            false => assert_eq!(recorded, text),
+        }
+    }
+}
+
+#[test]
+fn a_stale_save_that_git_adds_keeps_a_merged_change() {
+    let checkout = Checkout::create_thread();
+    checkout
+        .create_fork("fork")
+        .run_shell("echo '# end' >> tax.py");
+    checkout.run_cdg("merge fork");
+    checkout.write_file("tax.tmp", format!("# start\n{TAX_SOURCE}"));
+    checkout.run_shell("mv tax.tmp tax.py; git add tax.py");
+    assert_eq!(
+        checkout.run_cdg("show HEAD:tax.py"),
+        format!("# start\n{TAX_SOURCE}# end\n")
+    );
+}
