@@ -1,8 +1,9 @@
 # A store of 0.1 never shows `relayed_by` for the deltas that it uploaded, although every other replica does
-- Status: open
+- Status: fixed
 - Scripts: `upgrade_omits_relayed_by`
 - Finder: a model that tested the operator's tools
 - Symptom: A store of 0.1 never shows `relayed_by` for the deltas that it uploaded, although every other replica does.
-- Cause: The migration computes a cursor that matches the log, so the uploaders of the store's own deltas are never downloaded. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/operations/upgrade_omits_relayed_by.py`, an expected failure
+- Cause: Release 0.1 recorded no uploader for a store's own uploads, and the migration computed a cursor that matched the log, so they were never downloaded.
+- Fix: The migration clears the download cursor if an acknowledged delta lacks its uploader. Cost: such a store downloads its thread once more. A store that 0.2 or 0.3 has migrated keeps the gap until it is cloned again.
+- Test: the scenario `upgrade_omits_relayed_by`
+- Scenario: keep

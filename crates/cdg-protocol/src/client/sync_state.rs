@@ -68,6 +68,11 @@ impl SyncState {
         }
     }
 
+    /// Makes the next sync download the log from its start.
+    pub fn clear_downloads(&mut self) {
+        (self.downloaded, self.transcript_offset) = (Cursor::default(), 0);
+    }
+
     /// Returns whether the store has synced in format 1, and not since.
     pub fn is_from_format_1(&self) -> bool {
         matches!(self.cluster, ExpectedCluster::HolderOf(_))

@@ -224,15 +224,6 @@ impl Format1Store {
             (batch.metadata).push((row.get("key")?, row.get("value")?));
             Ok(())
         })?;
-        let lengths = batch
-            .acknowledged
-            .iter()
-            .map(|id| (id.actor, id.sequence + 1));
-        batch.metadata.retain(|(key, _)| key != STATE_KEY);
-        batch.metadata.push((
-            STATE_KEY.into(),
-            Some(SyncState::from_format_1(lengths).to_bytes()),
-        ));
         // An upload would acknowledge its range, although the stored deltas may differ from it.
         let mut uploads = Vec::new();
         self.visit_rows("SELECT * FROM uploaders", |row| {
@@ -248,6 +239,16 @@ impl Format1Store {
             uploads,
             ..Batch::default()
         })?;
+        let lengths = (batch.acknowledged.iter()).map(|id| (id.actor, id.sequence + 1));
+        let mut state = SyncState::from_format_1(lengths);
+        // Format 1 recorded no uploader for the store's own uploads. Only the log names it.
+        for &last in &batch.acknowledged {
+            if store.get_uploader(last)?.is_none() {
+                state.clear_downloads();
+            }
+        }
+        batch.metadata.retain(|(key, _)| key != STATE_KEY);
+        (batch.metadata).push((STATE_KEY.into(), Some(state.to_bytes())));
         batch.should_reset_acknowledgements = true;
         Ok(batch)
     }
