@@ -45,6 +45,12 @@ pub fn get_recovery_mask(timeline: u64) -> u64 {
     get_rank(timeline).map_or(u64::MAX, |_| RANDOM_MASK)
 }
 
+/// Returns `timeline` with the rank of `restore_id`, which a forced recovery on nodes of release 0.3
+/// overwrites. Those nodes report this value after their upgrade.
+pub fn restore_rank(timeline: u64, restore_id: u64) -> u64 {
+    restore_id ^ ((timeline ^ restore_id) & get_recovery_mask(restore_id))
+}
+
 /// Returns whether `timeline` is known to precede `known_timeline` of the same cluster.
 pub fn is_superseded(timeline: u64, known_timeline: u64) -> bool {
     (get_rank(timeline), timeline != 0) < (get_rank(known_timeline), known_timeline != 0)

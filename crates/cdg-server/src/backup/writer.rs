@@ -11,6 +11,7 @@ use cdg_node::{ClusterStatus, ShardId};
 use cdg_protocol::client::SyncError;
 use cdg_protocol::host::{ERASURE_VERSION_KEY, is_blob_erasure_key};
 use cdg_protocol::store::{WriteBatch, WriteOperation};
+use cdg_protocol::timeline::restore_rank;
 use serde::Serialize;
 
 use super::ownership::check_owner;
@@ -120,7 +121,7 @@ fn identify_source(client: &mut AdminClient) -> Result<(BackupSource, ClusterSta
     Ok((
         BackupSource {
             cluster_id: ClusterId(status.cluster_id),
-            timeline,
+            timeline: restore_rank(timeline, status.restore_id),
         },
         status,
     ))
