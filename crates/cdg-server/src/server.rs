@@ -132,8 +132,9 @@ pub fn run_server(
         authenticator: authenticator.clone(),
         admin: AdminService {
             node_id: config.node_id,
-            node_token_hashes: (config.get_member_secrets().list_node_tokens().iter())
+            configured_token_hashes: (config.get_member_secrets().list_node_tokens().iter())
                 .map(|token| TokenHash::compute(token))
+                .chain([config.admin_token_hash])
                 .collect(),
             inbox: inbox.clone(),
             index: IndexService::start(

@@ -11,6 +11,7 @@ use cdg_node::{ClusterStatus, MembershipChange, NodeId, ShardId};
 use cdg_protocol::Identity;
 use cdg_protocol::client::SyncError;
 use cdg_protocol::store::{WriteBatch, WriteOperation};
+use cdg_replication::MemberState;
 use serde::de::DeserializeOwned;
 
 use super::{AdminRequest, ScanPage, ScanRequest};
@@ -87,7 +88,7 @@ impl AdminClient {
         node_token: &str,
     ) -> Result<bool, SyncError> {
         let hash = TokenHash::compute(node_token);
-        self.exchange_json(&AdminRequest::CheckNodeToken { node_id, hash })
+        self.exchange_json(&AdminRequest::CheckConfiguredToken { node_id, hash })
     }
 
     /// Returns a new token and its record. Only its hash is sent to the cluster.
@@ -113,25 +114,45 @@ impl AdminClient {
         Ok(())
     }
 
-    /// If the configured administrator token `hash` is a stored token that was not configured before,
-    /// revokes the stored tokens that were, and marks it as their successor.
+    /// Revokes the stored tokens that the configured administrator token `hash` has replaced. If it is a
+    /// stored token that was not configured before, marks it as their successor.
     pub(crate) fn register_admin_token(&mut self, hash: TokenHash) -> Result<(), SyncError> {
         let records = self.list_tokens()?;
-        let Some(record) = records
+        let successor = records
             .iter()
-            .find(|record| record.hash == hash && !record.is_configured)
-        else {
+            .find(|record| record.hash == hash && !record.is_configured);
+        for previous in records
+            .iter()
+            .filter(|record| record.is_configured && record.hash != hash)
+        {
+            // Without a successor, this node's configuration may be the outdated one.
+            if successor.is_some() || !self.is_configured_on_running_member(previous.hash)? {
+                self.exchange_json::<()>(&AdminRequest::DeleteToken(previous.hash))?;
+            }
+        }
+        let Some(record) = successor else {
             return Ok(());
         };
-        for previous in records.iter().filter(|record| record.is_configured) {
-            self.exchange_json::<()>(&AdminRequest::DeleteToken(previous.hash))?;
-        }
         let record = TokenRecord {
             is_configured: true,
             expires_ms: None,
             ..record.clone()
         };
         self.send_request(&AdminRequest::PutToken(record)).map(drop)
+    }
+
+    fn is_configured_on_running_member(&mut self, hash: TokenHash) -> Result<bool, SyncError> {
+        let mut members = self.read_membership()?.nodes;
+        members.retain(|member| member.is_reachable && member.state != MemberState::NoReplicas);
+        for node_id in members.iter().map(|member| member.id) {
+            match self.exchange_json(&AdminRequest::CheckConfiguredToken { node_id, hash }) {
+                Ok(false) => {}
+                // A node of release 0.3 cannot answer. It repeats this check at its upgrade.
+                Ok(true) | Err(SyncError::Invalid(_)) => return Ok(true),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(false)
     }
 
     pub fn list_tokens(&mut self) -> Result<Vec<TokenRecord>, SyncError> {

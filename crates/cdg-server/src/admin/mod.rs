@@ -34,9 +34,9 @@ pub(crate) enum AdminRequest {
     SearchBlobs(BlobQuery),
     /// See [`crate::forwarding::ProbeResponder`].
     Probe,
-    /// Returns whether the member `node_id` accepts the node token with `hash`. Other nodes forward it
-    /// to that member. Nodes up to release 0.3 lack it.
-    CheckNodeToken {
+    /// Returns whether the member `node_id` has the node or administrator token with `hash` in its
+    /// configuration. Other nodes forward it to that member. Nodes up to release 0.3 lack it.
+    CheckConfiguredToken {
         node_id: NodeId,
         hash: TokenHash,
     },

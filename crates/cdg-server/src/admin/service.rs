@@ -23,7 +23,7 @@ const MAX_REQUEST_BYTES: usize = 256 * 1024;
 
 pub(crate) struct AdminService {
     pub node_id: NodeId,
-    pub node_token_hashes: Vec<TokenHash>,
+    pub configured_token_hashes: Vec<TokenHash>,
     pub inbox: Arc<Inbox>,
     pub index: Box<IndexService>,
     pub redaction: Arc<RedactionService>,
@@ -81,10 +81,10 @@ impl AdminService {
                 encode_json(self.redaction.search_blobs(identity, query).await?)
             }
             AdminRequest::Scan(request) => Ok(self.scan_shard(request).await?.encode()),
-            AdminRequest::CheckNodeToken { node_id, hash } if node_id == self.node_id => {
-                encode_json(self.node_token_hashes.contains(&hash))
+            AdminRequest::CheckConfiguredToken { node_id, hash } if node_id == self.node_id => {
+                encode_json(self.configured_token_hashes.contains(&hash))
             }
-            AdminRequest::CheckNodeToken { node_id, .. } => {
+            AdminRequest::CheckConfiguredToken { node_id, .. } => {
                 let address = (self.inbox)
                     .call_node(move |node| node.get_address(node_id).map(str::to_owned))
                     .await?;

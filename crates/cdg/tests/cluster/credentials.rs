@@ -1,7 +1,5 @@
 //! Replacing the administrator token and the cluster secret while the cluster serves.
 
-use std::fs;
-
 use cdg_server::config::Config;
 use cdg_testkit::{
     Cluster, ClusterOptions, DEFAULT_TIMEOUT, Endpoint, run_command, run_json_command, wait_until,
@@ -33,19 +31,39 @@ pub fn replace_admin_token(cluster: &Cluster, previous: &Endpoint) -> Endpoint {
         .clone()
         .with_token(token["token"].as_str().unwrap());
     for index in 0..3 {
-        let path = cluster.get_node(index).config_file;
-        let old_hash =
-            serde_json::to_string(&Config::load(&path).unwrap().admin_token_hash).unwrap();
-        fs::write(
-            &path,
-            fs::read_to_string(&path)
-                .unwrap()
-                .replace(&old_hash, &token["hash"].to_string()),
-        )
-        .unwrap();
-        restart_node(cluster, &endpoint, index);
+        configure_admin_token(cluster, &endpoint, index, &token["hash"].to_string());
     }
     endpoint
+}
+
+/// Returns `admin_token_hash` in quotes.
+fn read_admin_token_hash(cluster: &Cluster, index: usize) -> String {
+    let config = Config::load(&cluster.get_node(index).config_file).unwrap();
+    serde_json::to_string(&config.admin_token_hash).unwrap()
+}
+
+fn configure_admin_token(cluster: &Cluster, endpoint: &Endpoint, index: usize, hash: &str) {
+    let old_hash = read_admin_token_hash(cluster, index);
+    cluster
+        .edit_config(index, |text| text.replace(&old_hash, hash))
+        .unwrap();
+    restart_node(cluster, endpoint, index);
+}
+
+#[test]
+fn return_to_the_original_administrator_token_revokes_the_stored_one() {
+    let cluster = start_cluster();
+    let (original, original_hash) = (cluster.get_endpoint(), read_admin_token_hash(&cluster, 0));
+    let stored = replace_admin_token(&cluster, &original);
+    // The stored token works on a node with another configuration while any member still has it.
+    for (index, endpoint) in [&stored, &stored, &original].into_iter().enumerate() {
+        configure_admin_token(&cluster, endpoint, index, &original_hash);
+    }
+    wait_until("the stored token is refused", DEFAULT_TIMEOUT, || {
+        let error = run_command(&mut create_command(&stored, "token list")).err()?;
+        error.to_string().contains("revoked").then_some(())
+    })
+    .unwrap();
 }
 
 #[test]
