@@ -64,7 +64,10 @@ impl LocalSource {
                 format!("thread {name:?} does not exist in this viewer's stores"),
             )
         })?;
-        let store = Store::open_existing(&directory)?;
+        let mut store = Store::open_existing(&directory)?;
+        if let LocalStores::Repository(_) = self.stores {
+            store = store.with_name_check();
+        }
         let view = ThreadView::open(store.clone(), sources)?;
         let thread = Arc::new(Mutex::new(OpenThread {
             store,
