@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 
 use super::connection::SocketEvent;
 use super::network::Network;
+use super::origin_lookup::OriginLookup;
 use super::{
     Cause, ServerConfig, StateHashReport, SyncError, SyncReport, SyncStatus, SyncTimeout, Until,
 };
@@ -68,11 +69,13 @@ impl SyncDriver {
             thread,
             rand::random(),
         ));
+        let origin_lookup = OriginLookup::new(config.clone());
         let network = Network::new(config)?;
         let (waker, shared) = (network.get_waker(), Arc::<Mutex<SharedState>>::default());
         let worker = Worker {
             client,
             network,
+            origin_lookup,
             store: Box::new(store),
             shared: shared.clone(),
             callbacks: HashMap::new(),
@@ -236,6 +239,7 @@ fn create_stopped_error() -> SyncError {
 struct Worker {
     client: SyncClient,
     network: Network,
+    origin_lookup: OriginLookup,
     store: Box<dyn ReplicaStore + Send>,
     shared: Arc<Mutex<SharedState>>,
     callbacks: HashMap<u64, SyncCallback>,
@@ -279,6 +283,9 @@ impl Worker {
                 self.client.handle_saved();
             }
             self.update_link();
+            if let Some(origin) = self.origin_lookup.poll_result() {
+                self.client.set_timeline_origin(origin);
+            }
             self.client.advance(now_ms, &mut *self.store);
             self.publish_status();
             self.run_outputs();
@@ -302,9 +309,15 @@ impl Worker {
         time.duration_since(self.epoch).as_millis() as u64
     }
 
-    fn publish_status(&self) {
+    fn publish_status(&mut self) {
         let status = self.client.get_status();
         let previous = std::mem::replace(&mut self.shared.lock().status, status.clone());
+        if let Some(SyncError::Unavailable(Cause::SupersededCluster { address, .. })) =
+            &status.last_error
+            && status.bytes_received != previous.bytes_received
+        {
+            self.origin_lookup.start_request(address);
+        }
         if let Some(error) = status
             .last_error
             .filter(|error| Some(error) != previous.last_error.as_ref())

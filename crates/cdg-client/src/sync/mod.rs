@@ -7,6 +7,7 @@ mod driver;
 mod endpoint;
 mod layers;
 mod network;
+mod origin_lookup;
 mod requests;
 pub mod resolver;
 mod tls;

@@ -41,6 +41,7 @@ use self::socket::{Socket, Transport};
 use self::stalls::StallHistory;
 pub use self::store::{Download, Payload, PendingTranscript, Progress, ReplicaStore, StoreError};
 pub use self::sync_state::SyncState;
+use crate::timeline::TimelineOrigin;
 use crate::wire::{ClientFrame, MAX_PIECE_BYTES, StateHashReport};
 use crate::{ClusterIdentity, Refusal, ThreadName, split_token};
 
@@ -168,6 +169,7 @@ pub struct SyncClient {
     /// Whether a finished sync has left transcripts to download.
     has_background_download: bool,
     may_adopt_cluster: bool,
+    timeline_origin: Option<TimelineOrigin>,
     piece_bytes: usize,
     /// The incomplete items of the last session, for the next one to continue.
     reassembly: Reassembly,
@@ -202,6 +204,7 @@ impl SyncClient {
             live_until: None,
             has_background_download: false,
             may_adopt_cluster: false,
+            timeline_origin: None,
             piece_bytes: config.piece_bytes.clamp(1, MAX_PIECE_BYTES),
             reassembly: Reassembly::default(),
             blob_download: BlobDownload::default(),
@@ -262,6 +265,11 @@ impl SyncClient {
     /// Lets the store move to a cluster other than its own, which then receives all its deltas.
     pub fn adopt_cluster(&mut self) {
         self.may_adopt_cluster = true;
+    }
+
+    /// Makes later sessions rank `origin.timeline` by its restore.
+    pub fn set_timeline_origin(&mut self, origin: TimelineOrigin) {
+        self.timeline_origin = Some(origin);
     }
 
     /// Starts or stops live sync, which reconnects by itself.
@@ -479,6 +487,7 @@ impl SyncClient {
             inbox.resume_blobs(std::mem::take(&mut self.blob_download));
             let mut session = Session::open(socket, self.thread.clone(), inbox, self.piece_bytes);
             session.may_adopt_cluster = self.may_adopt_cluster;
+            session.timeline_origin = self.timeline_origin;
             session.earlier_blob_results = self.blob_results.take();
             session.uploader.was_interrupted =
                 self.was_upload_interrupted || self.transport.refusal_start_ms.is_some();

@@ -11,6 +11,7 @@ use super::socket::{Socket, Transport};
 use super::transcripts::TranscriptFetcher;
 use super::uploader::Uploader;
 use super::{Cause, ReplicaStore, SyncError, SyncStatus};
+use crate::timeline::TimelineOrigin;
 use crate::wire::negotiation::ClusterHash;
 use crate::wire::{
     BlobRedaction, ClientFrame, Delegation, Delivery, FailoverHint, FetchRequest, OpenRequest,
@@ -33,6 +34,8 @@ pub struct Session {
     unreachable_addresses: Vec<String>,
     pub is_open: bool,
     pub may_adopt_cluster: bool,
+    /// See [`super::SyncClient::set_timeline_origin`].
+    pub timeline_origin: Option<TimelineOrigin>,
     /// Set when the session opens.
     pub cluster: Option<ClusterIdentity>,
     /// What a cluster has told earlier sessions, until this one opens.
@@ -74,6 +77,7 @@ impl Session {
             unreachable_addresses: Vec::new(),
             is_open: false,
             may_adopt_cluster: false,
+            timeline_origin: None,
             cluster: None,
             earlier_blob_results: None,
             has_reused_blob_results: false,
@@ -231,7 +235,14 @@ impl Session {
             .extension
             .record_round_trip(transport, &self.socket);
         self.receive_from_follower(transport);
-        while let Some(frame) = self.receive_frame()? {
+        while let Some(mut frame) = self.receive_frame()? {
+            if let ServerFrame::Opened(SessionInfo { cluster, .. })
+            | ServerFrame::CursorMismatch { cluster, .. } = &mut frame
+                && let Some(origin) = self.timeline_origin
+                && origin.timeline == cluster.timeline
+            {
+                cluster.timeline = origin.get_ranked_timeline();
+            }
             match frame {
                 // A rotation of the cluster secret invalidates receipts. The next session has new ones.
                 ServerFrame::Refused(Refusal::Invalid(_)) if self.has_reused_blob_results => {

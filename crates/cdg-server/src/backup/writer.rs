@@ -11,7 +11,7 @@ use cdg_node::{ClusterStatus, ShardId};
 use cdg_protocol::client::SyncError;
 use cdg_protocol::host::{ERASURE_VERSION_KEY, is_blob_erasure_key};
 use cdg_protocol::store::{WriteBatch, WriteOperation};
-use cdg_protocol::timeline::restore_rank;
+use cdg_protocol::timeline::TimelineOrigin;
 use serde::Serialize;
 
 use super::ownership::check_owner;
@@ -118,10 +118,14 @@ fn identify_source(client: &mut AdminClient) -> Result<(BackupSource, ClusterSta
     let timeline = status
         .timeline
         .ok_or_else(|| SyncError::Unavailable("some shards have no host".into()))?;
+    let origin = TimelineOrigin {
+        timeline,
+        restore_id: status.restore_id,
+    };
     Ok((
         BackupSource {
             cluster_id: ClusterId(status.cluster_id),
-            timeline: restore_rank(timeline, status.restore_id),
+            timeline: origin.get_ranked_timeline(),
         },
         status,
     ))

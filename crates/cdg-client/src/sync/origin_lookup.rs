@@ -1,0 +1,48 @@
+//! Asks a node that seems superseded for its restore. A session names only the timeline, and a forced
+//! recovery on nodes of release 0.3 makes that look older than it is.
+
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cdg_protocol::timeline::TimelineOrigin;
+
+use super::{RequestClient, ServerConfig};
+
+const STATUS_REQUEST: &[u8] = br#""get_status""#;
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct OriginLookup {
+    config: ServerConfig,
+    task: Option<JoinHandle<Option<TimelineOrigin>>>,
+}
+
+impl OriginLookup {
+    pub fn new(config: ServerConfig) -> Self {
+        Self { config, task: None }
+    }
+
+    /// Asks `address` in the background, unless a request is pending. The next refusal repeats a failed one.
+    pub fn start_request(&mut self, address: &str) {
+        if self.task.is_none() {
+            let mut config = self.config.clone();
+            config.servers = vec![address.to_owned()];
+            let thread = std::thread::Builder::new().name("cdg-status".into());
+            self.task = thread.spawn(move || fetch_origin(config)).ok();
+        }
+    }
+
+    pub fn poll_result(&mut self) -> Option<TimelineOrigin> {
+        self.task.take_if(|task| task.is_finished())?.join().ok()?
+    }
+}
+
+fn fetch_origin(config: ServerConfig) -> Option<TimelineOrigin> {
+    let mut client = RequestClient::new(config, STATUS_TIMEOUT).ok()?;
+    let response = client.send_admin(Bytes::from_static(STATUS_REQUEST)).ok()?;
+    let status: serde_json::Value = serde_json::from_slice(&response).ok()?;
+    Some(TimelineOrigin {
+        timeline: status["timeline"].as_u64()?,
+        restore_id: status["restore_id"].as_u64()?,
+    })
+}
