@@ -55,6 +55,34 @@ testViewer(
   },
 );
 
+testViewer(
+  "the page and a prompt follow a file that is removed and restored",
+  async (workspace, tab) => {
+    await workspace.startThread({ "a.py": "initial\n" });
+    await workspace.recordTurn("Add shipping", "write new.py", { "new.py": "COST = 3\n" });
+    await tab.openUrl(await workspace.startViewer());
+    const git = "git -c user.name=a -c user.email=a@example.com";
+    for (const [path, removal, restoration, expected] of [
+      ["new.py", `${git} stash -u`, `${git} stash pop`, "COST = 3"],
+      ["a.py", "rm a.py", "git restore a.py", "initial"],
+    ]) {
+      await tab.clickElement("#files a", path);
+      await tab.expectText(CODE, [expected]);
+      for (const [command, suffix] of [
+        [removal, " (removed)"],
+        [restoration, ""],
+      ]) {
+        await workspace.runProgram("sh", ["-c", command]);
+        await workspace.runCdg("status");
+        await tab.expectText("#file-path", [path + suffix]);
+      }
+      await tab.expectText(CODE, [expected]);
+    }
+    await tab.clickElement(".message", "Add shipping");
+    await tab.expectText(CODE, ["COST = 3"]);
+  },
+);
+
 testViewer("the selection and comments follow moved and restored text", async (workspace, tab) => {
   await workspace.startThread({ "a.py": "# a\n", "b.py": "# b\n" });
   await workspace.recordTurn("Add shipping", "write a.py", { "a.py": `# a\n${FUNCTION}` });

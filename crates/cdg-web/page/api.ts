@@ -97,6 +97,8 @@ export interface FileResult {
   kind: "text" | "binary" | "missing" | "removed";
   /** Whether another file has the path of this removed one. */
   is_path_reused?: boolean;
+  /** Whether this file is a restored or equal copy of the requested one, which is removed. */
+  is_continuation?: boolean;
   path: string;
   file?: string;
   text?: string;

@@ -38,7 +38,8 @@ class OffsetMap {
   }
 }
 
-export interface FileContent extends Pick<FileResult, "kind" | "path" | "file" | "is_path_reused"> {
+export interface FileContent
+  extends Pick<FileResult, "kind" | "path" | "file" | "is_path_reused" | "is_continuation"> {
   scope: Scope;
   text: Text;
   offsets: OffsetMap;
@@ -101,7 +102,9 @@ export function useFileContent(scope: Scope, { path, file }: ViewLocation) {
     const current = getLocation();
     if (!signal.aborted && current.path === path && current.file === file) {
       // The location keeps its file while an older version shows another one at that path.
-      replaceLocation({ path: content.path || undefined, file: file ?? content.file });
+      // A selected character stays in its file until the selection follows it.
+      const isReplaced = !file || (content.is_continuation && !current.character);
+      replaceLocation({ path: content.path || undefined, file: isReplaced ? content.file : file });
     }
     return content;
   });

@@ -346,6 +346,42 @@ impl<S: Source> Document<S> {
         Ok(None)
     }
 
+    /// Returns whether `file` is a restored or equal copy of `removed_file`: some of their text has
+    /// one origin, or at least half of the lines of the longer are in both at `version`.
+    pub fn is_file_continued(
+        &mut self,
+        version: &[DeltaId],
+        removed_file: FileId,
+        file: FileId,
+    ) -> Result<bool> {
+        let files = [removed_file, file];
+        let [old_sources, new_sources] = files.map(|file| {
+            let origins = self.list_origins().filter(|&(target, ..)| target == file);
+            BTreeSet::from_iter(origins.map(|(.., origin)| origin.file).chain([file]))
+        });
+        if !old_sources.is_disjoint(&new_sources) {
+            return Ok(true);
+        }
+        let clock = self.check_out(version)?;
+        let [Some(old), Some(new)] = files.map(|file| self.tree.find_last_state(file, &self.index))
+        else {
+            return Ok(false);
+        };
+        if old.entry.blob.is_some() || new.entry.blob.is_some() {
+            return Ok(old.entry.blob == new.entry.blob);
+        }
+        let [old_text, new_text] = [old, new].map(|state| {
+            self.map_weave(&state, &[clock], |index, weave, _| {
+                Ok(weave.read_text(&index.graph, clock)?)
+            })
+        });
+        let texts = [old_text?, new_text?];
+        let [old_lines, new_lines] = texts
+            .each_ref()
+            .map(|text| BTreeSet::from_iter(text.lines()));
+        Ok(2 * old_lines.intersection(&new_lines).count() >= old_lines.len().max(new_lines.len()))
+    }
+
     /// Returns whether `version` or an ancestor has `file`.
     pub fn has_created_file(&mut self, version: &[DeltaId], file: FileId) -> Result<bool> {
         self.check_out(version)?;

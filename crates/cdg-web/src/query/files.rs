@@ -33,21 +33,27 @@ impl QueryReader<'_> {
     ) -> Result {
         let document = &mut *self.document;
         let mut entry = document.find_file(version, path)?;
-        if let Some(file) = file
-            && document.has_created_file(version, file)?
-        {
-            let is_path_reused = entry.is_some();
-            entry = document.find_entry(version, file)?;
-            if entry.is_none() {
-                let result =
-                    json!({ "kind": "removed", "path": path, "is_path_reused": is_path_reused });
-                return Ok(result);
+        let mut is_continuation = false;
+        if let Some(file) = file {
+            if let Some(own_entry) = document.find_entry(version, file)? {
+                entry = Some(own_entry);
+            } else if document.has_created_file(version, file)? {
+                if let Some(other) = &entry {
+                    is_continuation = document.is_file_continued(version, file, other.file)?;
+                }
+                if !is_continuation {
+                    let is_path_reused = entry.is_some();
+                    return Ok(
+                        json!({ "kind": "removed", "path": path, "is_path_reused": is_path_reused }),
+                    );
+                }
             }
         }
         let Some(entry) = entry else {
             return Ok(json!({ "kind": "missing", "path": path }));
         };
         let mut result = json!({ "kind": "text", "path": entry.path, "file": FileKey(entry.file) });
+        result["is_continuation"] = is_continuation.into();
         match base.filter(|(file, _)| file.0 == entry.file) {
             _ if entry.blob.is_some() => result["kind"] = "binary".into(),
             Some((_, base)) => {
