@@ -1,8 +1,8 @@
 # Deleting one copy of a common line relinks every other copy to its prompt, as `exact`
-- Status: open
+- Status: fixed
 - Scripts: `copies_get_origin`
 - Finder: a model that tested the links from edits to prompts
 - Symptom: Deleting one copy of a common line relinks every other copy to its prompt, as `exact`.
-- Cause: A deleted line is never consumed, so every insertion of it counts as a move. No fix has confirmed this.
-- Fix: none yet. An attempt gave no origin to a short line that a third file also had. It was reverted: after `cp a.py a_old.py`, a function moved from a.py to b.py lost its prompt, as `exact`.
-- Test: `tests/scenarios/links/copies_get_origin.py`, an expected failure
+- Cause: Every insertion of a recently deleted line counted as its move.
+- Fix: Lines of fewer than 120 letters and digits are no move between files if a recent edit also put them into a third file, which still has them. A first attempt with only that rule was reverted: after `cp a.py a_old.py`, a function moved from a.py to b.py lost its prompt. So a third file that has half of the source's remaining text does not count. The search reads up to 32 more files.
+- Test: `crates/cdg/tests/worktree/origins.rs::one_deletion_is_not_the_move_of_several_copies_of_a_line`, `a_backup_of_a_file_does_not_take_the_origin_of_text_that_then_moves`

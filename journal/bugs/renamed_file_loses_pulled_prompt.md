@@ -1,8 +1,9 @@
 # In a thread, pulled text loses its prompt when its file is renamed
-- Status: open
+- Status: fixed
 - Scripts: `renamed_file_loses_pulled_prompt`
 - Finder: a model that tested the links from edits to prompts
 - Symptom: In a thread, pulled text loses its prompt when its file is renamed.
-- Cause: `ImportTracer::open` reads the current path from the last git record, and ignores the failure. No fix has confirmed this.
-- Fix: none yet.
-- Test: `tests/scenarios/links/renamed_file_loses_pulled_prompt.py`, an expected failure
+- Cause: `ImportTracer::open` looked for the file only at its current path in the thread's last recorded commit.
+- Fix: It reads each path that the file has had, and takes the content that shares most lines with it. That is one git command for each path.
+- Test: `tests/scenarios/links/renamed_file_loses_pulled_prompt.py`
+- Scenario: keep

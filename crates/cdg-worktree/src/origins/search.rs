@@ -10,7 +10,9 @@ use cdg_delta::Certainty;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::index::{FileVersion, LineEvent, VersionId};
-use super::matching::{LineRun, Lines, align_lines, find_moved_lines, measure_line};
+use super::matching::{
+    LineRun, Lines, align_lines, contains_index, find_moved_lines, measure_line,
+};
 use super::{OriginFinder, TracedSpan, slice_spans, try_extend_span};
 use crate::diff::hash_line;
 use crate::error::Result;
@@ -60,6 +62,29 @@ struct OriginCandidate {
     latest_seeds: FxHashSet<usize>,
     /// Those of `seeds` that no other version has indexed for the same event.
     unique_seeds: FxHashSet<usize>,
+}
+
+/// Lines of a new text that another file has too.
+struct CopiedLines<'a> {
+    /// The text of that file.
+    text: String,
+    lines: Vec<&'a str>,
+}
+
+impl CopiedLines<'_> {
+    /// Returns whether the file also has half of the text that stayed in `source`, whose text is
+    /// `lines`. It is then a copy of that file, such as a backup, and the lines can still move elsewhere.
+    fn is_copy_of(&self, source: &FileVersion, lines: &Lines<'_>) -> bool {
+        let own_lines = FxHashSet::from_iter(self.text.lines().map(str::trim));
+        let (mut size, mut shared_size) = (0, 0);
+        for (index, line) in lines.lines.iter().enumerate() {
+            if !contains_index(&source.lines, index) {
+                size += measure_line(line);
+                shared_size += measure_line(line) * usize::from(own_lines.contains(line.trim()));
+            }
+        }
+        2 * shared_size >= size
+    }
 }
 
 impl FileVersion {
@@ -149,10 +174,67 @@ impl OriginFinder<'_> {
         Ok(text.unwrap_or_default())
     }
 
+    /// Lists the other files into which a recent edit has inserted explained lines of `search.new`,
+    /// and which still have them. One deletion cannot be the move of both copies.
+    fn list_copied_lines<'a>(
+        &mut self,
+        search: &Search<'a>,
+        sources: &BTreeMap<VersionId, OriginCandidate>,
+    ) -> Result<Vec<CopiedLines<'a>>> {
+        let deleted_seeds = FxHashSet::from_iter(
+            (sources.values())
+                .filter(|source| {
+                    source.version.event == LineEvent::Deleted
+                        && !search.is_same_file(&source.version)
+                })
+                .flat_map(|source| &source.seeds)
+                .filter(|index| search.statuses[**index] == LineStatus::Explained),
+        );
+        let mut seeds_by_path = BTreeMap::<_, Vec<_>>::new();
+        for OriginCandidate { version, seeds, .. } in sources.values() {
+            if version.event == LineEvent::Inserted
+                && version.is_recent(&self.thread, search.time_ms)
+                && !search.is_same_file(version)
+            {
+                for index in seeds.iter().filter(|index| deleted_seeds.contains(index)) {
+                    seeds_by_path
+                        .entry(version.path.as_str())
+                        .or_default()
+                        .push(*index);
+                }
+            }
+        }
+        let mut files = Vec::new();
+        for (path, seeds) in seeds_by_path.into_iter().take(MAX_SOURCE_COUNT) {
+            let text = match search.changed_texts.get(path) {
+                Some(text) => (*text).to_owned(),
+                None => self.read_edited_text(path, search.end)?,
+            };
+            let lines = FxHashSet::from_iter(text.lines().map(str::trim));
+            let seed_lines = seeds.iter().map(|index| search.new.lines[*index].trim());
+            let lines = seed_lines.filter(|line| lines.contains(line)).collect();
+            files.push(CopiedLines { text, lines });
+        }
+        Ok(files)
+    }
+
+    /// Returns the newest text before `end` of the file at `path`, if an edit of this thread wrote it.
+    fn read_edited_text(&mut self, path: &str, end: VersionId) -> Result<String> {
+        let Some(&id) = self.index.list_path_versions(path, end)?.first() else {
+            return Ok(String::new());
+        };
+        let version = self.index.read_version(id)?;
+        if version.event != LineEvent::Inserted || version.thread != self.thread {
+            return Ok(String::new());
+        }
+        Ok(self.read_text(&version)?.unwrap_or_default())
+    }
+
     /// Returns ascending spans of `search.new`.
     pub fn find_origins(&mut self, mut search: Search<'_>) -> Result<Vec<TracedSpan>> {
         let open_lines = (0..search.statuses.len()).filter(|index| search.is_open(*index));
         let mut sources = self.list_sources(search.path, search.new, open_lines, search.end)?;
+        let copied_lines = self.list_copied_lines(&search, &sources)?;
         let equal_id = self
             .index
             .find_equal_version(search.path, search.new.text, search.end)?;
@@ -197,7 +279,8 @@ impl OriginFinder<'_> {
                     Some(text) if !search.is_same_file(&source.version) => (*text).to_owned(),
                     _ => self.read_later_text(id, path, search.end)?,
                 };
-                let runs = search.match_source(&source, &lines, &latest_text, &self.thread);
+                let runs =
+                    search.match_source(&source, &lines, &latest_text, &copied_lines, &self.thread);
                 if !runs.is_empty() {
                     let traced = self.trace_text(thread, version, path, 0, None)?;
                     spans.extend(search.copy_spans(&lines, &traced, &runs));
@@ -266,6 +349,7 @@ impl Search<'_> {
         source: &OriginCandidate,
         lines: &Lines<'_>,
         latest_text: &str,
+        copied_lines: &[CopiedLines<'_>],
         thread: &str,
     ) -> Vec<(LineRun, Certainty)> {
         let mut runs = Vec::new();
@@ -275,6 +359,10 @@ impl Search<'_> {
                 runs.push(run);
             }
         }
+        let other_files = copied_lines
+            .iter()
+            .filter(|file| !file.is_copy_of(&source.version, lines));
+        let copied_lines = FxHashSet::from_iter(other_files.flat_map(|file| &file.lines));
         // A line that is back in its file has not moved.
         let latest_lines = FxHashSet::from_iter(latest_text.lines().map(str::trim));
         for (run, unique_lines) in
@@ -285,7 +373,11 @@ impl Search<'_> {
             let moved_lines = unique_lines
                 .into_iter()
                 .filter(|line| !latest_lines.contains(line));
-            let size: usize = moved_lines.map(measure_line).sum();
+            let mut size: usize = moved_lines.clone().map(measure_line).sum();
+            if size < MIN_DISTANT_SIZE && !self.is_same_file(&source.version) {
+                let uncopied_lines = moved_lines.filter(|line| !copied_lines.contains(line));
+                size = uncopied_lines.map(measure_line).sum();
+            }
             if size >= self.get_min_moved_size(&source.version, run.target, thread) {
                 self.statuses[run.get_targets()].fill(LineStatus::Settled);
                 runs.push(run);

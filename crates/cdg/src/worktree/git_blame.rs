@@ -1,6 +1,6 @@
 //! `cdg blame` for committed text: in a git clone without a thread, and behind a thread's import.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -185,12 +185,21 @@ impl<'a> ImportTracer<'a> {
         text: &'a str,
     ) -> Result<Self> {
         let checkout = index.checkout.clone();
-        let committed_file = find_last_commit(document, version)?.and_then(|commit| {
+        let commit = find_last_commit(document, version)?
+            .and_then(|commit| checkout.resolve_commit(&commit).ok());
+        // The commit may have the file at an earlier path, and another file at a later one.
+        let paths = document.list_file_paths(version, path)?;
+        let lines = HashSet::<_>::from_iter(text.lines());
+        let files = BTreeSet::from_iter(paths).into_iter().filter_map(|path| {
             let file = GitFile {
-                commit: Some(checkout.resolve_commit(&commit).ok()?),
-                path: path.to_owned(),
+                commit: Some(commit.clone()?),
+                path: path.to_string(),
             };
             checkout.read_file(&file).ok().map(|text| (file, text))
+        });
+        let committed_file = files.max_by_key(|(file, text)| {
+            let shared_lines = text.lines().filter(|line| lines.contains(line));
+            (shared_lines.map(str::len).sum::<usize>(), file.path == path)
         });
         let thread: ThreadName = document.get_source().get_thread().parse()?;
         let project = project.unwrap_or(thread.get_project()).to_owned();

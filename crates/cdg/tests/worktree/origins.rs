@@ -257,3 +257,46 @@ fn origins_follow_a_thread_that_takes_a_free_name() {
         name
     );
 }
+
+#[test]
+fn one_deletion_is_not_the_move_of_several_copies_of_a_line() {
+    const LINE: &str = "from collections import defaultdict\n";
+    let (checkout, paths) = (Checkout::create_repository(), ["a.py", "b.py", "c.py"]);
+    paths
+        .iter()
+        .for_each(|path| checkout.write_file(path, "pass\n"));
+    checkout.commit_all();
+    checkout.init_thread();
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("Write it");
+    agent.run_edit("t1", "tax.py", "/ 100\n", &format!("/ 100\n{LINE}"));
+    for path in paths {
+        if path == "c.py" {
+            agent.run_edit("t2", "tax.py", LINE, "");
+        }
+        agent.submit_prompt(path);
+        agent.run_edit(path, path, "pass", &format!("{LINE}pass"));
+    }
+    for path in paths {
+        let causes = checkout.list_causes(&format!("{path}:1"));
+        assert_eq!(causes, ["tool: Edit", &format!("user: {path}")]);
+    }
+}
+
+#[test]
+fn a_backup_of_a_file_does_not_take_the_origin_of_text_that_then_moves() {
+    const FUNCTION: &str = "def compute_shipping(weight):\n    return weight * 3\n";
+    let checkout = Checkout::create_thread();
+    checkout.write_file("shipping.py", "pass\n");
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("Write it");
+    agent.run_edit("t1", "tax.py", "/ 100\n", &format!("/ 100\n{FUNCTION}"));
+    agent.submit_prompt("Move it");
+    agent.run_shell("t2", "cp tax.py tax_old.py");
+    agent.run_edit("t3", "tax.py", FUNCTION, "");
+    agent.run_edit("t4", "shipping.py", "pass", &format!("{FUNCTION}pass"));
+    assert_eq!(
+        checkout.list_causes("shipping.py:1")[..2],
+        ["tool: Edit", "user: Write it"]
+    );
+}
