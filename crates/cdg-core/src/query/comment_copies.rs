@@ -1,14 +1,21 @@
 //! Follows a comment from text that a merge has deleted to the copy that the merge kept.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use cdg_graph::{Clock, DeltaId};
+use cdg_delta::FileId;
+use cdg_graph::{Clock, DeltaId, Frontier, Graph};
+use cdg_text::Weave;
+use rustc_hash::FxHashMap;
 
 use super::anchors::AnchoredRange;
 use super::lines::Lines;
 use super::text_conflicts::three_way::{diff_lines, split_lines};
 use crate::tree::FileState;
 use crate::{Document, Result, Source};
+
+/// Ends the search among files that concurrent writes have removed in favor of each other.
+const MAX_REMOVED_COPY_COUNT: usize = 64;
 
 /// Returns the range of `new` that corresponds to `range` of `old`, if `new` has its lines.
 fn map_unchanged_range(old: &str, new: &str, range: Range<u32>) -> Option<Range<u32>> {
@@ -26,6 +33,33 @@ fn map_unchanged_range(old: &str, new: &str, range: Range<u32>) -> Option<Range<
     Some(start..start + range.len() as u32)
 }
 
+/// Returns the range at `clock` from the first to the last character of `range` at `start_clock`.
+fn map_range(
+    weave: &mut Weave,
+    graph: &Graph,
+    (start_clock, range): (Clock, &Range<u32>),
+    clock: Clock,
+) -> Result<Option<Range<u32>>> {
+    let anchors = [(start_clock, range.start), (start_clock, range.end - 1)];
+    Ok(match weave.map_anchors(graph, &anchors, clock)?[..] {
+        [Some((start, _)), Some((last, is_visible))] => Some(start..last + u32::from(is_visible)),
+        _ => None,
+    })
+}
+
+/// The renamed and the removed files, by each path that they have had.
+pub(super) type FormerPaths = FxHashMap<Arc<str>, Vec<FileId>>;
+
+/// The writes of a merge that deleted one copy of a text.
+struct Replacement {
+    /// The file of the copy that stayed.
+    copy: FileState,
+    /// The last of the writes.
+    delta: DeltaId,
+    /// The version before the merge that has the deleted copy.
+    old_version: Frontier,
+}
+
 impl<S: Source> Document<S> {
     /// Returns the file and the range at `clock` of the copy that replaced the text of `comment`, which
     /// is deleted at `offset` of `state`. The tree must be at `clock`.
@@ -34,93 +68,206 @@ impl<S: Source> Document<S> {
         clock: Clock,
         state: &FileState,
         comment: AnchoredRange,
-        offset: u32,
+        mut offset: u32,
+        former_paths: &FormerPaths,
     ) -> Result<Option<(FileState, Range<u32>)>> {
-        let replacement = self.find_replacement(clock, state, comment.delta, offset)?;
-        let Some((copy, delta)) = replacement.filter(|_| comment.length > 0) else {
-            return Ok(None);
-        };
-        let (parents, merged) = (
-            comment.get_parent_clock(&self.index.graph),
-            self.get_clock(&[delta])?,
-        );
-        let old_text = self.map_weave(state, &[clock], |index, weave, _| {
-            Ok(weave.read_text(&index.graph, parents)?)
-        })?;
-        let range = self.map_weave(&copy, &[clock], |index, weave, _| {
-            let merged_text = weave.read_text(&index.graph, merged)?;
-            let old_range = comment.offset..comment.offset.saturating_add(comment.length);
-            let Some(range) = map_unchanged_range(&old_text, &merged_text, old_range) else {
-                return Ok(None);
+        let last_path = state.entry.path.clone();
+        let (mut state, mut delta, mut result) = (state.clone(), comment.delta, None);
+        let mut start_clock = comment.get_parent_clock(&self.index.graph);
+        let mut range = comment.offset..comment.offset.saturating_add(comment.length);
+        // Another merge may have deleted the copy too.
+        let mut visited_merges = Vec::new();
+        while !range.is_empty()
+            && let Some(replacement) =
+                self.find_replacement(clock, &state, delta, offset, former_paths)?
+            && !visited_merges.contains(&replacement.delta)
+        {
+            visited_merges.push(replacement.delta);
+            let (old_clock, merged_clock) = (
+                self.get_clock(&replacement.old_version)?,
+                self.get_clock(&[replacement.delta])?,
+            );
+            let old_texts = self.map_weave(&state, &[clock], |index, weave, _| {
+                let old_range = map_range(weave, &index.graph, (start_clock, &range), old_clock)?;
+                let mut texts = vec![(weave.read_text(&index.graph, start_clock)?, range.clone())];
+                if let Some(old_range) = old_range.filter(|range| !range.is_empty()) {
+                    texts.push((weave.read_text(&index.graph, old_clock)?, old_range));
+                }
+                Ok(texts)
+            })?;
+            let ranges = self.map_weave(&replacement.copy, &[clock], |index, weave, _| {
+                let merged_text = weave.read_text(&index.graph, merged_clock)?;
+                let Some(range) = (old_texts.iter()).find_map(|(text, range)| {
+                    map_unchanged_range(text, &merged_text, range.clone())
+                }) else {
+                    return Ok(None);
+                };
+                let current = map_range(weave, &index.graph, (merged_clock, &range), clock)?;
+                Ok(current.map(|current| (range, current)))
+            })?;
+            let Some((merged_range, current)) = ranges else {
+                break;
             };
-            let anchors = [(merged, range.start), (merged, range.end - 1)];
-            Ok(
-                match weave.map_anchors(&index.graph, &anchors, clock)?[..] {
-                    [Some((start, _)), Some((last, is_visible))] => {
-                        Some(start..last + u32::from(is_visible))
-                    }
-                    _ => None,
-                },
-            )
-        })?;
-        Ok(range.map(|range| (copy, range)))
+            (state, delta, start_clock) = (replacement.copy, replacement.delta, merged_clock);
+            (range, offset) = (merged_range, current.start);
+            if self.tree.find_claim(state.entry.file).is_some() {
+                if !current.is_empty() {
+                    return Ok(Some((state, current)));
+                } else if state.entry.path == last_path {
+                    result = Some((state.clone(), current));
+                }
+            }
+        }
+        Ok(result)
     }
 
-    /// Returns the removal of `state` that left its path to another file, which already had it.
-    pub(super) fn find_duplicate_removal(
+    /// Returns an empty map if all `states` are visible.
+    pub(super) fn list_former_paths<'a>(
+        &self,
+        mut states: impl Iterator<Item = &'a FileState>,
+    ) -> FormerPaths {
+        let mut paths = FormerPaths::default();
+        if states.all(|state| self.tree.find_claim(state.entry.file).is_some()) {
+            return paths;
+        }
+        for record in self.index.files.list_records() {
+            if !record.removals.is_empty() || record.path.list_values().nth(1).is_some() {
+                for path in record.path.list_values() {
+                    paths.entry(path.clone()).or_default().push(record.id);
+                }
+            }
+        }
+        for (file, entry) in self.tree.list_imported_files() {
+            let record = self.index.files.find_record(file);
+            if record.is_some_and(|record| !record.path.is_empty() || !record.removals.is_empty()) {
+                paths.entry(entry.path.clone()).or_default().push(file);
+            }
+        }
+        paths
+    }
+
+    /// Returns the removal of `state` that left its path to another file, which already had it, and
+    /// the last state of that file.
+    fn find_duplicate_removal(
         &self,
         clock: Clock,
         state: &FileState,
-    ) -> Option<DeltaId> {
-        let (graph, copy) = (
-            &self.index.graph,
-            self.tree.get_file(&state.entry.path).ok()?,
-        );
-        let removals =
-            (self.index.files.find_record(state.entry.file)?.removals).list_writes(graph, clock);
-        (removals.iter().map(|(id, ())| *id)).find(|&id| graph.is_ancestor(copy.path_write, id))
+        former_paths: &FormerPaths,
+    ) -> Option<(DeltaId, FileState)> {
+        let (index, graph, path) = (&self.index, &self.index.graph, &state.entry.path);
+        let record = (index.files.find_record(state.entry.file))
+            .filter(|record| self.tree.find_claim(record.id).is_none())?;
+        let former_files = former_paths.get(path).into_iter().flatten().copied();
+        let files = self
+            .tree
+            .paths
+            .find_file(path)
+            .into_iter()
+            .chain(former_files);
+        let copies = files.filter(|file| *file != record.id);
+        copies
+            .filter_map(|file| self.tree.find_last_state(file, index))
+            .find_map(|copy| {
+                let had_path = |removal: &DeltaId| {
+                    let clock = graph
+                        .get_delta_clock(*removal)
+                        .expect("the removal was ingested");
+                    let other = index.files.find_record(copy.entry.file);
+                    let is_present = self.tree.find_claim(copy.entry.file).is_some()
+                        || other.is_some_and(|other| {
+                            other.removals.list_writes(graph, clock).is_empty()
+                        });
+                    is_present
+                        && match other.and_then(|other| other.path.get_winner(graph, clock)) {
+                            Some((_, former_path)) => former_path == path,
+                            None => copy
+                                .import
+                                .is_some_and(|import| graph.includes(clock, import)),
+                        }
+                };
+                let removals = record.removals.list_writes(graph, clock);
+                let removal = removals.iter().map(|(id, ())| *id).find(had_path)?;
+                Some((removal, copy))
+            })
     }
 
-    /// Returns the file that a merge kept instead of `state` or its text at `offset`, and the
-    /// version after that merge's writes to it.
+    /// Returns the visible file that merges have kept instead of the removed file `state`.
+    pub(super) fn find_remaining_copy(
+        &self,
+        clock: Clock,
+        state: &FileState,
+        former_paths: &FormerPaths,
+    ) -> Option<FileState> {
+        let find_next = |state: &FileState| {
+            let removal = self.find_duplicate_removal(clock, state, former_paths);
+            removal.map(|(_, copy)| copy)
+        };
+        std::iter::successors(find_next(state), find_next)
+            .take(MAX_REMOVED_COPY_COUNT)
+            .find(|copy| self.tree.find_claim(copy.entry.file).is_some())
+    }
+
+    /// Finds the first merge after `previous` that removed `state`, or deleted its text at `offset`.
     fn find_replacement(
         &mut self,
         clock: Clock,
         state: &FileState,
-        comment: DeltaId,
+        previous: DeltaId,
         offset: u32,
-    ) -> Result<Option<(FileState, DeltaId)>> {
-        let (index, file) = (&self.index, state.entry.file);
-        let (Some(record), Ok(copy)) = (
-            index.files.find_record(file),
-            self.tree.get_text_file(&state.entry.path),
-        ) else {
-            return Ok(None);
-        };
-        if copy.entry.file != file {
-            return Ok(self
-                .find_duplicate_removal(clock, state)
-                .map(|id| (copy, id)));
+        former_paths: &FormerPaths,
+    ) -> Result<Option<Replacement>> {
+        let file = state.entry.file;
+        if let Some((delta, copy)) = self.find_duplicate_removal(clock, state, former_paths) {
+            let is_valid = copy.entry.blob.is_none()
+                && self
+                    .find_remaining_copy(clock, state, former_paths)
+                    .is_some();
+            return Ok(is_valid.then(|| Replacement {
+                copy,
+                delta,
+                old_version: delta.into(),
+            }));
         }
-        if record.conflict_records.is_empty() {
+        let record = self.index.files.find_record(file);
+        if record.is_none_or(|record| record.conflict_records.is_empty())
+            || self.tree.find_claim(file).is_none()
+            || state.entry.blob.is_some()
+        {
             return Ok(None);
         }
-        let delta = self.map_weave(state, &[clock], |index, weave, _| {
+        self.map_weave(state, &[clock], |index, weave, _| {
             let (graph, mut merges) = (&index.graph, Vec::new());
             let record = index
                 .files
                 .find_record(file)
                 .expect("the file has a record");
             weave.visit_range_fragments(graph, clock, offset..offset, |fragment| {
-                if (fragment.span.origin).is_none_or(|origin| graph.is_ancestor(origin, comment)) {
+                if (fragment.span.origin).is_none_or(|origin| graph.is_ancestor(origin, previous)) {
                     let ids = fragment.deleters.iter().map(|deleter| deleter.id);
-                    let later_ids = ids.filter(|&id| !graph.is_ancestor(id, comment));
+                    let later_ids = ids.filter(|&id| !graph.is_ancestor(id, previous));
                     merges.extend(later_ids.flat_map(|id| record.list_writing_merges(graph, id)));
                 }
             })?;
             merges.retain(|&id| graph.includes(clock, id));
-            Ok(merges.into_iter().min_by_key(|&id| index.get_order_key(id)))
-        })?;
-        Ok(delta.map(|delta| (copy, delta)))
+            let first = merges.into_iter().min_by_key(|&id| index.get_order_key(id));
+            let merge = record
+                .conflict_records
+                .iter()
+                .find(|(id, _)| Some(*id) == first);
+            Ok(merge.map(|(delta, merge)| {
+                let has_previous =
+                    |side: &&Frontier| side.iter().any(|&tip| graph.is_ancestor(previous, tip));
+                Replacement {
+                    copy: state.clone(),
+                    delta: *delta,
+                    old_version: merge
+                        .sides
+                        .iter()
+                        .find(has_previous)
+                        .cloned()
+                        .unwrap_or(previous.into()),
+                }
+            }))
+        })
     }
 }

@@ -174,21 +174,22 @@ impl<S: Source> Document<S> {
     ) -> Result<Vec<Comment>> {
         after.map_or(Ok(()), |after| self.index.check_delta(after))?;
         let (since, mut states) = (self.get_clock(since)?, self.list_commented_files(version)?);
-        if let Some(path) = path {
-            let clock = self.get_clock(version)?;
-            let visible_file = self.tree.paths.find_file(path);
-            states.retain(|state| {
-                *state.entry.path == *path
-                    && visible_file.is_none_or(|file| {
-                        file == state.entry.file
-                            || self.find_duplicate_removal(clock, state).is_some()
-                    })
-            });
-            if visible_file.is_none() && states.is_empty() {
-                return Err(Error::FileNotFound(path.to_owned()));
-            }
+        let Some(path) = path else {
+            return self.read_comment_page(version, states, since, after, limit, unit);
+        };
+        let visible_file = self.tree.paths.find_file(path);
+        let has_renamed_copy = self.retain_commented_files(version, &mut states, |state| {
+            *state.entry.path == *path && visible_file.is_none_or(|file| file == state.entry.file)
+        })?;
+        if visible_file.is_none() && states.is_empty() {
+            return Err(Error::FileNotFound(path.to_owned()));
         }
-        self.read_comment_page(version, states, since, after, limit, unit)
+        let page_limit = limit.filter(|_| !has_renamed_copy);
+        let comments = self.read_comment_page(version, states, since, after, page_limit, unit)?;
+        let comments = comments
+            .into_iter()
+            .filter(|comment| *comment.path == *path);
+        Ok(comments.take(limit.unwrap_or(usize::MAX)).collect())
     }
 
     /// As [`Self::list_comments`], for the first `limit` comments at the paths that `is_selected`.
@@ -200,8 +201,35 @@ impl<S: Source> Document<S> {
         unit: Unit,
     ) -> Result<Vec<Comment>> {
         let mut states = self.list_commented_files(version)?;
-        states.retain(|state| is_selected(&state.entry.path));
-        self.read_comment_page(version, states, Clock::default(), None, limit, unit)
+        let has_renamed_copy = self
+            .retain_commented_files(version, &mut states, |state| is_selected(&state.entry.path))?;
+        let (since, page_limit) = (Clock::default(), limit.filter(|_| !has_renamed_copy));
+        let comments = self.read_comment_page(version, states, since, None, page_limit, unit)?;
+        let comments = comments
+            .into_iter()
+            .filter(|comment| is_selected(&comment.path));
+        Ok(comments.take(limit.unwrap_or(usize::MAX)).collect())
+    }
+
+    /// Keeps the `states` for which `is_selected` accepts the file, or the copy that a merge kept instead.
+    /// Returns whether such a copy has another path, so that the file's comments may have either.
+    fn retain_commented_files(
+        &mut self,
+        version: &[DeltaId],
+        states: &mut Vec<FileState>,
+        is_selected: impl Fn(&FileState) -> bool,
+    ) -> Result<bool> {
+        let (clock, mut has_renamed_copy) = (self.get_clock(version)?, false);
+        let former_paths = self.list_former_paths(states.iter());
+        states.retain(|state| {
+            let Some(copy) = self.find_remaining_copy(clock, state, &former_paths) else {
+                return is_selected(state);
+            };
+            let is_kept = is_selected(state) || is_selected(&copy);
+            has_renamed_copy |= is_kept && copy.entry.path != state.entry.path;
+            is_kept
+        });
+        Ok(has_renamed_copy)
     }
 
     /// Moves the tree to `version`, and lists the files with a comment in any version.
@@ -243,6 +271,7 @@ impl<S: Source> Document<S> {
         }
         files.retain(|(_, ids)| !ids.is_empty());
 
+        let former_paths = self.list_former_paths(files.iter().map(|(state, _)| state));
         let mut comments = Vec::new();
         for ((state, ids), mut locations) in files
             .iter()
@@ -255,8 +284,13 @@ impl<S: Source> Document<S> {
                 let mut location = locations.remove(&comment).expect("the comment was located");
                 let (mut offset, mut length) = offsets.convert_to_units(location.range.clone());
                 if location.deleted_text.is_some()
-                    && let Some((copy, range)) =
-                        self.find_comment_copy(clock, state, anchor, location.range.start)?
+                    && let Some((copy, range)) = self.find_comment_copy(
+                        clock,
+                        state,
+                        anchor,
+                        location.range.start,
+                        &former_paths,
+                    )?
                 {
                     location.deleted_text.take_if(|_| !range.is_empty());
                     (offset, length) =

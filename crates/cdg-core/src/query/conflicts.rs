@@ -17,9 +17,9 @@ use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::unit::OffsetMap;
 use crate::{Document, Error, Result, Source, Unit};
 
-const OVERLAP_INDEX_NAME: &str = "overlaps-3";
+const OVERLAP_INDEX_NAME: &str = "overlaps-4";
 /// Whether each file has an overlap. It is far smaller than the overlaps themselves.
-const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-2";
+const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-3";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -238,7 +238,7 @@ impl ConflictFinder<'_> {
         })
     }
 
-    fn list_file_conflicts(self, state: &FileState) -> impl Iterator<Item = Conflict> {
+    pub(super) fn list_file_conflicts(self, state: &FileState) -> impl Iterator<Item = Conflict> {
         let candidates = self
             .index
             .files

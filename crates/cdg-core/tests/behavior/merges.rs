@@ -306,3 +306,130 @@ fn the_sides_of_a_conflict_have_the_later_edits_of_its_lines() {
     fixture.edit_branch("main", &[(6, 3, "corrected")]);
     assert_eq!(fixture.read_with_side("fork"), "1.2.5\ncorrected\nend\n");
 }
+
+fn list_commented_texts(fixture: &mut Fixture, path: &str) -> Vec<String> {
+    let (head, text) = (fixture.get_head(), fixture.read_text(path));
+    let comments = fixture
+        .document
+        .list_comments(&head, Some(path), Unit::Scalar);
+    let comments = comments.unwrap().into_iter();
+    comments
+        .map(|comment| text[comment.offset as usize..][..comment.length as usize].to_owned())
+        .collect()
+}
+
+#[test]
+fn a_comment_follows_its_copy_through_edits_renames_and_further_merges() {
+    for seed in 0..12 {
+        let (mut actors, branches) = ([1, 2, 3], ["main", "fork", "third"]);
+        actors.shuffle(&mut StdRng::seed_from_u64(seed));
+        let mut fixture = Fixture::with_fork("os\n\nmain\n");
+        fixture.create_branch("third");
+        for (actor, branch) in actors.into_iter().zip(branches) {
+            fixture.writer = Writer::new(ActorId(actor << 32), "joelle", branch);
+            fixture.edit_head((3, 0, "import re\n"));
+            create_second_file(&mut fixture);
+            for path in ["a", "b"] {
+                (fixture.write(|writes| {
+                    writes.add_comment(path, 10, 2, "slow", Unit::Scalar)?;
+                    writes.edit_file(path, &[(12, 0, "  # cache")], Unit::Scalar)
+                }))
+                .unwrap();
+            }
+        }
+        fixture.merge_into("main", "fork");
+        fixture.merge_into("main", "third");
+        (fixture.write(|writes| writes.rename_file("b", "c"))).unwrap();
+        for path in ["a", "c"] {
+            assert_eq!(
+                list_commented_texts(&mut fixture, path),
+                ["re"; 3],
+                "{path}, seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_second_merge_leaves_the_conflicts_of_the_file_tree() {
+    for mut fixture in create_equal_branches(|fixture| _ = fixture.edit_head((0, 0, "re\n"))) {
+        fixture.write(|writes| writes.remove_file("a")).unwrap();
+        for mode in [
+            cdg_delta::FileMode::Regular,
+            cdg_delta::FileMode::Executable,
+        ] {
+            fixture.merge_into("main", "fork");
+            fixture.edit_branch("fork", &[(22, 0, "exit\n")]);
+            if mode == cdg_delta::FileMode::Executable {
+                fixture.write(|writes| writes.set_mode("a", mode)).unwrap();
+            }
+            fixture.merge_into("main", "fork");
+            let kinds = fixture
+                .list_conflicts()
+                .into_iter()
+                .map(|conflict| conflict.kind);
+            assert_eq!(Vec::from_iter(kinds), [ConflictKind::EditRemove]);
+        }
+        fixture.edit_head((0, 0, "kept\n"));
+        assert_eq!(fixture.list_conflicts(), []);
+    }
+}
+
+#[test]
+fn typed_text_that_a_merge_deleted_as_a_duplicate_is_no_live_typing() {
+    let type_line = |fixture: &mut Fixture| {
+        let splices = [(3, 0, "a"), (4, 0, "b"), (5, 0, "\n")];
+        (fixture.write(|writes| writes.edit_file("a", &splices, Unit::Scalar))).unwrap();
+    };
+    for mut fixture in create_equal_branches(type_line) {
+        fixture.edit_head((3, 0, "\n"));
+        let expected_count = fixture.merge_into("main", "fork").len();
+        assert_eq!(fixture.list_conflicts().len(), expected_count);
+    }
+}
+
+#[test]
+fn each_file_of_a_collision_has_only_the_text_of_its_side() {
+    for mut fixture in create_equal_branches(create_second_file) {
+        fixture.writer.set_branch("fork");
+        fixture.create_branch("second");
+        fixture.merge_into("main", "fork");
+        (fixture.write(|writes| writes.edit_file("b", &[(0, 0, "own\n")], Unit::Scalar))).unwrap();
+        for branch in ["fork", "second"] {
+            fixture.writer = Writer::new(ActorId((branch.len() as u64) << 32), "joelle", branch);
+            let line = format!("{branch}\n");
+            (fixture.write(|writes| writes.edit_file("b", &[(13, 0, &*line)], Unit::Scalar)))
+                .unwrap();
+            fixture.merge_into("main", branch);
+        }
+        let text = String::from_iter(
+            fixture
+                .list_paths()
+                .iter()
+                .map(|path| fixture.read_text(path)),
+        );
+        assert_eq!(
+            ["fork", "second"].map(|line| text.matches(line).count()),
+            [1, 1]
+        );
+        assert_ne!(fixture.list_conflicts(), []);
+    }
+}
+
+#[test]
+fn a_merge_keeps_the_only_changed_one_of_two_files() {
+    for mut fixture in create_equal_branches(create_second_file) {
+        fixture.merge_into("main", "fork");
+        for (actor, line) in [(3, "merged\n"), (4, "concurrent\n")] {
+            fixture.writer = Writer::new(ActorId(actor << 32), "joelle", "fork");
+            (fixture.write(|writes| writes.edit_file("b", &[(0, 0, line)], Unit::Scalar))).unwrap();
+            if actor == 3 {
+                assert_eq!(fixture.merge_into("main", "fork"), []);
+            }
+        }
+        let union = fixture.document.get_graph().get_frontier();
+        assert_eq!(fixture.document.list_files(&union).unwrap().len(), 2);
+        let text = fixture.document.read_file(&union, "b").unwrap();
+        assert_eq!(text, "concurrent\nmerged\nos\nimport re\n");
+    }
+}

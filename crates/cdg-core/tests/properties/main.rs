@@ -128,9 +128,19 @@ fn check_version(
         let (mut spans, mut offset) = (Vec::new(), 0);
         for group in origins.chunk_by(PartialEq::eq) {
             let (length, message) = (group.len() as u64, expected.get_cause(group[0]));
+            let header = &expected.model.deltas[&group[0]].header;
+            let origin = header
+                .attribution
+                .as_ref()
+                .and_then(|attribution| attribution.origin.as_ref());
             spans.push(BlameSpan {
-                certainty: expected.model.deltas[&group[0]].header.certainty,
-                origin: None,
+                certainty: header.certainty,
+                origin: origin.map(|origin| cdg_core::BlameOrigin {
+                    delta: origin.character.delta,
+                    message: origin.message,
+                    certainty: origin.certainty,
+                    is_foreign: origin.thread.is_some(),
+                }),
                 offset,
                 length,
                 delta: group[0],

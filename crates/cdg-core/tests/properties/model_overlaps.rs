@@ -66,13 +66,9 @@ impl Text<'_> {
         })
     }
 
-    fn is_live_typing(&self, [first, second]: &[Vec<&Edit>; 2]) -> bool {
-        let deltas = Vec::from_iter(
-            first
-                .iter()
-                .chain(second)
-                .map(|edit| &self.version.model.deltas[&edit.id]),
-        );
+    fn is_live_typing(&self, [first, second]: &[Vec<&Edit>; 2], hidden_ids: &[DeltaId]) -> bool {
+        let ids = [&list_ids(first), &list_ids(second), hidden_ids].concat();
+        let deltas = Vec::from_iter(ids.iter().map(|id| &self.version.model.deltas[id]));
         let is_shared = |edit: &&Edit| {
             edit.deleted.is_some() && second.iter().any(|other| other.deleted == edit.deleted)
         };
@@ -160,7 +156,7 @@ impl Text<'_> {
                 };
                 if !is_redundant(tip, &first, &second)
                     && !is_redundant(other, &second, &first)
-                    && !self.is_live_typing(&effects)
+                    && !self.is_live_typing(&effects, &[])
                 {
                     return true;
                 }
@@ -272,7 +268,15 @@ impl Text<'_> {
                 }
             })
             .concat();
-        let is_cleared = self.is_live_typing(&effects)
+        let hidden_ids = Vec::from_iter((0..2).filter(|&side| effects[side].is_empty()).flat_map(
+            |side| {
+                self.version
+                    .model
+                    .list_maximal(&list_side_ids(side))
+                    .to_vec()
+            },
+        ));
+        let is_cleared = self.is_live_typing(&effects, &hidden_ids)
             || self.version.is_resolved(self.file, &sides)
             || self.is_corrected(&lines, &sides);
         (!is_cleared).then_some((lines, sides))

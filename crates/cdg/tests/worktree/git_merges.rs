@@ -430,3 +430,19 @@ fn merges_in_both_directions_keep_a_line_that_the_parent_deleted_and_restored() 
     assert_eq!(merge_task(&checkout), [""; 0]);
     assert_eq!(list_changed_lines(&checkout), "-30");
 }
+
+#[test]
+fn merges_in_both_directions_keep_one_copy_of_a_stashed_file_that_the_fork_renamed() {
+    // Random file IDs decide which copy the first merge keeps.
+    for _ in 0..8 {
+        let parent = Checkout::create_thread();
+        parent.run_shell("seq 30 > new.txt");
+        let fork = parent.create_fork("fork");
+        fork.rename_file("new.txt", "renamed.txt");
+        run_calls(&parent, &["git stash -uq", "git stash pop -q"]);
+        for (checkout, branch) in [(&parent, "fork"), (&fork, "main"), (&parent, "fork")] {
+            checkout.run_cdg(&format!("merge {branch}"));
+            assert_eq!(checkout.run_shell("ls *.txt*"), "renamed.txt\n");
+        }
+    }
+}

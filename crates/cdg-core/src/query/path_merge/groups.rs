@@ -65,6 +65,24 @@ fn separate_renamed_files(groups: &mut [FileGroup]) {
     }
 }
 
+/// Gives a copy that git created the group of its original, if the base has already renamed that and
+/// a side shows the copy at the new path. An earlier merge then replaced the original by the copy.
+fn follow_renamed_bases(groups: &mut [FileGroup], git_paths: &FxHashMap<FileId, Arc<str>>) {
+    let originals = groups.iter().filter(|group| !group.has_both_sides());
+    let renames =
+        FxHashSet::from_iter(originals.filter_map(|group| {
+            Some((git_paths.get(&group.files[0])?, group.get_path(2)?.clone()))
+        }));
+    for group in groups.iter_mut().filter(|group| group.states[2].is_none()) {
+        if let Some(git_path) = git_paths.get(&group.files[0])
+            && let Some(path) = (0..2).find_map(|side| group.get_path(side).cloned())
+            && renames.contains(&(git_path, path.clone()))
+        {
+            group.path = path;
+        }
+    }
+}
+
 impl<S: Source> Document<S> {
     /// Groups `files` with the others at their paths. `versions` are the target, the source and the base.
     /// `git_paths` has the path at which git created a file or its copy, for files that may have moved since.
@@ -90,6 +108,7 @@ impl<S: Source> Document<S> {
         }
         let (mut groups, mut groups_by_path) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let mut single_groups = self.create_single_groups(&files, versions, git_paths)?;
+        follow_renamed_bases(&mut single_groups, git_paths);
         separate_renamed_files(&mut single_groups);
         for group in single_groups {
             match group.has_both_sides() {

@@ -10,7 +10,7 @@ use crate::query::merge_sides::MergeSides;
 use crate::query::text_conflicts::three_way::split_lines;
 use crate::query::text_conflicts::{FileCheck, list_repairs};
 use crate::tree::FileState;
-use crate::{ConflictKind, Document, Result, Source};
+use crate::{Conflict, ConflictKind, Document, Result, Source};
 
 /// What a merge writes to one file, apart from splices.
 pub(crate) struct FileWrites {
@@ -90,28 +90,28 @@ struct WritePlanner<'a, S> {
 
 impl<S: Source> WritePlanner<'_, S> {
     /// Adds the writes of `merge`, and returns those to its text.
-    fn add_merge(&mut self, merge: &PathMerge) -> Result<Option<FileCheck>> {
+    fn add_merge(&mut self, merge: &PathMerge) -> Result<Vec<FileCheck>> {
         let (target, source) = match [0, 1].map(|side| merge.group.get_file(side)) {
             [Some(target), Some(source)] => (target, source),
-            [Some(file), None] => return self.add_single_file(merge, file, 0),
-            [None, Some(file)] => return self.add_single_file(merge, file, 1),
-            [None, None] => return Ok(None),
+            [Some(file), None] => return self.add_single_file(merge, file, 0).map(Vec::from_iter),
+            [None, Some(file)] => return self.add_single_file(merge, file, 1).map(Vec::from_iter),
+            [None, None] => return Ok(Vec::new()),
         };
         let content_side = merge.select_side(|version| &version.content);
         let lines = merge.merge_lines();
         if target != source && content_side.is_none() && lines.is_none() {
-            self.keep_both_files(merge, [target, source]);
-            return Ok(None);
+            return self.keep_both_files(merge, [target, source]);
         }
-        // Concurrent merges must keep the same file.
-        let mut files = [target, source];
-        files.sort_by_key(|&file| (!self.is_visible(file), file));
-        let [kept, other] = files;
+        // Keeping the only changed file spares a copy, which a concurrent edit of the original would double.
+        let is_unchanged =
+            |side: usize| content_side == Some(1 - side) && merge.get_text(0) != merge.get_text(1);
+        let mut files = [(target, 0), (source, 1)];
+        files.sort_by_key(|&(file, side)| (!self.is_visible(file), is_unchanged(side), file));
+        let [kept, other] = files.map(|(file, _)| file);
         let path_side = merge.select_side(|version| &version.path);
         if kept != other {
             if path_side.is_none() {
-                self.keep_both_files(merge, [target, source]);
-                return Ok(None);
+                return self.keep_both_files(merge, [target, source]);
             }
             self.remove_file(other);
         }
@@ -120,6 +120,7 @@ impl<S: Source> WritePlanner<'_, S> {
             merge,
             kept,
             [path_side, mode_side.or(Some(0)), content_side],
+            kept > other && self.is_visible(other),
         );
         let is_text = merge
             .sides
@@ -145,7 +146,7 @@ impl<S: Source> WritePlanner<'_, S> {
             None
         };
         self.writes.push(writes);
-        Ok(check)
+        Ok(Vec::from_iter(check))
     }
 
     /// Merges a file that only `side` shows.
@@ -159,7 +160,7 @@ impl<S: Source> WritePlanner<'_, S> {
             self.remove_file(file);
             return Ok(None);
         }
-        let mut writes = self.keep_file(merge, file, [Some(side); 3]);
+        let mut writes = self.keep_file(merge, file, [Some(side); 3], false);
         if merge.base.is_some() {
             writes.add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
         }
@@ -167,8 +168,10 @@ impl<S: Source> WritePlanner<'_, S> {
         self.copy_text(merge, file, side)
     }
 
-    fn keep_both_files(&mut self, merge: &PathMerge, files: [FileId; 2]) {
-        let mut writes = files.map(|file| self.keep_file(merge, file, [None; 3]));
+    /// If an earlier merge has copied edits from one of `files` to the other, the union has them in
+    /// both. The first file then gets the text of its side.
+    fn keep_both_files(&mut self, merge: &PathMerge, files: [FileId; 2]) -> Result<Vec<FileCheck>> {
+        let mut writes = files.map(|file| self.keep_file(merge, file, [None; 3], false));
         let [target, source] = files.map(|file| self.get_union_state(file));
         let path_writes = [target.path_write, source.path_write];
         let is_collision = target.entry.path == source.entry.path
@@ -179,6 +182,35 @@ impl<S: Source> WritePlanner<'_, S> {
             writes[1].add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
         }
         self.writes.extend(writes);
+        let mut checks = Vec::new();
+        for (side, file) in files.into_iter().enumerate() {
+            let index = &self.document.index;
+            let other = index.files.find_record(files[1 - side]);
+            let clock = [self.sides.target, self.sides.source][side];
+            let mut records = other.into_iter().flat_map(|other| &other.conflict_records);
+            if records.any(|(id, _)| {
+                index.graph.includes(self.clock, *id) && !index.graph.includes(clock, *id)
+            }) && self.get_union_state(file).entry.blob.is_none()
+            {
+                checks.extend(self.copy_text(merge, file, side)?);
+            }
+        }
+        checks.retain(|check| !check.repairs.is_empty());
+        Ok(checks)
+    }
+
+    /// Lists the conflicts of the file tree that `state` has in the union, and already had in a side.
+    fn list_open_conflicts(&self, state: &FileState) -> Vec<Conflict> {
+        let list_conflicts =
+            |clock, state| (self.document.create_finder(clock, None)).list_file_conflicts(state);
+        let sides = [self.sides.target, self.sides.source].into_iter();
+        let kinds = Vec::from_iter(
+            sides.flat_map(|side| list_conflicts(side, state).map(|conflict| conflict.kind)),
+        );
+        let conflicts = list_conflicts(self.clock, state);
+        conflicts
+            .filter(|conflict| kinds.contains(&conflict.kind))
+            .collect()
     }
 
     fn is_visible(&self, file: FileId) -> bool {
@@ -202,8 +234,17 @@ impl<S: Source> WritePlanner<'_, S> {
     }
 
     /// Makes `file` visible, with the path, the mode and the blob of the three `sides`, where they are set.
-    fn keep_file(&self, merge: &PathMerge, file: FileId, sides: [Option<usize>; 3]) -> FileWrites {
+    /// `is_contested` says that a concurrent merge may keep another file instead, and remove this one.
+    fn keep_file(
+        &self,
+        merge: &PathMerge,
+        file: FileId,
+        sides: [Option<usize>; 3],
+        is_contested: bool,
+    ) -> FileWrites {
         let (mut state, mut operations) = (self.get_union_state(file), Vec::new());
+        let open_conflicts = self.list_open_conflicts(&state);
+        let find_open = |kind| open_conflicts.iter().find(|conflict| conflict.kind == kind);
         let (graph, entry) = (&self.document.index.graph, &mut state.entry);
         let [path, mode, blob] = sides.map(|side| Some(&merge.group.states[side?].as_ref()?.entry));
         let record = self.document.index.files.find_record(file);
@@ -215,8 +256,14 @@ impl<S: Source> WritePlanner<'_, S> {
             ]
         });
         // A change that follows a removal undoes it, and one that follows competing writes ends their conflict.
+        // A conflict that a side has shown is left to its users.
+        let ends_conflict = |kind, has_writes: bool| has_writes && find_open(kind).is_none();
         if !self.is_visible(file)
-            || mode.is_some_and(|side| side.mode != entry.mode || removal_count > 0)
+            || is_contested
+            || mode.is_some_and(|side| {
+                side.mode != entry.mode
+                    || ends_conflict(ConflictKind::EditRemove, removal_count > 0)
+            })
         {
             entry.mode = mode.map_or(entry.mode, |side| side.mode);
             operations.push(Operation::SetMode {
@@ -224,25 +271,35 @@ impl<S: Source> WritePlanner<'_, S> {
                 mode: entry.mode,
             });
         }
-        if let Some(side) = path.filter(|side| side.path != entry.path || path_count > 1) {
+        if let Some(side) = path.filter(|side| {
+            side.path != entry.path || ends_conflict(ConflictKind::Rename, path_count > 1)
+        }) {
             entry.path = side.path.clone();
             operations.push(Operation::RenameFile {
                 file,
                 path: side.path.clone(),
             });
         }
-        if let Some(side) = blob.filter(|side| side.blob != entry.blob || blob_count > 0) {
+        if let Some(side) = blob.filter(|side| {
+            side.blob != entry.blob || ends_conflict(ConflictKind::Binary, blob_count > 0)
+        }) {
             entry.blob = side.blob;
             operations.push(Operation::SetBlob {
                 file,
                 blob: side.blob,
             });
         }
-        FileWrites {
+        let mut writes = FileWrites {
             file,
             state: Some(state),
             operations,
+        };
+        if let Some(conflict) = find_open(ConflictKind::EditRemove)
+            && !writes.operations.is_empty()
+        {
+            writes.add_conflict(conflict.kind, conflict.deltas.clone());
         }
+        writes
     }
 
     /// Returns the last change or removal of each side.
@@ -371,7 +428,12 @@ impl<S: Source> Document<S> {
         };
         let mut checks = Vec::new();
         for merge in merges {
-            checks.extend(planner.add_merge(merge)?.map(|check| (merge, check)));
+            checks.extend(
+                planner
+                    .add_merge(merge)?
+                    .into_iter()
+                    .map(|check| (merge, check)),
+            );
         }
         for side in 0..2 {
             for (merge, check) in &mut checks {

@@ -44,7 +44,7 @@ impl EditSpan {
 }
 
 /// What the edits that only one of two versions contains did to some slots.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Effect {
     /// The edits. An ID may repeat. Deleting text that the other version never had is no edit.
     pub ids: Vec<DeltaId>,

@@ -440,7 +440,14 @@ impl OverlapFinder<'_> {
                 *undecided_line = lines.start;
                 continue;
             }
-            if self.is_live_typing(&effects, merge.sides) {
+            // If the merge has deleted all edits of a side as duplicates, the last ones stand for it.
+            let typed_effects = effects.clone().map(|mut effect| {
+                if effect.ids.is_empty() {
+                    effect.ids = reduce_edits(graph, effect.hidden_ids.clone()).to_vec();
+                }
+                effect
+            });
+            if self.is_live_typing(&typed_effects, merge.sides) {
                 continue;
             }
             let sides = list_merge_edits(graph, effects, &merge.record.sides).to_vec();
