@@ -47,6 +47,8 @@ pub enum Error {
     },
     #[error("offset {offset}, counted in {unit}, is inside a character")]
     OffsetInsideCharacter { offset: u64, unit: Unit },
+    #[error("a redaction has changed the offsets of file {path:?} in {unit}; read the file again")]
+    OffsetsChanged { path: String, unit: Unit },
     #[error("file {0:?} is binary")]
     BinaryFile(String),
     #[error(
@@ -97,9 +99,9 @@ impl Error {
             Self::FileExists(_) | Self::DirectoryExists(_) | Self::BranchExists(_) => {
                 ErrorKind::AlreadyExists
             }
-            Self::OffsetPastEnd { .. } | Self::OffsetInsideCharacter { .. } => {
-                ErrorKind::OutOfRange
-            }
+            Self::OffsetPastEnd { .. }
+            | Self::OffsetInsideCharacter { .. }
+            | Self::OffsetsChanged { .. } => ErrorKind::OutOfRange,
             Self::InvalidWrite(
                 DecodeError::LimitExceeded { .. } | DecodeError::Path(PathError::TooLong(_)),
             )

@@ -86,6 +86,17 @@ impl<S: Source> Transaction<'_, S> {
         Ok(())
     }
 
+    /// Fails unless the file has the `length` in `unit` that the caller has seen at this version. A
+    /// placeholder can be narrower than the character that it replaces.
+    pub fn check_file_length(&mut self, path: &str, length: u64, unit: Unit) -> Result<()> {
+        let state = self.load_tree()?.get_text_file(path)?;
+        if self.build_offset_map(&state, unit)?.get_unit_count() != length {
+            let path = path.to_owned();
+            return Err(Error::OffsetsChanged { path, unit });
+        }
+        Ok(())
+    }
+
     /// Applies `splices` of offset, delete count and text in order, as one delta each. Returns the
     /// new length. Offsets, counts and the length are in `unit`.
     pub fn edit_file<T: AsRef<str>>(

@@ -177,6 +177,52 @@ fn a_range_or_a_message_is_redacted_but_not_by_a_dry_run() {
 }
 
 #[test]
+fn a_write_is_refused_if_a_redaction_has_changed_the_offsets_of_its_version() {
+    for (secret, unit, is_refused) in [
+        ("für-Jörg", "utf8", true),
+        ("für-Jörg", "utf16", false),
+        ("key-😀", "utf16", true),
+        ("ascii-key", "utf8", false),
+    ] {
+        for has_own_edit in [false, true] {
+            let (directory, mut replica) = create_replica(None);
+            replica.create_file(&format!("{secret} = 100;"));
+            let read_version = |replica: &mut RpcProcess| {
+                replica.request("read_file", json!({"path": PATH}))["version"].take()
+            };
+            let edit_file = |replica: &mut RpcProcess, version: &Value, splice: Value| {
+                replica.call(
+                    "edit_file",
+                    json!({"path": PATH, "version": version, "unit": unit, "splices": [splice]}),
+                )
+            };
+            let mut version = read_version(&mut replica);
+            let length = if unit == "utf8" {
+                secret.len()
+            } else {
+                secret.encode_utf16().count()
+            };
+            if has_own_edit {
+                version = edit_file(&mut replica, &version, json!([length + 3, 1, "2"])).unwrap()["version"].take();
+            }
+            run_redact(directory.path(), None, &["--thread-only", "--text", secret]);
+            let scalar_count = secret.chars().count();
+            let result = edit_file(&mut replica, &version, json!([length + 3, 1, "5"]));
+            assert_eq!(result.is_err(), is_refused, "{secret} in {unit}");
+            if let Err(error) = result {
+                assert_eq!(error.get_rpc_kind(), Some("out_of_range"));
+                let version = read_version(&mut replica);
+                edit_file(&mut replica, &version, json!([scalar_count + 3, 1, "5"])).unwrap();
+            }
+            assert_eq!(
+                replica.read_text(),
+                format!("{} = 500;", "*".repeat(scalar_count))
+            );
+        }
+    }
+}
+
+#[test]
 fn a_blob_that_another_thread_redacts_leaves_an_open_replica() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
     let endpoint = Some(&cluster.get_endpoint());

@@ -131,14 +131,17 @@ impl Session {
     ) -> Result<JsonObject> {
         let branch_parameter = get_branch_parameter(method);
         let request = parameters.get_write_request(method, branch_parameter)?;
+        let mut known_lengths = std::mem::take(&mut self.known_lengths);
         let result = self.use_branch(parameters, branch_parameter, |replica| {
             write(&mut WriteCall {
                 replica,
                 parameters,
                 request,
                 can_fetch: false,
+                known_lengths: &mut known_lengths,
             })
         });
+        self.known_lengths = known_lengths;
         self.has_unflushed_write |= result.is_ok();
         result
     }

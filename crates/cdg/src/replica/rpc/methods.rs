@@ -64,8 +64,8 @@ const METHODS: &[(&str, Handler, &[&str])] = &[
     ("stat_file", Read(reads::stat_file), &["path", "version"]),
     (
         "read_file",
-        Read(reads::read_file),
-        &["path", "version", "conflict_markers"],
+        Handler::Session(Session::read_file),
+        &["path", "version", "conflict_markers", "branch"],
     ),
     (
         "read_files",

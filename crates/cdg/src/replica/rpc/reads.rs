@@ -7,6 +7,7 @@ use cdg_graph::Frontier;
 use super::error::Result;
 use super::output::JsonObject;
 use super::request::Parameters;
+use super::session::Session;
 use super::spool::Spool;
 
 /// Returns the refreshed document with the `version` parameter, which defaults to the head.
@@ -81,16 +82,25 @@ pub fn stat_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonO
         .with("version", version))
 }
 
-pub fn read_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let path = parameters.get_string("path")?;
-    let (document, version) = open_version(replica, parameters)?;
-    let text = match parameters.get_optional("conflict_markers")? {
-        Some(true) => document.format_conflict_markers(&version, &path)?.text,
-        _ => document.read_file(&version, &path)?,
-    };
-    Ok(JsonObject::default()
-        .with("text", text)
-        .with("version", version))
+impl Session {
+    pub fn read_file(&mut self, parameters: &Parameters) -> Result<JsonObject> {
+        let path = parameters.get_string("path")?;
+        let has_markers = parameters.get_optional("conflict_markers")? == Some(true);
+        let (text, version) = self.use_branch(parameters, "branch", |replica| {
+            let (document, version) = open_version(replica, parameters)?;
+            let text = match has_markers {
+                true => document.format_conflict_markers(&version, &path)?.text,
+                false => document.read_file(&version, &path)?,
+            };
+            Ok((text, version))
+        })?;
+        if !has_markers {
+            self.known_lengths.record_text(&path, &version, &text);
+        }
+        Ok(JsonObject::default()
+            .with("text", text)
+            .with("version", version))
+    }
 }
 
 pub fn read_files(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {

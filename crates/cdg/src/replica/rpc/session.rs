@@ -12,6 +12,7 @@ use cdg_protocol::ThreadName;
 use super::error::Result;
 use super::event::Event;
 use super::fetching::WaitingRequest;
+use super::known_lengths::KnownLengths;
 use super::output::{JsonObject, Output};
 use super::reads::open_version;
 use super::request::Parameters;
@@ -21,6 +22,7 @@ use super::writes::{self};
 pub struct Session {
     pub replica: Replica,
     pub output: Output,
+    pub known_lengths: KnownLengths,
     pub pending_sync_count: usize,
     pub waiting_requests: BTreeMap<u64, WaitingRequest>,
     /// Disconnects when the last request, a write that waits for pending text, has ended.
@@ -47,6 +49,7 @@ impl Session {
         Self {
             replica,
             output: Output::default(),
+            known_lengths: KnownLengths::default(),
             pending_sync_count: 0,
             waiting_requests: BTreeMap::new(),
             waiting_write: None,

@@ -1,11 +1,14 @@
 //! The methods that save deltas. Each is one transaction.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 
 use cdg_client::{Replica, Transaction, WriteRequest};
+use cdg_core::Unit;
 use cdg_delta::FileMode;
 
 use super::error::Result;
+use super::known_lengths::KnownLengths;
 use super::output::JsonObject;
 use super::request::Parameters;
 
@@ -28,6 +31,7 @@ pub struct WriteCall<'a> {
     pub request: Option<WriteRequest>,
     /// Whether the call may wait for pending text: a connection is open, and no fetch has failed.
     pub can_fetch: bool,
+    pub known_lengths: &'a mut KnownLengths,
 }
 
 impl WriteCall<'_> {
@@ -44,6 +48,37 @@ impl WriteCall<'_> {
                 build(transaction)
             })?;
         Ok(result.with("version", version))
+    }
+
+    /// As [`Self::save_transaction`], for a write with offsets in `path`, unless a redaction has
+    /// changed those since the caller saw its `version`. `build` also returns the file's new length.
+    fn save_at_offsets(
+        &mut self,
+        path: &str,
+        unit: Unit,
+        build: impl Fn(&mut Transaction) -> cdg_core::Result<(JsonObject, Option<u64>)>,
+    ) -> Result<JsonObject> {
+        let version = self.parameters.get_version()?;
+        let known_length =
+            version.and_then(|version| self.known_lengths.find_length(path, &version, unit));
+        let (is_stale, new_length) = (Cell::new(false), Cell::new(None));
+        let result = self.save_transaction(|transaction| {
+            if let Some(length) = known_length {
+                (transaction.check_file_length(path, length, unit))
+                    .inspect_err(|_| is_stale.set(true))?;
+            }
+            let (result, length) = build(transaction)?;
+            let length = length.or(known_length).filter(|_| unit != Unit::Scalar);
+            new_length.set(length.map(|length| (transaction.get_version().clone(), length)));
+            Ok(result)
+        });
+        if is_stale.get() {
+            self.known_lengths.remove_path(path);
+        } else if let (Ok(_), Some((version, length))) = (&result, new_length.take()) {
+            self.known_lengths
+                .record_length(path, &version, unit, length);
+        }
+        result
     }
 }
 
@@ -125,9 +160,9 @@ pub fn edit_file(call: &mut WriteCall) -> Result<JsonObject> {
         call.parameters.get_unit()?,
     );
     let splices: Vec<(u64, u64, SpliceText)> = call.parameters.get_required("splices")?;
-    call.save_transaction(|transaction| {
+    call.save_at_offsets(&path, unit, |transaction| {
         let length = transaction.edit_file(&path, &splices, unit)?;
-        Ok(JsonObject::default().with("length", length))
+        Ok((JsonObject::default().with("length", length), Some(length)))
     })
 }
 
@@ -141,9 +176,9 @@ pub fn add_comment(call: &mut WriteCall) -> Result<JsonObject> {
         call.parameters.get_required("length")?,
     );
     let unit = call.parameters.get_unit()?;
-    call.save_transaction(|transaction| {
+    call.save_at_offsets(&path, unit, |transaction| {
         let comment = transaction.add_comment(&path, offset, length, &text, unit)?;
-        Ok(JsonObject::default().with("comment", comment))
+        Ok((JsonObject::default().with("comment", comment), None))
     })
 }
 
