@@ -9,7 +9,7 @@
 //! ```text
 //! key   = 'f' project 0 hash
 //! value = version varint(byte count) varint(prefix code) varint(expiry_ms) bytes(user) is_ascii? varint(revision)?
-//!         removal_id?
+//!         removal_id*
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +30,8 @@ use crate::{ClusterId, Refusal, ShardId};
 const KEY_PREFIX: u8 = b'f';
 const FORMAT_VERSION: u8 = 2;
 const LIFETIME_MS: u64 = 90 * 24 * 3_600_000;
+/// Lets most shards choose the same ID for a record of release 0.3.
+const LEGACY_ID_INTERVAL_MS: u64 = 10_000;
 const MAX_FINGERPRINT_COUNT: usize = 4096;
 /// The search hashes text only where these first bytes have the 16-bit code of some fingerprint.
 const PREFIX_BYTES: usize = *FINGERPRINT_TEXT_BYTES.start();
@@ -49,8 +51,9 @@ struct Fingerprint {
     is_ascii: bool,
     /// The number of writes of this fingerprint. Releases up to 0.3 neither write nor read it.
     revision: u64,
-    /// The fingerprint counts as removed once this ID is recorded.
-    removal_id: BlobId,
+    /// The fingerprint counts as removed once the first ID is recorded. The others are those that it
+    /// had before a renewal, as in a backup. Releases up to 0.3 store none.
+    removal_ids: Vec<BlobId>,
 }
 
 fn build_removal_id(hasher: &blake3::Hasher) -> BlobId {
@@ -97,6 +100,37 @@ impl Fingerprint {
         [&build_key(project, &[0])[..], &self.hash].concat()
     }
 
+    /// Returns the ID that removes this text's records of release 0.3 up to `max_expiry_ms`. Their
+    /// expiry times differ between shards.
+    fn build_legacy_id(&self, project: &str, max_expiry_ms: u64) -> BlobId {
+        let mut id = build_removal_id(blake3::Hasher::new().update(&self.build_key(project)));
+        *id.0.last_chunk_mut().expect("an ID has 32 bytes") = max_expiry_ms.to_be_bytes();
+        id
+    }
+
+    fn is_removed(&self, project: &str, recorded_ids: &BTreeSet<BlobId>) -> bool {
+        match self.removal_ids.first() {
+            Some(id) => recorded_ids.contains(id),
+            None => {
+                let [start, end] = [self.expiry_ms, u64::MAX]
+                    .map(|time_ms| self.build_legacy_id(project, time_ms));
+                recorded_ids.range(start..=end).next().is_some()
+            }
+        }
+    }
+
+    /// Lists the IDs that remove this record, and its earlier forms, as of `unix_ms`.
+    fn list_removal_ids(&self, project: &str, unix_ms: u64) -> Vec<BlobId> {
+        if !self.removal_ids.is_empty() {
+            return self.removal_ids.clone();
+        }
+        let max_expiry_ms = self.expiry_ms.max(unix_ms + LIFETIME_MS);
+        vec![self.build_legacy_id(
+            project,
+            max_expiry_ms.next_multiple_of(LEGACY_ID_INTERVAL_MS),
+        )]
+    }
+
     /// Returns the write that adds this fingerprint to `others`. Expired and removed ones are deleted
     /// only at the count limit, because `unix_ms` may come from a clock that is far ahead, and because
     /// their revisions reject delayed requests.
@@ -134,7 +168,7 @@ impl Fingerprint {
         write_bytes(&mut output, self.user.as_bytes());
         output.push(self.is_ascii.into());
         write_varint(&mut output, self.revision);
-        output.extend(self.removal_id.0);
+        output.extend(self.removal_ids.iter().flat_map(|id| id.0));
         output
     }
 
@@ -152,13 +186,11 @@ impl Fingerprint {
                 true => 0,
                 false => reader.read_varint()?,
             },
-            removal_id: BlobId([0; 32]),
+            removal_ids: Vec::new(),
         };
-        fingerprint.removal_id = match reader.is_empty() {
-            // Releases up to 0.3 store no ID. Each of their writes has another expiry time.
-            true => build_removal_id(blake3::Hasher::new().update(key).update(value)),
-            false => BlobId(reader.read_array()?),
-        };
+        while !reader.is_empty() {
+            fingerprint.removal_ids.push(BlobId(reader.read_array()?));
+        }
         Ok(fingerprint)
     }
 }
@@ -182,7 +214,7 @@ fn read_fingerprints(
     let mut fingerprints = results.into_iter().collect::<Result<Vec<_>, _>>()?;
     let removal_ids = read_removal_ids(reader, shard, project)?;
     for fingerprint in &mut fingerprints {
-        if removal_ids.contains(&fingerprint.removal_id) {
+        if fingerprint.is_removed(project, &removal_ids) {
             fingerprint.expiry_ms = 0;
         }
     }
@@ -346,9 +378,17 @@ impl Host {
             let (stored, used_ids) = read_fingerprints(reader, shard, &project)?;
             let previous = stored.iter().find(|other| other.hash == hash);
             let revision = previous.map_or(0, |previous| previous.revision);
-            let removed_id = previous
-                .filter(|previous| !is_active && previous.expiry_ms > 0)
-                .map(|previous| previous.removal_id);
+            let mut removal_ids = (previous.filter(|previous| previous.expiry_ms > 0))
+                .map_or(Vec::new(), |previous| {
+                    previous.list_removal_ids(&project, unix_ms)
+                });
+            let removed_ids = match is_active {
+                true => Vec::new(),
+                false => std::mem::take(&mut removal_ids),
+            };
+            let id = select_removal_id(&key, cluster.timeline, &project, &hash, &used_ids);
+            removal_ids.retain(|other| *other != id);
+            removal_ids.insert(0, id);
             let fingerprint = Fingerprint {
                 hash,
                 revision: revision.wrapping_add(1),
@@ -357,10 +397,10 @@ impl Host {
                 expiry_ms: if is_active { unix_ms + LIFETIME_MS } else { 0 },
                 user,
                 is_ascii: text.is_ascii(),
-                removal_id: select_removal_id(&key, cluster.timeline, &project, &hash, &used_ids),
+                removal_ids,
             };
             let mut batch = fingerprint.build_write(&project, stored, unix_ms)?;
-            if let Some(id) = removed_id {
+            for id in removed_ids {
                 write_removal_id(&mut batch, &project, id);
             }
             Ok((revision, batch))

@@ -388,3 +388,56 @@ fn a_delayed_request_does_not_revive_a_fingerprint_after_a_write_of_another_one(
         cdg_protocol::wire::Response::RevisionMismatch(2)
     );
 }
+
+#[test]
+fn a_removal_covers_the_earlier_records_of_its_fingerprint() {
+    use cdg_protocol::host::FingerprintSet;
+    use cdg_protocol::store::{ShardReader, WriteBatch};
+    let set_fingerprint = |world: &mut World, is_active| {
+        let request = Request::SetFingerprint {
+            shard: 0,
+            project: "project".into(),
+            text: "allowed-text".into(),
+            is_active,
+            expected_revision: None,
+        };
+        world.send_request("admin:write", request).unwrap();
+        world.advance_time(100);
+    };
+    for (is_legacy, is_renewed) in [(true, false), (true, true), (false, true)] {
+        let (mut world, mut records) = (World::new(), Vec::new());
+        // Each write has another expiry time, as in two shards.
+        for _ in 0..2 {
+            set_fingerprint(&mut world, true);
+            let mut batch = WriteBatch::default();
+            let result = world.nodes[0]
+                .shards
+                .scan(0, b"f", b"g", &mut |key, mut value| {
+                    // Release 0.3 writes neither the revision nor the ID.
+                    value.truncate(value.len() - if is_legacy { 33 } else { 0 });
+                    batch.put(key.to_vec(), value);
+                    true
+                });
+            result.unwrap();
+            records.push(batch);
+            world.advance_time(30_000);
+        }
+        let mut backup = world.nodes[0].shards.clone();
+        backup.apply(0, &records[0]);
+        world.restore_backup(&backup);
+        if is_renewed {
+            set_fingerprint(&mut world, true);
+        }
+        set_fingerprint(&mut world, false);
+        for record in &records {
+            let mut shards = world.nodes[0].shards.clone();
+            shards.apply(0, record);
+            let fingerprints = FingerprintSet::read(&mut shards, 0, "project", 0).unwrap();
+            assert_eq!(
+                fingerprints.get_max_text_bytes(),
+                None,
+                "{is_legacy} {is_renewed}"
+            );
+        }
+    }
+}

@@ -20,8 +20,9 @@ use crate::{Document, Error, Result, Source};
 /// What a version has of one redacted range.
 #[derive(Default)]
 struct Remnant {
-    /// The length of the whole range.
-    scalar_count: usize,
+    /// The splice that the range is in, or `None` for imported text.
+    splice: Option<DeltaId>,
+    range: Range<u32>,
     /// The visible parts, as offsets in the file.
     file_ranges: Vec<Range<u32>>,
     /// The deltas that have deleted the other parts.
@@ -31,6 +32,8 @@ struct Remnant {
 impl<S: Source> Document<S> {
     /// Lists, for each file at `version`, the ranges of scalars that remain of a redacted range after
     /// `author` has replaced it on `branch`. A search that saw this would have kept them unreported.
+    /// Any number may remain of an imported range that no delta of this thread names, because its
+    /// redaction was meant for another copy of the blob, and this thread has a new value.
     pub fn list_reused_placeholders(
         &mut self,
         version: &[DeltaId],
@@ -66,6 +69,12 @@ impl<S: Source> Document<S> {
                     );
                 }
             }
+            let named_ranges =
+                (state.base).and_then(|base| self.index.redactions.blob_ranges.get(&base.blob));
+            let named_ranges = Vec::from_iter(
+                (named_ranges.into_iter().flatten())
+                    .map(|range| range.offset..range.offset.saturating_add(range.length)),
+            );
             let (mut reused_ranges, mut secret_ranges) = (Vec::new(), Vec::new());
             let remnants = match self.list_remnants(&state, clock, &erased) {
                 // No checkout can write this file either.
@@ -74,8 +83,13 @@ impl<S: Source> Document<S> {
             };
             for mut remnant in remnants {
                 let visible_count = remnant.file_ranges.iter().map(Range::len).sum::<usize>();
+                let is_foreign = remnant.splice.is_none() && !named_ranges.contains(&remnant.range);
+                let end_count = match is_foreign {
+                    true => remnant.range.len(),
+                    false => get_min_fragment_length(remnant.range.len()),
+                };
                 let mut is_reused = false;
-                if (1..get_min_fragment_length(remnant.scalar_count)).contains(&visible_count) {
+                if (1..end_count).contains(&visible_count) {
                     for &deleter in &remnant.deleters {
                         let header = self.get_run_header(deleter)?;
                         is_reused |= *header.author == *author && *header.branch == *branch;
@@ -124,7 +138,7 @@ impl<S: Source> Document<S> {
                     let remnant = remnants
                         .entry((span.origin, range.start, range.end))
                         .or_default();
-                    remnant.scalar_count = range.len();
+                    (remnant.splice, remnant.range) = (span.origin, range.clone());
                     (remnant.deleters).extend(fragment.deleters.iter().map(|deleter| deleter.id));
                     if fragment.deleters.is_empty() {
                         let [start, end] =

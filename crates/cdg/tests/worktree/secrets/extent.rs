@@ -155,6 +155,32 @@ fn an_unsynced_replacement_keeps_its_punctuation() {
 }
 
 #[test]
+fn the_redaction_of_an_unreferenced_blob_keeps_the_replacement_of_an_unsynced_thread() {
+    let (_cluster, author) = start_host();
+    let old_key = format!("live-eu-west-production-billing-{SECRET}");
+    author.run_cdg("sync");
+    author.run_cdg(&format!("clone {THREAD} ../redactor"));
+    let leaked = author.clone_repository("leaked", "--quiet");
+    leaked.write_file("keys", format!("KEY = {old_key}\n"));
+    leaked.commit_all();
+    leaked.run_cdg("init --thread shop/leaked");
+    leaked.run_cdg("sync");
+    leaked.run_cdg("threads delete shop/leaked --yes");
+    let second = leaked.clone_repository("second", "--quiet");
+    second.run_cdg("init --thread shop/second");
+    second.replace_text("keys", SECRET, "Hn3cV8yDu5Ge1JaF");
+    second.run_cdg("status");
+    let expected = second.read_file("keys");
+    (author.get_sibling("redactor")).run_cdg(&format!("redact --text {old_key}"));
+    for _ in 0..2 {
+        second.run_cdg("sync");
+        assert_eq!(second.read_file("keys"), expected);
+    }
+    second.run_cdg("clone shop/second ../reader");
+    assert_eq!(second.get_sibling("reader").read_file("keys"), expected);
+}
+
+#[test]
 fn an_unsynced_edit_does_not_keep_most_of_a_secret() {
     let (_cluster, author) = start_host();
     author.write_file("keys", format!("KEY = {SECRET}-v1\n"));
