@@ -16,6 +16,7 @@ impl Worktree {
     pub fn restore_files(&mut self, source: &Frontier, prefixes: &[String]) -> Result<usize> {
         let head = self.get_head()?;
         let document = self.get_document();
+        let untracked_files = read_untracked_content(document, source, &head)?;
         let mut updates = Vec::new();
         for mut diff in document.list_changed_files(&head, source)? {
             let is_named = |entry: &FileEntry| {
@@ -27,8 +28,10 @@ impl Worktree {
             // A file that has moved to a path outside `prefixes` stays there.
             diff.old.take_if(|entry| !is_named(entry));
             let untracked_content = match (&diff.old, &diff.new) {
-                (Some(entry), None) => read_untracked_content(document, &head, entry)?
-                    .map(|content| (entry.path.to_string(), content)),
+                // Git creates a new file at the path of one that it restores, as from a stash.
+                (Some(entry), None) => (untracked_files.iter())
+                    .find(|(file, path, _)| *file == entry.file || **path == *entry.path)
+                    .map(|(.., content)| (entry.path.to_string(), content.clone())),
                 _ => None,
             };
             let was_blob = diff.old.as_ref().is_some_and(|entry| entry.blob.is_some());

@@ -25,7 +25,7 @@ use crate::layout::LockKind;
 const RULES_KEY: &str = "file_rules";
 const PREEXISTING_PATHS_KEY: &str = "preexisting_paths";
 const PREEXISTING_FILES_KEY: &str = "preexisting_files";
-const ADMITTED_PATHS_KEY: &str = "admitted_paths";
+pub(super) const ADMITTED_PATHS_KEY: &str = "admitted_paths";
 
 /// The inode number and the creation time, which a rename keeps.
 pub(super) type FileIdentity = (u64, SystemTime);
@@ -114,7 +114,8 @@ impl Capture {
         self.request_excluded_entries(&mut index)?;
         self.add_sparse_ignore_rules(&mut index, &listing.absent_paths)?;
         self.admit_unfiltered_files(&listing.visible_paths)?;
-        let added_paths = self.list_paths_added_by_git(&mut index, &listing.visible_paths)?;
+        let added_paths =
+            self.list_paths_added_by_git(&mut index, &rules, &listing.visible_paths)?;
         self.database.run_transaction(|| {
             self.force_paths(&mut index, &added_paths)?;
             self.admit_added_directories(&mut index, &listing.visible_paths)?;
@@ -180,8 +181,7 @@ impl Capture {
         if let Some(previous) = previous {
             let mut absent_paths = previous.list_preexisting_paths()?;
             absent_paths.retain(|path| !self.has_file(path));
-            // `git stash pop` may bring them back.
-            if !absent_paths.is_empty() && repository.resolve_commit("refs/stash")?.is_some() {
+            if !absent_paths.is_empty() && self.has_stash()? {
                 paths.append(&mut absent_paths);
             }
         }
@@ -235,8 +235,19 @@ impl Capture {
 
     /// Keeps a fork from recording copies of the files that predate the thread in its `parent`.
     pub fn inherit_preexisting_paths(&self, parent: &Capture) -> Result<()> {
-        self.database
-            .set_value(PREEXISTING_PATHS_KEY, &parent.list_preexisting_paths()?)
+        let mut paths = parent.list_preexisting_paths()?;
+        if !paths.iter().all(|path| parent.has_file(path)) && !parent.has_stash()? {
+            paths.retain(|path| parent.has_file(path));
+        }
+        self.database.set_value(PREEXISTING_PATHS_KEY, &paths)
+    }
+
+    /// `git stash pop` may bring back an absent file.
+    fn has_stash(&self) -> Result<bool> {
+        Ok(match &self.repository {
+            Some(repository) => repository.resolve_commit("refs/stash")?.is_some(),
+            None => false,
+        })
     }
 
     /// Makes the next scan read git's configuration and index again.
@@ -337,13 +348,22 @@ impl Capture {
         &self,
         candidates: BTreeSet<(String, bool)>,
     ) -> Result<Vec<String>> {
-        let ((rules, _), mut index) = (self.load_rules()?, IndexEditor::new(&self.database));
+        self.apply_ignore_rules(&self.load_rules()?.0, candidates)
+    }
+
+    /// As [`Self::select_ignored_paths`], with the current `rules`.
+    pub(super) fn apply_ignore_rules(
+        &self,
+        rules: &FileRules,
+        candidates: BTreeSet<(String, bool)>,
+    ) -> Result<Vec<String>> {
+        let mut index = IndexEditor::new(&self.database);
         let (mut rules_by_directory, mut paths) = (HashMap::new(), Vec::new());
         for (path, is_directory) in candidates {
             let ignore_rules = match rules_by_directory.entry(split_path(&path).0.to_owned()) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
-                    entry.insert(self.load_ignore_rules(&rules, &mut index, &path)?)
+                    entry.insert(self.load_ignore_rules(rules, &mut index, &path)?)
                 }
             };
             paths.extend(ignore_rules.is_ignored(&path, is_directory).then_some(path));

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::Capture;
+use super::file_rules::FileRules;
 use super::index_editor::IndexEditor;
 use crate::disk::ignore_rules::is_ignored_by_default;
 use crate::disk::index::{DirectoryRecord, IndexEntry};
@@ -22,12 +23,14 @@ impl Capture {
         index: &mut IndexEditor<'_>,
         paths: &BTreeSet<String>,
     ) -> Result<()> {
-        let mut new_paths = Vec::new();
+        let (mut new_paths, mut unrecorded_paths) = (Vec::new(), Vec::new());
         for path in paths
             .iter()
             .filter(|path| is_recordable_path(path) && self.has_file(path))
         {
-            let entry = index.get_entry(path)?.unwrap_or(IndexEntry::UNREAD);
+            let entry = index.get_entry(path)?;
+            unrecorded_paths.extend(entry.is_none().then(|| path.clone()));
+            let entry = entry.unwrap_or(IndexEntry::UNREAD);
             if !entry.is_forced {
                 index.insert_entry(
                     path,
@@ -40,6 +43,7 @@ impl Capture {
             }
         }
         self.request_scan(new_paths)?;
+        self.admit_excluded_paths(unrecorded_paths)?;
         self.admit_preexisting_paths(index, paths)
     }
 
@@ -52,6 +56,7 @@ impl Capture {
     pub(super) fn list_paths_added_by_git(
         &self,
         index: &mut IndexEditor<'_>,
+        rules: &FileRules,
         tracked_paths: &BTreeSet<String>,
     ) -> Result<BTreeSet<String>> {
         let (mut paths, private_paths) =
@@ -64,6 +69,14 @@ impl Capture {
                     .any(|path| private_paths.contains(path))
             };
             paths.extend(tracked_paths.iter().filter(is_private).cloned());
+            // Git does not know the rules that have left `.gitignore`.
+            let mut new_paths = BTreeSet::new();
+            for path in tracked_paths {
+                if index.get_entry(path)?.is_none() && self.has_file(path) {
+                    new_paths.insert((path.clone(), false));
+                }
+            }
+            paths.extend(self.apply_ignore_rules(rules, new_paths)?);
         }
         paths.retain(|path| tracked_paths.contains(path) && !is_ignored_by_default(path));
         let known_paths = self.load_paths(TRACKED_DEFAULT_PATHS_KEY)?;

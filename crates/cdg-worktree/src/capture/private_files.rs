@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Capture;
 use super::disk_state::DiskState;
-use super::file_rules::FileIdentity;
+use super::file_rules::{ADMITTED_PATHS_KEY, FileIdentity};
 use super::index_editor::IndexEditor;
 use super::scanning::GIT_STATE_KEY;
 use crate::disk::ignore_rules::is_ignored_by_default;
@@ -154,6 +154,17 @@ impl Capture {
             }
         }
         Ok(())
+    }
+
+    /// Notes that those of `paths` which a scan has left out have a text that no recorded call wrote.
+    pub(super) fn admit_excluded_paths(&self, mut paths: Vec<String>) -> Result<()> {
+        if !paths.is_empty() {
+            let entries = self.load_excluded_entries()?;
+            paths.retain(|path| {
+                (list_ancestors(path).chain([path.as_str()])).any(|path| entries.contains_key(path))
+            });
+        }
+        self.add_paths(ADMITTED_PATHS_KEY, paths)
     }
 
     pub(super) fn forget_excluded_entry(&self, path: &str) -> Result<()> {

@@ -2,9 +2,9 @@
 //! thread. No tool call caused that text, and no restore removes it.
 
 use cdg_client::Document;
-use cdg_core::{FileEntry, HistoryFilter};
-use cdg_delta::FileId;
-use cdg_graph::Frontier;
+use cdg_core::HistoryFilter;
+use cdg_delta::{FileId, Operation};
+use cdg_graph::{DeltaId, Frontier};
 
 use super::attribution::Attribution;
 use super::{Cause, Origin, Recorder, read_content};
@@ -61,26 +61,46 @@ impl Recorder<'_> {
     }
 }
 
-/// Returns the first content of `entry`, a file of `version`, if it was an untracked file that predates the thread.
+/// Lists the untracked files that predate the thread, and that `version` has admitted since `start`,
+/// oldest first. Each has its first path and content.
 pub fn read_untracked_content(
     document: &mut Document,
+    start: &Frontier,
     version: &Frontier,
-    entry: &FileEntry,
-) -> Result<Option<FileContent>> {
-    let FileId::Created(creation) = entry.file else {
-        return Ok(None);
-    };
-    if *document.get_run_structure(creation)?.author != *UNTRACKED_AUTHOR {
-        return Ok(None);
+) -> Result<Vec<(FileId, String, FileContent)>> {
+    let mut files = Vec::new();
+    for message in document.list_message_ids(version)? {
+        if *document.get_run_structure(message)?.author != *UNTRACKED_AUTHOR {
+            continue;
+        }
+        for delta in document.list_history(version, HistoryFilter::Cause(message))? {
+            let header = document.get_run_structure(delta)?;
+            if matches!(header.operation, Operation::CreateFile { .. })
+                && !document.contains_version(start, &[delta])?
+            {
+                files.extend(read_first_content(document, version, header.id)?);
+            }
+        }
     }
-    let mut last = creation;
-    for delta in document.list_history(version, HistoryFilter::File(entry.file))? {
+    Ok(files)
+}
+
+fn read_first_content(
+    document: &mut Document,
+    version: &Frontier,
+    creation: DeltaId,
+) -> Result<Option<(FileId, String, FileContent)>> {
+    let (file, mut last) = (FileId::Created(creation), creation);
+    for delta in document.list_history(version, HistoryFilter::File(file))? {
         if *document.get_run_structure(delta)?.author != *UNTRACKED_AUTHOR {
             break;
         }
         last = delta;
     }
-    let mut files = document.list_files(&[last])?.into_iter();
-    (files.find(|file| file.file == entry.file))
-        .map_or(Ok(None), |file| read_content(document, &[last], &file.path))
+    let entries = document.list_files(&[last])?;
+    let Some(entry) = entries.iter().find(|entry| entry.file == file) else {
+        return Ok(None);
+    };
+    let content = read_content(document, &[last], &entry.path)?;
+    Ok(content.map(|content| (file, entry.path.to_string(), content)))
 }

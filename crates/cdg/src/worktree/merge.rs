@@ -164,6 +164,16 @@ fn record_source_directory(source: &mut Worktree) -> Result<()> {
     let mut messages = Vec::from_iter(
         paths.map(|path| format!("{path} is still being written; a later merge will bring it")),
     );
+    let layout = source.get_layout();
+    if !layout
+        .get_repository_directory()
+        .starts_with(layout.get_root())
+    {
+        let paths = source.list_preexisting_paths()?.into_iter();
+        messages.extend(paths.map(|path| {
+            format!("{path} has the path of an untracked file that predates the thread; `cdg add` there records it")
+        }));
+    }
     messages.extend(
         source
             .list_warnings()?

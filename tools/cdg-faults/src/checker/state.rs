@@ -32,7 +32,7 @@ pub(super) struct StateChecker<'a> {
     texts: HashMap<FileVersion<'a>, Vec<char>>,
     /// The first answer to each read, and its store.
     answers: HashMap<(&'a str, &'a Value, ErasedMessages<'a>), (&'a Value, StoreId)>,
-    /// The `relayed_by` of each message in the stores that have downloaded or uploaded it.
+    /// The `relayed_by` of each message and comment in the stores that have downloaded or uploaded it.
     uploaders: HashMap<&'a str, &'a Value>,
     pub comparison_count: usize,
 }
@@ -48,14 +48,13 @@ fn get_file_version<'a>(params: &'a Value, path: &'a str) -> FileVersion<'a> {
 }
 
 impl<'a> StateChecker<'a> {
-    /// Requires all stores to name the same uploader of `message`.
-    pub fn compare_uploader(&mut self, message: &'a Value) -> CheckResult {
-        let (id, uploader) = (get_string(&message["message"]), &message["relayed_by"]);
+    /// Requires all stores to name the same `uploader` of the message or comment `id`.
+    pub fn compare_uploader(&mut self, id: &'a str, uploader: &'a Value) -> CheckResult {
         let expected = *self.uploaders.entry(id).or_insert(uploader);
         require!(
             Convergence,
             uploader == expected,
-            "message {id} was relayed by {uploader} and by {expected}"
+            "delta {id} was relayed by {uploader} and by {expected}"
         );
         Ok(())
     }
@@ -299,14 +298,12 @@ pub(super) fn check_listed_texts<'a>(
 /// Removes the users that a store learns only by a sync. They are compared separately.
 fn remove_uploaders(result: &Value) -> Value {
     let mut result = result.clone();
-    let messages = result.get_mut("messages").and_then(Value::as_array_mut);
-    for message in messages
-        .into_iter()
-        .flatten()
-        .filter_map(Value::as_object_mut)
-    {
-        message.remove("relayed_by");
-        message.remove("restored_by");
+    for field in ["messages", "comments"] {
+        let items = result.get_mut(field).and_then(Value::as_array_mut);
+        for item in items.into_iter().flatten().filter_map(Value::as_object_mut) {
+            item.remove("relayed_by");
+            item.remove("restored_by");
+        }
     }
     result
 }

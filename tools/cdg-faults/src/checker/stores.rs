@@ -371,6 +371,7 @@ impl<'a> StoreChecker<'a> {
                 self.compare_uploaders(call, result)?;
             }
             "list_comments" => {
+                self.compare_uploaders(call, result)?;
                 let erased = check_listed_texts(
                     &self.graph,
                     &ancestors,
@@ -531,9 +532,15 @@ impl<'a> StoreChecker<'a> {
         let store = &self.stores[&id];
         let unsynced = store.local.difference(&store.uploaded);
         let unsynced_ids = BTreeSet::from_iter(unsynced.map(|index| self.graph.writes[index].id));
-        (list_elements(&result["messages"]).iter())
-            .filter(|message| !unsynced_ids.contains(get_string(&message["message"])))
-            .try_for_each(|message| self.state.compare_uploader(message))
+        for (list_field, id_field) in [("messages", "message"), ("comments", "comment")] {
+            for item in list_elements(&result[list_field]) {
+                let id = get_string(&item[id_field]);
+                if !unsynced_ids.contains(id) {
+                    self.state.compare_uploader(id, &item["relayed_by"])?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A hash is comparable if the listings before and after it show the same erasures.

@@ -170,12 +170,11 @@ impl Statement {
 
     /// Returns whether the call states what `change` inserts or, if that is nothing, what it deletes.
     pub fn covers_change(&self, change: &Replacement, old: &str, new: &str) -> bool {
-        // A diff may shift an insertion along repeated text, so the size of the change is allowed for.
-        let margin = change.new.len() * usize::from(new[change.new.clone()].contains('\n'));
-        let start = old.floor_char_boundary(change.old.start.saturating_sub(margin));
-        let end = old.floor_char_boundary(change.old.end + margin);
+        // A diff or a formatter may shift whole lines, but not a change within one.
+        let texts = [&old[change.old.clone()], &new[change.new.clone()]];
         if let Some(ranges) = &self.target_ranges
-            && !shares_line(ranges, old, &(start..end))
+            && !texts.iter().any(|text| text.contains('\n'))
+            && !shares_line(ranges, old, &change.old)
         {
             return false;
         }
