@@ -69,25 +69,48 @@ pub struct Alignment<'a> {
 }
 
 impl<'a> CommitFile<'a> {
+    /// Searches for the longest added lines.
     pub fn create_query(&self, project: &str) -> Query {
+        let mut fingerprints = self.list_fingerprints(&self.added_lines);
+        fingerprints.truncate(MAX_QUERY_LINE_COUNT);
+        self.create_line_query(project, fingerprints)
+    }
+
+    /// Searches for those of the lines at `line_indexes` that [`Self::create_query`] leaves out.
+    pub fn create_remaining_queries(
+        &self,
+        project: &str,
+        line_indexes: &BTreeSet<usize>,
+    ) -> Vec<Query> {
+        let mut queried = self.list_fingerprints(&self.added_lines);
+        queried.truncate(MAX_QUERY_LINE_COUNT);
+        let mut fingerprints = self.list_fingerprints(line_indexes);
+        fingerprints.retain(|fingerprint| !queried.contains(fingerprint));
+        (fingerprints.chunks(MAX_QUERY_LINE_COUNT))
+            .map(|chunk| self.create_line_query(project, chunk.to_vec()))
+            .collect()
+    }
+
+    /// Lists the distinct lines at `line_indexes` that are not blank, longest first.
+    fn list_fingerprints(&self, line_indexes: &BTreeSet<usize>) -> Vec<u64> {
         let lines = self.text.split_inclusive('\n').enumerate();
-        let added = lines
-            .filter(|(index, _)| self.added_lines.contains(index))
+        let selected = lines
+            .filter(|(index, _)| line_indexes.contains(index))
             .map(|(_, line)| line.trim());
         let longest = BTreeSet::from_iter(
-            added
+            selected
                 .filter(|line| !line.is_empty())
                 .map(|line| (Reverse(line.len()), line)),
         );
+        Vec::from_iter(longest.iter().map(|(_, line)| compute_fingerprint(line)))
+    }
+
+    fn create_line_query(&self, project: &str, fingerprints: Vec<u64>) -> Query {
         Query::FindFiles {
             project: project.to_owned(),
             path: self.path.to_owned(),
             content_hash: hash_content(self.text),
-            fingerprints: longest
-                .iter()
-                .take(MAX_QUERY_LINE_COUNT)
-                .map(|(_, line)| compute_fingerprint(line))
-                .collect(),
+            fingerprints,
             until_ms: self.time_s.saturating_mul(1000),
         }
     }

@@ -21,9 +21,12 @@ use crate::disk::list_ancestors;
 use crate::error::{Error, Result};
 use crate::git::{CommitBuilder, Conversion, Repository, Settings};
 use crate::worktree::Worktree;
+use commits::SharedHistory;
 use files::{FileSides, read_file_sides};
 
 const VERSION_TRAILER: &str = "Cdg-Version";
+/// The version that earlier exports had brought to the commit's parent.
+const PREVIOUS_VERSION_TRAILER: &str = "Cdg-Previous-Version";
 
 /// Commits the changes of `version` to the git branch `branch` of the checkout at `root`, and
 /// returns the commit. Its parent is the branch's tip or, for a new branch, `HEAD`.
@@ -44,21 +47,16 @@ pub fn export_commit(
     }
     let tip = repository.resolve_commit(&format!("refs/heads/{branch}"))?;
     let parent = tip.or(repository.resolve_commit("HEAD")?);
-    let files = merge_changes(
-        worktree.get_document(),
-        version,
-        &repository,
-        parent.as_deref(),
-    )?;
+    let (document, target) = (worktree.get_document(), parent.as_deref());
+    let history = SharedHistory::find(document, version, &repository, target)?;
+    let files = merge_changes(document, version, &history, &repository, target)?;
 
-    let (thread, ids) = (
-        worktree.get_layout().get_thread(),
-        Vec::from_iter(version.iter().map(ToString::to_string)),
-    );
-    let message = format!(
-        "{description}\n\nCdg-Thread: {thread}\n{VERSION_TRAILER}: {}\n",
-        ids.join(",")
-    );
+    let thread = worktree.get_layout().get_thread();
+    let mut message = format!("{description}\n\nCdg-Thread: {thread}\n");
+    if history.is_exported {
+        message += &format_trailer(PREVIOUS_VERSION_TRAILER, &history.start);
+    }
+    message += &format_trailer(VERSION_TRAILER, version);
     let mut builder = CommitBuilder::start(&repository, branch, parent.as_deref(), &message)?;
     // Removals come first, because a file can replace a directory, and the reverse.
     files
@@ -73,19 +71,25 @@ pub fn export_commit(
     builder.finish()
 }
 
+fn format_trailer(key: &str, version: &[DeltaId]) -> String {
+    let ids = Vec::from_iter(version.iter().map(ToString::to_string));
+    format!("{key}: {}\n", ids.join(","))
+}
+
 type Files = BTreeMap<String, Option<FileContent>>;
 
 /// Returns the files in which the merge of `version` differs from the commit `parent`.
 fn merge_changes(
     document: &mut Document,
     version: &[DeltaId],
+    history: &SharedHistory,
     repository: &Repository,
     parent: Option<&str>,
 ) -> Result<Files> {
     let settings = Settings::read(Some(repository))?;
     let (mut files, mut conflicted_paths) = (Files::new(), Vec::new());
     let mut created_paths = BTreeSet::new();
-    for mut sides in read_file_sides(document, version, repository, &settings, parent)? {
+    for mut sides in read_file_sides(document, version, history, repository, &settings, parent)? {
         if !sides.bases.is_empty() && sides.bases.iter().all(|base| *base == sides.own) {
             continue;
         }

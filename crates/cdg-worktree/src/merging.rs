@@ -154,6 +154,27 @@ impl Worktree {
         Ok(result)
     }
 
+    /// Adds `comment` to the directory's base if that changes no file, so that a branch which git
+    /// leads to before the next checkout has it.
+    pub fn merge_comment(&mut self, comment: DeltaId) -> Result<()> {
+        loop {
+            let base = self.load_state()?.base;
+            self.replica.refresh()?;
+            let document = self.get_document();
+            let union = (document.get_graph()).reduce_frontier(&[&base[..], &[comment]].concat());
+            if !document.list_changed_files(&base, &union)?.is_empty() {
+                return Ok(());
+            }
+            let mut recorder = self.open_recorder()?;
+            // Another process may have recorded changes before this one had the lock.
+            if recorder.get_state().base == base {
+                recorder.update_state(|state| state.base = union)?;
+                drop(recorder);
+                return Ok(self.get_store().flush()?);
+            }
+        }
+    }
+
     /// Lists the repository's other threads in which a directory started on `branch`.
     pub fn list_threads_with_branch(&self, branch: &str) -> Result<BTreeSet<String>> {
         let layouts = Layout::list_all(self.get_layout().get_repository_directory())?.into_iter();

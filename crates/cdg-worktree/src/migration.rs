@@ -15,8 +15,11 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
-use cdg_client::Store;
+use cdg_client::{Document, Store};
+use cdg_core::MAIN_BRANCH;
+use cdg_graph::Frontier;
 use serde::Deserialize;
 
 use crate::digest::compute_digest;
@@ -134,6 +137,34 @@ pub fn migrate_directory(root: &Path) -> Result<bool> {
         finish_migration(&get_repository_directory(root)?).ok();
     }
     Ok(has_migrated)
+}
+
+/// Returns whether a migrated directory has created the branch whose head is `head`, which format 1
+/// does not store. A fork has. `cdg init` wrote the configuration before the import, and `cdg clone` after it.
+pub fn has_created_branch(
+    layout: &Layout,
+    document: &mut Document,
+    head: &Frontier,
+) -> Result<bool> {
+    let directory = layout.get_thread_directory();
+    let Some(config) = Config::read(&directory)? else {
+        return Ok(false);
+    };
+    if config.shared_store.is_some() || config.branch != MAIN_BRANCH {
+        return Ok(config.shared_store.is_some());
+    }
+    let path = directory.join(CONFIG_FILE_NAME);
+    let join_time = path.metadata().and_then(|metadata| metadata.modified());
+    let join_time = join_time.add_context("inspect", &path)?;
+    for (import, _) in document.list_imports(head)? {
+        let end_ms = document.get_run_header(import)?.time_ms.saturating_add(1);
+        if (join_time.duration_since(UNIX_EPOCH))
+            .is_ok_and(|time| time.as_millis() >= end_ms.into())
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Returns a layout that reads the store of `root` in place, if [`migrate_directory`] has left it.

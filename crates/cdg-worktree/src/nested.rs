@@ -10,6 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use crate::capture::Capture;
 use crate::error::{IoContext, Result};
 use crate::git::Repository;
+use crate::hooks::event::{EventKind, HookEvent};
 use crate::layout::{Directory, Layout, LockKind, acquire_setup_lock};
 use crate::record::{Timeouts, find_first_import};
 use crate::setup::load_commit;
@@ -128,6 +129,27 @@ fn create_fork(
 }
 
 impl Worktree {
+    /// Records the parent's calls that have resumed a subagent, which the later events here lead to.
+    pub(crate) fn record_parent_resumptions(&mut self) -> Result<()> {
+        let Some(layout) = self.get_layout().find_parent()? else {
+            return Ok(());
+        };
+        let entries = Capture::open(layout.clone())?
+            .get_database()
+            .list_entries()?;
+        let is_resumption = |event: &HookEvent| matches!(&event.kind, EventKind::ToolStart(call) if call.spawned_subagent.is_some());
+        for call in (entries.iter()).filter(|entry| entry.get_event().is_some_and(is_resumption)) {
+            // The parent's git may have merged the edits that precede the call.
+            (self.open_recorder()?)
+                .drain_entries(Timeouts::SETTLED, |entry| entry.time_ms < call.time_ms)?;
+            let mut parent = Worktree::from_store(layout.clone(), self.get_store().clone())?;
+            parent.prepare_recording()?;
+            (parent.open_recorder()?)
+                .drain_entries(Timeouts::NONE, |entry| entry.sequence <= call.sequence)?;
+        }
+        Ok(())
+    }
+
     /// Creates the branch of a nested git worktree that has none yet.
     pub(crate) fn start_nested_branch(&mut self) -> Result<()> {
         let layout = self.get_layout().clone();

@@ -116,7 +116,7 @@ impl Layout {
     }
 
     /// Deletes the local copy of `thread`. Returns `false`, and keeps it, if it has unacknowledged
-    /// deltas, its store is open, or a directory is on it. An absent directory may only have moved, so
+    /// deltas, its store is open, a directory is on it, or a running turn began in it. An absent directory may only have moved, so
     /// it keeps what [`Directory::restore_pruned_thread`] needs.
     pub fn prune_thread(&self, thread: &LocalThread) -> Result<bool> {
         let repository_directory = self.get_repository_directory();
@@ -127,7 +127,9 @@ impl Layout {
                 return Ok(false);
             }
         }
-        if thread.open_store()?.get_counts()?.unacknowledged_count > 0 {
+        if thread.open_store()?.get_counts()?.unacknowledged_count > 0
+            || self.has_running_turn(thread)?
+        {
             return Ok(false);
         }
         let mut directories = vec![thread.get_directory()];

@@ -294,7 +294,15 @@ impl Worktree {
     pub(crate) fn prepare_recording(&mut self) -> Result<()> {
         self.start_nested_branch()?;
         EventFiles::adopt_deferred_after_setup(self.get_layout())?;
-        self.open_recorder()?.verify_index()
+        self.open_recorder()?.verify_index()?;
+        // A damaged parent must not stop the recording of this directory.
+        self.record_parent_resumptions().or_else(|error| {
+            let message = format!(
+                "cannot record the parent directory: {}",
+                error.format_chain()
+            );
+            self.capture.get_database().add_warning(&message, 1)
+        })
     }
 
     /// Records the spool, without a scan.

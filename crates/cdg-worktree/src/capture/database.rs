@@ -322,6 +322,7 @@ mod tests {
                 precedes_hook: false,
                 old_blobs: Default::default(),
                 emptied_paths: Vec::new(),
+                write_time_ms: None,
             };
             database.append_entry(0, &observation, &[change]).unwrap();
             database

@@ -1,18 +1,21 @@
 //! Separates the files that git wrote from the other changes of a scan.
 //!
 //! Git wrote a file if the file was replaced, git has run since, and the repository already had
-//! that content for that path. Content that was first committed since the last scan is an edit.
+//! that content for that path. Content that was first committed since the last scan is an edit,
+//! unless a running git command or the changes of other commits explain it.
 //! A file that was edited after git wrote it is recognized by the closest such content.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
-use cdg_delta::GitRecord;
+use cdg_delta::{FileMode, GitRecord};
 use serde::{Deserialize, Serialize};
 
 use super::discards::DiscardEvidence;
 use super::disk_state::DiskState;
 use super::running_commands::RunningCommands;
 use crate::disk::content::{FileChange, FileContent};
+use crate::disk::index::IndexEntry;
 use crate::error::Result;
 use crate::git::{DETACHED_HEAD, GitState, Repository, TreeEntry, compute_object_id};
 use crate::lineage::{is_unrelated, measure_distance};
@@ -20,6 +23,8 @@ use crate::renames::match_renames;
 
 /// How many of git's contents for a path are compared with an edited file.
 const MAX_SOURCE_COUNT: usize = 12;
+/// How many of git's contents for a path may be the base or the other side of a committed merge.
+const MAX_MERGE_SIDE_COUNT: usize = 32;
 const SOURCE_BATCH_FILE_COUNT: usize = 64;
 /// How many checked-out files that are not on disk are compared with new files. A sparse checkout has many.
 const MAX_ABSENT_FILE_COUNT: usize = 256;
@@ -92,6 +97,7 @@ pub fn extract_git_change(
         ref mut changes,
         ref created_paths,
         ref reconverted_paths,
+        ref old_blobs,
         ..
     } = *state
     else {
@@ -107,6 +113,18 @@ pub fn extract_git_change(
         None => old != new || was_cleaned,
     };
     let mut candidates = Vec::from_iter(changes.iter().filter(is_candidate));
+    // A state of format 1 has no time, so a file that only `chmod` has changed counts as replaced.
+    if old.branch.is_none() {
+        let paths = candidates.iter().filter_map(|change| {
+            let blob = IndexEntry::new(change.content.as_ref()?).blob;
+            (old_blobs.get(&change.path) == Some(&blob)).then_some(change.path.as_str())
+        });
+        let entries = index_entries(repository.list_index_entries(&paths.collect())?);
+        candidates.retain(|change| {
+            let mode = change.content.as_ref().map(|content| content.mode);
+            (entries.get(&change.path)).is_none_or(|entry| entry.mode == mode)
+        });
+    }
     let (mut has_reset, mut checked_out_entries) = (false, Entries::new());
     let (files, matches_commit) = match &new.head {
         _ if candidates.is_empty() => (Vec::new(), true),
@@ -123,6 +141,7 @@ pub fn extract_git_change(
             );
             let selection = evidence.select_files(
                 &candidates,
+                commands,
                 created_paths,
                 &created,
                 &mut change.moved_paths,
@@ -258,6 +277,7 @@ impl<'a> Evidence<'a> {
     fn select_files(
         &self,
         candidates: &[&FileChange],
+        commands: &RunningCommands,
         created_paths: &HashSet<String>,
         new_files: &[&FileChange],
         moved_paths: &mut BTreeMap<String, String>,
@@ -279,7 +299,18 @@ impl<'a> Evidence<'a> {
                 }
                 None => self.has_reset && !self.head_entries.contains_key(path),
             };
+            let is_written_by_command = || {
+                commands.has_uncommitted_git_write(path)
+                    && match &object {
+                        Some(object) => {
+                            has_content(&self.committed_entries)
+                                && !self.repository.is_stored_after_write(object, path)
+                        }
+                        None => !commands.has_removal() && !commands.has_move(),
+                    }
+            };
             if has_content(&self.checked_out_entries)
+                || is_written_by_command()
                 || has_content(&self.merged_entries)
                 || (!has_content(&self.committed_entries) && is_restored())
             {
@@ -289,6 +320,7 @@ impl<'a> Evidence<'a> {
             }
         }
         let known_objects = self.list_known_objects(&undecided)?;
+        let merged_paths = self.list_committed_merges(&undecided, commands)?;
         let created = undecided
             .iter()
             .filter(|(change, _)| self.has_new_state && created_paths.contains(&change.path));
@@ -320,6 +352,7 @@ impl<'a> Evidence<'a> {
             if object
                 .zip(known_objects.get(&change.path))
                 .is_some_and(|(object, known)| known.contains(&object))
+                || merged_paths.contains(&change.path)
                 || self.is_conflict_result(change)?
             {
                 files.push(change.clone());
@@ -534,6 +567,51 @@ impl<'a> Evidence<'a> {
         Ok(sources)
     }
 
+    /// Lists the files whose new commit has the result of a three-way merge, as after `git revert -n`.
+    /// It then adds and removes the same lines as the change between two of git's other contents.
+    fn list_committed_merges(
+        &self,
+        changes: &[(&FileChange, Option<String>)],
+        commands: &RunningCommands,
+    ) -> Result<HashSet<String>> {
+        let committed = BTreeMap::from_iter(changes.iter().filter_map(|(change, object)| {
+            let (path, object) = (change.path.as_str(), object.as_ref()?);
+            (self.committed_entries.get(path).and_then(get_object) == Some(object)
+                && !self.repository.is_stored_after_write(object, path)
+                && !commands.has_file_argument(path))
+            .then_some((path, object))
+        }));
+        let paths = Vec::from_iter(committed.keys().copied());
+        let mut merged_paths = HashSet::new();
+        for (path, objects) in self.list_recent_objects(&paths, &[])? {
+            // Each pair is the old and the new object of one commit.
+            let object = committed[path.as_str()];
+            let Some(pair) = objects.chunks_exact(2).find(|pair| pair[1] == *object) else {
+                continue;
+            };
+            let mut seen = HashSet::new();
+            let objects = (pair.iter().chain(&objects)).filter(|object| seen.insert(*object));
+            let entries =
+                Vec::from_iter(objects.take(MAX_MERGE_SIDE_COUNT).map(|object| TreeEntry {
+                    path: path.clone(),
+                    mode: Some(FileMode::Regular),
+                    object: object.clone(),
+                }));
+            let contents = self.repository.read_files(&entries)?.into_iter();
+            let sums = Vec::from_iter(contents.map(|content| Some(sum_line_hashes(&content?))));
+            if let [Some(old), Some(new), others @ ..] = &sums[..]
+                && old != new
+                && others
+                    .iter()
+                    .flatten()
+                    .any(|base| others.contains(&Some(base.wrapping_add(*new).wrapping_sub(*old))))
+            {
+                merged_paths.insert(path);
+            }
+        }
+        Ok(merged_paths)
+    }
+
     /// Searches the recent commits and the stashes. For content that was just committed, it searches
     /// only other branches, which is where a squash merge takes content from.
     fn list_known_objects(
@@ -580,4 +658,14 @@ impl<'a> Evidence<'a> {
 
 fn get_object(entry: &TreeEntry) -> Option<&String> {
     entry.mode.map(|_| &entry.object)
+}
+
+/// Two changes that add and remove the same lines change this sum by the same amount.
+fn sum_line_hashes(content: &FileContent) -> u64 {
+    let lines = content.bytes.split_inclusive(|byte| *byte == b'\n');
+    lines.fold(0, |sum, line| {
+        let mut hasher = DefaultHasher::new();
+        line.hash(&mut hasher);
+        sum.wrapping_add(hasher.finish())
+    })
 }

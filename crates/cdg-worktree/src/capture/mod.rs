@@ -35,7 +35,7 @@ use serde::Serialize;
 use crate::clock::get_time_ms;
 use crate::diff::mentions_name;
 use crate::disk::durability::sync_files;
-use crate::disk::handle::DirectoryHandle;
+use crate::disk::handle::{DirectoryHandle, Metadata};
 use crate::disk::scan::Scope;
 use crate::disk::{list_ancestors, split_path};
 use crate::error::{IoContext, Result};
@@ -137,6 +137,7 @@ impl Capture {
             });
         };
         let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        event.scan_start_ms = Some(get_time_ms());
         let EventKind::ToolEnd(call) = &event.kind else {
             let state = self.scan_disk(&scope, None)?;
             event
@@ -197,6 +198,7 @@ impl Capture {
                     precedes_hook: false,
                     old_blobs: BTreeMap::new(),
                     emptied_paths,
+                    write_time_ms: None,
                 };
                 database.append_entry(time_ms, &observation, &[])?;
             }
@@ -208,12 +210,31 @@ impl Capture {
                     precedes_hook: append_event.is_some(),
                     old_blobs: std::mem::take(&mut state.old_blobs),
                     emptied_paths: Vec::new(),
+                    write_time_ms: self
+                        .find_write_time(&state)
+                        .map(|write_ms| write_ms.min(time_ms)),
                 };
                 database.append_entry(time_ms, &observation, &state.changes)?;
             }
             append_event.map_or(Ok(()), |append_event| append_event())?;
             self.save_index(state)
         })
+    }
+
+    /// If `HEAD` has moved since the last scan, returns when the first of the changed files was written.
+    /// The project index links a commit only to edits that precede it.
+    fn find_write_time(&self, state: &DiskState) -> Option<u64> {
+        let old = (state.old_git.as_ref()).filter(|old| old.head != state.new_git.head)?;
+        let repository = self.get_checkout()?;
+        let paths = state.changes.iter().map(|change| &change.path);
+        // The files of a moved directory keep their times.
+        let written_paths = paths.filter(|path| {
+            !state.created_paths.contains(*path) || repository.is_created_since(path, old)
+        });
+        written_paths
+            .filter_map(|path| Metadata::read(&self.layout.get_root().join(path)).ok())
+            .map(|metadata| metadata.get_change_time_ms())
+            .min()
     }
 
     /// Call this when scans stop for long. The directory's changes meanwhile have no known time.

@@ -5,6 +5,9 @@ use crate::disk::split_path;
 
 /// The subcommands that can discard uncommitted work.
 const DISCARDING_SUBCOMMANDS: [&str; 5] = ["checkout", "clean", "reset", "restore", "stash"];
+/// The subcommands that can leave the result of a merge to a later `git commit`.
+const MERGING_SUBCOMMANDS: [&str; 4] = ["cherry-pick", "merge", "pull", "revert"];
+const NO_COMMIT_OPTIONS: [&str; 3] = ["-n", "--no-commit", "--squash"];
 /// The subcommands that write no file, or whose changes are ordinary edits.
 const EDITING_SUBCOMMANDS: [&str; 17] = [
     "add",
@@ -64,6 +67,25 @@ impl RunningCommands {
             find_git_subcommand(command) == Some("restore")
                 && mentions_name(command, split_path(path).1)
         })
+    }
+
+    /// Returns whether a git command writes `path` without moving `HEAD`, and no other command names it.
+    pub(super) fn has_uncommitted_git_write(&self, path: &str) -> bool {
+        let is_write = |command: &str| match find_git_subcommand(command) {
+            Some("checkout" | "restore") => {
+                mentions_name(command, split_path(path).1) && !mentions_name(command, "staged")
+            }
+            Some(name) => {
+                MERGING_SUBCOMMANDS.contains(&name)
+                    && (command.split_whitespace()).any(|word| NO_COMMIT_OPTIONS.contains(&word))
+            }
+            None => false,
+        };
+        self.list_commands().any(is_write) && !self.has_file_argument(path)
+    }
+
+    pub(super) fn has_move(&self) -> bool {
+        (self.list_commands()).any(|command| mentions_name(command, "mv"))
     }
 
     pub(super) fn has_removal(&self) -> bool {

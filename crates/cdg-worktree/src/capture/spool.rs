@@ -28,6 +28,9 @@ pub enum Observation {
         /// The files whose data a power loss may have discarded. They are written again.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         emptied_paths: Vec<String>,
+        /// When the first of the files was written, if a commit may lie between that and the scan.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        write_time_ms: Option<u64>,
     },
     /// Git wrote files or changed its branch.
     #[serde(alias = "import")]
@@ -167,6 +170,7 @@ impl Database {
                         precedes_hook: false,
                         old_blobs: Default::default(),
                         emptied_paths: Vec::new(),
+                        write_time_ms: None,
                     };
                     self.insert_entry(id.nonce, id.get_time_ms(), &observation, "")?;
                 }

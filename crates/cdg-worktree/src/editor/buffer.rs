@@ -249,7 +249,7 @@ impl EditorBuffer {
             self.reload_time = Some(Instant::now());
             return Ok(());
         }
-        self.write_evidence().map(drop)
+        self.write_evidence(false).map(drop)
     }
 
     pub fn record_save(&mut self) -> Result<()> {
@@ -260,7 +260,7 @@ impl EditorBuffer {
             self.mark_saved();
         }
         self.append_saved_line_ending();
-        let result = self.write_evidence().and_then(|layout| match layout {
+        let result = self.write_evidence(true).and_then(|layout| match layout {
             Some(layout) => Worktree::open(layout)?.record_changes().map(drop),
             None => Ok(()),
         });
@@ -280,7 +280,7 @@ impl EditorBuffer {
     }
 
     /// Returns `None` if the file is not in a working directory.
-    fn write_evidence(&mut self) -> Result<Option<Layout>> {
+    fn write_evidence(&mut self, is_saved: bool) -> Result<Option<Layout>> {
         let directory = self.path.ancestors().find(|path| path.is_dir());
         let layout = match Layout::discover(directory.unwrap_or(&self.path)) {
             Err(Error::NotInitialized(_)) => return Ok(None),
@@ -296,6 +296,7 @@ impl EditorBuffer {
             &self.editor,
             texts,
             self.list_changes(),
+            is_saved,
         )?);
         Ok(Some(layout))
     }

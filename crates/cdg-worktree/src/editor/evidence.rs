@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use super::keystrokes::Change;
+use crate::clock::get_time_ms;
 use crate::diff::Replacement;
 use crate::digest::compute_digest;
 use crate::error::{IoContext, Result};
@@ -27,6 +28,10 @@ struct Evidence {
     digests: [String; 2],
     /// In the order of the file.
     changes: Vec<Change>,
+    /// When the buffer reached the new text, unless the editor has reported its save. An earlier scan
+    /// that found this text has not found that save: the editor has reloaded the file.
+    #[serde(default)]
+    unsaved_time_ms: Option<u64>,
 }
 
 pub(crate) fn compute_buffer_digest(text: &str) -> String {
@@ -77,6 +82,7 @@ pub(super) fn write_evidence(
     editor: &str,
     texts: [&str; 2],
     mut changes: Vec<Change>,
+    is_saved: bool,
 ) -> Result<PathBuf> {
     map_offsets(&mut changes, texts, |bytes, offset| {
         offset - bytes.partition_point(|byte| byte.0 <= offset)
@@ -85,6 +91,7 @@ pub(super) fn write_evidence(
         editor: editor.to_owned(),
         digests: texts.map(compute_buffer_digest),
         changes,
+        unsaved_time_ms: (!is_saved).then(get_time_ms),
     };
     let path = get_evidence_path(layout, path);
     create_private_directory(&path.with_file_name(""))?;
@@ -120,6 +127,7 @@ fn apply_changes(old: &str, new: &str, changes: &[Change]) -> Option<String> {
 }
 
 /// Credits `author` with each of `updates` that equals an editor's change and that no call states.
+/// `time_ms` is the time of the scan that found them.
 pub(crate) fn apply_evidence(
     layout: &Layout,
     author: &str,
@@ -133,7 +141,9 @@ pub(crate) fn apply_evidence(
                 editor,
                 digests,
                 mut changes,
+                unsaved_time_ms,
             }) = read_evidence(layout, path)
+            && unsaved_time_ms <= Some(time_ms)
             && digests == [old, new].map(compute_buffer_digest)
             && digests[0] != digests[1]
             && !update.get_hunks().iter().all(|hunk| hunk.is_stated)

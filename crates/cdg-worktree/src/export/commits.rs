@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use cdg_client::Document;
 use cdg_graph::{DeltaId, Frontier};
 
-use super::VERSION_TRAILER;
+use super::files::lacks_earlier_exports;
+use super::{PREVIOUS_VERSION_TRAILER, VERSION_TRAILER};
 use crate::error::Result;
 use crate::git::Repository;
 use crate::record::{find_first_import, list_git_changes};
@@ -49,7 +50,9 @@ impl SharedHistory {
         let import_version: Frontier = import.iter().map(|(delta, _)| *delta).collect();
         let commits = list_thread_commits(document, version, repository, import)?;
         let exported = match target {
-            Some(target) => find_exported_version(document, version, repository, target)?,
+            Some(target) => {
+                find_exported_version(document, version, &import_version, repository, target)?
+            }
             None => None,
         };
         let (export_commit, exported_version) = exported.unzip();
@@ -178,29 +181,36 @@ fn find_shared_commit(
 fn find_exported_version(
     document: &mut Document,
     version: &[DeltaId],
+    import: &Frontier,
     repository: &Repository,
     commit: &str,
 ) -> Result<Option<(String, Frontier)>> {
-    let parse_version = |value: String| {
-        value
-            .split(',')
-            .map(|id| id.parse().ok())
-            .collect::<Option<Frontier>>()
-    };
-    let exported = repository
-        .list_trailers(commit, VERSION_TRAILER)?
-        .into_iter()
-        .filter_map(|(commit, value)| Some((commit, parse_version(value)?)));
-    let (mut latest_commit, mut tips) = (None, Vec::new());
-    for (commit, exported) in exported {
+    let mut list_versions = |key| -> Result<Vec<(String, Frontier)>> {
+        let trailers = repository.list_trailers(commit, key)?.into_iter();
+        let mut versions = Vec::from_iter(trailers.filter_map(|(commit, value)| {
+            let ids = value.split(',').map(|id| id.parse().ok());
+            Some((commit, ids.collect::<Option<Frontier>>()?))
+        }));
         // The version of another thread is unknown.
-        if document
-            .contains_version(version, &exported)
-            .unwrap_or(false)
-        {
-            latest_commit.get_or_insert(commit);
-            tips.extend(exported.iter());
-        }
+        versions.retain(|(_, other)| document.contains_version(version, other).unwrap_or(false));
+        Ok(versions)
+    };
+    let exports = list_versions(VERSION_TRAILER)?;
+    if exports.is_empty() {
+        return Ok(None);
     }
-    Ok(latest_commit.map(|commit| (commit, document.get_graph().reduce_frontier(&tips))))
+    let previous_versions = HashMap::<_, _>::from_iter(list_versions(PREVIOUS_VERSION_TRAILER)?);
+    let mut latest: Option<(String, Frontier)> = None;
+    for (commit, exported) in exports.into_iter().rev() {
+        let start = latest.as_ref().map_or(import, |(_, union)| union);
+        if let Some(previous) = previous_versions.get(&commit)
+            && !document.contains_version(start, previous)?
+            && lacks_earlier_exports(document, [start, previous, &exported], repository, &commit)?
+        {
+            continue;
+        }
+        let tips = [&start[..], &exported[..]].concat();
+        latest = Some((commit, document.get_graph().reduce_frontier(&tips)));
+    }
+    Ok(latest)
 }

@@ -28,11 +28,11 @@ pub struct FileSides {
 pub fn read_file_sides(
     document: &mut Document,
     version: &[DeltaId],
+    history: &SharedHistory,
     repository: &Repository,
     settings: &Settings,
     target: Option<&str>,
 ) -> Result<Vec<FileSides>> {
-    let history = SharedHistory::find(document, version, repository, target)?;
     let (start, base_commit) = (&history.start, history.get_base_commit());
     let mut committed_files = Files::new();
     if let Some(target) = target {
@@ -41,7 +41,7 @@ pub fn read_file_sides(
         committed_files =
             find_committed_files(document, &history.base_version, version, repository, &range)?;
     }
-    let mut paths = list_changed_paths(document, version, repository, &history)?;
+    let mut paths = list_changed_paths(document, version, repository, history)?;
     paths.extend(committed_files.keys().cloned());
 
     // Alternating between the two versions would move the file tree for each path.
@@ -119,9 +119,7 @@ fn list_changed_paths(
     repository: &Repository,
     history: &SharedHistory,
 ) -> Result<BTreeSet<String>> {
-    let diffs = document.list_changed_files(&history.start, version)?;
-    let entries = diffs.into_iter().flat_map(|diff| [diff.old, diff.new]);
-    let mut paths = BTreeSet::from_iter(entries.flatten().map(|entry| entry.path.to_string()));
+    let mut paths = list_differing_paths(document, &history.start, version)?;
     let Some(base_commit) = history.get_base_commit() else {
         return Ok(paths);
     };
@@ -139,6 +137,49 @@ fn list_changed_paths(
         paths.extend(written_paths.filter(|path| !is_start_committed || git_paths.contains(path)));
     }
     Ok(paths)
+}
+
+fn list_differing_paths(
+    document: &mut Document,
+    old: &[DeltaId],
+    new: &[DeltaId],
+) -> Result<BTreeSet<String>> {
+    let diffs = document.list_changed_files(old, new)?.into_iter();
+    let entries = diffs.flat_map(|diff| [diff.old, diff.new]).flatten();
+    Ok(entries.map(|entry| entry.path.to_string()).collect())
+}
+
+/// Returns whether `commit`, which has the trailers of the export from `previous` to `exported`, lacks
+/// the changes from `start` to `previous`. A cherry-pick does. A squash adds some of them to its parent.
+pub fn lacks_earlier_exports(
+    document: &mut Document,
+    [start, previous, exported]: [&[DeltaId]; 3],
+    repository: &Repository,
+    commit: &str,
+) -> Result<bool> {
+    let paths = list_differing_paths(document, start, previous)?;
+    let Some(parent) = repository.list_parents(commit)?.into_iter().next() else {
+        return Ok(false);
+    };
+    let start_files = read_contents(document, start, &paths)?;
+    let previous_files = read_contents(document, previous, &paths)?;
+    let exported_files = read_contents(document, exported, &paths)?;
+    let parent_files = repository.read_paths(&parent, &paths)?;
+    let mut has_missing_change = false;
+    for (path, committed) in repository.read_paths(commit, &paths)? {
+        let (own, Some(old)) = (&exported_files[&path], parent_files.get(&path)) else {
+            continue;
+        };
+        match merge_file(repository, [&previous_files[&path], own, old])? {
+            Some(picked) if picked != committed => return Ok(false),
+            Some(_) if !has_missing_change => {
+                let merged = merge_file(repository, [&start_files[&path], own, &committed])?;
+                has_missing_change = merged != Some(committed);
+            }
+            _ => {}
+        }
+    }
+    Ok(has_missing_change)
 }
 
 /// As [`Repository::read_paths`], but takes a blob that a partial clone lacks from `known_files`.
@@ -271,9 +312,7 @@ fn list_deltas_by_path(
         let header = document.get_run_structure(last)?;
         let offsets = (0..=last.sequence - header.id.sequence).rev();
         let deltas = offsets.map(|offset| header.id.advance_by(offset));
-        let diffs = document.list_changed_files(&header.parents, &[header.id])?;
-        let entries = diffs.into_iter().flat_map(|diff| [diff.old, diff.new]);
-        for path in BTreeSet::from_iter(entries.flatten().map(|entry| entry.path.to_string())) {
+        for path in list_differing_paths(document, &header.parents, &[header.id])? {
             deltas_by_path
                 .entry(path)
                 .or_default()

@@ -57,6 +57,9 @@ pub struct HookEvent {
     /// The hook could not scan, so a later entry may hold changes that precede the event.
     #[serde(default)]
     pub is_unscanned: bool,
+    /// When the hook's scan started. The events of hooks that timed out during it precede this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scan_start_ms: Option<u64>,
     /// The files that were being written, so that the scan left them out.
     #[serde(default)]
     pub unsettled_paths: Vec<String>,
@@ -155,6 +158,7 @@ impl HookEvent {
             transcript: self.transcript.clone(),
             kind: EventKind::Stop,
             is_unscanned: false,
+            scan_start_ms: None,
             unsettled_paths: Vec::new(),
             running_tasks: None,
         }

@@ -87,6 +87,7 @@ impl Payload {
                 .map(|path| self.make_absolute(path)),
             kind,
             is_unscanned: false,
+            scan_start_ms: None,
             unsettled_paths: Vec::new(),
             running_tasks: self.background_tasks.as_array().map(|tasks| {
                 let ids = tasks.iter().filter_map(|task| task["id"].as_str());

@@ -21,6 +21,7 @@ use crate::disk::index::IndexEntry;
 use crate::disk::{STATE_DIRECTORY_NAME, is_recordable_path, join_path};
 use crate::error::{Error, IoContext, Result};
 use crate::lineage::is_replaced;
+use crate::migration::has_created_branch;
 use crate::renames::match_renames;
 
 const CHECKPOINT_KEY: &str = "checkpoint";
@@ -214,8 +215,8 @@ impl Recorder<'_> {
         }
         // Format 1 does not say whether a guest has made edits, which must stay on its disk.
         self.state.branches.has_edits = true;
-        // Format 1 does not say who created a branch. The first checkout whose git changes it keeps it.
-        self.join_branch(branch, self.state.base.clone(), true)
+        let is_owner = has_created_branch(layout, document, &head)?;
+        self.join_branch(branch, self.state.base.clone(), is_owner)
     }
 
     /// Gives each file the entry of its base, so that the next scan compares the disk with the store.

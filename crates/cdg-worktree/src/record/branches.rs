@@ -107,6 +107,11 @@ impl BranchState {
         self.deferred.is_some()
     }
 
+    /// Returns the record of the git branch that has no branch in the thread yet.
+    pub(super) fn get_deferred_record(&self) -> Option<&GitRecord> {
+        self.deferred.as_ref().map(|deferred| &deferred.record)
+    }
+
     /// Lists the files that git has changed, and whose change no branch has yet.
     pub fn list_deferred_paths(&self) -> impl Iterator<Item = &String> {
         self.deferred

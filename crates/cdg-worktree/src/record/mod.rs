@@ -144,10 +144,11 @@ impl<'a> Recorder<'a> {
         })
     }
 
-    fn drain_entries(
+    /// Records spool entries in order, up to the first that `should_record` rejects.
+    pub fn drain_entries(
         &mut self,
         timeouts: Timeouts,
-        should_record: fn(&SpoolEntry) -> bool,
+        should_record: impl Fn(&SpoolEntry) -> bool,
     ) -> Result<Vec<String>> {
         let database = self.capture.get_database();
         let entries = database.list_entries()?;
@@ -201,6 +202,7 @@ impl<'a> Recorder<'a> {
             Observation::Changes {
                 precedes_hook,
                 old_blobs,
+                write_time_ms,
                 ..
             } => {
                 if age_ms < timeouts.open_call_ms {
@@ -212,7 +214,8 @@ impl<'a> Recorder<'a> {
                         return Ok(false);
                     }
                 }
-                let attribution = self.prepare_attribution(entry, *precedes_hook, later)?;
+                let mut attribution = self.prepare_attribution(entry, *precedes_hook, later)?;
+                attribution.write_time_ms = *write_time_ms;
                 let mut changes = self.capture.get_database().read_changes(entry.sequence)?;
                 self.drop_outer_git_removals(&mut changes)?;
                 let mut old_blobs = old_blobs.clone();
@@ -313,7 +316,9 @@ impl<'a> Recorder<'a> {
         if updates.is_empty() {
             return Ok(());
         }
+        let mut write_time_ms = time_ms;
         if let Origin::Disk(attribution, _) = origin {
+            write_time_ms = attribution.write_time_ms.unwrap_or(time_ms);
             attribution.assign_causes(&mut updates);
             apply_evidence(
                 self.capture.get_layout(),
@@ -335,7 +340,7 @@ impl<'a> Recorder<'a> {
         let mut state = self.state.clone();
         let (refusals, version) =
             self.replica
-                .write_batch_at(Some(&base), time_ms, |transaction, batch| {
+                .write_batch_at(Some(&base), write_time_ms, |transaction, batch| {
                     if let Origin::Git(record) = origin {
                         let cause = branches::begin_git_change(transaction, record)?;
                         updates

@@ -24,6 +24,11 @@ pub fn resolve_revision(worktree: &mut Worktree, revision: &str) -> Result<Front
         for mut source in worktree.open_source_directories(revision)? {
             source.record_changes()?;
         }
+        // Git may have moved the fork of that name to another branch.
+        let (branch, _) = worktree.find_source_branches(revision)?;
+        if branch != worktree.get_branch() {
+            return Ok(worktree.get_document().get_head(&branch)?);
+        }
     }
     let head = worktree.get_head()?;
     let document = worktree.get_document();

@@ -71,6 +71,7 @@ pub fn run_comment(arguments: CommentArguments) -> Result<()> {
     let comment = worktree.write_at(Some(&version), |transaction| {
         Ok(transaction.add_comment(&location.path, offset, length, message, Unit::Scalar)?)
     })?;
+    worktree.merge_comment(comment)?;
     let result = json!({ "comment": comment });
     arguments.format.print_result(&result, |printer| {
         printer.print_line(format!("Added comment {comment}."))

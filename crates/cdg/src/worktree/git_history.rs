@@ -9,7 +9,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use cdg_delta::Certainty;
-use cdg_index::{Answer, CharacterLink, CommitFile, Coverage, Query};
+use cdg_index::{Answer, CharacterLink, CommitFile, Coverage, FileRecord, Query};
 use cdg_server::admin::AdminClient;
 use cdg_worktree::diff::{diff_lines, diff_text};
 
@@ -295,25 +295,30 @@ impl HistoryTracer {
             }
             self.is_project_empty =
                 answer.project_start_ms.is_none() && answer.coverage.format_warning().is_none();
-            records = answer.files;
-            // Another path counts only if the file may have been renamed from it.
-            let paths = BTreeSet::from_iter(records.iter().map(|record| record.path.to_string()));
-            for path in paths.into_iter().filter(|path| *path != file.path) {
-                let other = GitFile {
-                    path,
-                    ..file.clone()
-                };
-                if self.checkout.read_file(&other).is_ok() {
-                    records.retain(|record| *record.path != *other.path);
-                }
+            self.add_records(file, &mut records, answer.files);
+        }
+        let link_lines = |records| {
+            let alignment = commit_file.align_files(records);
+            BTreeMap::from_iter(
+                (blamed_lines.iter()).map(|&line| (line, alignment.link_line(line))),
+            )
+        };
+        let mut links = link_lines(records.clone());
+        if file.commit.is_some() && !self.is_project_empty {
+            // In a squash, the longest lines may all be from other threads.
+            let unlinked_lines = (links.iter())
+                .filter_map(|(line, columns)| columns.iter().any(Vec::is_empty).then_some(*line));
+            let record_count = records.len();
+            for query in
+                commit_file.create_remaining_queries(&self.project, &unlinked_lines.collect())
+            {
+                let answer = self.run_query(&query)?;
+                self.add_records(file, &mut records, answer.files);
+            }
+            if records.len() > record_count {
+                links = link_lines(records);
             }
         }
-        let alignment = commit_file.align_files(records);
-        let links = BTreeMap::from_iter(
-            blamed_lines
-                .into_iter()
-                .map(|line| (line, alignment.link_line(line))),
-        );
         let mut unlinked = Vec::new();
         for &((line, column), index) in &change.positions {
             // A checkout may have added a carriage return to the line.
@@ -327,6 +332,32 @@ impl HistoryTracer {
             );
         }
         Ok(map_to_old_text(&old_text, &text, unlinked))
+    }
+
+    /// Adds those of `found` to `records` that are new, and may be versions of `file`.
+    fn add_records(
+        &self,
+        file: &GitFile,
+        records: &mut Vec<FileRecord>,
+        mut found: Vec<FileRecord>,
+    ) {
+        found.retain(|new| {
+            !records.iter().any(|old| {
+                (&old.thread, &old.path, &old.version) == (&new.thread, &new.path, &new.version)
+            })
+        });
+        // Another path counts only if the file may have been renamed from it.
+        let paths = BTreeSet::from_iter(found.iter().map(|record| record.path.to_string()));
+        for path in paths.into_iter().filter(|path| *path != file.path) {
+            let other = GitFile {
+                path,
+                ..file.clone()
+            };
+            if self.checkout.read_file(&other).is_ok() {
+                found.retain(|record| *record.path != *other.path);
+            }
+        }
+        records.append(&mut found);
     }
 
     pub fn run_query(&mut self, query: &Query) -> Result<Answer> {

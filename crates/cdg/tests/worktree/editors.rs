@@ -330,3 +330,16 @@ fn neovim_types_and_hovers() {
         checkout.get_blame("tax.py:1:3")["delta"]
     );
 }
+
+#[test]
+fn a_reload_that_is_reported_after_the_next_write_is_not_typing() {
+    let checkout = Checkout::create_thread();
+    let mut editor = Editor::open(&checkout, "tax.py");
+    let agent = checkout.start_agent("claude");
+    agent.run_shell("t1", "sed -i 1s/7/$((4+5))/ tax.py");
+    agent.run_shell("t2", "echo pass >> tax.py");
+    editor.replace_text(7, 8, "9");
+    // The server answers in order, so it has handled the change.
+    editor.get_hover(7);
+    assert_eq!(checkout.list_causes("tax.py:1:8"), ["tool: Bash"]);
+}

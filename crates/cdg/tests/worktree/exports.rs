@@ -228,3 +228,49 @@ fn a_file_that_a_partial_import_lacks_is_recorded_only_when_it_changes() {
     guest.replace_text("other/lines.txt", "20", "own");
     assert_eq!(export_changes(&guest), "1\t1\tother/lines.txt\n");
 }
+
+/// Exports three times, and returns a checkout whose branch `review` is the result of `script`.
+fn apply_exports(script: &str) -> Checkout {
+    let [_, checkout] = create_clone("");
+    for edit in [
+        "sed -i 1s/$/a/ lines.txt",
+        "sed -i 20s/$/b/ lines.txt",
+        "echo c > c",
+    ] {
+        checkout.run_shell(edit);
+        checkout.run_cdg("export git -b exports");
+    }
+    checkout.run_shell(&format!(
+        "git worktree add -q -b review ../review; cd ../review; {script}; git switch -q --detach"
+    ));
+    checkout
+}
+
+#[test]
+fn an_export_adds_what_a_cherry_pick_of_later_exports_lacks() {
+    for commits in [
+        "exports",
+        "exports~",
+        "exports~ exports",
+        "exports~2 exports",
+    ] {
+        let checkout = apply_exports(&format!("git cherry-pick {commits}"));
+        export_changes(&checkout);
+        assert_eq!(checkout.run_git("diff exports review"), "", "{commits}");
+    }
+}
+
+#[test]
+fn a_squash_of_exports_keeps_the_changes_of_its_reviewer() {
+    for edit in [
+        "true",
+        "sed -i 1s/a// lines.txt",
+        "sed -i 1s/a/x/ lines.txt",
+    ] {
+        let checkout = apply_exports(&format!(
+            "git merge -q --squash exports; {edit}; git commit -qaC exports"
+        ));
+        checkout.replace_text("lines.txt", "20b", "20c");
+        assert_eq!(export_changes(&checkout), "1\t1\tlines.txt\n", "{edit}");
+    }
+}

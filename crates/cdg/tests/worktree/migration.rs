@@ -14,7 +14,7 @@ pub fn unpack_checkout(release: &str) -> Checkout {
     checkout.run_shell(&format!(
         r#"cd ..; rm -rf shop; tar -xzf '{ARCHIVES}/{release}.tar.gz' --no-same-owner
         for file in $(find . -type f \( -name '*.json' -o -name gitdir -o -name .git \)); do
-            sed "s|/srv|$PWD|" "$file" > rewritten; mv rewritten "$file"
+            sed "s|/srv|$PWD|" "$file" > rewritten; touch -r "$file" rewritten; mv rewritten "$file"
         done
         link=shop/.git/worktrees/task/cdg; [ ! -L $link ] || ln -sfn "$(readlink $link | sed "s|/srv|$PWD|")" $link"#
     ));

@@ -124,3 +124,41 @@ fn a_worktree_follows_its_parent_to_the_next_thread() {
         TAX_SOURCE.replace('7', "9")
     );
 }
+
+#[test]
+fn the_name_of_a_worktree_as_a_revision_follows_its_git_branch() {
+    let checkout = Checkout::create_thread();
+    let nested = add_worktree(&checkout);
+    let agent = nested.start_agent("claude");
+    agent.run_shell("t1", "git switch -qc feature");
+    agent.run_edit("t2", "tax.py", "7", "9");
+    let edited = TAX_SOURCE.replace('7', "9");
+    assert_eq!(checkout.run_cdg("show task:tax.py"), edited);
+    assert_eq!(nested.run_cdg("show task:tax.py"), TAX_SOURCE);
+}
+
+#[test]
+fn each_edit_of_a_resumed_subagent_leads_to_the_prompt_of_its_turn() {
+    let checkout = Checkout::create_thread();
+    let (agent, nested) = (checkout.start_agent("claude"), add_worktree(&checkout));
+    let subagent = nested.start_agent("claude").with_field("agent_id", "a1");
+    let turns = [("Agent", "a"), ("SendMessage", "b"), ("SendMessage", "c")];
+    for (tool, name) in turns {
+        agent.submit_prompt(&format!("Add {name}"));
+        let input = json!({ "to": "a1", "message": name });
+        agent.with_call(name, tool, input).run_call(|| {
+            subagent.send_event("SubagentStart");
+            subagent.run_shell(&format!("t{name}"), &format!("echo {name} > {name}.txt"));
+        });
+    }
+    for (tool, name) in turns {
+        assert_eq!(
+            nested.list_causes(&format!("{name}.txt:1:1")),
+            [
+                "tool: Bash",
+                &format!("tool: {tool}"),
+                &format!("user: Add {name}")
+            ]
+        );
+    }
+}

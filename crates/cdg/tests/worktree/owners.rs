@@ -748,3 +748,53 @@ fn a_remote_edit_follows_a_move_although_the_old_path_keeps_a_line() {
     assert_eq!(checkouts[0].read_file("moved.txt"), expected);
     assert_eq!(checkouts[0].read_file("list.txt"), "line number 1\n");
 }
+
+#[test]
+fn a_merge_that_is_committed_before_a_scan_leaves_the_other_checkout_unchanged() {
+    let (_cluster, origin) = create_origin();
+    origin.run_shell(
+        "seq 30 > lines.txt; git add .; git commit -qm lines; git switch -qc side
+         for line in 9 14; do sed -i ${line}s/$/side/ lines.txt; git commit -qam side; done
+         git switch -q main",
+    );
+    let commands = [
+        ("git revert -n HEAD~; git commit -qm x", false),
+        (
+            "git merge -q --squash origin/side; git commit -qam x",
+            false,
+        ),
+        ("git cherry-pick -n origin/side; git commit -qm x", false),
+        ("git revert -n HEAD; git commit -qm x", true),
+        ("git revert -n HEAD~2; git commit -qm x", true),
+        ("git checkout HEAD~ -- lines.txt; git commit -qm x", true),
+        ("git restore -s origin/topic -- lines.txt", true),
+    ];
+    for (index, (command, has_hooks)) in commands.into_iter().enumerate() {
+        let checkouts = create_pair(&origin, &index.to_string());
+        let [owner, guest] = &checkouts;
+        guest.run_shell("git add new.py; git commit -qm new");
+        for line in [2, 25] {
+            owner.run_shell(&format!("sed -i {line}s/$/own/ lines.txt"));
+            sync_all(&checkouts);
+            guest.run_git("commit -qam snapshot");
+        }
+        guest.run_cdg("sync");
+        match has_hooks {
+            true => guest.start_agent("claude").run_shell("t1", command),
+            false => drop(guest.run_shell(command)),
+        }
+        let expected = checkouts.each_ref().map(read_files);
+        sync_all(&checkouts);
+        assert_eq!(checkouts.each_ref().map(read_files), expected, "{command}");
+    }
+}
+
+#[test]
+fn a_comment_stays_listed_on_a_new_git_branch() {
+    let checkout = Checkout::create_thread();
+    checkout.run_cdg("comment tax.py:1 -m Check");
+    for script in ["git switch -qc feature", "echo pass > new.py"] {
+        checkout.run_shell(script);
+        assert_eq!(checkout.run_json("comment")["comments"][0]["text"], "Check");
+    }
+}

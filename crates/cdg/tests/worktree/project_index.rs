@@ -578,3 +578,55 @@ fn the_index_obeys_erasures_and_survives_lost_and_damaged_nodes() {
     assert_eq!(search_prompts(&upstream, "retry").len(), 1);
     wait_for_secret_count(0);
 }
+
+#[test]
+fn a_squash_leads_to_a_thread_whose_lines_are_not_among_the_longest() {
+    let (_cluster, upstream) = start_project(1);
+    let first = run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    let lines =
+        (0..70).map(|index| format!("REGION_{index} = load_rate('the region number {index}')\n"));
+    let second = run_task(
+        &first,
+        "shop/regions",
+        "add regions",
+        &String::from_iter(lines),
+    );
+    squash_task(&upstream, &second);
+    wait_until_indexed(&upstream);
+    assert_prompt(&upstream, "tax.py:2:5", "add retry", "inferred");
+    assert_prompt(&upstream, "tax.py:5:1", "add regions", "exact");
+}
+
+#[test]
+fn a_clone_finds_an_edit_that_is_scanned_after_its_commit() {
+    let (_cluster, upstream) = start_project(1);
+    let task = upstream.clone_repository("task", "--quiet");
+    task.run_cdg("init --thread shop/rate");
+    let agent = task.start_agent("claude");
+    agent.submit_prompt("use the regional rate");
+    // Commit times have a resolution of 1 s.
+    agent.run_shell(
+        "t1",
+        "sed -i 's/7/load_rate()/' tax.py; git commit -qam rate; sleep 1.1",
+    );
+    task.run_cdg("sync");
+    upstream.run_git("pull -q ../task");
+    wait_until_indexed(&upstream);
+    assert_prompt(&upstream, "tax.py:1:8", "use the regional rate", "inferred");
+}
+
+#[test]
+fn search_finds_a_git_branch_on_which_a_thread_only_committed() {
+    let (_cluster, checkout) = start_project(1);
+    checkout.init_thread();
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("raise the rate");
+    agent.run_edit("t1", "tax.py", "7", "9");
+    agent.run_shell("t2", "git switch -qc feature; git commit -qam rate");
+    checkout.run_cdg("sync");
+    wait_until_indexed(&checkout);
+    assert_eq!(
+        search_prompts(&checkout, "--git-branch feature"),
+        ["raise the rate"]
+    );
+}

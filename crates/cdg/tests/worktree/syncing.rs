@@ -260,6 +260,23 @@ fn a_sync_sends_or_names_a_file_that_is_open_for_writing() {
 }
 
 #[test]
+fn prune_keeps_the_thread_in_which_a_running_turn_began() {
+    let (_cluster, checkout) = start_host();
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("Raise the rate");
+    checkout.run_cdg("init --thread shop/second");
+    let prune_thread = || checkout.run_json("sync --prune")["previous_threads"][0]["pruned"].take();
+    assert_eq!(prune_thread(), false);
+    agent.run_edit("t1", "tax.py", "7", "9");
+    agent.send_event("Stop");
+    assert_eq!(prune_thread(), true);
+    assert_eq!(
+        checkout.list_causes("tax.py:1:8"),
+        ["tool: Edit", "user: Raise the rate"]
+    );
+}
+
+#[test]
 fn prune_keeps_a_store_that_another_process_has_open() {
     let (_cluster, checkout) = start_host();
     let replica = checkout.open_replica();

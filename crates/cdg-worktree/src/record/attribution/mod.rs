@@ -40,6 +40,8 @@ pub struct Attribution {
     unexplained: Cause,
     /// The cause of a change whose candidates do not decide it.
     ambiguous: Cause,
+    /// The time of the changes' deltas, if it is not that of their scan.
+    pub write_time_ms: Option<u64>,
 }
 
 /// What one candidate says about one file.
@@ -71,6 +73,7 @@ impl Recorder<'_> {
         };
         Attribution {
             candidates: Vec::new(),
+            write_time_ms: None,
             unexplained: create_cause(user, "by no recorded tool call"),
             ambiguous: create_cause(UNKNOWN_AUTHOR, "possibly by a tool call"),
         }
@@ -106,6 +109,7 @@ impl Attribution {
             candidates: Vec::new(),
             unexplained: cause.clone(),
             ambiguous: cause,
+            write_time_ms: None,
         }
     }
 

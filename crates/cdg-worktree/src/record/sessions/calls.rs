@@ -142,7 +142,7 @@ impl SessionWriter<'_, '_> {
                 InputStatus::Pending
             },
         };
-        self.note_delegation(event, call, message)?;
+        self.note_delegation(event, call, message, entry.time_ms)?;
         if call.effect != ToolEffect::ReadsOnly {
             self.sessions.open_calls.push_back(open_call);
         }
@@ -169,7 +169,7 @@ impl SessionWriter<'_, '_> {
             if !open.matches_call(event, &call.id) {
                 return Ok(true);
             }
-            writer.note_delegation(event, call, open.message)?;
+            writer.note_delegation(event, call, open.message, entry.time_ms)?;
             open.call = ToolCall {
                 edits: Vec::new(),
                 unrecorded_path: (open.call.unrecorded_path.take())
@@ -187,6 +187,7 @@ impl SessionWriter<'_, '_> {
                 _ if event.is_unscanned => CallPhase::Unscanned {
                     has_completed: true,
                     scan_time_ms: None,
+                    end_time_ms: entry.time_ms,
                 },
                 ToolEffect::WritesNamedPaths => CallPhase::Finishing {
                     end_time_ms: entry.time_ms,
@@ -209,8 +210,10 @@ impl SessionWriter<'_, '_> {
         self.update_calls(|_, open| {
             let ends_turn = event.ends_turn(&open.conversation, open.turn.as_deref());
             let is_over = match open.phase {
-                CallPhase::Unscanned { .. } => {
-                    return Ok(!event.is_fully_scanned() || !event.unsettled_paths.is_empty());
+                CallPhase::Unscanned { end_time_ms, .. } => {
+                    return Ok(!event.is_fully_scanned()
+                        || !event.unsettled_paths.is_empty()
+                        || (event.scan_start_ms).is_some_and(|start_ms| start_ms < end_time_ms));
                 }
                 CallPhase::Finishing { .. } => {
                     return Ok(!ends_turn && open.conversation != event.conversation);
@@ -235,6 +238,7 @@ impl SessionWriter<'_, '_> {
             open.phase = CallPhase::Unscanned {
                 has_completed: open.phase == CallPhase::Background,
                 scan_time_ms: None,
+                end_time_ms: time_ms,
             };
             Ok(event.is_unscanned)
         })

@@ -4,8 +4,9 @@ use cdg_delta::{Certainty, Role, limits};
 use cdg_graph::DeltaId;
 
 use super::SessionWriter;
-use super::state::{Ancestors, PendingLink, Prompt, Sessions, push_recent};
+use super::state::{Ancestors, PendingLink, Prompt, Resumption, Sessions, push_recent};
 use crate::capture::database::Database;
+use crate::capture::spool::SpoolEntry;
 use crate::digest::compute_digest;
 use crate::error::Result;
 use crate::hooks::Agent;
@@ -58,17 +59,30 @@ impl PendingLink {
 
 impl SessionWriter<'_, '_> {
     /// Without a turn ID, equal prompts stay distinct by the `nonce` of their spool entries.
-    pub fn write_prompt(&mut self, event: &HookEvent, nonce: i64, text: &str) -> Result<()> {
-        let turn = event.turn.clone().unwrap_or_else(|| nonce.to_string());
+    pub fn write_prompt(
+        &mut self,
+        entry: &SpoolEntry,
+        event: &HookEvent,
+        text: &str,
+    ) -> Result<()> {
+        let turn = event
+            .turn
+            .clone()
+            .unwrap_or_else(|| entry.nonce.to_string());
         let id = format!("{turn}:{}", compute_digest(text));
         let parent = self.find_spawning_message(event)?;
         let message = self.append_message(event, Role::User, text, parent, Some(&id))?;
-        self.start_turn(event, message);
+        self.start_turn(event, message, entry.time_ms);
         Ok(())
     }
 
     /// A turn that a task's notification starts continues the turn that started the task.
-    pub fn continue_turn(&mut self, event: &HookEvent, notification: &Notification) -> Result<()> {
+    pub fn continue_turn(
+        &mut self,
+        event: &HookEvent,
+        notification: &Notification,
+        time_ms: u64,
+    ) -> Result<()> {
         if self.find_turn_start(event)?.is_some() {
             return Ok(());
         }
@@ -87,15 +101,16 @@ impl SessionWriter<'_, '_> {
                 event.turn.as_deref(),
             )?,
         };
-        self.start_turn(event, message);
+        self.start_turn(event, message, time_ms);
         Ok(())
     }
 
-    fn start_turn(&mut self, event: &HookEvent, message: DeltaId) {
+    fn start_turn(&mut self, event: &HookEvent, message: DeltaId, time_ms: u64) {
         self.sessions.add_prompt(Prompt {
             conversation: event.conversation.clone(),
             turn: event.turn.clone(),
             message,
+            running_since_ms: Some(time_ms),
         });
     }
 
@@ -114,10 +129,20 @@ impl SessionWriter<'_, '_> {
         event: &HookEvent,
         call: &ToolCall,
         message: DeltaId,
+        time_ms: u64,
     ) -> Result<()> {
         if call.spawned_subagent.is_some() {
             let mut subagent = event.conversation.clone();
             subagent.subagent.clone_from(&call.spawned_subagent);
+            // Only a call that resumes a subagent names it before it has ended.
+            if matches!(event.kind, EventKind::ToolStart(_)) {
+                let resumption = Resumption {
+                    subagent: subagent.clone(),
+                    message,
+                    time_ms,
+                };
+                push_recent(&mut self.sessions.resumptions, resumption);
+            }
             self.sessions.add_subagent(subagent, message);
         }
         if let Some(task) = call

@@ -13,11 +13,13 @@ mod state;
 mod threads;
 
 use cdg_client::Transaction;
+use cdg_graph::DeltaId;
 
 pub use pending_inputs::PendingInputs;
 pub use state::{CallPhase, OpenCall, Sessions};
 
 use super::Recorder;
+use super::state::RecorderState;
 use crate::capture::Capture;
 use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
@@ -47,12 +49,20 @@ impl Recorder<'_> {
         if matches!(event.kind, EventKind::Prompt) {
             self.complete_base()?;
         }
+        self.record_deferred_git_branch(entry.time_ms)?;
+        let resumption = self.find_parent_resumption(event, entry.time_ms)?;
         let previous_nonce = self.state.recorded_nonce.replace(entry.nonce);
         let result = self.write_sessions(entry.time_ms, |writer| {
+            if let Some(message) = resumption {
+                (writer.sessions).add_subagent(event.conversation.clone(), message);
+            }
             writer.close_calls(event, entry.time_ms)?;
+            writer.sessions.end_turns(event);
             match &event.kind {
-                EventKind::Prompt => writer.write_prompt(event, entry.nonce, &text),
-                EventKind::Notification(notification) => writer.continue_turn(event, notification),
+                EventKind::Prompt => writer.write_prompt(entry, event, &text),
+                EventKind::Notification(notification) => {
+                    writer.continue_turn(event, notification, entry.time_ms)
+                }
                 EventKind::ToolStart(call) => writer.start_call(entry, event, call, &text, later),
                 EventKind::ToolEnd(call) => writer.end_call(entry, event, call, &text),
                 EventKind::SubagentStart => writer.find_spawning_message(event).map(drop),
@@ -61,6 +71,39 @@ impl Recorder<'_> {
             }
         });
         result.inspect_err(|_| self.state.recorded_nonce = previous_nonce)
+    }
+
+    /// Names, for search, a git branch on which the thread gets messages before any edit.
+    fn record_deferred_git_branch(&mut self, time_ms: u64) -> Result<()> {
+        let record = self.state.branches.get_deferred_record().cloned();
+        let Some(record) = record.filter(|record| record.git_branch.is_some()) else {
+            return Ok(());
+        };
+        let records = (self.replica.get_document()).list_git_records(&self.state.base)?;
+        if (records.iter()).any(|(_, other)| other.git_branch == record.git_branch) {
+            return Ok(());
+        }
+        self.write_at_base(time_ms, |transaction, _| {
+            Ok(transaction.add_git_record(record, None).map(drop)?)
+        })
+    }
+
+    /// In a nested worktree, returns the parent's last call before `time_ms` that has resumed the
+    /// subagent of `event`.
+    fn find_parent_resumption(&self, event: &HookEvent, time_ms: u64) -> Result<Option<DeltaId>> {
+        if event.conversation.subagent.is_none() {
+            return Ok(None);
+        }
+        let Some(parent) = self.capture.get_layout().find_parent()? else {
+            return Ok(None);
+        };
+        let state = RecorderState::load(self.replica.get_store(), &parent)?;
+        let resumptions =
+            (state.sessions.resumptions.iter()).chain(&self.state.sessions.resumptions);
+        let latest = resumptions
+            .filter(|other| other.subagent == event.conversation && other.time_ms <= time_ms)
+            .max_by_key(|other| other.time_ms);
+        Ok(latest.map(|resumption| resumption.message))
     }
 
     /// Records the message of a call whose opening hook is missing, ahead of its closing hook.

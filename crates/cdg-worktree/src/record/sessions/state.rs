@@ -25,6 +25,9 @@ pub struct Sessions {
     pub prompts: VecDeque<Prompt>,
     /// Each subagent and the message that gave it its latest task.
     pub subagents: VecDeque<(Conversation, DeltaId)>,
+    /// The calls that gave a known subagent another task, for the recorders of nested worktrees.
+    #[serde(skip_serializing_if = "VecDeque::is_empty")]
+    pub resumptions: VecDeque<Resumption>,
     /// The key of each background task, and the prompt of the turn that started it.
     pub tasks: VecDeque<(String, DeltaId)>,
     pub pending_links: VecDeque<PendingLink>,
@@ -37,6 +40,16 @@ pub struct Prompt {
     pub conversation: Conversation,
     pub turn: Option<String>,
     pub message: DeltaId,
+    /// The time of the prompt, until its turn and the session's background tasks have ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub running_since_ms: Option<u64>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Resumption {
+    pub subagent: Conversation,
+    pub message: DeltaId,
+    pub time_ms: u64,
 }
 
 /// A call that can still be the cause of a change.
@@ -79,6 +92,9 @@ pub enum CallPhase {
     Unscanned {
         has_completed: bool,
         scan_time_ms: Option<u64>,
+        /// A scan that started earlier may have missed the changes.
+        #[serde(default)]
+        end_time_ms: u64,
     },
     /// An edit call is over, and the agent's other hooks may still be changing its files.
     Finishing { end_time_ms: u64 },
@@ -155,10 +171,37 @@ impl Sessions {
         });
     }
 
+    /// Notes the turns that `event` ends. A background task continues its turn.
+    pub fn end_turns(&mut self, event: &HookEvent) {
+        if (event.running_tasks.as_ref()).is_some_and(|tasks| !tasks.is_empty()) {
+            return;
+        }
+        for prompt in &mut self.prompts {
+            if event.ends_turn(&prompt.conversation, prompt.turn.as_deref()) {
+                prompt.running_since_ms = None;
+            }
+        }
+    }
+
+    /// Lists the other threads from which a running turn or call may still copy a message.
+    pub fn list_needed_threads(&self, time_ms: u64) -> impl Iterator<Item = &str> {
+        let is_needed = move |message: DeltaId| {
+            self.prompts.iter().any(|prompt| {
+                prompt.message == message
+                    && (prompt.running_since_ms)
+                        .is_some_and(|start_ms| time_ms <= start_ms + CALL_EXPIRY_MS)
+            }) || (self.open_calls.iter())
+                .any(|open| open.message == message && !open.is_expired(time_ms))
+        };
+        (self.foreign_messages.iter())
+            .filter_map(move |(message, thread)| is_needed(*message).then_some(thread.as_str()))
+    }
+
     /// Returns what links the messages of another directory with the same store to their prompts.
     pub fn fork(&self) -> Self {
         let mut sessions = self.clone();
         sessions.pending_links.clear();
+        sessions.resumptions.clear();
         sessions
             .open_calls
             .retain(|open| open.call.effect == ToolEffect::SpawnsSubagent);

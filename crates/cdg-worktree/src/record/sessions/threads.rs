@@ -18,7 +18,9 @@ use crate::error::{Error, Result};
 use crate::hooks::event::ToolEffect;
 use crate::layout::Layout;
 use crate::other_threads::OtherThreads;
+use crate::record::state::RecorderState;
 use crate::record::{Recorder, Timeouts};
+use crate::threads::LocalThread;
 use crate::worktree::Worktree;
 
 impl Worktree {
@@ -55,6 +57,21 @@ impl Worktree {
                 Ok(())
             })?;
         previous.capture.get_database().remove_entries(0, &[])
+    }
+}
+
+impl Layout {
+    /// Returns whether a turn or a call that began in `thread` continues in another thread.
+    pub(crate) fn has_running_turn(&self, thread: &LocalThread) -> Result<bool> {
+        let names = [Some(thread.get_name()), thread.get_requested_name()];
+        for layout in Self::list_active(self.get_repository_directory())? {
+            let state = RecorderState::load(&layout.get_local_thread().open_store()?, &layout)?;
+            let mut needed_threads = state.sessions.list_needed_threads(get_time_ms());
+            if needed_threads.any(|name| names.contains(&Some(name))) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -115,6 +132,7 @@ impl SessionWriter<'_, '_> {
             .filter(|(_, thread)| thread != self.capture.get_layout().get_thread());
         *self.sessions = Sessions {
             open_calls: Default::default(),
+            resumptions: Default::default(),
             pending_links: std::mem::take(&mut self.sessions.pending_links),
             foreign_messages: foreign_messages.collect(),
             ..previous.clone()
