@@ -9,11 +9,12 @@ use cdg_protocol::compute_certificate_pin;
 use cdg_protocol::wire::negotiation::{PROTOCOL_NAME, RELAY_PROTOCOL_NAME};
 use parking_lot::RwLock;
 use rustls::client::danger::ServerCertVerifier;
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -78,7 +79,9 @@ impl Tls {
         for authority in &authorities {
             RootCertStore::empty().add(authority.clone())?;
         }
-        let pinned_authority = config.pin_ca.then(|| authorities[0].clone());
+        let pinned_authority = (config.pin_ca)
+            .then(|| select_signing_authority(config, &authorities, &provider))
+            .transpose()?;
         let certificate_pin = pinned_authority.as_deref().map(compute_certificate_pin);
         let key = RwLock::new(read_certified_key(
             config,
@@ -183,6 +186,36 @@ impl Tls {
             })
             .min()
     }
+}
+
+/// Returns the first of `authorities` that the node's certificate leads to, or else the first of all.
+fn select_signing_authority(
+    config: &TlsConfig,
+    authorities: &[CertificateDer<'static>],
+    provider: &CryptoProvider,
+) -> Result<CertificateDer<'static>, ServerError> {
+    let chain = read_certificates(&config.certificate_file)?;
+    let certificate = ParsedCertificate::try_from(&chain[0])?;
+    let is_signer = |authority: &&CertificateDer<'static>| {
+        let (mut roots, algorithms) = (
+            RootCertStore::empty(),
+            provider.signature_verification_algorithms.all,
+        );
+        roots.add((*authority).clone()).is_ok()
+            && verify_server_cert_signed_by_trust_anchor(
+                &certificate,
+                &roots,
+                &chain[1..],
+                UnixTime::now(),
+                algorithms,
+            )
+            .is_ok()
+    };
+    Ok(authorities
+        .iter()
+        .find(is_signer)
+        .unwrap_or(&authorities[0])
+        .clone())
 }
 
 fn read_certified_key(

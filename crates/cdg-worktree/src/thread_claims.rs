@@ -1,6 +1,7 @@
 //! Claims a thread's name on the cluster, or takes a free one after a collision.
 
-use std::fs;
+use std::fs::{self, File};
+use std::path::PathBuf;
 
 use cdg_client::Store;
 use cdg_client::sync::SyncError;
@@ -8,18 +9,42 @@ use cdg_protocol::client::Cause;
 
 use crate::error::{Error, IoContext, Result};
 use crate::origins::record_rename;
-use crate::state_files::lock_file;
+use crate::state_files::{list_names, lock_file, open_lock_file};
 use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
 
 const CLAIM_LOCK_FILE_NAME: &str = "claim.lock";
+/// Each process with a [`ProbeDirectory`] holds a shared lock on it.
+const PROBE_LOCK_FILE_NAME: &str = "probe.lock";
+/// Earlier releases used it too.
+const PROBE_PREFIX: &str = ".tmp";
 /// Each process that shares the store can reset it once.
 const MAX_CLAIM_ATTEMPT_COUNT: usize = 4;
+
+/// Holds the download of the host's thread during a claim.
+struct ProbeDirectory {
+    directory: tempfile::TempDir,
+    _lock: File,
+}
+
+impl ProbeDirectory {
+    fn get_store_directory(&self) -> PathBuf {
+        self.directory.path().join("store")
+    }
+}
 
 impl LocalThread {
     /// Call this before uploading. The first time, and after the cluster has lost deltas of the thread,
     /// it asks the host, through `download`, for a thread of this name. If that one is unrelated, this
     /// one takes a free name.
     pub fn claim_name(&self, download: impl Fn(&Store) -> Result<()>) -> Result<Self> {
+        Ok(self.claim_store(download)?.0)
+    }
+
+    /// As [`Self::claim_name`], and also returns the handle for the sync that follows.
+    pub(crate) fn claim_store(
+        &self,
+        download: impl Fn(&Store) -> Result<()>,
+    ) -> Result<(Self, Store)> {
         self.claim_new_name(&download)?.confirm_name(&download)
     }
 
@@ -32,9 +57,10 @@ impl LocalThread {
     ) -> Result<T> {
         let mut attempt_count = 0;
         loop {
-            *self = self.claim_name(&download)?;
+            let store;
+            (*self, store) = self.claim_store(&download)?;
             attempt_count += 1;
-            match sync_store(&self.open_store()?) {
+            match sync_store(&store) {
                 Err(Error::Sync(SyncError::Invalid(Cause::UnconfirmedName)))
                     if attempt_count < MAX_CLAIM_ATTEMPT_COUNT => {}
                 result => return result,
@@ -46,25 +72,67 @@ impl LocalThread {
         Ok(Self::load(&self.repository_directory, &self.key)?.unwrap_or_else(|| self.clone()))
     }
 
-    fn confirm_name(self, download: impl Fn(&Store) -> Result<()>) -> Result<Self> {
-        if !self.open_store()?.has_unconfirmed_name()? {
-            return Ok(self);
-        }
-        let directory = self.get_directory();
-        let probe_directory =
-            tempfile::tempdir_in(&directory).add_context("create a directory in", &directory)?;
-        let remote_store = self.open_store_at(&probe_directory.path().join("store"))?;
+    fn confirm_name(self, download: impl Fn(&Store) -> Result<()>) -> Result<(Self, Store)> {
+        let store = self.open_store()?;
+        let Some(check) = store.get_pending_name_check()? else {
+            return Ok((self, store));
+        };
+        let probe = self.create_probe_directory()?;
+        let remote_store = self.open_store_at(&probe.get_store_directory())?;
         download(&remote_store)?;
-        let _lock = lock_file(&directory.join(CLAIM_LOCK_FILE_NAME))?;
+        let _lock = lock_file(&self.get_directory().join(CLAIM_LOCK_FILE_NAME))?;
         let mut thread = self.reload_description()?;
-        if thread == self && thread.open_store()?.has_unconfirmed_name()? {
+        let is_free = remote_store.get_counts()?.delta_count == 0;
+        if thread == self && store.get_pending_name_check()?.is_some() {
             thread.resolve_restored_collision(remote_store)?;
         }
         if let Some(old_name) = thread.get_requested_name() {
             record_rename(&self.repository_directory, old_name, &thread)?;
         }
-        thread.open_store()?.confirm_name()?;
-        Ok(thread)
+        let store = thread.open_store()?;
+        if is_free && thread == self {
+            return Ok((thread, store.with_free_name(check)));
+        }
+        store.confirm_name()?;
+        Ok((thread, store))
+    }
+
+    fn create_probe_directory(&self) -> Result<ProbeDirectory> {
+        let (parent, lock_path) = (
+            self.get_directory(),
+            self.get_directory().join(PROBE_LOCK_FILE_NAME),
+        );
+        let lock = open_lock_file(&lock_path)?;
+        lock.lock_shared().add_context("lock", &lock_path)?;
+        let directory = tempfile::Builder::new()
+            .prefix(PROBE_PREFIX)
+            .tempdir_in(&parent);
+        Ok(ProbeDirectory {
+            directory: directory.add_context("create a directory in", &parent)?,
+            _lock: lock,
+        })
+    }
+
+    /// Removes the downloads of interrupted claims, which no redaction reaches.
+    pub(crate) fn remove_abandoned_probes(&self) -> Result<()> {
+        let directory = self.get_directory();
+        let names = list_names(&directory)?
+            .into_iter()
+            .filter(|name| name.starts_with(PROBE_PREFIX));
+        let paths = Vec::from_iter(
+            names
+                .map(|name| directory.join(name))
+                .filter(|path| path.is_dir()),
+        );
+        if !paths.is_empty()
+            && let lock = open_lock_file(&directory.join(PROBE_LOCK_FILE_NAME))?
+            && lock.try_lock().is_ok()
+        {
+            for path in paths {
+                fs::remove_dir_all(&path).add_context("remove", &path)?;
+            }
+        }
+        Ok(())
     }
 
     fn claim_new_name(&self, download: impl Fn(&Store) -> Result<()>) -> Result<Self> {
@@ -73,9 +141,8 @@ impl LocalThread {
         if !marker.exists() {
             return self.reload_description();
         }
-        let probe_directory =
-            tempfile::tempdir_in(&directory).add_context("create a directory in", &directory)?;
-        let open_probe = || self.open_store_at(&probe_directory.path().join("store"));
+        let probe = self.create_probe_directory()?;
+        let open_probe = || self.open_store_at(&probe.get_store_directory());
         let mut remote_store = open_probe()?;
         if !remote_store.has_cluster()? {
             drop(remote_store);

@@ -299,6 +299,7 @@ impl LocalThread {
         // A read-only repository must still open, and the next open tries again.
         crate::blob_collection::discarded::remove_discarded_directories(&self.repository_directory)
             .ok();
+        self.remove_abandoned_probes().ok();
         let directory = self.get_store_directory();
         if self.get_requested_name().is_some() && Store::exists(&directory) {
             let store = Store::open_existing(&directory)?;
@@ -353,7 +354,7 @@ impl LocalThread {
         read_json_file(&path)
     }
 
-    /// Takes another name if `remote_store` began at another commit. All replicas of the thread choose
+    /// Takes another name if another checkout has started `remote_store`. All replicas of the thread choose
     /// the same one.
     pub(crate) fn resolve_restored_collision(&mut self, remote_store: Store) -> Result<()> {
         let list_imports = |store| -> Result<_> {
@@ -366,8 +367,8 @@ impl LocalThread {
             list_imports(self.open_store()?)?,
             list_imports(remote_store)?,
         );
-        if let (Some((_, commit)), Some((_, remote_commit))) = (local.first(), remote.first())
-            && commit != remote_commit
+        if let Some((_, commit)) = local.first()
+            && !remote.is_empty()
             && !local.iter().any(|import| remote.contains(import))
         {
             self.set_name_suffix(commit);

@@ -65,6 +65,7 @@ pub use format1::register_vfs;
 pub use lease::{Lease, LeaseKind};
 pub use listeners::Listener;
 pub use metadata::RequestKey;
+pub use sync_progress::NameCheckId;
 pub use temporary::SpaceCheck;
 pub use users::Upload;
 
@@ -85,6 +86,8 @@ pub struct Store {
     download_lease: Option<Arc<Lease>>,
     /// See [`Self::with_name_check`].
     checks_name: bool,
+    /// See [`Self::with_free_name`].
+    free_name_check: Option<NameCheckId>,
 }
 
 struct SharedState {
@@ -224,6 +227,7 @@ impl Store {
             shared,
             download_lease: None,
             checks_name: false,
+            free_name_check: None,
         };
         if !store.is_read_only() {
             store.try_finish_erasure();

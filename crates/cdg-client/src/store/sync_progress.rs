@@ -27,8 +27,12 @@ const INITIAL_STATE_KEY: &str = "sync/initial_state";
 /// Each of these keys ends with the ID of a removed fingerprint, which is also its value.
 const REMOVAL_KEY_PREFIX: &str = "removed_fingerprint/";
 
-/// Present from a reset until the store's owner has confirmed that the name is still this thread's.
+/// A [`NameCheckId`], from a reset until the host is known to hold this thread under its name.
 const UNCONFIRMED_NAME_KEY: &str = "sync/unconfirmed_name";
+
+/// Identifies the reset after which a store's name must be checked.
+#[derive(Clone, PartialEq)]
+pub struct NameCheckId(Vec<u8>);
 
 pub(super) const PARTIAL_DOWNLOAD_FILE: &str = "partial-download";
 const PARTIAL_UPLOAD_FILE: &str = "partial-upload";
@@ -118,8 +122,15 @@ impl Store {
         self
     }
 
-    pub fn has_unconfirmed_name(&self) -> super::error::Result<bool> {
-        Ok(self.get_metadata(UNCONFIRMED_NAME_KEY)?.is_some())
+    /// Returns a handle that may sync, because the host had no thread of this name during `check`. Its
+    /// first acknowledgement confirms the name. A download before that stops the sync.
+    pub fn with_free_name(mut self, check: NameCheckId) -> Self {
+        self.free_name_check = Some(check);
+        self
+    }
+
+    pub fn get_pending_name_check(&self) -> super::error::Result<Option<NameCheckId>> {
+        Ok(self.get_metadata(UNCONFIRMED_NAME_KEY)?.map(NameCheckId))
     }
 
     pub fn confirm_name(&self) -> super::error::Result<()> {
@@ -163,7 +174,8 @@ impl ReplicaStore for Store {
             (stored, _) => stored,
         };
         // In this order, because a reset follows the key's creation, and a rename precedes its removal.
-        if (self.checks_name && self.has_unconfirmed_name()?) || self.is_renamed()? {
+        let is_unchecked = |check| self.checks_name && Some(check) != self.free_name_check;
+        if self.get_pending_name_check()?.is_some_and(is_unchecked) || self.is_renamed()? {
             return Err(client::StoreError::UnconfirmedName);
         }
         decode_state(stored.as_deref())
@@ -251,6 +263,14 @@ impl ReplicaStore for Store {
     }
 
     fn commit_progress(&mut self, progress: &Progress) -> Result<u64> {
+        if self.free_name_check.is_some() && self.get_pending_name_check()? == self.free_name_check
+        {
+            if progress.acknowledged.iter().any(|&(_, length)| length > 0) {
+                self.confirm_name()?;
+            } else if !progress.downloads.is_empty() {
+                return Err(client::StoreError::UnconfirmedName);
+            }
+        }
         let downloads = progress.downloads.iter();
         let uploaders = (progress.uploaders.iter())
             .chain(downloads.clone().flat_map(|download| &download.uploaders));
@@ -286,7 +306,8 @@ impl ReplicaStore for Store {
     fn reset_progress(&mut self, cluster: ClusterId) -> Result<()> {
         // The computed cursor of format 1 can fail to match although nothing is lost.
         if self.checks_name && !self.awaits_cluster_id()? {
-            self.set_metadata_unsynced(UNCONFIRMED_NAME_KEY, Some(Vec::new()))?;
+            let check_id = rand::random::<[u8; 16]>().to_vec();
+            self.set_metadata_unsynced(UNCONFIRMED_NAME_KEY, Some(check_id))?;
         }
         let batch = Batch {
             should_reset_acknowledgements: true,

@@ -8,8 +8,8 @@ use cdg_protocol::timeline::is_superseded;
 use super::page::list_entries;
 use super::repository::{BackupSource, Manifest, Repository};
 use super::scanner::ScanFunction;
-use crate::ServerError;
 use crate::admin::{ScanRequest, create_decode_error};
+use crate::{ClusterId, ServerError};
 
 /// The catalog, then the logs.
 const SAMPLED_SECTION_STARTS: [&[u8]; 2] = [b"c", b"t"];
@@ -42,6 +42,22 @@ pub(super) fn check_owner(
     };
     Err(ServerError::InvalidConfig(format!(
         "the backup directory belongs to {owner}, not to cluster {cluster_id}; use another directory"
+    )))
+}
+
+/// For a directory without an intact manifest: the damaged one of `generation` must name the cluster.
+pub(super) fn check_damaged_owner(
+    repository: &Repository,
+    generation: u64,
+    cluster_id: ClusterId,
+) -> Result<(), ServerError> {
+    let content = repository.read_manifest_file(generation)?;
+    if String::from_utf8_lossy(&content).contains(&hex::encode(cluster_id.0)) {
+        return Ok(());
+    }
+    Err(ServerError::InvalidConfig(format!(
+        "every manifest of the backup directory is damaged, and that of generation {generation} does \
+         not name cluster {cluster_id}; use another directory"
     )))
 }
 

@@ -128,7 +128,7 @@ impl Repository {
             .filter(Manifest::is_intact))
     }
 
-    fn read_manifest_file(&self, generation: u64) -> Result<Vec<u8>, ServerError> {
+    pub fn read_manifest_file(&self, generation: u64) -> Result<Vec<u8>, ServerError> {
         let path = self.get_manifest_path(generation);
         fs::read(&path).map_err(ServerError::wrap_file("read", &path))
     }

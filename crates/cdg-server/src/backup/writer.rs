@@ -14,7 +14,7 @@ use cdg_protocol::store::{WriteBatch, WriteOperation};
 use cdg_protocol::timeline::TimelineOrigin;
 use serde::Serialize;
 
-use super::ownership::check_owner;
+use super::ownership::{check_damaged_owner, check_owner};
 use super::redactions::add_late_redactions;
 use super::repository::{BackupSource, PageReference, Repository};
 use super::scanner::{ScanFunction, Scanner, create_scan_function};
@@ -160,6 +160,8 @@ fn copy_generation(
             erased_blob_count = count_erased_blobs(&manifest.shards);
         }
         previous_shards = manifest.shards;
+    } else if let Some(&generation) = generations.last() {
+        check_damaged_owner(repository, generation, source.cluster_id)?;
     }
     previous_shards.resize(shard_count, Vec::new());
     repository.merge_unfinished_pages(&mut previous_shards);
@@ -506,6 +508,19 @@ mod tests {
         }
         std::fs::write(&path, r#"{"format_version": 4}"#).unwrap();
         repository.prune_generations(2).unwrap_err();
+    }
+
+    #[test]
+    fn directory_without_an_intact_manifest_is_used_only_by_the_cluster_that_it_names() {
+        for (cluster_id, is_owner) in [("01", true), ("02", false)] {
+            let directory = tempfile::tempdir().unwrap();
+            back_up_model(&create_log(1), directory.path());
+            let content = format!(r#"?"cluster_id":"{}""#, cluster_id.repeat(16));
+            std::fs::write(directory.path().join("generations/1.json"), content).unwrap();
+            let mut scan_shard = |request| Ok(scan_model(&create_log(1), &request));
+            let result = write_generation(&mut scan_shard, &Repository::new(directory.path()), 1);
+            assert_eq!(result.is_ok(), is_owner);
+        }
     }
 
     #[test]

@@ -28,7 +28,7 @@ enum State {
         start_time: Instant,
     },
     /// Another thread waits for the host, so that recording does not.
-    Claiming(Receiver<Result<LocalThread>>),
+    Claiming(Receiver<Result<(LocalThread, Store)>>),
     Live(Box<LiveSync>),
 }
 
@@ -99,7 +99,7 @@ impl Connection {
                     (channel(), self.thread.clone(), self.server.clone());
                 std::thread::spawn(move || {
                     sender
-                        .send(thread.claim_name(|store| sync_store(store, &server).map(drop)))
+                        .send(thread.claim_store(|store| sync_store(store, &server).map(drop)))
                         .ok()
                 });
                 self.state = State::Claiming(receiver);
@@ -109,7 +109,8 @@ impl Connection {
                     self.failure
                         .check_result(self.thread.note_sync(Err(error)), report);
                 }
-                let result = result.and_then(|thread| self.start_live_sync(thread, report));
+                let result =
+                    result.and_then(|(thread, store)| self.start_live_sync(thread, store, report));
                 self.state = self
                     .failure
                     .check_result(result, report)
@@ -128,12 +129,16 @@ impl Connection {
         false
     }
 
-    fn start_live_sync(&mut self, thread: LocalThread, report: Reporter<'_>) -> Result<State> {
+    fn start_live_sync(
+        &mut self,
+        thread: LocalThread,
+        store: Store,
+        report: Reporter<'_>,
+    ) -> Result<State> {
         if thread.get_name() != self.thread.get_name() {
             report(WatchEvent::Renamed(&thread));
         }
         self.thread = thread;
-        let store = self.thread.open_store()?;
         let reported_pending_bytes = store.get_counts()?.pending_transcript_bytes;
         let driver = start_sync_driver(&store, &self.server)?;
         driver.set_live_until(Some(Until::Files));
