@@ -31,6 +31,8 @@ pub(crate) struct BlobQuery {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct BlobPage {
     pub matches: Vec<BlobMatch>,
+    /// The blobs whose content cannot be searched.
+    pub compressed_count: usize,
     /// The `after` of the next query, or `None` if the shard has no further blob.
     pub last_id: Option<BlobId>,
 }
@@ -107,6 +109,7 @@ impl BlobSearch {
                     break;
                 }
                 page.last_id = Some(blob.id);
+                page.compressed_count += usize::from(BlobPatterns::is_compressed(&blob.content));
                 if let Some(found) = find_match(&blob, &patterns) {
                     range_count += found.ranges.len();
                     page.matches.push(found);

@@ -77,14 +77,14 @@ pub fn search_project(
     }
 }
 
-/// Finds `text` in all stored blobs of `project`. Nodes up to release 0.3 answer that the request is
-/// invalid. `timeout` limits the wait for a migration of the blobs.
+/// Finds `text` in all stored blobs of `project`, and counts the compressed ones. Nodes up to release
+/// 0.3 answer that the request is invalid. `timeout` limits the wait for a migration of the blobs.
 pub fn search_blobs(
     client: &mut RequestClient,
     project: &str,
     text: &str,
     timeout: Duration,
-) -> Result<Vec<BlobMatch>, SyncError> {
+) -> Result<(Vec<BlobMatch>, usize), SyncError> {
     let mut cursors = Vec::from_iter((0..client.get_shard_count()?).map(|shard| (shard, None)));
     run_blob_operations(
         client,
@@ -92,7 +92,7 @@ pub fn search_blobs(
         vec![BlobOperation::AwaitMigration],
         timeout,
     )?;
-    let mut matches = Vec::new();
+    let (mut matches, mut compressed_count) = (Vec::new(), 0);
     while !cursors.is_empty() {
         let payloads = cursors.iter().map(|&(shard, after)| {
             let request = AdminRequest::SearchBlobs(BlobQuery {
@@ -110,9 +110,10 @@ pub fn search_blobs(
             let page: BlobPage = serde_json::from_slice(&payload).map_err(create_decode_error)?;
             cursors.extend(page.last_id.map(|id| (shard, Some(id))));
             matches.extend(page.matches);
+            compressed_count += page.compressed_count;
         }
     }
-    Ok(matches)
+    Ok((matches, compressed_count))
 }
 
 /// Erases `matches` in the blobs of `project`, without a delta.

@@ -350,6 +350,39 @@ fn the_blobs_of_a_deleted_thread_and_of_interrupted_uploads_are_redacted() {
 }
 
 #[test]
+fn the_store_of_a_deleted_thread_erases_its_blobs_and_a_compressed_one_is_reported() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let (endpoint, other_store) = (cluster.get_endpoint(), create_other_store());
+    let (directory, mut author) = create_replica(Some(&endpoint));
+    let content = [b"\x1f\x8b", SECRET.as_bytes()].concat();
+    let mut library = Replica::open(directory.path(), THREAD, "joelle").unwrap();
+    let result = library.write(|transaction| {
+        transaction.create_binary_file("dump.gz", content.clone().into(), FileMode::Regular)
+    });
+    result.unwrap();
+    author.sync();
+    let config = ServerConfig::new(&endpoint.addresses.join(","), &endpoint.token);
+    let mut client = RequestClient::new(config, DEFAULT_TIMEOUT).unwrap();
+    client.delete_thread(&THREAD.parse().unwrap()).unwrap();
+    let read_errors = |store: &Path| {
+        let mut command = create_command("redact", store);
+        endpoint.apply_to(command.args(["--text", SECRET]));
+        String::from_utf8(command.output().unwrap().stderr).unwrap()
+    };
+    read_errors(directory.path());
+    let stored = client.download_blob("project", BlobId::compute(&content));
+    assert_eq!(
+        stored.unwrap().unwrap()[2..],
+        *"*".repeat(SECRET.len()).as_bytes()
+    );
+    let errors = read_errors(other_store.path());
+    assert!(
+        errors.contains("incomplete: 1 blobs that no thread names are compressed"),
+        "{errors}"
+    );
+}
+
+#[test]
 fn a_search_for_a_path_keeps_the_manifest() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
     let (endpoint, store) = (cluster.get_endpoint(), create_other_store());

@@ -22,6 +22,10 @@ const COMPRESSION_SIGNATURES: [&[u8]; 6] = [
     b"7z\xbc\xaf",
 ];
 
+fn has_compression_signature(content: &[u8]) -> bool {
+    (COMPRESSION_SIGNATURES.iter()).any(|signature| content.starts_with(signature))
+}
+
 /// Lists the bytes of `content` that match one of `patterns`. Zero bytes are left out, so that
 /// placeholders in UTF-16 and UTF-32 still decode as placeholders.
 fn find_byte_ranges(content: &[u8], patterns: &BTreeSet<Vec<u8>>) -> Vec<Range<usize>> {
@@ -63,6 +67,11 @@ pub struct BlobPatterns(BTreeSet<Vec<u8>>);
 impl BlobPatterns {
     pub fn new(text: &str) -> Self {
         Self(list_encodings(text))
+    }
+
+    /// Returns whether `content` can hold the text without a match.
+    pub fn is_compressed(content: &[u8]) -> bool {
+        has_compression_signature(content) && str::from_utf8(content).is_err()
     }
 
     /// Lists the occurrences in the `content` of `blob`. In UTF-8 they count scalars, so that the
@@ -163,8 +172,7 @@ impl<S: Source> Document<S> {
                     result => result?.unwrap_or_default(),
                 };
                 visit(blob, &content, &uses, occurrences);
-                let has_signature =
-                    (COMPRESSION_SIGNATURES.iter()).any(|signature| content.starts_with(signature));
+                let has_signature = has_compression_signature(&content);
                 occurrences.searched_blobs.insert(blob, has_signature);
                 is_compressed = Some(has_signature);
             }

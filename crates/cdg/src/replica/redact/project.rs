@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use cdg_client::Store;
 use cdg_client::sync::{RequestClient, SyncError};
+use cdg_core::Redaction;
 use cdg_delta::BlobId;
 use cdg_protocol::ThreadName;
 use cdg_protocol::wire::FINGERPRINT_TEXT_BYTES;
@@ -112,7 +113,8 @@ impl Redactor<'_> {
             true => Ok(()),
             false => self.set_fingerprint(project, text),
         };
-        let local_ranges = self.blob_ranges.iter().chain(&self.reused_blob_ranges);
+        // A local redaction that was not uploaded, as in a deleted thread, covers no blob.
+        let local_ranges = self.blob_ranges.iter().filter(|_| self.arguments.dry_run);
         let mut covered_blobs = BTreeSet::from_iter(local_ranges.map(|range| range.blob));
         let mut are_threads_searched = true;
         let receive_report = |thread: ThreadReport| {
@@ -158,18 +160,35 @@ impl Redactor<'_> {
         covered_blobs: &BTreeSet<BlobId>,
     ) -> Result<()> {
         let (mut client, timeout) = (self.connect_client()?, self.get_timeout());
-        let mut matches = match search_blobs(&mut client, project, text, timeout) {
-            Err(SyncError::Invalid(_)) => {
-                eprintln!("Nodes up to release 0.3 do not search the blobs that no thread names");
-                return Ok(());
+        let (mut matches, compressed_count) =
+            match search_blobs(&mut client, project, text, timeout) {
+                Err(SyncError::Invalid(_)) => {
+                    eprintln!(
+                        "Nodes up to release 0.3 do not search the blobs that no thread names"
+                    );
+                    return Ok(());
+                }
+                Err(SyncError::Unauthorized(_)) if self.arguments.dry_run => {
+                    eprintln!("Only the role write can search the blobs that no thread names");
+                    return Ok(());
+                }
+                result => result?,
+            };
+        for found in matches.iter_mut().filter(|found| found.is_finished) {
+            let mut redaction = Redaction::default();
+            if !covered_blobs.contains(&found.blob) {
+                redaction.blob_ranges.append(&mut found.ranges);
+                redaction.exclude_blob_ranges(&self.reused_blob_ranges);
             }
-            Err(SyncError::Unauthorized(_)) if self.arguments.dry_run => {
-                eprintln!("Only the role write can search the blobs that no thread names");
-                return Ok(());
-            }
-            result => result?,
-        };
-        matches.retain(|found| !(found.is_finished && covered_blobs.contains(&found.blob)));
+            found.ranges = redaction.blob_ranges;
+        }
+        matches.retain(|found| !found.ranges.is_empty());
+        // A thread that has a compressed file has already reported it, by its path.
+        if compressed_count > 0 && self.report.failures.is_empty() {
+            self.report.failures.push(format!(
+                "{compressed_count} blobs that no thread names are compressed, and their content was not searched"
+            ));
+        }
         if !self.arguments.dry_run {
             erase_blob_matches(&mut client, project, &matches, timeout)?;
         }
