@@ -17,6 +17,12 @@ CASES = {
         "mkdir new; echo second > new/main.py",
         "new/main.py",
     ),
+    "directory": (
+        "mkdir lib; echo first > lib/first",
+        "echo lib/ > .git/info/exclude",
+        f"{INIT}; : > .git/info/exclude; touch other; cdg status; git add -A; echo new > lib/new",
+        "lib/new",
+    ),
 }
 
 

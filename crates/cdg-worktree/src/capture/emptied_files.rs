@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Capture;
 use super::disk_state::DiskState;
+use super::removed_files::get_creation_time_ms;
 use crate::disk::split_path;
 use crate::error::Result;
 use crate::git::compute_object_id;
@@ -16,6 +17,8 @@ use crate::platform::{read_boot_id, read_boot_time_ms, read_mount_id};
 
 /// The [`Mount`] at the last scan of all files.
 pub(super) const MOUNT_KEY: &str = "mount";
+/// A program writes a file within this time after creating it.
+const MAX_WRITE_DELAY_MS: u64 = 1_000;
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) struct Mount {
@@ -67,8 +70,13 @@ impl Capture {
                     .and_then(|repository| repository.find_indexed_object(path))
                     .is_some_and(|object| object == compute_object_id(&bytes, object.len()))
             };
+            // A mount has no known time, so only a file that has never had durable data counts then.
+            let change_time_ms = metadata.get_change_time_ms();
+            let creation_time_ms = get_creation_time_ms(&self.layout.get_root().join(path));
             Some(
-                metadata.get_change_time_ms() < time_ms
+                change_time_ms < time_ms
+                    && (time_ms < u64::MAX
+                        || change_time_ms < creation_time_ms + MAX_WRITE_DELAY_MS)
                     && bytes.iter().all(|byte| *byte == 0)
                     && !is_in_git(),
             )

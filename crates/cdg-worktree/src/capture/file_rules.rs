@@ -118,7 +118,6 @@ impl Capture {
             self.list_paths_added_by_git(&mut index, &rules, &listing.visible_paths)?;
         self.database.run_transaction(|| {
             self.force_paths(&mut index, &added_paths)?;
-            self.admit_added_directories(&mut index, &listing.visible_paths)?;
             self.update_forced_flags(&mut index, |path| {
                 listing.visible_paths.contains(path) || rules.hidden_paths.contains(path)
             })?;

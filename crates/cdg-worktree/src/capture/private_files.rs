@@ -117,45 +117,6 @@ impl Capture {
         Ok(())
     }
 
-    /// Admits each directory that has lost its ignore rule, and all of whose files git has added.
-    /// Call this inside a database transaction.
-    pub(super) fn admit_added_directories(
-        &self,
-        index: &mut IndexEditor<'_>,
-        tracked_paths: &BTreeSet<String>,
-    ) -> Result<()> {
-        let Some(repository) = self.get_checkout() else {
-            return Ok(());
-        };
-        let (root, mut private_paths) = (self.layout.get_root(), self.list_private_paths()?);
-        let mut entries = self.load_excluded_entries()?;
-        for directory in private_paths.clone() {
-            let prefix = format!("{directory}/");
-            let has_tracked_file = (tracked_paths.range(prefix.clone()..).next())
-                .is_some_and(|path| path.starts_with(&prefix));
-            if !has_tracked_file
-                || !(repository.list_all_untracked_paths(&directory)?.iter())
-                    .all(|path| repository.is_created_after_index(&root.join(path)))
-            {
-                continue;
-            }
-            private_paths.remove(&directory);
-            entries.retain(|path, _| *path != directory && !path.starts_with(&prefix));
-            self.database.set_value(PRIVATE_PATHS_KEY, &private_paths)?;
-            self.database.set_value(EXCLUDED_ENTRIES_KEY, &entries)?;
-            for path in self
-                .database
-                .list_directories()?
-                .into_iter()
-                .filter(|path| path.starts_with(&prefix))
-                .chain([directory])
-            {
-                index.get_directory(&path)?.fingerprint = Default::default();
-            }
-        }
-        Ok(())
-    }
-
     /// Notes that those of `paths` which a scan has left out have a text that no recorded call wrote.
     pub(super) fn admit_excluded_paths(&self, mut paths: Vec<String>) -> Result<()> {
         if !paths.is_empty() {

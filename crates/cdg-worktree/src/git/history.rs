@@ -233,17 +233,6 @@ impl Repository {
             && (self.list_tree("HEAD", &[path])).is_ok_and(|entries| !entries.is_empty())
     }
 
-    /// Returns whether the file at `path` is known to have been created after git last wrote its index.
-    pub(crate) fn is_created_after_index(&self, path: &Path) -> bool {
-        let creation_time = path
-            .symlink_metadata()
-            .and_then(|metadata| metadata.created());
-        (creation_time
-            .ok()
-            .zip(get_modification_time(&self.git_directory.join("index"))))
-        .is_some_and(|(time, index_time)| time >= index_time)
-    }
-
     /// Returns whether `object` was a loose object, as staged content is, before `path` was written.
     pub(crate) fn had_loose_object(&self, object: &str, path: &str) -> bool {
         let (prefix, rest) = object.split_at(2);

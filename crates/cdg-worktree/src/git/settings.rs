@@ -192,11 +192,6 @@ impl Repository {
         Ok(paths)
     }
 
-    /// Lists the untracked files below `directory`, including the ignored ones.
-    pub(crate) fn list_all_untracked_paths(&self, directory: &str) -> Result<BTreeSet<String>> {
-        self.list_files(&["--others", "--", directory])
-    }
-
     fn list_files(&self, options: &[&str]) -> Result<BTreeSet<String>> {
         let output = self.run(&[&["ls-files", "-z"], options].concat(), b"")?;
         Ok(split_fields(&output)

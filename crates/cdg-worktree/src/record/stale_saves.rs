@@ -38,7 +38,7 @@ fn format_shell_key(path: &str) -> String {
 }
 
 /// The version in which a merge by the user has left the file with conflicts.
-fn format_conflict_key(path: &str) -> String {
+pub(super) fn format_conflict_key(path: &str) -> String {
     format!("conflicted_base/{path}")
 }
 
@@ -54,6 +54,7 @@ impl Recorder<'_> {
     fn may_resolve_conflicts(
         &mut self,
         path: &str,
+        older_base: &Frontier,
         [older, saved]: [&FileContent; 2],
     ) -> Result<bool> {
         let Some(version) =
@@ -63,11 +64,10 @@ impl Recorder<'_> {
         };
         let document = self.replica.get_document();
         // A store that was rolled back may lack that version.
-        if !document
-            .contains_version(self.state.get_base(path), &version)
-            .unwrap_or(false)
+        if (document.contains_version(older_base, &version)).unwrap_or(true)
+            || !document.contains_version(self.state.get_base(path), &version)?
         {
-            return Ok(true);
+            return Ok(false);
         }
         let Some(merged) = read_content(document, &version, path)? else {
             return Ok(true);
@@ -145,10 +145,10 @@ impl Recorder<'_> {
         saved: &FileContent,
         attribution: &Attribution,
     ) -> Result<Option<Frontier>> {
-        let bases = self.load_older_bases(path)?;
-        if bases.is_empty() && self.has_shelved_bases(path)? {
-            self.saved_paths.insert(path.to_owned());
+        if self.load_older_bases(path)?.is_empty() {
+            self.restore_shelved_base(path, saved, attribution)?;
         }
+        let bases = self.load_older_bases(path)?;
         let Some(saved_text) = saved.as_text().filter(|_| !bases.is_empty()) else {
             return Ok(None);
         };
@@ -190,8 +190,8 @@ impl Recorder<'_> {
             }
         };
         let mut stale_base = closest.into_iter().find(|(_, older)| is_stale(older));
-        if let Some((_, older)) = &stale_base
-            && self.may_resolve_conflicts(path, [older, saved])?
+        if let Some((base, older)) = &stale_base
+            && self.may_resolve_conflicts(path, base, [older, saved])?
         {
             stale_base = None;
         }
@@ -250,14 +250,24 @@ impl Recorder<'_> {
         let (document, current_base) = (self.replica.get_document(), self.state.get_base(path));
         let (mut closest, mut min_distance, mut farther_count) = (Vec::new(), usize::MAX, 0);
         for (index, base) in bases.into_iter().enumerate().rev() {
-            // The directory may have left the branch of `base`, or its store may have been rolled back.
+            // The store may have been rolled back.
             if (farther_count < MAX_FARTHER_COUNT || index == 0)
-                && document
-                    .contains_version(current_base, &base)
-                    .unwrap_or(false)
+                && let Ok(is_on_branch) = document.contains_version(current_base, &base)
                 && let Some(older) =
                     read_content(document, &base, path)?.filter(|older| Some(older) != current)
             {
+                // After a switch, the save is concurrent with the changes that only this branch has.
+                let base = match is_on_branch {
+                    true => base,
+                    false => document.intersect_versions(current_base, &base)?,
+                };
+                if !is_on_branch
+                    && (current.is_none()
+                        || read_content(document, &base, path)?
+                            .is_none_or(|shared| Some(&shared) == current))
+                {
+                    continue;
+                }
                 if is_source(&older) {
                     return Ok(vec![(base, older)]);
                 }

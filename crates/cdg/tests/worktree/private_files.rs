@@ -198,15 +198,6 @@ fn git_admits_a_file_that_a_safeguard_has_excluded() {
             &["echo '#!/bin/sh' > run.sh; git add run.sh"],
             "run.sh",
         ),
-        (
-            "echo lib/ > .git/info/exclude; mkdir lib; echo first > lib/first",
-            &[
-                ": > .git/info/exclude; touch other",
-                "git add -A",
-                "echo new > lib/new",
-            ],
-            "lib/new",
-        ),
     ] {
         let checkout = run_steps(setup, steps);
         assert_eq!(
@@ -224,7 +215,7 @@ fn git_admits_neither_other_private_files_nor_an_edit_of_a_filtered_file() {
             "echo lib/ > .git/info/exclude; mkdir lib; touch lib/first; echo $secret > lib/key",
             &[
                 ": > .git/info/exclude; touch other",
-                "git add lib/first",
+                "git add lib/first; sleep 0.02; sed -i s/x/y/ lib/key",
                 "echo $secret > lib/new",
             ][..],
         ),

@@ -346,3 +346,56 @@ fn a_stale_save_that_git_adds_keeps_a_merged_change() {
         format!("# start\n{TAX_SOURCE}# end\n")
     );
 }
+
+#[test]
+fn a_stale_save_keeps_a_forks_change_in_later_threads_and_after_a_switch() {
+    for steps in [
+        "cdg merge fork; cdg init --thread shop/second",
+        "cdg merge fork; git commit -qam merge; cdg init --thread shop/second; cdg init --thread shop/third",
+        "cdg merge fork; git stash -q; cdg status; git stash show -p | git apply",
+        "cdg switch fork",
+    ] {
+        let checkout = Checkout::create_thread();
+        let line = "# The subagent has added this line.\n";
+        checkout.replace_text("tax.py", "7", "8");
+        let fork = checkout.create_fork("fork");
+        fork.start_agent("claude")
+            .run_edit("t1", "tax.py", "/ 100\n", &format!("/ 100\n{line}"));
+        if steps.contains("switch") {
+            checkout.replace_text("tax.py", "add_tax", "apply_tax");
+        }
+        let buffer_text = checkout.read_file("tax.py");
+        checkout.run_shell(&format!(
+            "cdg() {{ {BINARY} \"$@\"; }}; {steps}; cdg status"
+        ));
+        checkout.write_file("tax.py", format!("# start\n{buffer_text}"));
+        assert_eq!(
+            checkout.run_cdg("show HEAD:tax.py"),
+            format!("# start\n{buffer_text}{line}"),
+            "{steps}"
+        );
+        checkout.run_cdg(&format!("switch {}", checkout.get_branch()));
+        assert_eq!(
+            checkout.list_causes("tax.py:6:3"),
+            ["tool: Edit"],
+            "{steps}"
+        );
+    }
+}
+
+#[test]
+fn a_stale_save_keeps_a_change_that_follows_a_resolved_conflict() {
+    let checkout = Checkout::create_thread();
+    let fork = checkout.create_fork("fork");
+    fork.replace_text("tax.py", "7", "9");
+    checkout.replace_text("tax.py", "7", "8");
+    checkout.run_failing("merge fork");
+    checkout.run_cdg("resolve tax.py");
+    let buffer_text = checkout.read_file("tax.py");
+    checkout
+        .create_fork("later")
+        .run_shell("echo '# end' >> tax.py");
+    checkout.run_cdg("merge later");
+    checkout.write_file("tax.py", buffer_text.replace("add_tax", "apply_tax"));
+    assert!(checkout.run_cdg("show HEAD:tax.py").ends_with("# end\n"));
+}
