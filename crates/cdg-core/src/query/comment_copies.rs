@@ -47,6 +47,11 @@ fn map_range(
     })
 }
 
+fn are_concurrent(graph: &Graph, files: [FileId; 2]) -> bool {
+    matches!(files, [FileId::Created(first), FileId::Created(second)]
+        if !graph.is_ancestor(first, second) && !graph.is_ancestor(second, first))
+}
+
 /// The renamed and the removed files, by each path that they have had.
 pub(super) type FormerPaths = FxHashMap<Arc<str>, Vec<FileId>>;
 
@@ -146,8 +151,8 @@ impl<S: Source> Document<S> {
         paths
     }
 
-    /// Returns the removal of `state` that left its path to another file, which already had it, and
-    /// the last state of that file.
+    /// Returns the removal of `state` that left its path to another file, which already had it or
+    /// was created concurrently at one of its paths, and the last state of that file.
     fn find_duplicate_removal(
         &self,
         clock: Clock,
@@ -157,13 +162,17 @@ impl<S: Source> Document<S> {
         let (index, graph, path) = (&self.index, &self.index.graph, &state.entry.path);
         let record = (index.files.find_record(state.entry.file))
             .filter(|record| self.tree.find_claim(record.id).is_none())?;
-        let former_files = former_paths.get(path).into_iter().flatten().copied();
-        let files = self
-            .tree
-            .paths
-            .find_file(path)
+        let files = [path]
             .into_iter()
-            .chain(former_files);
+            .chain(record.path.list_values())
+            .flat_map(|path| {
+                let former_files = former_paths.get(path).into_iter().flatten().copied();
+                self.tree
+                    .paths
+                    .find_file(path)
+                    .into_iter()
+                    .chain(former_files)
+            });
         let copies = files.filter(|file| *file != record.id);
         copies
             .filter_map(|file| self.tree.find_last_state(file, index))
@@ -179,7 +188,10 @@ impl<S: Source> Document<S> {
                         });
                     is_present
                         && match other.and_then(|other| other.path.get_winner(graph, clock)) {
-                            Some((_, former_path)) => former_path == path,
+                            Some((_, former_path)) => {
+                                former_path == path
+                                    || are_concurrent(graph, [record.id, copy.entry.file])
+                            }
                             None => copy
                                 .import
                                 .is_some_and(|import| graph.includes(clock, import)),

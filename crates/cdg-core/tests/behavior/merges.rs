@@ -299,12 +299,21 @@ fn the_sides_of_a_conflict_have_the_later_edits_of_its_lines() {
     assert_eq!(fixture.read_with_side("main"), "start\nown\nend\n");
 
     // An edit after the merge leaves the conflict, because the first line is still mixed.
-    let mut fixture = Fixture::with_fork("1.2.3\nold\nend\n");
-    fixture.edit_branch("main", &[(0, 1, "4")]);
-    fixture.edit_branch("fork", &[(6, 3, "new"), (4, 1, "5")]);
-    fixture.merge_into("main", "fork");
-    fixture.edit_branch("main", &[(6, 3, "corrected")]);
-    assert_eq!(fixture.read_with_side("fork"), "1.2.5\ncorrected\nend\n");
+    for (splice, line) in [((8, 3, "64"), "a=64\n"), ((6, 6, ""), "")] {
+        let mut fixture = Fixture::with_fork("1.2.3\na=old\nend\n");
+        fixture.edit_branch("main", &[(0, 1, "4")]);
+        fixture.edit_branch("fork", &[(8, 3, "new"), (4, 1, "5")]);
+        fixture.merge_into("main", "fork");
+        fixture.edit_branch("main", &[splice]);
+        assert_eq!(
+            fixture.read_with_side("fork"),
+            format!("1.2.5\n{line}end\n")
+        );
+        assert_eq!(
+            fixture.read_with_side("main"),
+            format!("4.2.3\n{line}end\n")
+        );
+    }
 }
 
 fn list_commented_texts(fixture: &mut Fixture, path: &str) -> Vec<String> {
@@ -431,5 +440,27 @@ fn a_merge_keeps_the_only_changed_one_of_two_files() {
         assert_eq!(fixture.document.list_files(&union).unwrap().len(), 2);
         let text = fixture.document.read_file(&union, "b").unwrap();
         assert_eq!(text, "concurrent\nmerged\nos\nimport re\n");
+    }
+}
+
+#[test]
+fn a_comment_follows_a_copy_that_was_renamed_before_the_merge() {
+    for mut fixture in create_equal_branches(create_second_file) {
+        fixture.create_branch("third");
+        fixture.writer.set_branch("main");
+        (fixture.write(|writes| {
+            writes.rename_file("b", "c")?;
+            writes.edit_file("c", &[(13, 0, "new\n")], Unit::Scalar)
+        }))
+        .unwrap();
+        fixture.writer.set_branch("fork");
+        (fixture.write(|writes| writes.add_comment("b", 10, 2, "slow", Unit::Scalar))).unwrap();
+        fixture.merge_into("third", "fork");
+        fixture.merge_into("main", "third");
+        let paths = fixture.list_paths();
+        let texts = paths
+            .iter()
+            .flat_map(|path| list_commented_texts(&mut fixture, path));
+        assert_eq!(Vec::from_iter(texts), ["re"]);
     }
 }

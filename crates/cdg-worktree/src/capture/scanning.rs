@@ -224,9 +224,11 @@ impl Capture {
                     self.find_removal_time(&scan, times.listing_time_ms, written_paths)?,
                 ))
             });
-            let mut delayed_paths = self.list_edits_after_git(&scan, [&known_git, &new_git])?;
-            delayed_paths.retain(|path| !written_paths.contains(path));
-            delayed_paths.append(&mut self.list_unsettled_moves(&scan, is_urgent)?);
+            let mut delayed_paths = self.list_unsettled_moves(&scan, is_urgent)?;
+            if !is_urgent {
+                delayed_paths
+                    .append(&mut self.list_edits_after_git(&scan, [&known_git, &new_git])?);
+            }
             let state = self.select_changes(scan, &rules, written_paths, delayed_paths)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
             let latest_git = self.refresh_git_state(&new_git)?;

@@ -68,7 +68,32 @@ struct OriginCandidate {
 struct CopiedLines<'a> {
     /// The text of that file.
     text: String,
-    lines: Vec<&'a str>,
+    lines: Vec<CopiedLine<'a>>,
+}
+
+struct CopiedLine<'a> {
+    text: &'a str,
+    /// The version that inserted it into the other file.
+    insertion_id: VersionId,
+    /// The version that inserted it into the searched file, unless the new text does.
+    paste_id: Option<VersionId>,
+}
+
+/// Lists the lines that are no move from the version `source_id`, whose text is `lines`: two other `files`
+/// have them, or one has received them since the deletion or since the paste that preceded it.
+fn select_common_lines<'a>(
+    files: &[CopiedLines<'a>],
+    (source_id, source): (VersionId, &FileVersion),
+    lines: &Lines<'_>,
+) -> FxHashSet<&'a str> {
+    let (mut seen_lines, mut common_lines) = (FxHashSet::default(), FxHashSet::default());
+    let other_files = files.iter().filter(|file| !file.is_copy_of(source, lines));
+    for line in other_files.flat_map(|file| &file.lines) {
+        if !seen_lines.insert(line.text) || line.insertion_id > line.paste_id.unwrap_or(source_id) {
+            common_lines.insert(line.text);
+        }
+    }
+    common_lines
 }
 
 impl CopiedLines<'_> {
@@ -190,19 +215,24 @@ impl OriginFinder<'_> {
                 .flat_map(|source| &source.seeds)
                 .filter(|index| search.statuses[**index] == LineStatus::Explained),
         );
-        let mut seeds_by_path = BTreeMap::<_, Vec<_>>::new();
-        for OriginCandidate { version, seeds, .. } in sources.values() {
+        let (mut seeds_by_path, mut paste_ids) =
+            (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeMap::new());
+        for (id, OriginCandidate { version, seeds, .. }) in sources {
             if version.event == LineEvent::Inserted
                 && version.is_recent(&self.thread, search.time_ms)
-                && !search.is_same_file(version)
             {
                 for index in seeds.iter().filter(|index| deleted_seeds.contains(index)) {
-                    seeds_by_path
-                        .entry(version.path.as_str())
-                        .or_default()
-                        .push(*index);
+                    match search.is_same_file(version) {
+                        true => paste_ids.insert(*index, *id),
+                        false => (seeds_by_path.entry(version.path.as_str()).or_default())
+                            .insert(*index, *id),
+                    };
                 }
             }
+        }
+        if !seeds_by_path.is_empty() {
+            let old_lines = FxHashSet::from_iter(&search.old.lines);
+            paste_ids.retain(|index, _| old_lines.contains(&search.new.lines[*index]));
         }
         let mut files = Vec::new();
         for (path, seeds) in seeds_by_path.into_iter().take(MAX_SOURCE_COUNT) {
@@ -211,8 +241,14 @@ impl OriginFinder<'_> {
                 None => self.read_edited_text(path, search.end)?,
             };
             let lines = FxHashSet::from_iter(text.lines().map(str::trim));
-            let seed_lines = seeds.iter().map(|index| search.new.lines[*index].trim());
-            let lines = seed_lines.filter(|line| lines.contains(line)).collect();
+            let seed_lines = seeds.into_iter().map(|(index, insertion_id)| CopiedLine {
+                text: search.new.lines[index].trim(),
+                insertion_id,
+                paste_id: paste_ids.get(&index).copied(),
+            });
+            let lines = seed_lines
+                .filter(|line| lines.contains(line.text))
+                .collect();
             files.push(CopiedLines { text, lines });
         }
         Ok(files)
@@ -279,8 +315,10 @@ impl OriginFinder<'_> {
                     Some(text) if !search.is_same_file(&source.version) => (*text).to_owned(),
                     _ => self.read_later_text(id, path, search.end)?,
                 };
+                let common_lines =
+                    select_common_lines(&copied_lines, (id, &source.version), &lines);
                 let runs =
-                    search.match_source(&source, &lines, &latest_text, &copied_lines, &self.thread);
+                    search.match_source(&source, &lines, &latest_text, &common_lines, &self.thread);
                 if !runs.is_empty() {
                     let traced = self.trace_text(thread, version, path, 0, None)?;
                     spans.extend(search.copy_spans(&lines, &traced, &runs));
@@ -349,7 +387,7 @@ impl Search<'_> {
         source: &OriginCandidate,
         lines: &Lines<'_>,
         latest_text: &str,
-        copied_lines: &[CopiedLines<'_>],
+        common_lines: &FxHashSet<&str>,
         thread: &str,
     ) -> Vec<(LineRun, Certainty)> {
         let mut runs = Vec::new();
@@ -359,10 +397,6 @@ impl Search<'_> {
                 runs.push(run);
             }
         }
-        let other_files = copied_lines
-            .iter()
-            .filter(|file| !file.is_copy_of(&source.version, lines));
-        let copied_lines = FxHashSet::from_iter(other_files.flat_map(|file| &file.lines));
         // A line that is back in its file has not moved.
         let latest_lines = FxHashSet::from_iter(latest_text.lines().map(str::trim));
         for (run, unique_lines) in
@@ -375,7 +409,7 @@ impl Search<'_> {
                 .filter(|line| !latest_lines.contains(line));
             let mut size: usize = moved_lines.clone().map(measure_line).sum();
             if size < MIN_DISTANT_SIZE && !self.is_same_file(&source.version) {
-                let uncopied_lines = moved_lines.filter(|line| !copied_lines.contains(line));
+                let uncopied_lines = moved_lines.filter(|line| !common_lines.contains(line));
                 size = uncopied_lines.map(measure_line).sum();
             }
             if size >= self.get_min_moved_size(&source.version, run.target, thread) {

@@ -413,21 +413,19 @@ impl Recorder<'_> {
             let pair = old.as_ref().zip(content.as_ref());
             if pair.is_none_or(|(old, new)| old.bytes != new.bytes && is_replaced(old, new)) {
                 removed.extend(old.map(|old| (path, (path.clone(), old))));
-                // The thread may already have a move to an unverified path.
-                if let Some(new) = content
-                    && !(self.state.unverified_paths.contains(path)
-                        && self
-                            .find_closest_version(path, new, absent_changes)?
-                            .is_some())
-                {
-                    created.extend([(path, (path.clone(), new.clone()))]);
-                }
+                created.extend(content.clone().map(|new| (path, (path.clone(), new))));
             }
         }
-        let pairs = match_renames(&Vec::from_iter(&removed.1), &Vec::from_iter(&created.1));
-        Ok(pairs
-            .into_iter()
-            .map(|(from, to)| [removed.0[from], created.0[to]])
-            .collect())
+        let mut moves = Vec::new();
+        for (from, to) in match_renames(&Vec::from_iter(&removed.1), &Vec::from_iter(&created.1)) {
+            let (paths, saved) = ([removed.0[from], created.0[to]], &created.1[to].1);
+            // The thread may already have a move to an unverified path.
+            if !self.state.unverified_paths.contains(paths[1])
+                || self.is_unrecorded_move(paths.map(String::as_str), saved, absent_changes)?
+            {
+                moves.push(paths);
+            }
+        }
+        Ok(moves)
     }
 }

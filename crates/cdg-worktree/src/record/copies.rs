@@ -150,6 +150,28 @@ impl Recorder<'_> {
         Ok(absent_changes)
     }
 
+    /// Returns whether this directory must record the move of `saved` between two paths, although the
+    /// thread has a later change at `to`. That change must be the same move, which no base can supply.
+    pub(super) fn is_unrecorded_move(
+        &mut self,
+        [from, to]: [&str; 2],
+        saved: &FileContent,
+        absent_changes: &[DeltaId],
+    ) -> Result<bool> {
+        let (head, document) = (self.replica.get_head()?, self.replica.get_document());
+        let Some(target) = document.find_file(&head, to)? else {
+            return Ok(false);
+        };
+        let paths = document.list_file_paths(&head, to)?;
+        // The files differ if this directory and its original have both recorded the creation.
+        let source = document.find_file(self.state.get_base(from), from)?;
+        Ok(paths.iter().any(|path| **path == *from)
+            && (source.is_some_and(|source| source.file != target.file)
+                || self
+                    .find_closest_version(to, saved, absent_changes)?
+                    .is_none()))
+    }
+
     /// As [`Self::find_closest_version`], without the duplicates of what this directory has already
     /// recorded again. A delta whose version had both copies would count as a decision to keep them.
     pub(super) fn create_closest_base(

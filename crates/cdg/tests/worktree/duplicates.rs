@@ -205,7 +205,8 @@ fn a_move_into_a_file_that_git_wrote_stays_on_one_branch() {
     let (_cluster, origin) = create_origin();
     let checkouts = create_pair(&origin, "tax");
     let (expected, guest) = (read_files(&checkouts[0]), &checkouts[1]);
-    guest.run_git("merge -q origin/topic");
+    // The delay separates the file system's timestamps.
+    guest.run_shell("git merge -q origin/topic; sleep 0.05");
     guest.replace_text("tax.py", "def add_tax(price):\n", "");
     let file = std::fs::File::create(guest.root.join("notes.txt")).unwrap();
     guest.start_agent("claude").submit_prompt("Unrelated");
@@ -232,5 +233,52 @@ fn a_file_that_a_copy_created_again_is_united_although_its_next_edit_follows_the
             checkout.run_shell("cat *.txt* | xargs"),
             "1 2 3 first pending later\n"
         );
+    }
+}
+
+#[test]
+fn an_open_file_that_git_wrote_hides_no_other_edit_from_a_command() {
+    let checkout = crate::fixture::Checkout::create_thread();
+    checkout.write_file("server.log", "start\n");
+    checkout.commit_all();
+    checkout.run_cdg("status");
+    checkout.run_shell("sleep 0.05; echo more >> server.log; git restore server.log; sleep 0.05");
+    let _log = std::fs::File::create(checkout.root.join("server.log")).unwrap();
+    checkout.write_file("tax.py", "edited\n");
+    assert_eq!(checkout.run_cdg("show HEAD:tax.py"), "edited\n");
+}
+
+#[test]
+fn a_copy_keeps_a_pending_file_that_was_renamed_and_a_pending_edit_that_was_stashed() {
+    const STASH_SCRIPT: &str = "git stash -q; cdg status; git stash pop -q";
+    let (_cluster, origin) = create_origin();
+    // The call, the scripts before and after the copy, and whether the copy syncs first.
+    let renames = [
+        ("seq 20 > a.txt", "mv a.txt b.txt", ":", false),
+        (
+            ":",
+            "mv notes.txt b.txt; echo one >> b.txt",
+            &format!("echo two >> b.txt; {STASH_SCRIPT}"),
+            false,
+        ),
+    ];
+    // Random actor IDs order the two insertions.
+    let script = format!("cdg status; {STASH_SCRIPT}");
+    let stashes = [(":", "echo pending >> notes.txt", &*script, true); 6];
+    for (index, case @ (call, pending, later, is_copy_first)) in
+        renames.into_iter().chain(stashes).enumerate()
+    {
+        let [original, _] = create_pair(&origin, &index.to_string());
+        original.start_agent("claude").run_shell("call", call);
+        let later = later.replace("cdg", crate::fixture::BINARY);
+        original.run_shell(&format!("{pending}; cp -a . ../copy-{index}; {later}"));
+        let expected = read_files(&original);
+        let mut checkouts = [
+            original.clone(),
+            original.get_sibling(&format!("copy-{index}")),
+        ];
+        checkouts.rotate_left(usize::from(is_copy_first));
+        sync_all(&checkouts);
+        assert_eq!(read_files(&original), expected, "{case:?}");
     }
 }

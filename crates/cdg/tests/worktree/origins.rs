@@ -277,22 +277,25 @@ fn one_deletion_is_not_the_move_of_several_copies_of_a_line() {
         agent.submit_prompt(path);
         agent.run_edit(path, path, "pass", &format!("{LINE}pass"));
     }
-    for path in paths {
+    // The last insertion before the deletion may be the first half of a move.
+    for path in ["a.py", "c.py"] {
         let causes = checkout.list_causes(&format!("{path}:1"));
         assert_eq!(causes, ["tool: Edit", &format!("user: {path}")]);
     }
 }
 
 #[test]
-fn a_backup_of_a_file_does_not_take_the_origin_of_text_that_then_moves() {
+fn a_backup_and_a_quotation_do_not_take_the_origin_of_text_that_then_moves() {
     const FUNCTION: &str = "def compute_shipping(weight):\n    return weight * 3\n";
     let checkout = Checkout::create_thread();
     checkout.write_file("shipping.py", "pass\n");
+    checkout.write_file("README.md", "Usage\n");
     let agent = checkout.start_agent("claude");
     agent.submit_prompt("Write it");
     agent.run_edit("t1", "tax.py", "/ 100\n", &format!("/ 100\n{FUNCTION}"));
     agent.submit_prompt("Move it");
     agent.run_shell("t2", "cp tax.py tax_old.py");
+    agent.run_edit("t5", "README.md", "Usage\n", &format!("Usage\n{FUNCTION}"));
     agent.run_edit("t3", "tax.py", FUNCTION, "");
     agent.run_edit("t4", "shipping.py", "pass", &format!("{FUNCTION}pass"));
     assert_eq!(

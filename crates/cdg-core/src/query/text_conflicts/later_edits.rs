@@ -3,11 +3,11 @@
 
 use std::ops::Range;
 
+use cdg_delta::split_at_scalar;
 use cdg_graph::{Clock, DeltaId, Graph};
 use cdg_text::{Fragment, Weave};
 use rustc_hash::FxHashMap;
 
-use super::side_texts::read_texts;
 use crate::Result;
 
 /// The sides to which an edit belongs.
@@ -15,7 +15,7 @@ use crate::Result;
 enum EditScope {
     /// One flag for each side.
     Sides(Vec<bool>),
-    /// It descends from all sides or from none, and belongs to those that have the text at its position.
+    /// It descends from all sides or from none, and belongs to those that have the lines at its position.
     Position,
 }
 
@@ -87,9 +87,22 @@ impl ConflictSides<'_> {
         if !has_later_edit {
             return Ok(None);
         }
-        let side_count = self.deltas.len();
-        let mut range_lists = vec![Vec::<Range<u32>>::new(); side_count];
-        let (mut scopes, mut previous_flags) = (FxHashMap::default(), vec![true; side_count]);
+        let parts = self.list_parts(weave, clock, range)?;
+        let content = weave.read_content(parts.iter().map(|part| part.content.clone()))?;
+        let mut builder = TextBuilder::new(self.deltas.len());
+        let mut remaining_text = &content[..];
+        for part in &parts {
+            let (text, rest) = split_at_scalar(remaining_text, part.content.len())
+                .expect("the content has every part");
+            (text.split_inclusive('\n')).for_each(|piece| builder.add_piece(part, piece));
+            remaining_text = rest;
+        }
+        builder.finish_lines();
+        Ok(Some(builder.texts))
+    }
+
+    fn list_parts(&self, weave: &mut Weave, clock: Clock, range: Range<u32>) -> Result<Vec<Part>> {
+        let (mut scopes, mut parts) = (FxHashMap::default(), Vec::new());
         let mut get_scope =
             |id| (scopes.entry(id).or_insert_with(|| self.compute_scope(id))).clone();
         weave.visit_range_fragments(self.graph, clock, range, |fragment| {
@@ -98,33 +111,93 @@ impl ConflictSides<'_> {
             let length = if is_uniform { fragment.span.length } else { 1 };
             for index in (0..fragment.span.length).step_by(length as usize) {
                 let (insertion, deletions) = list_edits(&fragment, index);
-                let mut flags = match insertion.map(&mut get_scope) {
-                    None => vec![true; side_count],
-                    Some(EditScope::Sides(flags)) => flags,
-                    Some(EditScope::Position) => previous_flags.clone(),
+                let (mut flags, mut is_corrected) = match insertion.map(&mut get_scope) {
+                    None => (vec![true; self.deltas.len()], false),
+                    Some(EditScope::Sides(flags)) => (flags, false),
+                    Some(EditScope::Position) => (vec![false; self.deltas.len()], true),
                 };
-                let mut is_deleted = false;
                 for scope in deletions.map(&mut get_scope) {
                     match scope {
                         EditScope::Sides(deleting_flags) => (flags.iter_mut().zip(deleting_flags))
                             .for_each(|(flag, is_deleting)| *flag &= !is_deleting),
-                        EditScope::Position => is_deleted = true,
+                        EditScope::Position => is_corrected = true,
                     }
                 }
                 let start = fragment.content_start + index;
-                for (ranges, _) in
-                    (range_lists.iter_mut().zip(&flags)).filter(|(_, flag)| **flag && !is_deleted)
-                {
-                    match ranges.last_mut() {
-                        Some(last) if last.end == start => last.end += length,
-                        _ => ranges.push(start..start + length),
-                    }
-                }
-                if flags.contains(&true) {
-                    previous_flags = flags;
-                }
+                parts.push(Part {
+                    content: start..start + length,
+                    flags,
+                    is_visible: fragment.deleters.is_empty(),
+                    is_corrected,
+                });
             }
         })?;
-        read_texts(weave, &range_lists).map(Some)
+        Ok(parts)
+    }
+}
+
+/// Adjacent characters, visible or deleted, that have the same edits.
+struct Part {
+    content: Range<u32>,
+    /// For each side, whether it shows them without the edits of [`EditScope::Position`].
+    flags: Vec<bool>,
+    is_visible: bool,
+    /// Whether they have such an edit.
+    is_corrected: bool,
+}
+
+/// Collects the texts of the sides, in groups of lines that are whole in every side and in the merged text.
+struct TextBuilder {
+    texts: Vec<String>,
+    /// The current group in each side, and in the merged text.
+    lines: Vec<String>,
+    merged_lines: String,
+    is_corrected: bool,
+    /// The sides that have the last group which any side has.
+    flags: Vec<bool>,
+}
+
+impl TextBuilder {
+    fn new(side_count: usize) -> Self {
+        Self {
+            texts: vec![String::new(); side_count],
+            lines: vec![String::new(); side_count],
+            merged_lines: String::new(),
+            is_corrected: false,
+            flags: vec![true; side_count],
+        }
+    }
+
+    /// `piece` is from `part`, and has a line break at most at its end.
+    fn add_piece(&mut self, part: &Part, piece: &str) {
+        self.is_corrected |= part.is_corrected;
+        let mut is_whole = piece.ends_with('\n');
+        let sides = self.lines.iter_mut().zip(&part.flags);
+        for (lines, is_shown) in sides.chain([(&mut self.merged_lines, &part.is_visible)]) {
+            lines.extend(is_shown.then_some(piece));
+            is_whole &= lines.is_empty() || lines.ends_with('\n');
+        }
+        if is_whole {
+            self.finish_lines();
+        }
+    }
+
+    /// A correction was made to the merged text, so it replaces whole lines of a side.
+    fn finish_lines(&mut self) {
+        if self.lines.iter().any(|lines| !lines.is_empty()) {
+            self.flags = self.lines.iter().map(|lines| !lines.is_empty()).collect();
+        }
+        for ((text, lines), has_lines) in
+            self.texts.iter_mut().zip(&mut self.lines).zip(&self.flags)
+        {
+            text.push_str(if self.is_corrected && *has_lines {
+                &self.merged_lines
+            } else {
+                lines
+            });
+            lines.clear();
+        }
+        self.merged_lines.clear();
+        self.is_corrected = false;
     }
 }

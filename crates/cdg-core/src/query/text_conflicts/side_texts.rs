@@ -115,14 +115,6 @@ pub(super) fn read_ancestor_texts(
             .iter()
             .map(|&ancestor| index.list_content_ranges(graph, ancestor)),
     );
-    read_texts(weave, &range_lists)
-}
-
-/// Returns one text for each of `range_lists`, which refer to the content of `weave`.
-pub(super) fn read_texts(
-    weave: &mut Weave,
-    range_lists: &[Vec<Range<u32>>],
-) -> Result<Vec<String>> {
     let content = weave.read_content(range_lists.iter().flatten().cloned())?;
     let mut remaining_text = &content[..];
     let texts = range_lists.iter().map(|ranges| {

@@ -63,9 +63,22 @@ pub fn find_duplicates(
         for deltas in deltas_by_key.into_values() {
             classes.add_deltas(document, deltas)?;
         }
+        let merged_lines = match classes.classes.is_empty() {
+            true => Default::default(),
+            false => list_deduplicated_lines(document, position)?,
+        };
         for lines in &classes.classes {
+            let mut is_visible = [false; 2];
+            if merged_lines.iter().any(|lines| !lines.is_empty()) {
+                let (delta, start, end) = lines[0];
+                let text = read_range(document, delta, start..end)?;
+                is_visible = merged_lines
+                    .each_ref()
+                    .map(|lines| lines.contains(text.trim()));
+            }
             duplicates.deltas.extend(lines.iter().map(|line| line.0));
-            let ranges = select_deletions(document.get_graph(), file, &fragments, lines);
+            let ranges =
+                select_deletions(document.get_graph(), file, &fragments, lines, is_visible);
             duplicates.deletions.extend(ranges);
         }
     }
@@ -164,6 +177,33 @@ fn read_text(document: &mut Document, delta: DeltaId) -> Result<String> {
     Ok(content.map_or("", |content| content.splice.text).to_owned())
 }
 
+/// `range` counts the scalars of the text that `delta` inserted.
+fn read_range(document: &mut Document, delta: DeltaId, range: Range<u64>) -> Result<String> {
+    let text = read_text(document, delta)?;
+    Ok(text
+        .chars()
+        .take(range.end as usize)
+        .skip(range.start as usize)
+        .collect())
+}
+
+/// Lists, for each side, the trimmed lines of its own that the engine has just deleted at `position`,
+/// because the other side has them too.
+fn list_deduplicated_lines(
+    document: &mut Document,
+    position: &[Fragment],
+) -> Result<[FxHashSet<String>; 2]> {
+    let mut texts = [String::new(), String::new()];
+    for fragment in position.iter().filter(|fragment| !fragment.is_visible()) {
+        for (side, text) in texts.iter_mut().enumerate() {
+            if fragment.is_visible_in(side) && !fragment.is_inserted[1 - side] {
+                *text += &read_range(document, fragment.delta, fragment.delta_range.clone())?;
+            }
+        }
+    }
+    Ok(texts.map(|text| text.lines().map(|line| line.trim().to_owned()).collect()))
+}
+
 /// Pairs the equal lines of the texts of two deltas, if they are at least half of the shorter text.
 fn match_lines(texts: [&(DeltaId, String); 2]) -> Vec<[LineId; 2]> {
     let [left, right] = texts.map(|(_, text)| Vec::from_iter(text.split_inclusive('\n')));
@@ -200,14 +240,16 @@ fn match_lines(texts: [&(DeltaId, String); 2]) -> Vec<[LineId; 2]> {
 }
 
 /// Lists the ranges of the merged text at which the redundant ones of the copies `lines` are.
+/// `is_visible` marks the sides that show the line as another insertion, as after `git stash pop`.
 fn select_deletions(
     graph: &Graph,
     file: &MergedFile,
     fragments: &FragmentsByDelta<'_>,
     lines: &[LineId],
+    mut is_visible: [bool; 2],
 ) -> Vec<Range<u64>> {
     let (mut intact_copies, mut is_edited) = (BTreeMap::new(), false);
-    let (mut is_inserted, mut is_visible) = ([false; 2], [false; 2]);
+    let mut is_inserted = [false; 2];
     for &(delta, start, end) in lines {
         let parts = &fragments[&delta];
         let parts = &parts[parts.partition_point(|part| part.delta_range.end <= start)..];
@@ -238,6 +280,7 @@ fn select_deletions(
         }
     }
     // As in the engine, the first copy in the text stays.
-    let kept_count = usize::from(!is_edited && is_inserted == is_visible);
+    let kept_count =
+        usize::from(!is_edited && (0..2).all(|side| is_visible[side] || !is_inserted[side]));
     intact_copies.into_values().skip(kept_count).collect()
 }
