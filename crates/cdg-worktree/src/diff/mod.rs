@@ -75,6 +75,14 @@ pub fn diff_text(old: &str, new: &str) -> Vec<Replacement> {
     replacements
 }
 
+/// Returns the text of a file on disk, unless it has another encoding than UTF-8.
+pub fn decode_disk_text(bytes: Vec<u8>) -> Option<String> {
+    // ASCII text in UTF-16 is valid UTF-8.
+    String::from_utf8(bytes)
+        .ok()
+        .filter(|text| !text.contains('\0'))
+}
+
 /// Returns the index in `new` of the line at `line_index` in `old`, or `None` if that line differs.
 /// Line endings and a byte-order mark are not compared. With `is_converted`, as by a filter, lines
 /// that are replaced by as many others correspond to those.

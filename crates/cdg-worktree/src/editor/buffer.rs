@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use super::evidence::write_evidence;
 use super::keystrokes::Change;
-use crate::diff::{Replacement, diff_text, map_line_index};
+use crate::diff::{Replacement, decode_disk_text, diff_text, map_line_index};
 use crate::error::{Error, Result};
 use crate::layout::Layout;
 use crate::worktree::Worktree;
@@ -83,12 +83,10 @@ impl EditorBuffer {
             Some(_) => &self.text,
             None => &self.saved_text,
         };
-        map_line_index(
-            text,
-            &fs::read_to_string(&self.path).ok()?,
-            line_index,
-            false,
-        )
+        match decode_disk_text(fs::read(&self.path).ok()?) {
+            Some(disk_text) => map_line_index(text, &disk_text, line_index, false),
+            None => Some(line_index),
+        }
     }
 
     /// Text that the change repeats keeps its origin, since some editors send whole lines or files.

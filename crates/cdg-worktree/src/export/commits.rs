@@ -29,6 +29,8 @@ pub enum Base {
 pub struct SharedHistory {
     /// The union of the versions that were exported to the target, or else the import.
     pub start: Frontier,
+    /// Those exported versions that no other one contains.
+    pub exported_versions: Vec<Frontier>,
     /// The commit of the latest export, or of the import, if the repository has it.
     pub start_commit: Option<String>,
     pub is_exported: bool,
@@ -55,8 +57,9 @@ impl SharedHistory {
             }
             None => None,
         };
-        let (export_commit, exported_version) = exported.unzip();
-        let start = exported_version.unwrap_or(import_version);
+        let (export_commit, exported_versions) = exported.unzip();
+        let exported_versions = exported_versions.unwrap_or_default();
+        let start = unite_versions(document, &import_version, &exported_versions);
         let (mut old_commit, mut later_commits) = (None, Vec::new());
         for (delta, commit) in commits {
             match document.contains_version(&start, &[delta])? {
@@ -67,6 +70,7 @@ impl SharedHistory {
         let mut history = Self {
             base_version: start.clone(),
             start,
+            exported_versions,
             is_exported: export_commit.is_some(),
             start_commit: export_commit.clone().or(old_commit.clone()),
             base: Base::Start,
@@ -120,6 +124,14 @@ impl SharedHistory {
     }
 }
 
+/// Another replica supplies `name`, so it must not be taken for a revision expression.
+pub fn resolve_recorded_commit(repository: &Repository, name: &str) -> Result<Option<String>> {
+    match name.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+        true => repository.resolve_commit(name),
+        false => Ok(None),
+    }
+}
+
 /// Lists the commits of `repository` on which `version` has been, oldest first, each with the
 /// delta that moved the thread there.
 fn list_thread_commits(
@@ -133,10 +145,8 @@ fn list_thread_commits(
     let changes = changes.map(|(delta, commit)| (delta, commit.to_string()));
     let (mut commits, mut resolved_names) = (Vec::<(DeltaId, String)>::new(), HashMap::new());
     for (delta, name) in import.into_iter().chain(changes) {
-        // Another replica supplies the names, so they must not be taken for revision expressions.
-        if !resolved_names.contains_key(&name) && name.bytes().all(|byte| byte.is_ascii_hexdigit())
-        {
-            resolved_names.insert(name.clone(), repository.resolve_commit(&name)?);
+        if !resolved_names.contains_key(&name) {
+            resolved_names.insert(name.clone(), resolve_recorded_commit(repository, &name)?);
         }
         let Some(Some(commit)) = resolved_names.get(&name) else {
             continue;
@@ -176,15 +186,15 @@ fn find_shared_commit(
     )
 }
 
-/// Returns the latest export of an ancestor of `version` in the history of `commit`, and the union
-/// of all such ancestors.
+/// Returns the latest export of an ancestor of `version` in the history of `commit`, and those
+/// of all such ancestors that no other one contains.
 fn find_exported_version(
     document: &mut Document,
     version: &[DeltaId],
     import: &Frontier,
     repository: &Repository,
     commit: &str,
-) -> Result<Option<(String, Frontier)>> {
+) -> Result<Option<(String, Vec<Frontier>)>> {
     let mut list_versions = |key| -> Result<Vec<(String, Frontier)>> {
         let trailers = repository.list_trailers(commit, key)?.into_iter();
         let mut versions = Vec::from_iter(trailers.filter_map(|(commit, value)| {
@@ -200,17 +210,33 @@ fn find_exported_version(
         return Ok(None);
     }
     let previous_versions = HashMap::<_, _>::from_iter(list_versions(PREVIOUS_VERSION_TRAILER)?);
-    let mut latest: Option<(String, Frontier)> = None;
+    let (mut latest_commit, mut versions) = (None, Vec::<Frontier>::new());
     for (commit, exported) in exports.into_iter().rev() {
-        let start = latest.as_ref().map_or(import, |(_, union)| union);
+        let start = &unite_versions(document, import, &versions);
         if let Some(previous) = previous_versions.get(&commit)
             && !document.contains_version(start, previous)?
             && lacks_earlier_exports(document, [start, previous, &exported], repository, &commit)?
         {
             continue;
         }
-        let tips = [&start[..], &exported[..]].concat();
-        latest = Some((commit, document.get_graph().reduce_frontier(&tips)));
+        latest_commit = Some(commit);
+        if !document.contains_version(start, &exported)? {
+            versions.retain(|earlier| {
+                !document
+                    .contains_version(&exported, earlier)
+                    .unwrap_or(false)
+            });
+            versions.push(exported);
+        }
     }
-    Ok(latest)
+    Ok(latest_commit.map(|commit| (commit, versions)))
+}
+
+fn unite_versions(document: &Document, first: &Frontier, others: &[Frontier]) -> Frontier {
+    let tips = first
+        .iter()
+        .chain(others.iter().flat_map(|version| version.iter()));
+    document
+        .get_graph()
+        .reduce_frontier(&Vec::from_iter(tips.copied()))
 }

@@ -1,18 +1,18 @@
 //! Reads the sides of each file that an export may change.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use cdg_client::Document;
 use cdg_graph::DeltaId;
 
-use super::commits::{Base, SharedHistory};
+use super::commits::{Base, SharedHistory, resolve_recorded_commit};
 use super::redacted_lines::RedactedLines;
 use super::{Files, merge_file};
 use crate::disk::content::FileContent;
 use crate::error::Result;
 use crate::git::{Repository, Settings, compute_object_id};
-use crate::git_records::IMPORT_AUTHOR;
-use crate::record::read_content;
+use crate::record::{list_git_changes, read_content};
 
 pub struct FileSides {
     pub path: String,
@@ -46,7 +46,7 @@ pub fn read_file_sides(
 
     // Alternating between the two versions would move the file tree for each path.
     let own_files = read_contents(document, version, &paths)?;
-    let start_files = read_contents(document, start, &paths)?;
+    let start_files = read_start_files(document, repository, history, &paths)?;
     let read_commit = |commit: Option<&str>| match commit {
         Some(commit) => read_commit_files(repository, commit, &paths, [&own_files, &start_files]),
         None => Ok(paths.iter().map(|path| (path.clone(), None)).collect()),
@@ -252,6 +252,10 @@ fn find_committed_files(
     if repository.list_path_commits(range, ".")?.is_empty() {
         return Ok(files);
     }
+    let mut commits_by_cause = BTreeMap::new();
+    for (delta, commit) in list_git_changes(document, version)? {
+        commits_by_cause.insert(document.get_cause(delta)?.0, commit);
+    }
     for (path, deltas) in list_deltas_by_path(document, start, version)? {
         let mut contents = Vec::new();
         for commit in repository.list_path_commits(range, &path)? {
@@ -261,15 +265,19 @@ fn find_committed_files(
                     .into_values(),
             );
         }
-        if contents.is_empty() {
-            continue;
-        }
-        for delta in remove_replaced_git_changes(document, deltas)? {
+        for &delta in &deltas {
             if contents.is_empty() {
                 break;
             }
             let content = read_content(document, &[delta], &path)?;
             if let Some(index) = contents.iter().position(|committed| *committed == content) {
+                // `HEAD` has not moved, so the thread has committed no other content than it has.
+                if let Some(commit) =
+                    find_enclosing_commit(document, &commits_by_cause, &deltas, delta)?
+                    && !has_committed_content(repository, &commit, &path, &content)?
+                {
+                    continue;
+                }
                 contents.truncate(index);
                 files.insert(path.clone(), content);
             }
@@ -278,23 +286,72 @@ fn find_committed_files(
     Ok(files)
 }
 
-/// Removes those of one file's `deltas` that git wrote before it wrote the file again, as in an
-/// aborted merge. The thread has not chosen to undo them, even if a commit has their content.
-fn remove_replaced_git_changes(
+fn has_committed_content(
+    repository: &Repository,
+    name: &str,
+    path: &str,
+    content: &Option<FileContent>,
+) -> Result<bool> {
+    let Some(commit) = resolve_recorded_commit(repository, name)? else {
+        return Ok(false);
+    };
+    Ok(repository
+        .read_paths(&commit, &[path.to_owned()].into())?
+        .get(path)
+        == Some(content))
+}
+
+/// Returns the commit that `HEAD` was at both when git wrote a file up to `delta`, and when it wrote
+/// it again, as in an aborted merge. `deltas` are the changes of that file.
+fn find_enclosing_commit(
     document: &mut Document,
-    mut deltas: Vec<DeltaId>,
-) -> Result<Vec<DeltaId>> {
-    let mut git_deltas = BTreeSet::new();
-    for &delta in &deltas {
-        if *document.get_run_structure(delta)?.author == *IMPORT_AUTHOR {
-            git_deltas.insert(delta);
+    commits_by_cause: &BTreeMap<DeltaId, Arc<str>>,
+    deltas: &[DeltaId],
+    delta: DeltaId,
+) -> Result<Option<Arc<str>>> {
+    let (own_cause, mut before, mut after) = (
+        document.get_cause(delta)?.0,
+        BTreeSet::new(),
+        BTreeSet::new(),
+    );
+    for &other in deltas {
+        let cause = document.get_cause(other)?.0;
+        let Some(commit) = commits_by_cause.get(&cause) else {
+            continue;
+        };
+        if document.contains_version(&[delta], &[other])? {
+            before.insert(commit);
+        } else if cause != own_cause && document.contains_version(&[other], &[delta])? {
+            after.insert(commit);
         }
     }
-    let latest = document
-        .get_graph()
-        .reduce_frontier(&Vec::from_iter(git_deltas.iter().copied()));
-    deltas.retain(|delta| !git_deltas.contains(delta) || latest.contains(delta));
-    Ok(deltas)
+    Ok(before.intersection(&after).next().copied().cloned())
+}
+
+/// Returns the files of [`SharedHistory::start`]. Concurrent exports are merged as git has merged them,
+/// which keeps one copy of an equal change.
+fn read_start_files(
+    document: &mut Document,
+    repository: &Repository,
+    history: &SharedHistory,
+    paths: &BTreeSet<String>,
+) -> Result<Files> {
+    let mut versions = history.exported_versions.iter();
+    let mut version = versions.next().unwrap_or(&history.start).clone();
+    let mut files = read_contents(document, &version, paths)?;
+    for next in versions {
+        let shared = document.intersect_versions(&version, next)?;
+        let shared_files = read_contents(document, &shared, paths)?;
+        let next_files = read_contents(document, next, paths)?;
+        version = (document.get_graph()).reduce_frontier(&[&version[..], &next[..]].concat());
+        for (path, file) in &mut files {
+            *file = match merge_file(repository, [&shared_files[path], file, &next_files[path]])? {
+                Some(merged) => merged,
+                None => read_content(document, &version, path)?,
+            };
+        }
+    }
+    Ok(files)
 }
 
 /// Lists the deltas of `version` that `start` lacks under the paths that they change.

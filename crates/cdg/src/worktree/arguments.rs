@@ -167,7 +167,7 @@ impl Location {
             && disk_path
                 .symlink_metadata()
                 .is_ok_and(|metadata| metadata.is_file())
-            && let Ok(disk_text) = String::from_utf8(
+            && let Some(disk_text) = cdg_worktree::diff::decode_disk_text(
                 std::fs::read(&disk_path).with_context(|| format!("cannot read {path}"))?,
             )
         {
