@@ -123,6 +123,31 @@ testViewer("the selection and comments follow moved and restored text", async (w
   await expectText("b.py", /^Written.*Add shipping.*Moved or restored/s);
 });
 
+testViewer(
+  "an older version does not change the selection of moved text",
+  async (workspace, tab) => {
+    await workspace.startThread({ "a.py": "# a\n", "b.py": "# b\n", "c.py": "# c\n" });
+    await workspace.recordTurn("Add shipping", "write", { "a.py": `# a\n${FUNCTION}` });
+    const { version } = await workspace.runCdg("status");
+    await workspace.recordTurn("Inline shipping", "write", {
+      "a.py": "# a\n",
+      "b.py": `# b\n${FUNCTION}`,
+      "c.py": `# c\n${FUNCTION}`,
+    });
+    const url = await workspace.startViewer();
+    for (const path of ["b.py", "c.py"]) {
+      await tab.openUrl(`${url}&path=${path}`);
+      await tab.clickText("3");
+      await tab.expectText(SELECTED_CHARACTER, ["3"]);
+      await tab.openUrl(`${await tab.getUrl()}&version=${version.join(".")}`);
+      await tab.expectText("#origin", /in another file.*Add shipping|not been written/s);
+      await tab.clickElement("#live");
+      await tab.expectText(SELECTED_CHARACTER, ["3"]);
+      await tab.expectText("#file-path", [path]);
+    }
+  },
+);
+
 testViewer("each file link of a prompt opens its own change", async (workspace, tab) => {
   const call = workspace.startReplica();
   await call("create_file", { path: "a.txt", text: "line\n".repeat(2000) });

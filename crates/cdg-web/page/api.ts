@@ -35,7 +35,7 @@ export interface MessagePage {
 export interface Trace {
   file: string;
   character: string;
-  state: "visible" | "deleted" | "unwritten";
+  state: "visible" | "deleted" | "unwritten" | "elsewhere";
   offset: number | null;
   origin: {
     thread: string;

@@ -20,6 +20,7 @@ const CERTAINTY_TITLES = {
 const STATE_NOTES = {
   visible: "",
   deleted: "The selected character is deleted at this version.",
+  elsewhere: "The selected character is in another file at this version.",
   unwritten: "The selected character has not been written at this version.",
 };
 

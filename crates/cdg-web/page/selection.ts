@@ -68,9 +68,13 @@ export function useSelection(scope: Scope, location: ViewLocation): CharacterSel
         return known;
       const trace = await runQuery("trace_character", { ...scope, file, character }, signal);
       signal.throwIfAborted();
+      const current = getLocation();
+      // A visit to an older version keeps the selection, because its text may have several copies.
+      if (current.version)
+        return { ...trace, scope, state: trace.file === file ? trace.state : "elsewhere" };
       resolved.current = { ...trace, scope };
       // Moved or restored text is another character, possibly in another file.
-      if (getLocation().file === file && getLocation().character === character)
+      if (current.file === file && current.character === character)
         replaceLocation({ file: trace.file, character: trace.character });
       return resolved.current;
     },

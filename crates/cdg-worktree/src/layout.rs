@@ -471,26 +471,31 @@ impl Layout {
     /// Blocks until the lock is free. Dropping the file releases it.
     pub(crate) fn acquire_lock(&self, kind: LockKind) -> Result<File> {
         let path = self.get_lock_path(kind);
-        let file = Self::open_lock(&path)?;
+        let file = self.open_lock(&path)?;
         crate::lock_timeout::lock_file(&file).add_context("lock", path)?;
         Ok(file)
     }
 
     /// Also works on a read-only file system, because `flock` needs no write access.
-    fn open_lock(path: &Path) -> Result<File> {
-        match open_lock_file(path) {
-            Err(Error::Io { source, .. })
-                if source.kind() == std::io::ErrorKind::ReadOnlyFilesystem && path.exists() =>
-            {
-                File::open(path).add_context("open", path)
-            }
-            result => result,
-        }
+    fn open_lock(&self, path: &Path) -> Result<File> {
+        open_lock_file(path).or_else(|error| {
+            let access = rustix::fs::access(
+                self.get_repository_directory(),
+                rustix::fs::Access::WRITE_OK,
+            );
+            let file = match (access, path.exists()) {
+                (Err(rustix::io::Errno::ROFS), true) => File::open(path),
+                // No process holds the lock of a file that does not exist.
+                (Err(rustix::io::Errno::ROFS), false) => tempfile::tempfile(),
+                _ => return Err(error),
+            };
+            file.add_context("open", path)
+        })
     }
 
     pub(crate) fn try_acquire_lock(&self, kind: LockKind) -> Result<Option<File>> {
         let path = self.get_lock_path(kind);
-        let file = Self::open_lock(&path)?;
+        let file = self.open_lock(&path)?;
         match file.try_lock() {
             Ok(()) => Ok(Some(file)),
             Err(TryLockError::WouldBlock) => Ok(None),

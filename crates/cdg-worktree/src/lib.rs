@@ -61,6 +61,7 @@ pub use error::{Error, Result};
 pub use export::export_commit;
 pub use git_records::find_last_commit;
 pub use layout::Layout;
+pub use lock_timeout::run_with_pause_detection;
 pub use origins::TracedSpan;
 pub use other_threads::OtherThreads;
 pub use record::{BlockedFile, BranchStatus, CheckoutReport, Departure, PendingInputs};

@@ -1,13 +1,42 @@
-//! Bounds how long a hook waits for locks. Their holder may be paused, and the agent waits for the hook.
+//! Bounds how long a hook or a command waits for locks, whose holder may be paused. A hook has a
+//! timeout, because the agent waits for it. A command waits for as long as the holder runs.
 
 use std::cell::Cell;
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use crate::error::Error;
+
 const RETRY_INTERVAL: Duration = Duration::from_micros(250);
+/// A holder counts as paused if it is stopped at this many consecutive checks.
+const PAUSE_CHECK_COUNT: u32 = 10;
+const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The retries of a database lock between two checks, which take about a second.
+const RETRY_COUNT_PER_CHECK: u32 = 3000;
+
+#[derive(Debug, thiserror::Error)]
+#[error("process {0} holds the lock and is paused; resume or kill it")]
+struct PausedHolder(u32);
+
+impl Error {
+    /// Returns whether a paused process caused this error.
+    pub fn is_lock_holder_paused(&self) -> bool {
+        match self {
+            Self::Io { source, .. } => source
+                .get_ref()
+                .is_some_and(|cause| cause.is::<PausedHolder>()),
+            _ => self.is_lock_timeout() && IS_DATABASE_WRITER_PAUSED.get(),
+        }
+    }
+}
 
 thread_local! {
+    /// Whether a wait for a database has ended for that reason. Its error cannot say so.
+    static IS_DATABASE_WRITER_PAUSED: Cell<bool> = const { Cell::new(false) };
+    static SHOULD_DETECT_PAUSES: Cell<bool> = const { Cell::new(false) };
     /// The total time for which this thread may still wait. `None` outside a hook.
     static REMAINING_TIME: Cell<Option<Duration>> = const { Cell::new(None) };
 }
@@ -20,8 +49,82 @@ pub fn run_with_timeout<T>(timeout: Duration, run: impl FnOnce() -> T) -> T {
     value
 }
 
+/// Calls `run`, in which a lock fails if a paused process holds it.
+pub fn run_with_pause_detection<T>(run: impl FnOnce() -> T) -> T {
+    let previous = SHOULD_DETECT_PAUSES.replace(true);
+    let value = run();
+    SHOULD_DETECT_PAUSES.set(previous);
+    value
+}
+
+/// Lists the metadata of the open files of `process`, which is an ID or `self`.
+fn list_open_files(process: &str) -> Vec<fs::Metadata> {
+    let entries = fs::read_dir(format!("/proc/{process}/fd"))
+        .into_iter()
+        .flatten()
+        .flatten();
+    Vec::from_iter(entries.filter_map(|entry| fs::metadata(entry.path()).ok()))
+}
+
+/// Returns a process that a signal has stopped, and that holds an exclusive lock of `kind` on one
+/// of `files`. It needs `/proc`.
+fn find_paused_holder(kind: &str, files: &[fs::Metadata]) -> Option<u32> {
+    fs::read_to_string("/proc/locks")
+        .ok()?
+        .lines()
+        .find_map(|line| {
+            let [_, lock_kind, _, "WRITE", process, location, ..] =
+                Vec::from_iter(line.split_whitespace())[..]
+            else {
+                return None;
+            };
+            let inode: u64 = location.rsplit(':').next()?.parse().ok()?;
+            let file = files
+                .iter()
+                .find(|file| lock_kind == kind && file.ino() == inode)?;
+            let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+            // The device in `location` is not that of `stat` on every file system.
+            let is_same_file =
+                |other: &fs::Metadata| (other.dev(), other.ino()) == (file.dev(), inode);
+            let is_paused =
+                status.contains("\nState:\tT") && list_open_files(process).iter().any(is_same_file);
+            process.parse().ok().filter(|_| is_paused)
+        })
+}
+
+/// Waits on another thread, because polling would lose against a watcher that locks repeatedly.
+fn lock_unless_paused(file: &File) -> io::Result<()> {
+    // Both descriptors share one lock, so a late one ends when the thread drops its descriptor.
+    let (duplicate, (sender, receiver)) = (file.try_clone()?, mpsc::channel());
+    std::thread::Builder::new().spawn(move || {
+        let result = duplicate.lock();
+        drop(duplicate);
+        sender.send(result).ok();
+    })?;
+    let mut paused_count = 0;
+    loop {
+        if let Ok(result) = receiver.recv_timeout(PAUSE_CHECK_INTERVAL) {
+            return result;
+        }
+        match find_paused_holder("FLOCK", &[file.metadata()?]) {
+            Some(id) if paused_count == PAUSE_CHECK_COUNT => {
+                return Err(io::Error::other(PausedHolder(id)));
+            }
+            Some(_) => paused_count += 1,
+            None => paused_count = 0,
+        }
+    }
+}
+
 /// Sleeps after `attempt_count` failed attempts to take a lock. Returns `false` after the timeout.
 pub fn wait_for_retry(attempt_count: u32, default_timeout: Duration) -> bool {
+    if SHOULD_DETECT_PAUSES.get()
+        && (attempt_count + 1).is_multiple_of(RETRY_COUNT_PER_CHECK)
+        && find_paused_holder("POSIX", &list_open_files("self")).is_some()
+    {
+        IS_DATABASE_WRITER_PAUSED.set(true);
+        return false;
+    }
     let start_time = Instant::now();
     std::thread::sleep(RETRY_INTERVAL);
     let remaining_time = REMAINING_TIME
@@ -41,5 +144,11 @@ pub fn lock_file(file: &File) -> io::Result<()> {
             result => return Ok(result?),
         }
     }
-    file.lock()
+    if !SHOULD_DETECT_PAUSES.get() {
+        return file.lock();
+    }
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => lock_unless_paused(file),
+        result => Ok(result?),
+    }
 }

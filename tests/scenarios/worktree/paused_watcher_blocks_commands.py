@@ -1,11 +1,17 @@
-"""A paused watcher must not block reads and syncs of the other processes on its store."""
+"""A paused watcher must not block reads and syncs of the other processes on its store.
+
+The first argument is the command. With `holder` after it, another paused process holds the lock,
+so that the result does not depend on what else the watcher held.
+"""
 
 import os
 import signal
+import subprocess
 import sys
 import time
+from pathlib import Path
 
-from support.case import IS_CONTROL, run_check
+from support.case import IS_CONTROL, run_check, wait_until
 from support.directories import SOURCE_TEXT, THREAD, create_repository, start_cluster
 
 VARIANT = sys.argv[1]
@@ -20,10 +26,16 @@ def holds_record_lock(process_id):
     return False
 
 
-def check_command():
-    start_cluster()
-    checkout = create_repository("checkout")
-    checkout.run_shell(f"cdg init --thread {THREAD}; cdg sync")
+def pause_lock_holder(checkout):
+    path = next(checkout.root.rglob("record.lock"))
+    holder = subprocess.Popen(
+        ["flock", "--no-fork", "/dev/null" if IS_CONTROL else path, "sleep", "1000"]
+    )
+    assert wait_until(lambda: Path(f"/proc/{holder.pid}/comm").read_text() == "sleep\n")
+    holder.send_signal(signal.SIGSTOP)
+
+
+def pause_watcher(checkout):
     watcher = checkout.start_watcher()
     for attempt_index in range(10_000):
         if attempt_index % 30 == 0 and not IS_CONTROL:
@@ -36,6 +48,13 @@ def check_command():
         time.sleep(0.002)
     else:
         raise RuntimeError("no pause found the watcher with record.lock")
+
+
+def check_command():
+    start_cluster()
+    checkout = create_repository("checkout")
+    checkout.run_shell(f"cdg init --thread {THREAD}; cdg sync")
+    (pause_lock_holder if "holder" in sys.argv else pause_watcher)(checkout)
     command = {"sync": "cdg sync --timeout 3", "blame": "cdg blame app.py:1:1"}[VARIANT]
     exit_status = checkout.run_shell(f"timeout {TIMEOUT_S} {command}", check=False).returncode
     return (

@@ -84,7 +84,12 @@ pub enum Command {
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    dispatch_command(command).or_else(|error| match error.downcast_ref::<std::io::Error>() {
+    let result = match command {
+        // A hook has its own timeout, and the others continue when a paused process does.
+        Command::Hook(_) | Command::Watch(_) | Command::Lsp => dispatch_command(command),
+        _ => cdg_worktree::run_with_pause_detection(|| dispatch_command(command)),
+    };
+    result.or_else(|error| match error.downcast_ref::<std::io::Error>() {
         // The reader, such as `head`, has closed the pipe.
         Some(error) if error.kind() == ErrorKind::BrokenPipe => Ok(ExitCode::SUCCESS),
         _ => Err(anyhow::anyhow!(
@@ -133,7 +138,7 @@ fn open_recorded_worktree() -> cdg_worktree::Result<Worktree> {
     Ok(worktree)
 }
 
-/// For commands that only read: runs `record` first, unless the disk is too full for that.
+/// For commands that only read: runs `record` first, unless a full disk or a paused process prevents that.
 fn open_worktree_for_reading(
     record: fn(&mut Worktree) -> cdg_worktree::Result<Vec<String>>,
 ) -> cdg_worktree::Result<Worktree> {
@@ -143,6 +148,12 @@ fn open_worktree_for_reading(
             let warning =
                 "warning: the disk is full, so the latest changes are neither recorded nor shown";
             writeln!(std::io::stderr(), "{warning}").ok();
+            Ok(worktree)
+        }
+        Err(error) if error.is_lock_holder_paused() => {
+            let reason = output::escape_controls(&error.format_chain()).into_owned();
+            let warning = "warning: the latest changes are neither recorded nor shown";
+            writeln!(std::io::stderr(), "{warning}: {reason}").ok();
             Ok(worktree)
         }
         result => result.map(|_| worktree),

@@ -172,6 +172,21 @@ pub fn record_other_worktrees(worktree: &Worktree) -> Result<()> {
 }
 
 pub fn run_sync(arguments: SyncArguments) -> Result<()> {
+    sync_worktree(&arguments).or_else(|error| {
+        if !error
+            .downcast_ref()
+            .is_some_and(cdg_worktree::Error::is_lock_holder_paused)
+        {
+            return Err(error);
+        }
+        // The store needs no lock.
+        Worktree::open(super::discover_layout()?)?
+            .sync_thread(|store| arguments.sync_store(store))?;
+        Err(error.context("the thread's saved deltas are synced, but the files on disk are not"))
+    })
+}
+
+fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
     let mut worktree = Worktree::open(super::discover_layout()?)?;
     let sync_store = |store: &Store| arguments.sync_store(store);
     let (old_name, old_branch) = (
@@ -200,7 +215,7 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
         &result
     {
         // The host may refuse only this thread.
-        for previous in sync_previous_threads(worktree.get_layout(), &arguments)? {
+        for previous in sync_previous_threads(worktree.get_layout(), arguments)? {
             eprintln!("{}", escape_controls(&previous.format_outcome()));
         }
     }
@@ -220,7 +235,7 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
     }
     // A watcher may have written a conflict before this command.
     checkout.conflicted_paths = worktree.list_conflicted_paths()?;
-    let previous_threads = sync_previous_threads(worktree.get_layout(), &arguments)?;
+    let previous_threads = sync_previous_threads(worktree.get_layout(), arguments)?;
     if let Err(error) = worktree.get_layout().erase_redacted_copies() {
         eprintln!(
             "warning: cannot check all threads for copies of redacted text: {}",

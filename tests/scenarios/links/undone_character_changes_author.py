@@ -1,0 +1,25 @@
+"""An undone deletion of one character must keep its author if the user then types beside it.
+
+--control deletes two characters.
+"""
+
+from support.case import IS_CONTROL, run_comparison
+from support.conversations import Checkout, Session
+
+
+def compute_results():
+    checkout = Checkout("shop", {"readme.txt": "Shop\n"})
+    checkout.run_cdg("init", "--thread", "shop/task")
+    session = Session(checkout)
+    session.submit_prompt("Set the rate")
+    session.run_write("rate.txt", "rate = 7\n")
+    session.end_turn()
+    undo_break = ":let &undolevels=&undolevels<CR>"
+    keys = ["A0<Esc>0", undo_break, "2x" if IS_CONTROL else "x", "u", "I#<Esc>", ":w<CR>"]
+    script = "\n".join(f'type_keys("{key}") get_hover(0, 0)' for key in keys)
+    checkout.run_neovim("rate.txt", script)
+    assert checkout.read_file("rate.txt") == "#rate = 70\n"
+    return "claude", checkout.run_cdg("blame", "rate.txt:1:2")["author"]
+
+
+run_comparison(compute_results)
