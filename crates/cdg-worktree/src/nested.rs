@@ -19,7 +19,7 @@ use crate::worktree::Worktree;
 type SetupStep<'a> = &'a (dyn Fn(&Capture) -> Result<()> + Sync);
 
 /// Returns the working directory that records `path`: a git worktree inside the checkout that
-/// `layout` belongs to, that checkout, or else `layout`.
+/// `layout` belongs to, that checkout, another directory on its thread, or else `layout`.
 ///
 /// `call_start_ms` is the start of the call that has just ended, if that was in another directory.
 /// `before_setup` is called with the root of a worktree whose state must be created.
@@ -33,7 +33,14 @@ pub fn select_layout(
     let parent = outer_directory.and_then(|directory| Layout::discover(directory).ok());
     let parent = parent.as_ref().unwrap_or(layout);
     if !path.starts_with(parent.get_root()) {
-        return Ok(layout.clone());
+        let others = Layout::list_active(layout.get_repository_directory())?.into_iter();
+        let other = others
+            .filter(|other| other.is_linked_to(layout) && path.starts_with(other.get_root()))
+            .max_by_key(|other| other.get_root().as_os_str().len());
+        return match other {
+            Some(other) => select_layout(&other, path, call_start_ms, before_setup),
+            None => Ok(layout.clone()),
+        };
     }
     let mut directories = path
         .ancestors()

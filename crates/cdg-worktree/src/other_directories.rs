@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use crate::blob_collection::discarded::{discard_directory, remove_discarded_directories};
 use crate::capture::Capture;
@@ -22,6 +22,8 @@ use crate::worktree::Worktree;
 const MAX_HOOK_DURATION: Duration = Duration::from_secs(60);
 /// Until then, a thread can fill the gap between a backup and a failure of the cluster.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(14 * 24 * 60 * 60);
+/// As long as the origin index keeps the lines of an edit.
+const MAX_STASH_AGE: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
 impl Layout {
     /// This file exists while the directory is not on this thread, and has nothing left to record in it.
@@ -115,8 +117,31 @@ impl Layout {
         Ok(())
     }
 
+    /// Returns whether git has a stash that was made while one of `members` was on `thread`, and whose
+    /// text can still get its origin from that thread.
+    fn has_recent_stash(&self, thread: &LocalThread, members: &[ListedLayout]) -> Result<bool> {
+        let Some(repository) = self.open_repository() else {
+            return Ok(false);
+        };
+        let start = (thread.get_directory().metadata()).and_then(|metadata| metadata.created());
+        let mut stashes = repository.list_stash_times()?;
+        stashes.retain(|(_, time_s)| {
+            let end =
+                UNIX_EPOCH + Duration::from_secs(time_s.saturating_add(1).min(u32::MAX.into()));
+            start.as_ref().ok().is_none_or(|start| *start < end)
+                && end.elapsed().unwrap_or_default() < MAX_STASH_AGE
+        });
+        for listed in members.iter().filter(|_| !stashes.is_empty()) {
+            let scanned = Capture::open(listed.layout.clone())?.list_scanned_stashes()?;
+            if stashes.iter().any(|(commit, _)| scanned.contains(commit)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Deletes the local copy of `thread`. Returns `false`, and keeps it, if it has unacknowledged
-    /// deltas, its store is open, a directory is on it, or a running turn began in it. An absent directory may only have moved, so
+    /// deltas, its store is open, a directory is on it, or a running turn or a recent stash began in it. An absent directory may only have moved, so
     /// it keeps what [`Directory::restore_pruned_thread`] needs.
     pub fn prune_thread(&self, thread: &LocalThread) -> Result<bool> {
         let repository_directory = self.get_repository_directory();
@@ -129,6 +154,7 @@ impl Layout {
         }
         if thread.open_store()?.get_counts()?.unacknowledged_count > 0
             || self.has_running_turn(thread)?
+            || self.has_recent_stash(thread, &members)?
         {
             return Ok(false);
         }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use super::Capture;
 use super::index_editor::IndexEditor;
+use super::scanning::GIT_STATE_KEY;
 use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
 use crate::disk::index::IndexEntry;
@@ -75,6 +76,12 @@ fn list_lines(content: Option<&FileContent>) -> Vec<&str> {
 }
 
 impl Capture {
+    /// Lists the stashes that git had at the last scan.
+    pub(crate) fn list_scanned_stashes(&self) -> Result<Vec<String>> {
+        let state: Option<GitState> = self.database.get_value(GIT_STATE_KEY)?;
+        Ok(state.unwrap_or_default().stashes)
+    }
+
     /// Lists, by path, the lines that were inserted after `old` and that git has saved before `new`.
     /// The file index must still be that of `old`.
     pub(super) fn list_unscanned_edits(

@@ -98,6 +98,16 @@ impl Repository {
         entries.iter().map(read_entry).collect()
     }
 
+    /// Lists the commit of each stash, and its Unix time in seconds.
+    pub(crate) fn list_stash_times(&self) -> Result<Vec<(String, u64)>> {
+        let output = self.query(&["stash", "list", "--no-show-signature", "--format=%H %ct"])?;
+        let lines = output.iter().flat_map(|output| output.lines());
+        Ok(Vec::from_iter(lines.filter_map(|line| {
+            let (commit, time_s) = line.split_once(' ')?;
+            Some((commit.to_owned(), time_s.parse().ok()?))
+        })))
+    }
+
     /// Returns whether the loose object `object` was created after the last write to `path`, as by
     /// `git add`. A merge stores its result first. Equal timestamps give `false`.
     pub(crate) fn is_stored_after_write(&self, object: &str, path: &str) -> bool {

@@ -58,8 +58,9 @@ impl Delivery<'_> {
         let other = opening
             .map(|(other, _)| other)
             .filter(|other| *other != layout);
-        let other = other.or_else(|| find_waiting_parent(&layout, &saved.event));
-        let result = other.map_or(Ok(()), |other| self.forward_event(&other, &mut saved.event));
+        let waiting = list_waiting_directories(&layout, &saved.event);
+        let result = (other.iter().chain(&waiting))
+            .try_for_each(|other| self.forward_event(other, &mut saved.event));
         saved.spool_event(capture)?;
         // A worktree that the call enters needs its state before the call creates files there.
         for directory in self.payload.list_entered_directories() {
@@ -160,14 +161,21 @@ fn ignore_timeout(result: Result<()>) -> Result<()> {
     }
 }
 
-/// If `event` ends a main conversation's turn in the nested worktree `layout`, returns the checkout
-/// around it, unless no call of the session is open there.
-fn find_waiting_parent(layout: &Layout, event: &HookEvent) -> Option<Layout> {
+/// If `event` ends a main conversation's turn in `layout`, lists the other checkouts and forks of its
+/// thread in which a call of the session may be open.
+fn list_waiting_directories(layout: &Layout, event: &HookEvent) -> Vec<Layout> {
     let is_end = matches!(event.kind, EventKind::Stop | EventKind::SessionEnd);
     if !is_end || event.conversation.subagent.is_some() {
-        return None;
+        return Vec::new();
     }
-    let parent = layout.find_parent().ok()??;
-    let capture = Capture::open(parent.clone()).ok()?;
-    (capture.get_database().has_session_calls(event).ok()?).then_some(parent)
+    let has_calls = |other: &Layout| {
+        Capture::open(other.clone())?
+            .get_database()
+            .has_session_calls(event)
+    };
+    let mut others = Layout::list_active(layout.get_repository_directory()).unwrap_or_default();
+    others.retain(|other| {
+        other.is_linked_to(layout) && !other.is_nested() && has_calls(other).unwrap_or(false)
+    });
+    others
 }

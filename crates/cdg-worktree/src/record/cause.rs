@@ -65,6 +65,24 @@ impl Cause {
         }
     }
 
+    /// Returns this cause with each stored message replaced. It is `None` if `replace` drops its own message.
+    pub fn replace_messages(
+        &self,
+        mut replace: impl FnMut(DeltaId) -> Result<Option<DeltaId>>,
+    ) -> Result<Option<Self>> {
+        let mut cause = self.with_candidates(std::iter::empty());
+        if let CauseMessage::Stored(message) = &mut cause.message {
+            let Some(replacement) = replace(*message)? else {
+                return Ok(None);
+            };
+            *message = replacement;
+        }
+        for &candidate in &self.candidates {
+            cause.candidates.extend(replace(candidate)?);
+        }
+        Ok(Some(cause))
+    }
+
     /// Writes a `system` message, and makes it the cause of the transaction's later writes.
     pub fn begin_system_change(
         transaction: &mut Transaction<'_>,

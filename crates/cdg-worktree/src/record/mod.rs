@@ -193,6 +193,7 @@ impl<'a> Recorder<'a> {
             Observation::Hook(event) => self.record_event(entry, event, later)?,
             Observation::Git(change) => {
                 self.note_unscanned_edits(entry, &change.unscanned_edits, later)?;
+                self.localize_unscanned_edits(entry)?;
                 self.record_git_change(entry, change)?
             }
             Observation::Changes { emptied_paths, .. } if !emptied_paths.is_empty() => {

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use cdg_delta::split_at_scalar;
 use cdg_graph::Frontier;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::files::{FileUpdate, Hunk};
-use super::{Recorder, read_content};
+use super::unscanned_edits::RETENTION_MS;
+use super::{Recorder, find_first_import, read_content};
 use crate::clock::get_time_ms;
 use crate::diff::{Replacement, hash_line};
 use crate::disk::content::FileChange;
@@ -20,6 +22,10 @@ use crate::origins::{
 
 /// How many earlier versions of a file on disk are compared with what git wrote.
 const MAX_OLDER_BASE_COUNT: usize = 8;
+const RENAMES_KEY: &str = "earlier_renames";
+
+/// By path, the paths that the file had in the directory's earlier threads, each with the end of its thread.
+type Renames = BTreeMap<Arc<str>, BTreeMap<Arc<str>, u64>>;
 
 /// Changes to files that are recorded together.
 pub(super) struct ChangeGroup<'a> {
@@ -51,6 +57,43 @@ impl Recorder<'_> {
         })
     }
 
+    fn load_earlier_renames(&self) -> Result<Renames> {
+        let renames = self.capture.get_database().get_value(RENAMES_KEY)?;
+        Ok(renames.unwrap_or_default())
+    }
+
+    pub(super) fn save_earlier_renames(&self, renames: &Renames) -> Result<()> {
+        self.capture.get_database().set_value(RENAMES_KEY, renames)
+    }
+
+    /// Lists the renames of this thread and of earlier ones, across which git may apply a stash.
+    pub(super) fn list_recent_renames(&mut self) -> Result<Renames> {
+        let (mut renames, time_ms) = (self.load_earlier_renames()?, get_time_ms());
+        let (document, base) = (self.replica.get_document(), &self.state.base);
+        let import = Vec::from_iter(find_first_import(document, base)?.map(|(delta, _)| delta));
+        let mut new_renames = Renames::new();
+        for diff in document.list_changed_files(&import, base)? {
+            let Some(file) = diff.new else {
+                continue;
+            };
+            let mut paths =
+                (diff.old.and_then(|old| renames.remove(&old.path))).unwrap_or_default();
+            let own_paths = document.list_file_paths(base, &file.path)?.into_iter();
+            paths.extend(
+                own_paths
+                    .filter(|path| *path != file.path)
+                    .map(|path| (path, time_ms)),
+            );
+            new_renames.insert(file.path, paths);
+        }
+        renames.append(&mut new_renames);
+        renames.retain(|_, paths| {
+            paths.retain(|_, end_ms| *end_ms + RETENTION_MS > time_ms);
+            !paths.is_empty()
+        });
+        Ok(renames)
+    }
+
     /// Sets the origins of the hunks of `updates`. Adds an update for each file with text that was
     /// pasted before `updates` cut it.
     pub(super) fn assign_origins(
@@ -58,6 +101,10 @@ impl Recorder<'_> {
         group: &ChangeGroup<'_>,
         updates: &mut Vec<FileUpdate>,
     ) -> Result<()> {
+        let renames = match group.is_checkout {
+            true => self.load_earlier_renames()?,
+            false => Renames::new(),
+        };
         self.use_origin_finder(|finder| {
             let pasted_lines = group.index_removed_lines(finder, updates)?;
             for path in pasted_lines.keys() {
@@ -77,7 +124,13 @@ impl Recorder<'_> {
             let (changed_texts, mut hunk_lists) = (texts.collect(), Vec::new());
             for update in updates.iter() {
                 let pasted = update.list_paths().find_map(|path| pasted_lines.get(path));
-                hunk_lists.push(group.find_hunks(finder, update, pasted, &changed_texts)?);
+                hunk_lists.push(group.find_hunks(
+                    finder,
+                    update,
+                    pasted,
+                    &changed_texts,
+                    &renames,
+                )?);
             }
             for (update, hunks) in updates.iter_mut().zip(hunk_lists) {
                 update.hunks = Some(hunks);
@@ -287,6 +340,7 @@ impl ChangeGroup<'_> {
         update: &FileUpdate,
         pasted: Option<&FxHashSet<u64>>,
         changed_texts: &FxHashMap<&str, &str>,
+        renames: &Renames,
     ) -> Result<Vec<Hunk>> {
         let hunks = update.get_hunks().into_owned();
         let (old, new) = update.get_texts();
@@ -326,10 +380,12 @@ impl ChangeGroup<'_> {
             };
         }
         let (time_ms, end) = (self.time_ms, VersionId::MAX);
-        let earlier_paths = match &update.old {
+        let mut earlier_paths = match &update.old {
             Some((old_path, _)) => finder.document.list_file_paths(self.base, old_path)?,
             None => Vec::new(),
         };
+        let renamed = earlier_paths.iter().filter_map(|path| renames.get(path));
+        earlier_paths.extend(Vec::from_iter(renamed.flat_map(BTreeMap::keys).cloned()));
         let spans = finder.find_origins(Search {
             path,
             earlier_paths: &earlier_paths,

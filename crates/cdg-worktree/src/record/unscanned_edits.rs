@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::files::{FileUpdate, Hunk};
 use super::{Cause, Recorder, read_content};
+use crate::capture::Capture;
 use crate::capture::spool::SpoolEntry;
 use crate::diff::{Replacement, hash_line, is_word_character, list_line_ranges};
 use crate::disk::content::FileContent;
@@ -14,19 +15,66 @@ use crate::error::Result;
 
 const CAUSES_KEY: &str = "unscanned_edits";
 /// As long as the origin index keeps the lines of recorded edits.
-const RETENTION_MS: u64 = 30 * 24 * 3600 * 1000;
+pub(super) const RETENTION_MS: u64 = 30 * 24 * 3600 * 1000;
 
 #[derive(Serialize, Deserialize)]
 struct UnscannedEdit {
     time_ms: u64,
     cause: Cause,
     line_hashes: HashSet<u64>,
+    /// The thread that has the message of `cause`, if the directory has changed threads since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    thread: Option<String>,
 }
 
 /// By path, oldest first.
 type UnscannedEdits = BTreeMap<String, Vec<UnscannedEdit>>;
 
+/// Takes over the unscanned edits of the directory's `previous` thread.
+pub(super) fn inherit_unscanned_edits(capture: &Capture, previous: &Capture) -> Result<()> {
+    let edits: Option<UnscannedEdits> = previous.get_database().get_value(CAUSES_KEY)?;
+    let Some(mut edits) = edits else {
+        return Ok(());
+    };
+    for edit in edits.values_mut().flatten() {
+        (edit.thread).get_or_insert_with(|| previous.get_layout().get_thread().to_owned());
+    }
+    capture.get_database().set_value(CAUSES_KEY, &edits)
+}
+
 impl Recorder<'_> {
+    /// Copies from earlier threads the messages of the unscanned edits that git's files in `entry` restore.
+    pub(super) fn localize_unscanned_edits(&mut self, entry: &SpoolEntry) -> Result<()> {
+        let mut edits_by_path = self.load_unscanned_edits()?;
+        if (edits_by_path.values().flatten()).all(|edit| edit.thread.is_none()) {
+            return Ok(());
+        }
+        for change in self.capture.get_database().read_changes(entry.sequence)? {
+            let text = change.content.as_ref().and_then(FileContent::as_text);
+            let Some((edits, text)) = edits_by_path.get_mut(&change.path).zip(text) else {
+                continue;
+            };
+            let lines = text.lines().filter(|line| line.contains(is_word_character));
+            let mut hashes = HashSet::from_iter(lines.map(hash_line));
+            let base = self.state.get_base(&change.path);
+            let recorded = read_content(self.replica.get_document(), base, &change.path)?;
+            let recorded_text = recorded.as_ref().and_then(FileContent::as_text);
+            for line in recorded_text.unwrap_or_default().lines() {
+                hashes.remove(&hash_line(line));
+            }
+            for edit in (edits.iter_mut()).filter(|edit| !edit.line_hashes.is_disjoint(&hashes)) {
+                if let Some(thread) = &edit.thread
+                    && let Some(cause) = self.localize_cause(&edit.cause, thread, entry.time_ms)?
+                {
+                    (edit.cause, edit.thread) = (cause, None);
+                }
+            }
+        }
+        // The database must not name a message that a power loss can remove.
+        self.replica.get_store().flush()?;
+        (self.capture.get_database()).set_value(CAUSES_KEY, &edits_by_path)
+    }
+
     fn load_unscanned_edits(&self) -> Result<UnscannedEdits> {
         Ok(self
             .capture
@@ -80,6 +128,7 @@ impl Recorder<'_> {
                         time_ms: entry.time_ms,
                         cause: hunk.cause?,
                         line_hashes: text[hunk.change.new].lines().map(hash_line).collect(),
+                        thread: None,
                     })
                 }));
         }
@@ -103,7 +152,8 @@ impl Recorder<'_> {
             for range in list_line_ranges(text) {
                 let (line, previous_cause) = (&text[range.clone()], cause);
                 let (hash, has_word) = (hash_line(line), line.contains(is_word_character));
-                let matches = edits.iter().filter(|edit| edit.line_hashes.contains(&hash));
+                let matches = (edits.iter())
+                    .filter(|edit| edit.thread.is_none() && edit.line_hashes.contains(&hash));
                 cause = matches
                     .map(|edit| &edit.cause)
                     .rfind(|found| has_word || previous_cause == Some(*found));

@@ -420,3 +420,22 @@ fn large_spooled_values_are_recorded_and_then_deleted() {
     );
     assert_eq!(list_spool_files(), "");
 }
+
+#[test]
+fn an_edit_in_a_fork_is_recorded_there_and_its_turn_ends_there() {
+    let checkout = Checkout::create_thread();
+    let fork = checkout.create_fork("fork");
+    let prompt = json!({ "type": "user", "uuid": "u1", "message": { "role": "user", "content": "Raise the rate" } });
+    let records = [&[prompt][..], &create_claude_reply("Raising.", "t1")].concat();
+    write_transcript(&checkout, "session.jsonl", &records);
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("Raise the rate");
+    agent.run_edit("t1", "../fork/tax.py", "7", "9");
+    agent.send_event("Stop");
+    fork.replace_text("tax.py", "add_tax", "own_tax");
+    assert_eq!(
+        fork.list_causes("tax.py:1:8"),
+        ["tool: Edit", "assistant: Raising.", "user: Raise the rate"]
+    );
+    fork.assert_unexplained("tax.py:3:5");
+}

@@ -3,6 +3,7 @@
 //! A prompt is copied only when a later message needs it as an ancestor, so a finished session
 //! leaves nothing in the new thread.
 
+use std::cell::Cell;
 use std::time::{Duration, UNIX_EPOCH};
 
 use cdg_delta::{REDACTION_PLACEHOLDER, Role};
@@ -19,7 +20,8 @@ use crate::hooks::event::ToolEffect;
 use crate::layout::Layout;
 use crate::other_threads::OtherThreads;
 use crate::record::state::RecorderState;
-use crate::record::{Recorder, Timeouts};
+use crate::record::unscanned_edits::inherit_unscanned_edits;
+use crate::record::{Cause, Recorder, Timeouts};
 use crate::threads::LocalThread;
 use crate::worktree::Worktree;
 
@@ -32,8 +34,11 @@ impl Worktree {
         recorder.drain_spool(Timeouts::NONE)?;
         recorder.index_edited_files()?;
         let mut sessions = recorder.state.sessions.clone();
+        let renames = recorder.list_recent_renames()?;
         drop(recorder);
+        inherit_unscanned_edits(&self.capture, &previous.capture)?;
         let mut recorder = self.open_recorder()?;
+        recorder.save_earlier_renames(&renames)?;
         for open in &mut sessions.open_calls {
             if open.input == InputStatus::Pending {
                 // Only the previous capture has the evidence of the call's writes so far.
@@ -83,6 +88,26 @@ impl OpenCall {
 }
 
 impl Recorder<'_> {
+    /// Returns `cause` with copies of its messages, which are in `thread`, unless that has left the disk.
+    pub(in crate::record) fn localize_cause(
+        &mut self,
+        cause: &Cause,
+        thread: &str,
+        time_ms: u64,
+    ) -> Result<Option<Cause>> {
+        cause.replace_messages(|message| {
+            if self.replica.get_document().get_graph().contains(message) {
+                return Ok(Some(message));
+            }
+            let copy = Cell::new(None);
+            self.write_sessions(time_ms, |writer| {
+                copy.set(writer.copy_foreign_message(thread, message, None)?);
+                Ok(())
+            })?;
+            Ok(copy.get())
+        })
+    }
+
     /// Copies the shell calls of earlier threads, if they may have changed a file of `entry`.
     /// Returns the messages of the calls that remain in other threads, and so cannot be causes.
     pub(in crate::record) fn localize_calls(&mut self, entry: &SpoolEntry) -> Result<Vec<DeltaId>> {
@@ -232,9 +257,18 @@ impl SessionWriter<'_, '_> {
         message: DeltaId,
         external_id: Option<String>,
     ) -> Result<Option<DeltaId>> {
-        let Some(thread) = find_thread(self.sessions, message) else {
-            return Ok(Some(message));
-        };
+        match find_thread(self.sessions, message).map(str::to_owned) {
+            Some(thread) => self.copy_foreign_message(&thread, message, external_id),
+            None => Ok(Some(message)),
+        }
+    }
+
+    fn copy_foreign_message(
+        &mut self,
+        thread: &str,
+        message: DeltaId,
+        external_id: Option<String>,
+    ) -> Result<Option<DeltaId>> {
         let mut threads = OtherThreads::new(self.capture.get_layout());
         let Some(replica) = threads.find_replica(thread, message)? else {
             return Ok(None);
