@@ -27,6 +27,8 @@ use files::{FileSides, read_file_sides};
 const VERSION_TRAILER: &str = "Cdg-Version";
 /// The version that earlier exports had brought to the commit's parent.
 const PREVIOUS_VERSION_TRAILER: &str = "Cdg-Previous-Version";
+/// The git branch that had those exports.
+const BRANCH_TRAILER: &str = "Cdg-Branch";
 
 /// Commits the changes of `version` to the git branch `branch` of the checkout at `root`, and
 /// returns the commit. Its parent is the branch's tip or, for a new branch, `HEAD`.
@@ -54,6 +56,7 @@ pub fn export_commit(
     let thread = worktree.get_layout().get_thread();
     let mut message = format!("{description}\n\nCdg-Thread: {thread}\n");
     if history.is_exported {
+        message += &format!("{BRANCH_TRAILER}: {branch}\n");
         message += &format_trailer(PREVIOUS_VERSION_TRAILER, &history.start);
     }
     message += &format_trailer(VERSION_TRAILER, version);

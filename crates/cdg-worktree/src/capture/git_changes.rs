@@ -300,14 +300,19 @@ impl<'a> Evidence<'a> {
                 None => self.has_reset && !self.head_entries.contains_key(path),
             };
             let is_written_by_command = || {
-                commands.has_uncommitted_git_write(path)
-                    && match &object {
-                        Some(object) => {
-                            has_content(&self.committed_entries)
-                                && !self.repository.is_stored_after_write(object, path)
-                        }
-                        None => !commands.has_removal() && !commands.has_move(),
+                let is_written = match &object {
+                    Some(object) => {
+                        commands.has_checkout_of(path)
+                            && has_content(&self.committed_entries)
+                            && self.repository.is_stored_after_write(object, path) != Some(true)
                     }
+                    None => {
+                        (commands.has_checkout_of(path) || commands.has_uncommitted_merge())
+                            && !commands.has_removal()
+                            && !commands.has_move()
+                    }
+                };
+                is_written && !commands.has_file_argument(path)
             };
             if has_content(&self.checked_out_entries)
                 || is_written_by_command()
@@ -574,10 +579,14 @@ impl<'a> Evidence<'a> {
         changes: &[(&FileChange, Option<String>)],
         commands: &RunningCommands,
     ) -> Result<HashSet<String>> {
+        if commands.has_commit_without_merge() {
+            return Ok(HashSet::new());
+        }
+        let has_merge = commands.has_uncommitted_merge();
         let committed = BTreeMap::from_iter(changes.iter().filter_map(|(change, object)| {
             let (path, object) = (change.path.as_str(), object.as_ref()?);
             (self.committed_entries.get(path).and_then(get_object) == Some(object)
-                && !self.repository.is_stored_after_write(object, path)
+                && !(self.repository.is_stored_after_write(object, path)).unwrap_or(!has_merge)
                 && !commands.has_file_argument(path))
             .then_some((path, object))
         }));
@@ -589,6 +598,11 @@ impl<'a> Evidence<'a> {
             let Some(pair) = objects.chunks_exact(2).find(|pair| pair[1] == *object) else {
                 continue;
             };
+            // A revert of the last change gives the content that preceded it.
+            if has_merge && objects.iter().filter(|other| *other == object).count() > 1 {
+                merged_paths.insert(path);
+                continue;
+            }
             let mut seen = HashSet::new();
             let objects = (pair.iter().chain(&objects)).filter(|object| seen.insert(*object));
             let entries =

@@ -69,19 +69,28 @@ impl RunningCommands {
         })
     }
 
-    /// Returns whether a git command writes `path` without moving `HEAD`, and no other command names it.
-    pub(super) fn has_uncommitted_git_write(&self, path: &str) -> bool {
-        let is_write = |command: &str| match find_git_subcommand(command) {
-            Some("checkout" | "restore") => {
-                mentions_name(command, split_path(path).1) && !mentions_name(command, "staged")
-            }
-            Some(name) => {
-                MERGING_SUBCOMMANDS.contains(&name)
-                    && (command.split_whitespace()).any(|word| NO_COMMIT_OPTIONS.contains(&word))
-            }
-            None => false,
-        };
-        self.list_commands().any(is_write) && !self.has_file_argument(path)
+    /// Returns whether `git checkout` or `git restore` writes `path` by name.
+    pub(super) fn has_checkout_of(&self, path: &str) -> bool {
+        self.list_commands().any(|command| {
+            matches!(find_git_subcommand(command), Some("checkout" | "restore"))
+                && mentions_name(command, split_path(path).1)
+                && !mentions_name(command, "staged")
+        })
+    }
+
+    /// Returns whether a git command leaves the result of a merge to a later `git commit`.
+    pub(super) fn has_uncommitted_merge(&self) -> bool {
+        self.list_commands().any(|command| {
+            find_git_subcommand(command).is_some_and(|name| MERGING_SUBCOMMANDS.contains(&name))
+                && (command.split_whitespace()).any(|word| NO_COMMIT_OPTIONS.contains(&word))
+        })
+    }
+
+    /// Returns whether a call runs `git commit`, and none runs a git command that merges.
+    pub(super) fn has_commit_without_merge(&self) -> bool {
+        let list_names = || self.list_commands().filter_map(find_git_subcommand);
+        list_names().any(|name| name == "commit")
+            && list_names().all(|name| name != "stash" && !MERGING_SUBCOMMANDS.contains(&name))
     }
 
     pub(super) fn has_move(&self) -> bool {

@@ -6,7 +6,7 @@ use cdg_client::Document;
 use cdg_graph::{DeltaId, Frontier};
 
 use super::files::lacks_earlier_exports;
-use super::{PREVIOUS_VERSION_TRAILER, VERSION_TRAILER};
+use super::{BRANCH_TRAILER, PREVIOUS_VERSION_TRAILER, VERSION_TRAILER};
 use crate::error::Result;
 use crate::git::Repository;
 use crate::record::{find_first_import, list_git_changes};
@@ -210,11 +210,19 @@ fn find_exported_version(
         return Ok(None);
     }
     let previous_versions = HashMap::<_, _>::from_iter(list_versions(PREVIOUS_VERSION_TRAILER)?);
+    let branches = HashMap::<_, _>::from_iter(repository.list_trailers(commit, BRANCH_TRAILER)?);
+    // If an export's own branch lacks the earlier exports, a rebase has dropped them deliberately.
+    let is_on_own_branch = |commit: &String| {
+        let tip = (branches.get(commit))
+            .map(|branch| repository.resolve_commit(&format!("refs/heads/{branch}")));
+        (tip.transpose()?.flatten()).map_or(Ok(false), |tip| repository.is_ancestor(commit, &tip))
+    };
     let (mut latest_commit, mut versions) = (None, Vec::<Frontier>::new());
     for (commit, exported) in exports.into_iter().rev() {
         let start = &unite_versions(document, import, &versions);
         if let Some(previous) = previous_versions.get(&commit)
             && !document.contains_version(start, previous)?
+            && !is_on_own_branch(&commit)?
             && lacks_earlier_exports(document, [start, previous, &exported], repository, &commit)?
         {
             continue;

@@ -274,3 +274,14 @@ fn a_squash_of_exports_keeps_the_changes_of_its_reviewer() {
         assert_eq!(export_changes(&checkout), "1\t1\tlines.txt\n", "{edit}");
     }
 }
+
+#[test]
+fn an_export_that_a_rebase_has_dropped_stays_dropped() {
+    let checkout = apply_exports("git switch -q exports; git rebase -q --onto HEAD~3 HEAD~2");
+    checkout.write_file("c", "d\n");
+    checkout.run_cdg("export git -b exports");
+    assert_eq!(
+        checkout.run_git("diff --numstat exports~ exports"),
+        "1\t1\tc\n"
+    );
+}

@@ -798,3 +798,30 @@ fn a_comment_stays_listed_on_a_new_git_branch() {
         assert_eq!(checkout.run_json("comment")["comments"][0]["text"], "Check");
     }
 }
+
+#[test]
+fn a_committed_edit_keeps_its_call_although_its_object_predates_the_last_write() {
+    let edit = |script| format!("git ls-files '*.py' | xargs sed -i '{script}'; git add -u");
+    let (repeat, format) = (edit("s/= 7/= 9/"), edit("s/ *$//"));
+    for command in [
+        format!("{repeat}; {format}; git commit -qm x"),
+        format!("{repeat}; git commit -qm x; git gc -q"),
+        format!(
+            "git merge -q --squash topic; {}; {format}; git commit -qm x",
+            edit("s/= 7/= 5/")
+        ),
+    ] {
+        let checkout = Checkout::create_repository();
+        checkout.run_shell(
+            "for script in s/7/9/ s/9/7/ s/add_/get_/; do sed -i $script tax.py; git commit -qam x; done
+             git switch -qc topic; echo x > x.txt; git add .; git commit -qm x; git switch -q main",
+        );
+        checkout.init_thread();
+        checkout.start_agent("claude").run_shell("t1", &command);
+        assert_eq!(
+            checkout.list_causes("tax.py:1:8"),
+            ["tool: Bash"],
+            "{command}"
+        );
+    }
+}
