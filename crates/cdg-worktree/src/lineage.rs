@@ -115,7 +115,7 @@ pub fn revises_insertion(
 }
 
 /// Returns whether `later` has changed lines of `source` apart from its byte `ranges`, and `saved` has
-/// no change at or beside any of them.
+/// no change at or beside any that `later` has changed.
 pub fn lacks_changes_outside(contents: [&FileContent; 3], ranges: &[Range<usize>]) -> bool {
     let [source, later, saved] = contents.map(decode_text);
     let (own, lines) = (LineDiff::new(&source, &saved), split_lines(&later));
@@ -123,12 +123,12 @@ pub fn lacks_changes_outside(contents: [&FileContent; 3], ranges: &[Range<usize>
     for line in &lines {
         offsets.push(offsets[offsets.len() - 1] + line.len());
     }
-    let mut hunks = diff_lines(&split_lines(&source), &lines);
-    hunks.retain(|hunk| {
+    let hunks = diff_lines(&split_lines(&source), &lines);
+    let is_outside = |hunk: &Replacement| {
         (ranges.iter())
             .all(|range| range.end < offsets[hunk.new.start] || offsets[hunk.new.end] < range.start)
-    });
-    !hunks.is_empty()
+    };
+    hunks.iter().any(is_outside)
         && hunks
             .iter()
             .all(|hunk| own.find_adjacent_hunks(&hunk.old).is_empty())

@@ -5,6 +5,7 @@ the file's acknowledged text.
 """
 
 import os
+import sys
 
 from support.case import IS_CONTROL, require_trigger, run_check
 from support.directories import (
@@ -31,8 +32,11 @@ def check_teammate_file():
         disk.flush_writes()
     disk.simulate_power_loss()
     require_trigger(IS_CONTROL or guest.read_file("app.py") == "", "app.py was written back")
+    if "append" in sys.argv:
+        guest.run_shell("cdg status; echo appended >> app.py")
     sync_directories(guest, owner)
-    text = owner.read_file("app.py") or ""
+    # An append to the empty file creates a second one at its path.
+    text = owner.run_shell("cat app.py*" if "append" in sys.argv else "cat app.py").stdout
     return SOURCE_TEXT in text, "the teammate keeps 30 lines", f"{len(text.splitlines())} lines"
 
 

@@ -47,6 +47,10 @@ impl Mount {
     }
 }
 
+fn format_key(path: &str) -> String {
+    format!("emptied/{path}")
+}
+
 impl Capture {
     /// Removes from `state` the changes that may be the loss of a file's data. Returns their paths.
     pub(super) fn extract_emptied_files(
@@ -84,6 +88,17 @@ impl Capture {
         let changes = state.changes.extract_if(.., |change| {
             !state.created_paths.contains(&change.path) && is_emptied(&change.path) == Some(true)
         });
-        Ok(changes.map(|change| change.path).collect())
+        let paths = Vec::from_iter(changes.map(|change| change.path));
+        for path in &paths {
+            self.database.set_value(&format_key(path), &true)?;
+        }
+        Ok(paths)
+    }
+
+    /// Returns whether a scan has found the file at `path` emptied since the last call.
+    pub fn take_emptied_flag(&self, path: &str) -> Result<bool> {
+        let is_emptied = self.database.get_value(&format_key(path))? == Some(true);
+        self.database.remove_value(&format_key(path))?;
+        Ok(is_emptied)
     }
 }

@@ -9,13 +9,11 @@ use super::Capture;
 use super::disk_state::DiskState;
 use super::file_rules::{ADMITTED_PATHS_KEY, FileIdentity};
 use super::index_editor::IndexEditor;
-use super::scanning::GIT_STATE_KEY;
 use crate::disk::ignore_rules::is_ignored_by_default;
 use crate::disk::scan::Scan;
 use crate::disk::{list_ancestors, split_path};
 use crate::error::Result;
 use crate::git::{Conversion, ConversionReport};
-use crate::lineage::is_unrelated;
 
 /// The files and directories that scans have left out, and that existed at the last complete one.
 const EXCLUDED_ENTRIES_KEY: &str = "excluded_entries";
@@ -83,7 +81,7 @@ impl Capture {
     }
 
     /// Forgets the filter of each file that git's index has without one, and in clear text: the file
-    /// equals its entry, or is an edit of it that git has written since the last scan.
+    /// equals its entry.
     pub(super) fn admit_unfiltered_files(&self, tracked_paths: &BTreeSet<String>) -> Result<()> {
         let Some(repository) = self.get_checkout() else {
             return Ok(());
@@ -92,10 +90,7 @@ impl Capture {
         let paths = repository
             .select_unfiltered_paths(paths.intersection(tracked_paths).cloned().collect())?;
         let entries = repository.list_index_entries(&paths.iter().map(String::as_str).collect())?;
-        let (old_git, root) = (
-            self.database.get_value(GIT_STATE_KEY)?.unwrap_or_default(),
-            self.open_root()?,
-        );
+        let root = self.open_root()?;
         for entry in entries {
             let path = &entry.path;
             let saved = root.find_file(path).and_then(|(directory, metadata)| {
@@ -106,10 +101,7 @@ impl Capture {
                 .pop()
                 .flatten();
             if let Some((saved, indexed)) = saved.zip(indexed)
-                && (saved.bytes == indexed.bytes
-                    || (!is_unrelated(&indexed, &saved)
-                        && repository.is_created_since(path, &old_git)
-                        && repository.is_indexed_since(path, &old_git)))
+                && saved.bytes == indexed.bytes
             {
                 self.forget_filter(path)?;
             }
@@ -319,11 +311,39 @@ impl Capture {
         let removals = scan
             .list_removals()
             .filter(|(path, _)| paths.contains(*path));
-        let digests = HashSet::<u64>::from_iter(removals.map(|(_, digest)| digest));
+        let (old_paths, digests): (Vec<_>, HashSet<_>) = removals
+            .map(|(path, digest)| (path.as_str(), digest))
+            .unzip();
+        if old_paths.is_empty() {
+            return Ok(paths);
+        }
+        // A file that was also edited keeps its name, or after `git mv` its object in git's index.
+        let names = HashSet::<_>::from_iter(old_paths.iter().map(|path| split_path(path).1));
+        let mut staged_paths = HashSet::new();
+        if let Some(repository) = self.get_checkout() {
+            // `HEAD` may have no commit.
+            let old_entries = repository.list_tree("HEAD", &old_paths).unwrap_or_default();
+            let objects =
+                HashSet::<_>::from_iter(old_entries.into_iter().map(|entry| entry.object));
+            let entries = repository.list_index_entries(
+                &scan
+                    .changes
+                    .iter()
+                    .map(|change| change.path.as_str())
+                    .collect(),
+            )?;
+            staged_paths.extend(
+                entries
+                    .into_iter()
+                    .filter(|entry| objects.contains(&entry.object))
+                    .map(|entry| entry.path),
+            );
+        }
         let moves = scan.changes.iter().filter(|change| {
-            !digests.is_empty()
-                && self
-                    .read_disk_digest(&change.path)
+            (change.old_entry.is_none()
+                && (names.contains(split_path(&change.path).1)
+                    || staged_paths.contains(&change.path)))
+                || (self.read_disk_digest(&change.path))
                     .is_some_and(|digest| digests.contains(&digest))
         });
         self.add_paths(FILTERED_PATHS_KEY, moves.map(|change| change.path.clone()))?;

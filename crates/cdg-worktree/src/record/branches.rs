@@ -21,7 +21,6 @@ use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
-use crate::git::compute_object_id;
 use crate::git_records::{IMPORT_AUTHOR, find_first_import, list_git_changes};
 use crate::lineage::{is_intermediate, measure_distance, undoes_change};
 use crate::renames::match_renames;
@@ -334,9 +333,7 @@ impl Recorder<'_> {
                 .map(|change| (change.path, change.content)),
         );
         self.retain_written_files(entry, change, &mut files)?;
-        let stays_on_branch =
-            change.left_git_branch.is_none() && self.state.branches.deferred.is_none();
-        if stays_on_branch {
+        if change.left_git_branch.is_none() && self.state.branches.deferred.is_none() {
             self.add_discards(entry, change, &mut files)?;
         }
         let record = change.create_record();
@@ -372,7 +369,7 @@ impl Recorder<'_> {
             _ if files.is_empty() => {}
             _ => self.create_deferred_branch()?,
         }
-        self.record_git_files(files, &record, entry.time_ms, stays_on_branch)?;
+        self.record_git_files(files, &record, entry.time_ms)?;
         self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
     }
 
@@ -415,12 +412,7 @@ impl Recorder<'_> {
                             < measure_distance(recorded.as_ref(), saved)
                 }
                 false => match recorded {
-                    // `git add` hides whether git wrote the file, and a stale save explains it as well.
-                    Some(recorded) => {
-                        is_intermediate([&recorded, source, saved])
-                            && !(self.is_staged(&path, saved)
-                                && self.has_older_content(&path, source)?)
-                    }
+                    Some(recorded) => is_intermediate([&recorded, source, saved]),
                     // Git restores a file that a remote change has moved or removed.
                     None => !self.load_older_bases(&path)?.is_empty(),
                 },
@@ -438,12 +430,6 @@ impl Recorder<'_> {
             }
         }
         Ok(())
-    }
-
-    fn is_staged(&self, path: &str, content: &FileContent) -> bool {
-        (self.capture.get_checkout())
-            .and_then(|repository| repository.find_indexed_object(path))
-            .is_some_and(|object| object == compute_object_id(&content.bytes, object.len()))
     }
 
     /// Returns whether `path` had `content` when a remote change last replaced it on disk.
@@ -557,21 +543,14 @@ impl Recorder<'_> {
         let mut files = Files::new();
         self.add_deferred_files(&mut files)?;
         self.fork_branch(&self.format_git_branch_name(&record), &Frontier::default())?;
-        self.record_git_files(files, &record, get_time_ms(), false)?;
+        self.record_git_files(files, &record, get_time_ms())?;
         self.write_at_base(get_time_ms(), |transaction, _| {
             Ok(transaction.add_git_record(record, None).map(drop)?)
         })
     }
 
     /// Saves the state together with the first change, so that no crash leaves the base without them.
-    /// `may_repeat` says that the spool has all of `files`.
-    fn record_git_files(
-        &mut self,
-        files: Files,
-        record: &GitRecord,
-        time_ms: u64,
-        may_repeat: bool,
-    ) -> Result<()> {
+    fn record_git_files(&mut self, files: Files, record: &GitRecord, time_ms: u64) -> Result<()> {
         let mut changes = Vec::new();
         for (path, content) in files {
             if read_content(
@@ -584,10 +563,11 @@ impl Recorder<'_> {
             }
         }
         self.index_older_bases(&changes)?;
+        self.shelve_older_bases(&changes)?;
         if !changes.is_empty() && !self.is_owner() {
             self.leave_branch(&Frontier::default(), true)?;
         }
-        self.record_git_changes(changes, &Origin::Git(record), time_ms, may_repeat)?;
+        self.record_changes(changes, &Origin::Git(record), time_ms)?;
         self.state.branches.accepted = self.join_versions([&self.state.branches.accepted.clone()]);
         Ok(())
     }

@@ -1,11 +1,8 @@
 //! Keeps stale saves recognizable across git's changes of a file, and in the next thread.
 //!
-//! A file's older bases stay valid while it has the remote changes that followed them. If git removes
-//! those, as a stash does, the bases are shelved. When git brings the changes back, their characters
-//! are new, so the older texts are recorded again first, and those versions become the older bases.
-//!
-//! The bases from the directory's previous thread are shelved too. They, and those whose changes an
-//! edit has brought back, are recorded again only when a stale save needs them.
+//! Both shelve the file's older bases, because its characters may then be new. If a save lacks the
+//! remote changes that followed such a base, and the recorded file has them, the older text is recorded
+//! again, and that version becomes the base of the save.
 
 use std::collections::BTreeMap;
 
@@ -191,6 +188,7 @@ impl Recorder<'_> {
             return Ok(());
         }
         if saved.as_text().is_none()
+            || !undoes_change([Some(older), Some(&texts.replaced), Some(saved)])
             || !is_stale_save([&current, older, saved])
             || revises_insertion([&texts.replaced, &current], older, saved)
         {
@@ -215,72 +213,30 @@ impl Recorder<'_> {
         (self.capture.get_database()).set_value(&stale_saves::format_key(path), &[base])
     }
 
-    /// Records git's `changes`. Unless `may_repeat`, a crash must not leave a part of them recorded.
-    pub(super) fn record_git_changes(
-        &mut self,
-        changes: Vec<FileChange>,
-        origin: &Origin<'_>,
-        time_ms: u64,
-        may_repeat: bool,
-    ) -> Result<()> {
-        let (mut obsolete_paths, mut new_shelves) = (Vec::new(), Vec::new());
-        let mut steps = [Vec::new(), Vec::new()];
-        for change in &changes {
-            let path = &change.path;
-            let current = ShelvedBases {
-                bases: self.load_older_bases(path)?,
-                version: self.state.get_base(path).clone(),
-                thread: None,
-            };
-            if !current.bases.is_empty() {
-                let texts = self.read_shelved_texts(path, &current)?;
-                if texts
-                    .is_none_or(|texts| texts.list_continued(change.content.as_ref()).is_empty())
-                {
-                    obsolete_paths.push(path);
-                    new_shelves.push((path, current));
-                }
-            } else if may_repeat
-                && let Some(shelved) = self.load_shelved_bases(path)?
-                && let Some(texts) = self.read_shelved_texts(path, &shelved)?
-                && texts
-                    .list_continued(
-                        read_content(self.replica.get_document(), &current.version, path)?.as_ref(),
-                    )
-                    .is_empty()
-            {
-                for (step, content) in steps
-                    .iter_mut()
-                    .zip(texts.list_continued(change.content.as_ref()))
-                {
-                    step.push(FileChange {
-                        path: path.clone(),
-                        content: Some(content.clone()),
-                    });
-                }
+    /// Call this before recording git's `changes`.
+    pub(super) fn shelve_older_bases(&self, changes: &[FileChange]) -> Result<()> {
+        let mut shelves = BTreeMap::new();
+        for FileChange { path, .. } in changes {
+            let (bases, version) = (
+                self.load_older_bases(path)?,
+                self.state.get_base(path).clone(),
+            );
+            if !bases.is_empty() {
+                shelves.insert(
+                    path,
+                    ShelvedBases {
+                        bases,
+                        version,
+                        thread: None,
+                    },
+                );
             }
         }
+        self.remove_older_bases(shelves.keys().copied())?;
         let database = self.capture.get_database();
-        self.remove_older_bases(obsolete_paths)?;
-        let mut bases_by_path = BTreeMap::<String, Vec<Frontier>>::new();
-        for step in steps.into_iter().filter(|step| !step.is_empty()) {
-            self.record_changes(step.clone(), origin, time_ms)?;
-            for FileChange { path, .. } in step {
-                let base = self.state.get_base(&path).clone();
-                bases_by_path.entry(path).or_default().push(base);
-            }
-        }
-        if !bases_by_path.is_empty() || !new_shelves.is_empty() {
-            self.replica.get_store().flush()?;
-            database.run_transaction(|| {
-                for (path, bases) in bases_by_path {
-                    database.set_value(&stale_saves::format_key(&path), &bases)?;
-                    database.remove_value(&format_key(&path))?;
-                }
-                (new_shelves.iter())
-                    .try_for_each(|(path, shelved)| database.set_value(&format_key(path), shelved))
-            })?;
-        }
-        self.record_changes(changes, origin, time_ms)
+        database.run_transaction(|| {
+            (shelves.iter())
+                .try_for_each(|(path, shelved)| database.set_value(&format_key(path), shelved))
+        })
     }
 }

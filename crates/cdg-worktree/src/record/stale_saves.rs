@@ -11,7 +11,9 @@ use super::{Recorder, read_content};
 use crate::disk::content::FileContent;
 use crate::editor::{compute_buffer_digest, find_source_digest};
 use crate::error::Result;
-use crate::lineage::{is_stale_save, lacks_changes_outside, measure_distance, revises_insertion};
+use crate::lineage::{
+    is_replaced, is_stale_save, lacks_changes_outside, measure_distance, revises_insertion,
+};
 use crate::renames::match_renames;
 
 /// Bounds the tips of all older bases of one path.
@@ -68,6 +70,9 @@ impl Recorder<'_> {
             || !document.contains_version(self.state.get_base(path), &version)?
         {
             return Ok(false);
+        }
+        if self.capture.load_marked_files()?.0.contains_key(path) {
+            return Ok(true);
         }
         let Some(merged) = read_content(document, &version, path)? else {
             return Ok(true);
@@ -138,6 +143,16 @@ impl Recorder<'_> {
         })
     }
 
+    /// Returns whether `saved` continues a file that a power loss has emptied, and no checkout has written since.
+    fn is_edit_of_emptied_file(&mut self, path: &str, saved: &FileContent) -> Result<bool> {
+        let Some(base) = self.state.path_bases.get(path) else {
+            return Ok(false);
+        };
+        Ok(self.capture.take_emptied_flag(path)?
+            && read_content(self.replica.get_document(), base, path)?
+                .is_some_and(|recorded| is_replaced(&recorded, saved)))
+    }
+
     /// Returns the older base of which `saved` is an edit, unless it is one of the file's current base.
     pub(super) fn find_stale_base(
         &mut self,
@@ -145,6 +160,10 @@ impl Recorder<'_> {
         saved: &FileContent,
         attribution: &Attribution,
     ) -> Result<Option<Frontier>> {
+        if self.is_edit_of_emptied_file(path, saved)? {
+            // This creates a second file at the path, which loses nothing.
+            return Ok(Some(Frontier::default()));
+        }
         if self.load_older_bases(path)?.is_empty() {
             self.restore_shelved_base(path, saved, attribution)?;
         }

@@ -107,6 +107,8 @@ fn a_file_that_loses_its_filter_is_not_recorded_in_clear_text() {
         ": > .gitattributes; echo more >> config/key",
         "echo more >> config/key; cdg status; : > .gitattributes; cdg init --thread shop/next",
         "git mv config settings",
+        "git mv config/key renamed; echo more >> renamed",
+        "mv config/key key; echo more >> key",
     ] {
         assert_not_stored(&run_steps(setup, &[step]));
     }
@@ -189,11 +191,6 @@ fn git_admits_a_file_that_a_safeguard_has_excluded() {
             "tax.py",
         ),
         (
-            filter,
-            &["sleep 0.05; git switch -q plain; echo edit >> tax.py"],
-            "tax.py",
-        ),
-        (
             "echo /run > .gitignore; echo '#!/bin/bash' > run",
             &["echo '#!/bin/sh' > run.sh; git add run.sh"],
             "run.sh",
@@ -233,4 +230,12 @@ fn git_admits_neither_other_private_files_nor_an_edit_of_a_filtered_file() {
     ] {
         assert_not_stored(&run_steps(setup, steps));
     }
+}
+
+#[test]
+fn a_partly_encrypted_file_that_loses_its_filter_is_not_recorded_in_clear_text() {
+    let setup = "git config filter.values.clean \"sed s/$secret/ciphertext/\"
+                 echo '/key filter=values' > .gitattributes; (seq 100; echo $secret) > key";
+    let step = "sleep 0.05; sed -i 1d key; git add key; git rm -q .gitattributes";
+    assert_not_stored(&run_steps(setup, &[step]));
 }

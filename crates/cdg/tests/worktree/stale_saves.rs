@@ -333,21 +333,6 @@ fn a_save_after_a_merge_with_conflicts_is_stale_only_if_it_lacks_the_clean_chang
 }
 
 #[test]
-fn a_stale_save_that_git_adds_keeps_a_merged_change() {
-    let checkout = Checkout::create_thread();
-    checkout
-        .create_fork("fork")
-        .run_shell("echo '# end' >> tax.py");
-    checkout.run_cdg("merge fork");
-    checkout.write_file("tax.tmp", format!("# start\n{TAX_SOURCE}"));
-    checkout.run_shell("mv tax.tmp tax.py; git add tax.py");
-    assert_eq!(
-        checkout.run_cdg("show HEAD:tax.py"),
-        format!("# start\n{TAX_SOURCE}# end\n")
-    );
-}
-
-#[test]
 fn a_stale_save_keeps_a_forks_change_in_later_threads_and_after_a_switch() {
     for steps in [
         "cdg merge fork; cdg init --thread shop/second",
@@ -398,4 +383,45 @@ fn a_stale_save_keeps_a_change_that_follows_a_resolved_conflict() {
     checkout.run_cdg("merge later");
     checkout.write_file("tax.py", buffer_text.replace("add_tax", "apply_tax"));
     assert!(checkout.run_cdg("show HEAD:tax.py").ends_with("# end\n"));
+}
+
+#[test]
+fn a_save_that_has_the_merged_change_may_delete_pulled_lines() {
+    let checkout = Checkout::create_repository();
+    checkout.run_shell(
+        "seq 20 > list; git add list; git commit -qm list; git switch -qc topic
+         sed -i '10a first\\nsecond\\nthird' list; git commit -qam topic; git switch -q main",
+    );
+    checkout.init_thread();
+    checkout
+        .create_fork("fork")
+        .run_shell("sed -i /^18$/d list");
+    checkout.run_cdg("merge fork");
+    checkout.run_shell("git commit -qam merge; git merge -q --no-edit topic");
+    checkout.run_cdg("status");
+    checkout.write_file(
+        "list",
+        checkout
+            .read_file("list")
+            .replace("first\nsecond\nthird\n", "")
+            .replacen("2", "two", 1),
+    );
+    assert_eq!(
+        checkout.run_cdg("show HEAD:list"),
+        checkout.read_file("list")
+    );
+}
+
+#[test]
+fn a_resolution_may_also_undo_the_clean_changes_of_a_merge() {
+    let checkout = Checkout::create_thread();
+    checkout.run_shell("seq 20 > list");
+    checkout
+        .create_fork("fork")
+        .run_shell("sed -i -e 's/^9$/fork(9)/' -e '1i import_helper' list");
+    checkout.replace_text("list", "9", "own(9)");
+    let expected = checkout.read_file("list").replace("own(9)", "own(900)");
+    checkout.run_failing("merge fork --markers");
+    checkout.write_file("list", &expected);
+    assert_eq!(checkout.run_cdg("show HEAD:list"), expected);
 }
