@@ -239,7 +239,7 @@ impl Connection {
             }
             // Members authorize all that a site node forwards.
             Backend::Site(upstream) => {
-                Box::pin(upstream.verify_token(&token)).await?;
+                Box::pin(upstream.report_wait(&self.outbox, upstream.verify_token(&token))).await?;
                 let is_admin =
                     !self.is_admitted && Box::pin(upstream.has_admin_role(&token)).await?;
                 Grant::new_permanent(Arc::new(match is_admin {

@@ -139,6 +139,12 @@ impl Outbox {
         self.wake_writer();
     }
 
+    /// Keeps the client connected while its timeout runs, for a wait that may end in a refusal.
+    pub fn send_keepalive(&self) {
+        self.push_frame(ServerFrame::Pong);
+        self.wake_writer();
+    }
+
     pub fn wake_writer(&self) {
         self.changed.notify_one();
     }

@@ -273,7 +273,8 @@ impl Client {
     ) -> Result<Option<Box<Relay>>, Refusal> {
         let (context, token) = (&self.context, &self.forwarder.token);
         let (address, stream, host) = if let Backend::Site(upstream) = &context.backend {
-            let (address, stream) = upstream.connect_to_host(token, thread).await?;
+            let connection = upstream.connect_to_host(token, thread);
+            let (address, stream) = upstream.report_wait(&self.outbox, connection).await?;
             (address, stream, None)
         } else {
             let route = match self.forwarder.find_detour(None) {

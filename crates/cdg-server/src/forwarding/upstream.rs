@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use super::{Hop, Lane, LinkConnection, Links, RequestForwarder, encode_frame};
 use crate::TokenHash;
 use crate::admin::AdminRequest;
+use crate::client::Outbox;
 use crate::refusal::create_retry_refusal;
 use crate::tokens::CACHE_LIFETIME;
 
@@ -25,6 +26,8 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(500);
 /// A member that has named the host relays to it if the host has not answered after this long.
 const RELAY_DELAY: Duration = Duration::from_secs(2);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+/// A longer wait for an answer is attributed to the transfers on the link.
+const MIN_REPORTED_WAIT: Duration = Duration::from_secs(5);
 const MAX_REDIRECT_COUNT: usize = 3;
 
 pub(crate) struct Upstream {
@@ -47,6 +50,24 @@ impl Upstream {
             hosts: Mutex::default(),
             accepted_tokens: Mutex::default(),
         }
+    }
+
+    /// Keeps the client of `outbox` connected while `request` waits behind the transfers of others. The
+    /// wait counts as progress unless a member refuses, so that a thread without a host still times out.
+    pub async fn report_wait<T>(
+        &self,
+        outbox: &Outbox,
+        request: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        let (activity, start_time) = (&self.links.activity, Instant::now());
+        let result = (activity.report_during(request, || outbox.send_keepalive())).await;
+        if start_time.elapsed() >= MIN_REPORTED_WAIT
+            && activity.has_transfer_within(MIN_REPORTED_WAIT)
+            && (result.as_ref().err()).is_none_or(|refusal| *refusal == create_silence_refusal())
+        {
+            outbox.report_progress();
+        }
+        result
     }
 
     pub async fn verify_token(&self, token: &str) -> Result<(), Refusal> {
@@ -121,8 +142,7 @@ impl Upstream {
         let mut addresses = self.members.lock().clone();
         addresses.sort_by_key(|address| Some(address) != first.as_ref());
         let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
-        let mut last_refusal =
-            create_retry_refusal("no member of the cluster responds to the site node");
+        let mut last_refusal = create_silence_refusal();
         loop {
             attempts.extend(addresses.next().map(|address| {
                 timeout(ANSWER_TIMEOUT, self.follow_redirects(address, token, frame))
@@ -176,6 +196,10 @@ impl Upstream {
             refusal => refusal,
         })
     }
+}
+
+fn create_silence_refusal() -> Refusal {
+    create_retry_refusal("no member of the cluster responds to the site node")
 }
 
 fn create_route_refusal(address: &str) -> Refusal {
