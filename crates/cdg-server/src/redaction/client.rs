@@ -116,7 +116,8 @@ pub fn search_blobs(
     Ok((matches, compressed_count))
 }
 
-/// Erases `matches` in the blobs of `project`, without a delta.
+/// Erases `matches` in the blobs of `project`, without a delta. An empty range at the start of each
+/// tells a thread which imports the blob later that no search has protected its replacement.
 pub fn erase_blob_matches(
     client: &mut RequestClient,
     project: &str,
@@ -125,9 +126,14 @@ pub fn erase_blob_matches(
 ) -> Result<(), SyncError> {
     let mut operations = Vec::new();
     for found in matches {
+        let markers = found
+            .ranges
+            .iter()
+            .map(|&range| BlobRange { length: 0, ..range });
+        let ranges = Vec::from_iter(found.ranges.iter().copied().chain(markers));
         match found.is_finished {
             true => operations.extend(
-                BlobRedaction::from_ranges(&found.ranges)
+                BlobRedaction::from_ranges(&ranges)
                     .into_iter()
                     .map(Into::into),
             ),

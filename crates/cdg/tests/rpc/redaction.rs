@@ -186,7 +186,7 @@ fn a_write_is_refused_if_a_redaction_has_changed_the_offsets_of_its_version() {
     ] {
         for has_own_edit in [false, true] {
             let (directory, mut replica) = create_replica(None);
-            replica.create_file(&format!("{secret} = 100;"));
+            let created_version = replica.create_file(&format!("{secret} = 100;"));
             let read_version = |replica: &mut RpcProcess| {
                 replica.request("read_file", json!({"path": PATH}))["version"].take()
             };
@@ -196,7 +196,10 @@ fn a_write_is_refused_if_a_redaction_has_changed_the_offsets_of_its_version() {
                     json!({"path": PATH, "version": version, "unit": unit, "splices": [splice]}),
                 )
             };
-            let mut version = read_version(&mut replica);
+            let mut version = match unit {
+                "utf8" => read_version(&mut replica),
+                _ => created_version,
+            };
             let length = if unit == "utf8" {
                 secret.len()
             } else {
@@ -211,6 +214,7 @@ fn a_write_is_refused_if_a_redaction_has_changed_the_offsets_of_its_version() {
             assert_eq!(result.is_err(), is_refused, "{secret} in {unit}");
             if let Err(error) = result {
                 assert_eq!(error.get_rpc_kind(), Some("out_of_range"));
+                assert!(edit_file(&mut replica, &version, json!([length + 3, 1, "5"])).is_err());
                 let version = read_version(&mut replica);
                 edit_file(&mut replica, &version, json!([scalar_count + 3, 1, "5"])).unwrap();
             }

@@ -32,8 +32,8 @@ struct Remnant {
 impl<S: Source> Document<S> {
     /// Lists, for each file at `version`, the ranges of scalars that remain of a redacted range after
     /// `author` has replaced it on `branch`. A search that saw this would have kept them unreported.
-    /// Any number may remain of an imported range that no delta of this thread names, because its
-    /// redaction was meant for another copy of the blob, and this thread has a new value.
+    /// Any number may remain of a range that was erased while no thread named its blob, because the
+    /// scan of this thread would have kept them. An empty range at its start marks such a range.
     pub fn list_reused_placeholders(
         &mut self,
         version: &[DeltaId],
@@ -69,12 +69,7 @@ impl<S: Source> Document<S> {
                     );
                 }
             }
-            let named_ranges =
-                (state.base).and_then(|base| self.index.redactions.blob_ranges.get(&base.blob));
-            let named_ranges = Vec::from_iter(
-                (named_ranges.into_iter().flatten())
-                    .map(|range| range.offset..range.offset.saturating_add(range.length)),
-            );
+            let imported_ranges = erased.0.get(&(state.entry.file, None));
             let (mut reused_ranges, mut secret_ranges) = (Vec::new(), Vec::new());
             let remnants = match self.list_remnants(&state, clock, &erased) {
                 // No checkout can write this file either.
@@ -83,8 +78,10 @@ impl<S: Source> Document<S> {
             };
             for mut remnant in remnants {
                 let visible_count = remnant.file_ranges.iter().map(Range::len).sum::<usize>();
-                let is_foreign = remnant.splice.is_none() && !named_ranges.contains(&remnant.range);
-                let end_count = match is_foreign {
+                let marker = remnant.range.start..remnant.range.start;
+                let is_unreferenced = remnant.splice.is_none()
+                    && imported_ranges.is_some_and(|ranges| ranges.contains(&marker));
+                let end_count = match is_unreferenced {
                     true => remnant.range.len(),
                     false => get_min_fragment_length(remnant.range.len()),
                 };

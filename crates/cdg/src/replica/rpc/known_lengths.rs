@@ -46,9 +46,4 @@ impl KnownLengths {
             |entry: &&Entry| entry.unit == unit && entry.version == *version && entry.path == path;
         self.0.iter().find(is_equal).map(|entry| entry.length)
     }
-
-    /// Forgets `path`, which the caller may read again by a method that records nothing.
-    pub fn remove_path(&mut self, path: &str) {
-        self.0.retain(|entry| entry.path != path);
-    }
 }

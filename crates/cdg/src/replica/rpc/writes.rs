@@ -61,20 +61,17 @@ impl WriteCall<'_> {
         let version = self.parameters.get_version()?;
         let known_length =
             version.and_then(|version| self.known_lengths.find_length(path, &version, unit));
-        let (is_stale, new_length) = (Cell::new(false), Cell::new(None));
+        let new_length = Cell::new(None);
         let result = self.save_transaction(|transaction| {
             if let Some(length) = known_length {
-                (transaction.check_file_length(path, length, unit))
-                    .inspect_err(|_| is_stale.set(true))?;
+                transaction.check_file_length(path, length, unit)?;
             }
             let (result, length) = build(transaction)?;
             let length = length.or(known_length).filter(|_| unit != Unit::Scalar);
             new_length.set(length.map(|length| (transaction.get_version().clone(), length)));
             Ok(result)
         });
-        if is_stale.get() {
-            self.known_lengths.remove_path(path);
-        } else if let (Ok(_), Some((version, length))) = (&result, new_length.take()) {
+        if let (Ok(_), Some((version, length))) = (&result, new_length.take()) {
             self.known_lengths
                 .record_length(path, &version, unit, length);
         }
@@ -126,11 +123,16 @@ pub fn create_file(call: &mut WriteCall) -> Result<JsonObject> {
         call.parameters.get_string("path")?,
         call.parameters.get_string("text")?,
     );
-    call.save_transaction(|transaction| {
-        transaction
-            .create_file(&path, &text, FileMode::Regular)
-            .map(|_| JsonObject::default())
-    })
+    let new_version = Cell::new(None);
+    let result = call.save_transaction(|transaction| {
+        transaction.create_file(&path, &text, FileMode::Regular)?;
+        new_version.set(Some(transaction.get_version().clone()));
+        Ok(JsonObject::default())
+    })?;
+    if let Some(version) = new_version.take() {
+        call.known_lengths.record_text(&path, &version, &text);
+    }
+    Ok(result)
 }
 
 pub fn rename_file(call: &mut WriteCall) -> Result<JsonObject> {

@@ -181,6 +181,27 @@ fn the_redaction_of_an_unreferenced_blob_keeps_the_replacement_of_an_unsynced_th
 }
 
 #[test]
+fn an_edit_in_another_thread_does_not_upload_most_of_a_redacted_range_again() {
+    let (_cluster, first) = start_host();
+    let url = format!("postgres://admin:{SECRET}@staging");
+    first.write_file("keys", format!("URL = {url}\n"));
+    first.commit_all();
+    first.run_cdg("init --thread shop/first");
+    let second = first.clone_repository("second", "--quiet");
+    second.run_cdg("init --thread shop/second");
+    second.replace_text("keys", "staging", "production");
+    second.run_cdg("sync");
+    first.run_cdg(&format!(
+        "redact --path keys --offset 6 --length {}",
+        url.len()
+    ));
+    for _ in 0..2 {
+        second.run_cdg("sync");
+    }
+    assert!(!second.run_cdg("show HEAD:keys").contains(SECRET));
+}
+
+#[test]
 fn an_unsynced_edit_does_not_keep_most_of_a_secret() {
     let (_cluster, author) = start_host();
     author.write_file("keys", format!("KEY = {SECRET}-v1\n"));
