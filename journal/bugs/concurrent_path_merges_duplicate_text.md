@@ -4,5 +4,5 @@
 - Finder: a model that checked the fixes of merges
 - Symptom: Two RPC replicas merge a worktree of an older commit, with no sync between. Each line that the worktree lacked then exists twice. The union of two equal merges differed from one in 9 of 57 random histories; a checked merge of the two differed in none. Working directories check what they receive, and keep one copy.
 - Cause: Git's deletion is in the union and cannot be undone, so each merge inserts its own copy. RPC replicas do not check concurrent changes.
-- Fix: none yet. Both merges would have to insert characters with equal IDs, or a sync would have to write. The merge by path stays, because 0.3 deleted these lines in every such merge.
+- Fix: none yet. Both merges would have to insert characters with equal IDs, or a sync would have to write. The merge by path stays, because 0.3 deleted these lines in every such merge. A merge no longer copies text where only one of two files has changed, but it still must where git deleted lines.
 - Test: `tests/scenarios/worktree/concurrent_path_merges_duplicate_text.py`, an expected failure; with `checkouts` it must pass

@@ -298,6 +298,24 @@ fn the_sides_of_a_conflict_have_the_later_edits_of_its_lines() {
     assert_eq!(fixture.read_with_side("fork"), expected);
     assert_eq!(fixture.read_with_side("main"), "start\nown\nend\n");
 
+    // Each side keeps its own values in a mixed line that has a correction.
+    for (splice, expected) in [
+        ((6, 1, "b"), ["b=7,2", "b=1,8"]),
+        ((11, 0, " #"), ["a=7,2 #", "a=1,8 #"]),
+        ((10, 1, "9"), ["a=7,2", "a=1,9"]),
+    ] {
+        let mut fixture = Fixture::with_fork("1.2.3\na=1,2\nend\n");
+        fixture.edit_branch("main", &[(8, 1, "7"), (0, 1, "4")]);
+        fixture.edit_branch("fork", &[(10, 1, "8"), (4, 1, "5")]);
+        fixture.merge_into("main", "fork");
+        fixture.edit_branch("main", &[splice]);
+        let texts = ["main", "fork"].map(|branch| fixture.read_with_side(branch));
+        assert_eq!(
+            texts.each_ref().map(|text| text.lines().nth(1).unwrap()),
+            expected
+        );
+    }
+
     // An edit after the merge leaves the conflict, because the first line is still mixed.
     for (splice, line) in [((8, 3, "64"), "a=64\n"), ((6, 6, ""), "")] {
         let mut fixture = Fixture::with_fork("1.2.3\na=old\nend\n");

@@ -116,7 +116,9 @@ impl ConflictSides<'_> {
                     Some(EditScope::Sides(flags)) => (flags, false),
                     Some(EditScope::Position) => (vec![false; self.deltas.len()], true),
                 };
+                let mut was_visible = !is_corrected;
                 for scope in deletions.map(&mut get_scope) {
+                    was_visible &= matches!(scope, EditScope::Position);
                     match scope {
                         EditScope::Sides(deleting_flags) => (flags.iter_mut().zip(deleting_flags))
                             .for_each(|(flag, is_deleting)| *flag &= !is_deleting),
@@ -128,6 +130,7 @@ impl ConflictSides<'_> {
                     content: start..start + length,
                     flags,
                     is_visible: fragment.deleters.is_empty(),
+                    was_visible,
                     is_corrected,
                 });
             }
@@ -142,35 +145,37 @@ struct Part {
     /// For each side, whether it shows them without the edits of [`EditScope::Position`].
     flags: Vec<bool>,
     is_visible: bool,
+    /// Whether the merged text has them without those edits.
+    was_visible: bool,
     /// Whether they have such an edit.
     is_corrected: bool,
 }
 
 /// Collects the texts of the sides, in groups of lines that are whole in every side and in the merged text.
-struct TextBuilder {
+struct TextBuilder<'a> {
     texts: Vec<String>,
     /// The current group in each side, and in the merged text.
     lines: Vec<String>,
     merged_lines: String,
-    is_corrected: bool,
+    pieces: Vec<(&'a Part, &'a str)>,
     /// The sides that have the last group which any side has.
     flags: Vec<bool>,
 }
 
-impl TextBuilder {
+impl<'a> TextBuilder<'a> {
     fn new(side_count: usize) -> Self {
         Self {
             texts: vec![String::new(); side_count],
             lines: vec![String::new(); side_count],
             merged_lines: String::new(),
-            is_corrected: false,
+            pieces: Vec::new(),
             flags: vec![true; side_count],
         }
     }
 
     /// `piece` is from `part`, and has a line break at most at its end.
-    fn add_piece(&mut self, part: &Part, piece: &str) {
-        self.is_corrected |= part.is_corrected;
+    fn add_piece(&mut self, part: &'a Part, piece: &'a str) {
+        self.pieces.push((part, piece));
         let mut is_whole = piece.ends_with('\n');
         let sides = self.lines.iter_mut().zip(&part.flags);
         for (lines, is_shown) in sides.chain([(&mut self.merged_lines, &part.is_visible)]) {
@@ -182,22 +187,50 @@ impl TextBuilder {
         }
     }
 
-    /// A correction was made to the merged text, so it replaces whole lines of a side.
     fn finish_lines(&mut self) {
         if self.lines.iter().any(|lines| !lines.is_empty()) {
             self.flags = self.lines.iter().map(|lines| !lines.is_empty()).collect();
         }
-        for ((text, lines), has_lines) in
-            self.texts.iter_mut().zip(&mut self.lines).zip(&self.flags)
-        {
-            text.push_str(if self.is_corrected && *has_lines {
-                &self.merged_lines
+        let is_corrected = self.pieces.iter().any(|(part, _)| part.is_corrected);
+        let old_pieces = self.pieces.iter().filter(|(part, _)| part.was_visible);
+        let old_lines = String::from_iter(old_pieces.map(|(_, piece)| *piece));
+        let is_mixed = !old_lines.is_empty() && !self.lines.contains(&old_lines);
+        self.pieces
+            .retain(|(part, _)| part.is_corrected || part.flags.contains(&true));
+        for (side, text) in self.texts.iter_mut().enumerate() {
+            if !is_corrected || !self.flags[side] {
+                text.push_str(&self.lines[side]);
+            } else if is_mixed {
+                text.extend(correct_pieces(&self.pieces, side));
             } else {
-                lines
-            });
-            lines.clear();
+                // The correction was made to one side's lines, and does not fit into another's.
+                text.push_str(&self.merged_lines);
+            }
+            self.lines[side].clear();
         }
         self.merged_lines.clear();
-        self.is_corrected = false;
+        self.pieces.clear();
     }
+}
+
+/// Lists the text of `side` in mixed lines. It gets each correction, unless that replaces only text of other sides.
+fn correct_pieces<'a>(pieces: &[(&Part, &'a str)], side: usize) -> impl Iterator<Item = &'a str> {
+    let is_correction = |part: &Part| part.is_corrected || !part.is_visible;
+    let groups =
+        pieces.chunk_by(move |left, right| is_correction(left.0) && is_correction(right.0));
+    groups.flat_map(move |group| {
+        let replaced = group
+            .iter()
+            .filter(|(part, _)| part.is_corrected && part.was_visible);
+        let is_applied =
+            replaced.clone().next().is_none() || replaced.clone().any(|(part, _)| part.flags[side]);
+        let kept = group
+            .iter()
+            .filter(move |(part, _)| !part.is_corrected && part.flags[side]);
+        let inserted = group
+            .iter()
+            .filter(move |(part, _)| part.is_corrected && part.is_visible && is_applied);
+        // An insertion after another side's replacement precedes the replaced text, which this side has.
+        kept.chain(inserted).map(|(_, piece)| *piece)
+    })
 }
