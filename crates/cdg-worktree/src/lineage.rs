@@ -134,6 +134,16 @@ pub fn lacks_changes_outside(contents: [&FileContent; 3], ranges: &[Range<usize>
             .all(|hunk| own.find_adjacent_hunks(&hunk.old).is_empty())
 }
 
+/// Returns whether `later` has changed a position of `source` at or beside which `saved` has no change.
+pub fn lacks_whole_change(contents: [&FileContent; 3]) -> bool {
+    let [source, later, saved] = contents.map(decode_text);
+    let (missing, own) = (
+        LineDiff::new(&source, &later),
+        LineDiff::new(&source, &saved),
+    );
+    (missing.hunks.iter()).any(|hunk| own.find_adjacent_hunks(&hunk.old_range).is_empty())
+}
+
 /// Returns whether `saved` lacks a line that `later` has inserted into `base`, or keeps one that it has
 /// deleted. Recording `saved` as an edit of `later` would undo that change.
 pub fn undoes_change(contents: [Option<&FileContent>; 3]) -> bool {

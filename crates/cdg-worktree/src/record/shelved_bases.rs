@@ -14,7 +14,9 @@ use super::{Cause, Origin, Recorder, read_content, stale_saves};
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
-use crate::lineage::{is_stale_save, measure_distance, revises_insertion, undoes_change};
+use crate::lineage::{
+    is_stale_save, lacks_whole_change, measure_distance, revises_insertion, undoes_change,
+};
 use crate::other_threads::OtherThreads;
 use crate::worktree::Worktree;
 
@@ -188,7 +190,7 @@ impl Recorder<'_> {
             return Ok(());
         }
         if saved.as_text().is_none()
-            || !undoes_change([Some(older), Some(&texts.replaced), Some(saved)])
+            || !lacks_whole_change([older, &texts.replaced, saved])
             || !is_stale_save([&current, older, saved])
             || revises_insertion([&texts.replaced, &current], older, saved)
         {

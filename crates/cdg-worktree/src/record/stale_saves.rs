@@ -268,6 +268,14 @@ impl Recorder<'_> {
     ) -> Result<Vec<(Frontier, FileContent)>> {
         let (document, current_base) = (self.replica.get_document(), self.state.get_base(path));
         let (mut closest, mut min_distance, mut farther_count) = (Vec::new(), usize::MAX, 0);
+        // After a switch away and back, the editor has most probably kept this branch's text.
+        let mut has_returned = false;
+        for base in bases.iter().rev().take(MAX_FARTHER_COUNT) {
+            has_returned |= document
+                .contains_version(current_base, base)
+                .unwrap_or(false)
+                && read_content(document, base, path)?.as_ref() == current;
+        }
         for (index, base) in bases.into_iter().enumerate().rev() {
             // The store may have been rolled back.
             if (farther_count < MAX_FARTHER_COUNT || index == 0)
@@ -281,7 +289,8 @@ impl Recorder<'_> {
                     false => document.intersect_versions(current_base, &base)?,
                 };
                 if !is_on_branch
-                    && (current.is_none()
+                    && (has_returned
+                        || current.is_none()
                         || read_content(document, &base, path)?
                             .is_none_or(|shared| Some(&shared) == current))
                 {

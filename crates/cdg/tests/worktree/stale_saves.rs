@@ -425,3 +425,25 @@ fn a_resolution_may_also_undo_the_clean_changes_of_a_merge() {
     checkout.write_file("list", &expected);
     assert_eq!(checkout.run_cdg("show HEAD:list"), expected);
 }
+
+#[test]
+fn an_ordinary_edit_is_not_stale_in_the_next_thread_or_after_a_switch_away_and_back() {
+    for steps in [
+        "cdg merge fork; cdg init --thread shop/next; sed -i 's/^merged_line$/limit = 5/' list",
+        "sed -i s/^9$/own/ list; cdg switch fork; cdg switch main; sed -i 's/own/9/; s/^2$/two/' list",
+    ] {
+        let checkout = Checkout::create_thread();
+        checkout.run_shell("seq 20 > list");
+        checkout
+            .create_fork("fork")
+            .run_shell("sed -i '15a merged_line' list");
+        checkout.run_shell(&format!(
+            "cdg() {{ {BINARY} \"$@\"; }}; (cd ../fork; cdg status); {steps}"
+        ));
+        assert_eq!(
+            checkout.run_cdg("show HEAD:list"),
+            checkout.read_file("list"),
+            "{steps}"
+        );
+    }
+}
