@@ -1,8 +1,9 @@
 # A new file at a deleted untracked file's path has no prompt
-- Status: open
+- Status: fixed
 - Scripts: `reused_untracked_path_loses_prompt`
 - Finder: a model that checked the fixes of checkouts
 - Symptom: An agent's `Write` there had the author `untracked`. This is a regression from 0.3.
-- Cause: The path is still listed as older than the thread.
-- Fix: none yet.
-- Test: the scenario `reused_untracked_path_loses_prompt`, an expected failure
+- Cause: The path was still listed as older than the thread.
+- Fix: The opening hook of a call forgets an older file that it names and that is absent, unless a stash may hold it. If the call is denied and the older file then returns, that file is recorded.
+- Test: the scenario `reused_untracked_path_loses_prompt`
+- Scenario: keep

@@ -234,11 +234,8 @@ impl Capture {
 
     /// Keeps a fork from recording copies of the files that predate the thread in its `parent`.
     pub fn inherit_preexisting_paths(&self, parent: &Capture) -> Result<()> {
-        let mut paths = parent.list_preexisting_paths()?;
-        if !paths.iter().all(|path| parent.has_file(path)) && !parent.has_stash()? {
-            paths.retain(|path| parent.has_file(path));
-        }
-        self.database.set_value(PREEXISTING_PATHS_KEY, &paths)
+        self.database
+            .set_value(PREEXISTING_PATHS_KEY, &parent.list_preexisting_paths()?)
     }
 
     /// `git stash pop` may bring back an absent file.
@@ -246,6 +243,21 @@ impl Capture {
         Ok(match &self.repository {
             Some(repository) => repository.resolve_commit("refs/stash")?.is_some(),
             None => false,
+        })
+    }
+
+    /// Before a call writes `paths`, forgets the absent files there that predate the thread.
+    pub(super) fn forget_absent_files(&self, paths: &[String]) -> Result<()> {
+        let known_paths = self.list_preexisting_paths()?;
+        let is_absent = |path: &&String| known_paths.contains(*path) && !self.has_file(path);
+        let paths = Vec::from_iter(paths.iter().filter(is_absent));
+        if paths.is_empty() || self.has_stash()? {
+            return Ok(());
+        }
+        let mut index = IndexEditor::new(&self.database);
+        self.database.run_transaction(|| {
+            self.admit_preexisting_paths(&mut index, paths)?;
+            index.save()
         })
     }
 

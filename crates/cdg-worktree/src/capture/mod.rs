@@ -138,6 +138,9 @@ impl Capture {
         };
         let _lock = self.layout.acquire_lock(LockKind::Scan)?;
         event.scan_start_ms = Some(get_time_ms());
+        if let EventKind::ToolStart(call) = &event.kind {
+            self.forget_absent_files(&call.paths)?;
+        }
         let EventKind::ToolEnd(call) = &event.kind else {
             let state = self.scan_disk(&scope, None)?;
             event

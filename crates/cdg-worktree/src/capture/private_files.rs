@@ -113,9 +113,7 @@ impl Capture {
     pub(super) fn admit_excluded_paths(&self, mut paths: Vec<String>) -> Result<()> {
         if !paths.is_empty() {
             let entries = self.load_excluded_entries()?;
-            paths.retain(|path| {
-                (list_ancestors(path).chain([path.as_str()])).any(|path| entries.contains_key(path))
-            });
+            paths.retain(|path| entries.contains_key(path));
         }
         self.add_paths(ADMITTED_PATHS_KEY, paths)
     }

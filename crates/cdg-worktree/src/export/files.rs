@@ -257,25 +257,22 @@ fn find_committed_files(
         commits_by_cause.insert(document.get_cause(delta)?.0, commit);
     }
     for (path, deltas) in list_deltas_by_path(document, start, version)? {
-        let mut contents = Vec::new();
-        for commit in repository.list_path_commits(range, &path)? {
-            contents.extend(
-                repository
-                    .read_paths(&commit, &[path.clone()].into())?
-                    .into_values(),
-            );
-        }
+        let mut contents = list_committed_contents(repository, range, &path)?;
         for &delta in &deltas {
             if contents.is_empty() {
                 break;
             }
             let content = read_content(document, &[delta], &path)?;
             if let Some(index) = contents.iter().position(|committed| *committed == content) {
-                // `HEAD` has not moved, so the thread has committed no other content than it has.
-                if let Some(commit) =
-                    find_enclosing_commit(document, &commits_by_cause, &deltas, delta)?
-                    && !has_committed_content(repository, &commit, &path, &content)?
-                {
+                // The thread has not chosen to undo what git brought and took away again.
+                let names = list_replacing_commits(document, &commits_by_cause, &deltas, delta)?;
+                let mut heads = Vec::new();
+                for name in &names {
+                    heads.extend(resolve_recorded_commit(repository, name)?);
+                }
+                let is_in_history = !heads.is_empty()
+                    && list_committed_contents(repository, &heads, &path)?.contains(&content);
+                if !names.is_empty() && !is_in_history {
                     continue;
                 }
                 contents.truncate(index);
@@ -286,46 +283,46 @@ fn find_committed_files(
     Ok(files)
 }
 
-fn has_committed_content(
+/// Lists the latest contents of `path` in the commits of `range`, newest first.
+fn list_committed_contents(
     repository: &Repository,
-    name: &str,
+    range: &[String],
     path: &str,
-    content: &Option<FileContent>,
-) -> Result<bool> {
-    let Some(commit) = resolve_recorded_commit(repository, name)? else {
-        return Ok(false);
-    };
-    Ok(repository
-        .read_paths(&commit, &[path.to_owned()].into())?
-        .get(path)
-        == Some(content))
+) -> Result<Vec<Option<FileContent>>> {
+    let mut contents = Vec::new();
+    for commit in repository.list_path_commits(range, path)? {
+        contents.extend(
+            repository
+                .read_paths(&commit, &[path.to_owned()].into())?
+                .into_values(),
+        );
+    }
+    Ok(contents)
 }
 
-/// Returns the commit that `HEAD` was at both when git wrote a file up to `delta`, and when it wrote
-/// it again, as in an aborted merge. `deltas` are the changes of that file.
-fn find_enclosing_commit(
+/// If git has written a file both up to `delta` and after it, as in an aborted merge, lists the commits
+/// of `HEAD` at the later writes. `deltas` are the changes of that file.
+fn list_replacing_commits(
     document: &mut Document,
     commits_by_cause: &BTreeMap<DeltaId, Arc<str>>,
     deltas: &[DeltaId],
     delta: DeltaId,
-) -> Result<Option<Arc<str>>> {
-    let (own_cause, mut before, mut after) = (
-        document.get_cause(delta)?.0,
-        BTreeSet::new(),
-        BTreeSet::new(),
-    );
+) -> Result<BTreeSet<Arc<str>>> {
+    let own_cause = document.get_cause(delta)?.0;
+    let (mut has_earlier_write, mut commits) = (false, BTreeSet::new());
     for &other in deltas {
         let cause = document.get_cause(other)?.0;
         let Some(commit) = commits_by_cause.get(&cause) else {
             continue;
         };
         if document.contains_version(&[delta], &[other])? {
-            before.insert(commit);
+            has_earlier_write = true;
         } else if cause != own_cause && document.contains_version(&[other], &[delta])? {
-            after.insert(commit);
+            commits.insert(commit.clone());
         }
     }
-    Ok(before.intersection(&after).next().copied().cloned())
+    commits.retain(|_| has_earlier_write);
+    Ok(commits)
 }
 
 /// Returns the files of [`SharedHistory::start`]. Concurrent exports are merged as git has merged them,
