@@ -32,7 +32,9 @@ impl Location {
     /// Returns whether the state is on another disk or machine than at `old`. A move or a bind mount
     /// changes only the path, a restart only the device, and a container only the machine ID.
     pub fn is_snapshot_of(&self, old: &Self) -> bool {
-        (self.path != old.path && self.device != old.device)
+        // Device numbers are reused, so the disk at the old path may have another one by now.
+        let old_device = (Path::new(&old.path).metadata()).map_or(old.device, |state| state.dev());
+        (self.path != old.path && (self.device != old.device || self.device != old_device))
             || (self.boot_id != old.boot_id
                 && !old.machine_ids.is_empty()
                 && !self.machine_ids.is_subset(&old.machine_ids))
@@ -57,6 +59,13 @@ mod tests {
             boot_id: Some(boot_id.to_owned()),
             machine_ids: machine_id.split_whitespace().map(str::to_owned).collect(),
         }
+    }
+
+    #[test]
+    fn a_snapshot_may_get_the_former_device_number_of_its_original() {
+        let device = Path::new("/").metadata().unwrap().dev() + 1;
+        let [old, new] = ["/", "/b"].map(|path| create_location(path, device, "first", "host"));
+        assert!(new.is_snapshot_of(&old));
     }
 
     #[test]
