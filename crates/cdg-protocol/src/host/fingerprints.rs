@@ -30,8 +30,6 @@ use crate::{ClusterId, Refusal, ShardId};
 const KEY_PREFIX: u8 = b'f';
 const FORMAT_VERSION: u8 = 2;
 const LIFETIME_MS: u64 = 90 * 24 * 3_600_000;
-/// Lets most shards choose the same ID for a record of release 0.3.
-const LEGACY_ID_INTERVAL_MS: u64 = 10_000;
 const MAX_FINGERPRINT_COUNT: usize = 4096;
 /// The search hashes text only where these first bytes have the 16-bit code of some fingerprint.
 const PREFIX_BYTES: usize = *FINGERPRINT_TEXT_BYTES.start();
@@ -59,7 +57,20 @@ struct Fingerprint {
 fn build_removal_id(hasher: &blake3::Hasher) -> BlobId {
     let mut id = BlobId(hasher.finalize().into());
     id.0[..REMOVAL_ID_PREFIX.len()].copy_from_slice(&REMOVAL_ID_PREFIX);
+    set_max_expiry(id, 0)
+}
+
+/// A recorded ID ends with the latest expiry time that it removes. So it does not remove a later
+/// fingerprint in a shard that has missed the removal, and has chosen the same ID again.
+fn set_max_expiry(mut id: BlobId, max_expiry_ms: u64) -> BlobId {
+    *id.0.last_chunk_mut().expect("an ID has 32 bytes") = max_expiry_ms.to_be_bytes();
     id
+}
+
+/// Returns whether one of `recorded_ids` removes a fingerprint that has `id` and `expiry_ms`.
+fn has_removal(recorded_ids: &BTreeSet<BlobId>, id: BlobId, expiry_ms: u64) -> bool {
+    let [start, end] = [expiry_ms, u64::MAX].map(|time_ms| set_max_expiry(id, time_ms));
+    recorded_ids.range(start..=end).next().is_some()
 }
 
 /// Returns the first ID of `hash` on `timeline` that is not in `used_ids`, so a renewal keeps its ID
@@ -75,7 +86,7 @@ fn select_removal_id(
     (hasher.update(&timeline.to_le_bytes()).update(hash)).update(project.as_bytes());
     loop {
         let id = build_removal_id(hasher.update(&[0]));
-        if !used_ids.contains(&id) {
+        if !has_removal(used_ids, id, 0) {
             return id;
         }
     }
@@ -100,35 +111,14 @@ impl Fingerprint {
         [&build_key(project, &[0])[..], &self.hash].concat()
     }
 
-    /// Returns the ID that removes this text's records of release 0.3 up to `max_expiry_ms`. Their
-    /// expiry times differ between shards.
-    fn build_legacy_id(&self, project: &str, max_expiry_ms: u64) -> BlobId {
-        let mut id = build_removal_id(blake3::Hasher::new().update(&self.build_key(project)));
-        *id.0.last_chunk_mut().expect("an ID has 32 bytes") = max_expiry_ms.to_be_bytes();
-        id
-    }
-
-    fn is_removed(&self, project: &str, recorded_ids: &BTreeSet<BlobId>) -> bool {
-        match self.removal_ids.first() {
-            Some(id) => recorded_ids.contains(id),
-            None => {
-                let [start, end] = [self.expiry_ms, u64::MAX]
-                    .map(|time_ms| self.build_legacy_id(project, time_ms));
-                recorded_ids.range(start..=end).next().is_some()
-            }
+    /// Lists the IDs of this record and of its earlier forms. Release 0.3 stores none, so one is derived.
+    fn list_removal_ids(&self, project: &str) -> Vec<BlobId> {
+        match self.removal_ids.is_empty() {
+            true => vec![build_removal_id(
+                blake3::Hasher::new().update(&self.build_key(project)),
+            )],
+            false => self.removal_ids.clone(),
         }
-    }
-
-    /// Lists the IDs that remove this record, and its earlier forms, as of `unix_ms`.
-    fn list_removal_ids(&self, project: &str, unix_ms: u64) -> Vec<BlobId> {
-        if !self.removal_ids.is_empty() {
-            return self.removal_ids.clone();
-        }
-        let max_expiry_ms = self.expiry_ms.max(unix_ms + LIFETIME_MS);
-        vec![self.build_legacy_id(
-            project,
-            max_expiry_ms.next_multiple_of(LEGACY_ID_INTERVAL_MS),
-        )]
     }
 
     /// Returns the write that adds this fingerprint to `others`. Expired and removed ones are deleted
@@ -214,7 +204,8 @@ fn read_fingerprints(
     let mut fingerprints = results.into_iter().collect::<Result<Vec<_>, _>>()?;
     let removal_ids = read_removal_ids(reader, shard, project)?;
     for fingerprint in &mut fingerprints {
-        if fingerprint.is_removed(project, &removal_ids) {
+        let id = fingerprint.list_removal_ids(project)[0];
+        if has_removal(&removal_ids, id, fingerprint.expiry_ms) {
             fingerprint.expiry_ms = 0;
         }
     }
@@ -379,9 +370,9 @@ impl Host {
             let previous = stored.iter().find(|other| other.hash == hash);
             let revision = previous.map_or(0, |previous| previous.revision);
             let mut removal_ids = (previous.filter(|previous| previous.expiry_ms > 0))
-                .map_or(Vec::new(), |previous| {
-                    previous.list_removal_ids(&project, unix_ms)
-                });
+                .map_or(Vec::new(), |previous| previous.list_removal_ids(&project));
+            let max_expiry_ms =
+                (unix_ms + LIFETIME_MS).max(previous.map_or(0, |previous| previous.expiry_ms));
             let removed_ids = match is_active {
                 true => Vec::new(),
                 false => std::mem::take(&mut removal_ids),
@@ -401,7 +392,7 @@ impl Host {
             };
             let mut batch = fingerprint.build_write(&project, stored, unix_ms)?;
             for id in removed_ids {
-                write_removal_id(&mut batch, &project, id);
+                write_removal_id(&mut batch, &project, set_max_expiry(id, max_expiry_ms));
             }
             Ok((revision, batch))
         }

@@ -441,3 +441,33 @@ fn a_removal_covers_the_earlier_records_of_its_fingerprint() {
         }
     }
 }
+
+#[test]
+fn a_returned_removal_does_not_end_a_later_fingerprint_of_a_shard_that_missed_it() {
+    use cdg_protocol::host::{FingerprintSet, is_blob_erasure_key};
+    use cdg_protocol::store::{ShardReader, WriteBatch};
+    let mut world = World::new();
+    for (shard, is_active) in [(0, true), (0, false), (1, true)] {
+        let request = Request::SetFingerprint {
+            shard,
+            project: "project".into(),
+            text: "secret-123".into(),
+            is_active,
+            expected_revision: None,
+        };
+        world.send_request("admin:write", request).unwrap();
+        world.advance_time(100);
+    }
+    let (shards, mut removals) = (&mut world.nodes[0].shards, WriteBatch::default());
+    let result = shards.scan(0, b"B", b"C", &mut |key, value| {
+        if is_blob_erasure_key(key) {
+            removals.put(key.to_vec(), value);
+        }
+        true
+    });
+    result.unwrap();
+    assert_eq!(removals.operations.len(), 1);
+    shards.apply(1, &removals);
+    let fingerprints = FingerprintSet::read(shards, 1, "project", 0).unwrap();
+    assert_eq!(fingerprints.get_max_text_bytes(), Some(10));
+}
