@@ -1,0 +1,8 @@
+# A checkout on a machine that is cloned with its machine ID stays an owner
+- Status: open
+- Scripts: `cloned_machine_stays_owner`
+- Finder: the model that fixed the wider bug; a model that listed the known issues reproduced it
+- Symptom: `git stash -u` in the copy moved the original off `main`, and deleted a file in a clone. The scenario mounts the copied disk at the same path in another mount namespace; it does not boot a second machine.
+- Cause: The path, the inode numbers and the machine ID are unchanged, so `Location::is_snapshot_of` sees only what a restart also changes. The fix of [the wider bug](disk_snapshot_stays_owner.md) left this trigger.
+- Fix: none yet. Downloaded edits with the directory's own source name were rejected as evidence, because an ordinary copy sends those to its original.
+- Test: `tests/scenarios/disks/cloned_machine_stays_owner.py`, an expected failure

@@ -1,0 +1,26 @@
+"""An append to a file that a power loss has emptied must not delete its text elsewhere.
+
+The hooks before the call have recognized the loss. --control syncs before the call.
+"""
+
+from support.case import IS_CONTROL, require_trigger, run_comparison
+from support.directories import create_shared_checkouts, sync_directories
+from support.disks import Disk
+
+
+def compute_results():
+    disk = Disk()
+    owner, guest = create_shared_checkouts(owner_path="disk/owner")
+    disk.flush_writes()
+    owner.run_shell("rm app.py; echo 'new text' > app.py; touch other; sync other .")
+    disk.simulate_power_loss()
+    require_trigger(owner.read_file("app.py") == "", "the power loss did not empty app.py")
+    if IS_CONTROL:
+        sync_directories(owner)
+    owner.send_hook("UserPromptSubmit", prompt="Append a line")
+    owner.run_shell_call("echo 'appended = 1' >> app.py")
+    sync_directories(owner, guest)
+    return {"guest_has_text": True}, {"guest_has_text": "value_3 " in guest.read_file("app.py")}
+
+
+run_comparison(compute_results)

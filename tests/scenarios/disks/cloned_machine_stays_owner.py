@@ -1,0 +1,46 @@
+"""A copied directory becomes a guest, and its git commands never change another checkout.
+
+The owner's disk image is copied and mounted at the same path in another mount namespace, as on a
+machine that is cloned with its machine ID. `git stash -u` then runs in the copy.
+With --control, the checkout is copied with `cp -a` instead.
+"""
+
+import shlex
+import shutil
+import subprocess
+
+from support.case import IS_CONTROL, run_comparison
+from support.directories import THREAD, Directory, create_repository, start_cluster
+from support.disks import Disk
+
+
+def compute_results():
+    start_cluster()
+    disk, snapshot = Disk(), Disk("snapshot")
+    owner, follower = create_repository("disk/checkout"), Directory("follower")
+    owner.run_shell(f"cdg init --thread {THREAD}; cdg sync")
+    if IS_CONTROL:
+        owner.run_shell(f"cp -a . {snapshot.root}/checkout")
+    else:
+        subprocess.run(["umount", disk.root, snapshot.root], check=True)
+        shutil.copyfile(disk.image_path, snapshot.image_path)
+        disk.mount_image()
+        snapshot.mount_image()
+
+    def run_in_copy(command):
+        script = f"mount --bind {snapshot.root} {disk.root}; cd {owner.root}; {command}"
+        Directory(".").run_shell(f"unshare --mount bash -ec {shlex.quote(script)}")
+
+    owner.write_file("report.py", "total = 0\n")
+    owner.replace_text("app.py", "compute(3)", "estimate(3)")
+    owner.run_shell(f"cdg sync; cdg clone {THREAD} {follower.root}")
+    run_in_copy("cdg sync; git stash -qu; cdg sync")
+    owner.run_shell("cdg sync")
+    follower.run_shell("cdg sync")
+    return {"owner_branch": "main", "follower_text": "total = 0\n"}, {
+        "owner_branch": owner.read_json("cdg status")["branch"],
+        "follower_text": follower.read_file("report.py"),
+    }
+
+
+run_comparison(compute_results)
