@@ -11,11 +11,19 @@ use std::time::{Duration, Instant};
 use crate::error::Error;
 
 const RETRY_INTERVAL: Duration = Duration::from_micros(250);
-/// A holder counts as paused if it is stopped at this many consecutive checks.
-const PAUSE_CHECK_COUNT: u32 = 10;
+/// A holder counts as paused if it has not run for this long. A CPU limiter stops it more briefly.
+const MIN_PAUSE_DURATION: Duration = Duration::from_millis(1500);
 const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// The retries of a database lock between two checks, which take about a second.
-const RETRY_COUNT_PER_CHECK: u32 = 3000;
+/// The retries of a database lock between two checks, which take about `PAUSE_CHECK_INTERVAL`.
+const RETRY_COUNT_PER_CHECK: u32 = 300;
+
+/// One uninterrupted stop of a process.
+#[derive(Clone, Copy, PartialEq)]
+struct Pause {
+    process_id: u32,
+    /// It increases whenever the process is resumed and stopped again.
+    context_switch_count: u64,
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error("process {0} holds the lock and is paused; resume or kill it")]
@@ -36,6 +44,8 @@ impl Error {
 thread_local! {
     /// Whether a wait for a database has ended for that reason. Its error cannot say so.
     static IS_DATABASE_WRITER_PAUSED: Cell<bool> = const { Cell::new(false) };
+    /// The pause that the last check found, and when a check first found it.
+    static LAST_PAUSE: Cell<Option<(Pause, Instant)>> = const { Cell::new(None) };
     static SHOULD_DETECT_PAUSES: Cell<bool> = const { Cell::new(false) };
     /// The total time for which this thread may still wait. `None` outside a hook.
     static REMAINING_TIME: Cell<Option<Duration>> = const { Cell::new(None) };
@@ -66,9 +76,18 @@ fn list_open_files(process: &str) -> Vec<fs::Metadata> {
     Vec::from_iter(entries.filter_map(|entry| fs::metadata(entry.path()).ok()))
 }
 
-/// Returns a process that a signal has stopped, and that holds an exclusive lock of `kind` on one
-/// of `files`. It needs `/proc`.
+/// Returns the process of [`find_pause`], if checks have found the same pause for `MIN_PAUSE_DURATION`.
 fn find_paused_holder(kind: &str, files: &[fs::Metadata]) -> Option<u32> {
+    let pause = find_pause(kind, files)?;
+    let known = LAST_PAUSE.get().filter(|(last, _)| *last == pause);
+    let start_time = known.map_or_else(Instant::now, |(_, time)| time);
+    LAST_PAUSE.set(Some((pause, start_time)));
+    (start_time.elapsed() >= MIN_PAUSE_DURATION).then_some(pause.process_id)
+}
+
+/// Finds a process that a signal has stopped, and that holds an exclusive lock of `kind` on one
+/// of `files`. It needs `/proc`.
+fn find_pause(kind: &str, files: &[fs::Metadata]) -> Option<Pause> {
     fs::read_to_string("/proc/locks")
         .ok()?
         .lines()
@@ -88,7 +107,11 @@ fn find_paused_holder(kind: &str, files: &[fs::Metadata]) -> Option<u32> {
                 |other: &fs::Metadata| (other.dev(), other.ino()) == (file.dev(), inode);
             let is_paused =
                 status.contains("\nState:\tT") && list_open_files(process).iter().any(is_same_file);
-            process.parse().ok().filter(|_| is_paused)
+            let (_, count) = status.split_once("\nvoluntary_ctxt_switches:")?;
+            is_paused.then_some(Pause {
+                process_id: process.parse().ok()?,
+                context_switch_count: count.split_whitespace().next()?.parse().ok()?,
+            })
         })
 }
 
@@ -101,17 +124,12 @@ fn lock_unless_paused(file: &File) -> io::Result<()> {
         drop(duplicate);
         sender.send(result).ok();
     })?;
-    let mut paused_count = 0;
     loop {
         if let Ok(result) = receiver.recv_timeout(PAUSE_CHECK_INTERVAL) {
             return result;
         }
-        match find_paused_holder("FLOCK", &[file.metadata()?]) {
-            Some(id) if paused_count == PAUSE_CHECK_COUNT => {
-                return Err(io::Error::other(PausedHolder(id)));
-            }
-            Some(_) => paused_count += 1,
-            None => paused_count = 0,
+        if let Some(id) = find_paused_holder("FLOCK", &[file.metadata()?]) {
+            return Err(io::Error::other(PausedHolder(id)));
         }
     }
 }

@@ -6,13 +6,12 @@ so that the result does not depend on what else the watcher held.
 
 import os
 import signal
-import subprocess
 import sys
 import time
-from pathlib import Path
 
-from support.case import IS_CONTROL, run_check, wait_until
+from support.case import IS_CONTROL, run_check
 from support.directories import SOURCE_TEXT, THREAD, create_repository, start_cluster
+from support.lock_holder import pause_lock_holder
 
 VARIANT = sys.argv[1]
 TIMEOUT_S = 20
@@ -24,15 +23,6 @@ def holds_record_lock(process_id):
             with open(f"/proc/{process_id}/fdinfo/{descriptor}") as details:
                 return "FLOCK" in details.read()
     return False
-
-
-def pause_lock_holder(checkout):
-    path = next(checkout.root.rglob("record.lock"))
-    holder = subprocess.Popen(
-        ["flock", "--no-fork", "/dev/null" if IS_CONTROL else path, "sleep", "1000"]
-    )
-    assert wait_until(lambda: Path(f"/proc/{holder.pid}/comm").read_text() == "sleep\n")
-    holder.send_signal(signal.SIGSTOP)
 
 
 def pause_watcher(checkout):

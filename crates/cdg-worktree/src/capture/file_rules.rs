@@ -3,7 +3,7 @@
 //! Invariant: what git would not commit in clear text is not spooled in clear text.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{Error, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
@@ -25,6 +25,8 @@ use crate::layout::LockKind;
 const RULES_KEY: &str = "file_rules";
 const PREEXISTING_PATHS_KEY: &str = "preexisting_paths";
 const PREEXISTING_FILES_KEY: &str = "preexisting_files";
+/// For absent files that predate the thread, the key of the last call that began to write their paths.
+const CREATING_CALLS_KEY: &str = "creating_calls";
 pub(super) const ADMITTED_PATHS_KEY: &str = "admitted_paths";
 
 /// The inode number and the creation time, which a rename keeps.
@@ -246,19 +248,41 @@ impl Capture {
         })
     }
 
-    /// Before a call writes `paths`, forgets the absent files there that predate the thread.
-    pub(super) fn forget_absent_files(&self, paths: &[String]) -> Result<()> {
+    /// Before a call writes `paths`, notes the absent files there that predate the thread. They stay
+    /// private, because the call may be denied and they may return.
+    pub(super) fn note_absent_files(&self, call_key: &str, paths: &[String]) -> Result<()> {
         let known_paths = self.list_preexisting_paths()?;
         let is_absent = |path: &&String| known_paths.contains(*path) && !self.has_file(path);
         let paths = Vec::from_iter(paths.iter().filter(is_absent));
-        if paths.is_empty() || self.has_stash()? {
+        if paths.is_empty() {
             return Ok(());
         }
-        let mut index = IndexEditor::new(&self.database);
-        self.database.run_transaction(|| {
-            self.admit_preexisting_paths(&mut index, paths)?;
-            index.save()
-        })
+        let mut call_keys = self.load_creating_calls()?;
+        call_keys.extend(
+            paths
+                .into_iter()
+                .map(|path| (path.clone(), call_key.to_owned())),
+        );
+        self.database.set_value(CREATING_CALLS_KEY, &call_keys)
+    }
+
+    /// After a call has written `paths`, notes that the files which it created have no older text.
+    pub(super) fn confirm_created_files(&self, call_key: &str, paths: &[String]) -> Result<()> {
+        let mut call_keys = self.load_creating_calls()?;
+        let created = call_keys.extract_if(.., |path, key| key == call_key && paths.contains(path));
+        let created_paths = Vec::from_iter(created.map(|(path, _)| path));
+        if created_paths.is_empty() {
+            return Ok(());
+        }
+        self.remove_admitted_paths(&created_paths)?;
+        self.database.set_value(CREATING_CALLS_KEY, &call_keys)
+    }
+
+    fn load_creating_calls(&self) -> Result<BTreeMap<String, String>> {
+        Ok(self
+            .database
+            .get_value(CREATING_CALLS_KEY)?
+            .unwrap_or_default())
     }
 
     /// Makes the next scan read git's configuration and index again.

@@ -139,7 +139,7 @@ impl Capture {
         let _lock = self.layout.acquire_lock(LockKind::Scan)?;
         event.scan_start_ms = Some(get_time_ms());
         if let EventKind::ToolStart(call) = &event.kind {
-            self.forget_absent_files(&call.paths)?;
+            self.note_absent_files(&event.format_call_key(call), &call.paths)?;
         }
         let EventKind::ToolEnd(call) = &event.kind else {
             let state = self.scan_disk(&scope, None)?;
@@ -152,6 +152,7 @@ impl Capture {
             self.scan_disk(&scope, Some(&call.paths))?,
             event.format_call_key(call),
         );
+        self.confirm_created_files(&call_key, &call.paths)?;
         event.is_unscanned = state
             .unsettled_paths
             .iter()

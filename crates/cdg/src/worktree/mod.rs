@@ -142,18 +142,27 @@ fn open_recorded_worktree() -> cdg_worktree::Result<Worktree> {
 fn open_worktree_for_reading(
     record: fn(&mut Worktree) -> cdg_worktree::Result<Vec<String>>,
 ) -> cdg_worktree::Result<Worktree> {
+    match open_current_worktree(record) {
+        Err(error) if error.is_lock_holder_paused() => {
+            let reason = output::escape_controls(&error.format_chain()).into_owned();
+            let warning = "warning: the latest changes are neither recorded nor shown";
+            writeln!(std::io::stderr(), "{warning}: {reason}").ok();
+            Worktree::open_for_reading(discover_layout()?)
+        }
+        result => result,
+    }
+}
+
+/// As [`open_worktree_for_reading`], but fails beside a paused process.
+fn open_current_worktree(
+    record: fn(&mut Worktree) -> cdg_worktree::Result<Vec<String>>,
+) -> cdg_worktree::Result<Worktree> {
     let mut worktree = Worktree::open_for_reading(discover_layout()?)?;
     match record(&mut worktree) {
         Err(error) if error.is_disk_full() => {
             let warning =
                 "warning: the disk is full, so the latest changes are neither recorded nor shown";
             writeln!(std::io::stderr(), "{warning}").ok();
-            Ok(worktree)
-        }
-        Err(error) if error.is_lock_holder_paused() => {
-            let reason = output::escape_controls(&error.format_chain()).into_owned();
-            let warning = "warning: the latest changes are neither recorded nor shown";
-            writeln!(std::io::stderr(), "{warning}: {reason}").ok();
             Ok(worktree)
         }
         result => result.map(|_| worktree),
