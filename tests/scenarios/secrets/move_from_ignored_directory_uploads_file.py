@@ -1,20 +1,32 @@
 """A file that is moved out of an ignored directory must not be recorded until it is added.
 
---control ignores the file by its own name instead of its directory.
+The argument selects the command. --control ignores the files by name instead of their directory.
 """
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, THREAD, create_repository, read_cluster_files, start_cluster
 
+# Each command, and the paths that it must add to the thread.
+COMMAND, NEW_PATHS = {
+    "file": ("mv private/keys/credentials.json .", []),
+    "directory": ("mv private/keys .", []),
+    "edited": ("mv private/keys/credentials.json a; sleep 0.1; echo 2 >> a", []),
+    "added": ("mv private/keys/credentials.json a; cdg status; git add a", ["a"]),
+    "added_at_once": ("mv private/keys/credentials.json a; git add a", ["a"]),
+    "outside": ("mv ../download.txt .", ["download.txt"]),
+}[sys.argv[1]]
+
 
 def compute_results():
     cluster = start_cluster()
-    rule = "private/*.json" if IS_CONTROL else "private/"
-    checkout = create_repository("checkout", {".gitignore": f"{rule}\n"})
-    checkout.write_file("private/credentials.json", f'["{SECRET}"]\n')
+    checkout = create_repository("checkout", {".gitignore": "*.json" if IS_CONTROL else "private/"})
+    checkout.write_file("private/keys/credentials.json", f'["{SECRET}"]\n')
+    checkout.write_file("../download.txt", "public\n")
     checkout.run_shell(f"sleep 2; cdg init --thread {THREAD}; cdg sync; sleep 1")
-    checkout.run_shell("mv private/credentials.json .; cdg sync")
-    return [".gitignore", "app.py"], sorted(read_cluster_files(cluster))
+    checkout.run_shell(f"{COMMAND}; cdg sync")
+    return sorted([".gitignore", "app.py", *NEW_PATHS]), sorted(read_cluster_files(cluster))
 
 
 run_comparison(compute_results)

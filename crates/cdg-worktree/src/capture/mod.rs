@@ -18,6 +18,7 @@ mod large_values;
 pub mod markers;
 mod migration;
 mod private_files;
+mod private_moves;
 mod removed_files;
 mod running_commands;
 pub mod scanning;

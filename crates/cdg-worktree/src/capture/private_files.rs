@@ -29,7 +29,7 @@ struct ExcludedEntry {
 }
 
 /// Editors and downloads write under such a name, and then move the file into place.
-fn is_staging_path(path: &str) -> bool {
+pub(super) fn is_staging_path(path: &str) -> bool {
     is_ignored_by_default(path) && !split_path(path).1.starts_with(".env")
 }
 
@@ -147,18 +147,36 @@ impl Capture {
         Ok(())
     }
 
+    pub(super) fn is_absent(&self, scan: &Scan, path: &str) -> bool {
+        scan.records.contains_key(split_path(path).0)
+            && self
+                .layout
+                .get_root()
+                .join(path)
+                .symlink_metadata()
+                .is_err()
+    }
+
+    /// A partial scan confirms nothing, because it may have missed the other half of a move.
+    pub(super) fn is_confirmed_absent(&self, state: &DiskState, path: &str) -> bool {
+        state.is_complete
+            && state.records.contains_key(split_path(path).0)
+            && self
+                .layout
+                .get_root()
+                .join(path)
+                .symlink_metadata()
+                .is_err()
+    }
+
     /// Call this inside the database transaction that spools the changes of `state`.
     pub(super) fn save_excluded_entries(&self, state: &DiskState) -> Result<()> {
         if state.records.is_empty() {
             return Ok(());
         }
         let (mut entries, root) = (self.load_excluded_entries()?, self.layout.get_root());
-        // A partial scan may have missed the other half of a move.
-        entries.retain(|path, _| {
-            !state.is_complete
-                || !state.records.contains_key(split_path(path).0)
-                || root.join(path).symlink_metadata().is_ok()
-        });
+        self.save_text_samples(state)?;
+        entries.retain(|path, _| !self.is_confirmed_absent(state, path));
         for change in &state.changes {
             entries.remove(&change.path);
         }
@@ -183,7 +201,7 @@ impl Capture {
     }
 
     /// Excludes each new file of `scan` that is, or is inside, an entry that the last scan excluded:
-    /// it has that entry's path, or the entry is gone and had its name or inode. Returns whether there are any.
+    /// it has that entry's path, or the entry is gone and had its name, inode or text. Returns whether there are any.
     pub(super) fn follow_excluded_entries(
         &self,
         scan: &Scan,
@@ -209,30 +227,31 @@ impl Capture {
         let (mut by_name, mut by_identity) = (HashMap::new(), HashMap::new());
         for (path, entry) in &entries {
             by_identity.extend(entry.identity.map(|identity| (identity, path)));
-            if scan.records.contains_key(split_path(path).0)
-                && self
-                    .layout
-                    .get_root()
-                    .join(path)
-                    .symlink_metadata()
-                    .is_err()
-            {
+            if self.is_absent(scan, path) {
                 by_name.insert((split_path(path).1, entry.is_directory), path);
             }
         }
         let (preexisting_paths, mut moved_paths, mut private_paths) =
             (self.list_preexisting_paths()?, Vec::new(), Vec::new());
         let mut old_index = IndexEditor::new(&self.database);
+        let mut arrived_entries = Vec::new();
         for (path, is_directory) in new_entries {
             let (parent, name) = split_path(path);
-            if is_directory
-                && old_index
+            if !is_directory
+                || !old_index
                     .get_directory(parent)?
                     .subdirectories
                     .contains(name)
             {
-                continue;
+                arrived_entries.push((path, is_directory));
             }
+        }
+        let mut sources = self.find_sources_by_text(scan, written_paths)?;
+        sources.retain(|_, source| entries.contains_key(source));
+        let arrived_paths = arrived_entries.iter().map(|(path, _)| *path);
+        sources.append(&mut self.find_source_directories(scan, arrived_paths)?);
+        for (path, is_directory) in arrived_entries {
+            let name = split_path(path).1;
             let own = entries
                 .get_key_value(path)
                 .filter(|(_, entry)| entry.is_directory == is_directory);
@@ -243,7 +262,7 @@ impl Capture {
                     .or_else(|| by_identity.get(&self.identify_file(path)?))
                     .copied()
             });
-            match source {
+            match source.or(sources.get(path)) {
                 Some(source) if preexisting_paths.contains(source) => {
                     moved_paths.push(path.to_owned())
                 }
@@ -301,7 +320,11 @@ impl Capture {
     }
 
     /// Notes the new path of each filtered file that `scan` found moved. Returns all filtered paths.
-    pub(super) fn follow_filtered_files(&self, scan: &Scan) -> Result<BTreeSet<String>> {
+    pub(super) fn follow_filtered_files(
+        &self,
+        scan: &Scan,
+        written_paths: &[String],
+    ) -> Result<BTreeSet<String>> {
         if scan.changes.iter().all(|change| change.old_entry.is_some()) {
             return Ok(BTreeSet::new());
         }
@@ -315,7 +338,7 @@ impl Capture {
         if old_paths.is_empty() {
             return Ok(paths);
         }
-        // A file that was also edited keeps its name, or after `git mv` its object in git's index.
+        // A file that was also edited keeps its name or most of its text, or after `git mv` its object in git's index.
         let names = HashSet::<_>::from_iter(old_paths.iter().map(|path| split_path(path).1));
         let mut staged_paths = HashSet::new();
         if let Some(repository) = self.get_checkout() {
@@ -337,9 +360,11 @@ impl Capture {
                     .map(|entry| entry.path),
             );
         }
+        let sources = self.find_sources_by_text(scan, written_paths)?;
         let moves = scan.changes.iter().filter(|change| {
             (change.old_entry.is_none()
                 && (names.contains(split_path(&change.path).1)
+                    || sources.contains_key(change.path.as_str())
                     || staged_paths.contains(&change.path)))
                 || (self.read_disk_digest(&change.path))
                     .is_some_and(|digest| digests.contains(&digest))

@@ -422,7 +422,7 @@ impl Capture {
     ) -> Result<DiskState> {
         let mut refused_paths = BTreeSet::new();
         unsettled_paths.append(&mut self.list_possible_git_removals(&scan));
-        let filtered_paths = self.follow_filtered_files(&scan)?;
+        let filtered_paths = self.follow_filtered_files(&scan, written_paths)?;
         let mut copies = list_temporary_copies(
             self.layout.get_root(),
             &scan,

@@ -127,7 +127,7 @@ impl Capture {
 
     /// Calls `visit` with each path that has changed since `start_time_ms`, and the time of that
     /// change, while it returns `true`. Returns `false` if `max_entry_count` ended the search.
-    fn visit_ignored_changes(
+    pub(super) fn visit_ignored_changes(
         &self,
         start_time_ms: u64,
         names: &HashSet<&str>,
