@@ -133,7 +133,10 @@ impl Capture {
             let add_source = |source: String, time_ms: u64| {
                 let start = (time_ms.saturating_sub(RENAME_TOLERANCE_MS), "");
                 for (_, path) in renames.range(start..(time_ms + RENAME_TOLERANCE_MS + 1, "")) {
-                    if !sources.contains_key(path) && source != split_path(path).0 && source != *path && self.layout.get_root().join(&source).is_dir()
+                    if !sources.contains_key(path)
+                        && source != split_path(path).0
+                        && source != *path
+                        && self.layout.get_root().join(&source).is_dir()
                     {
                         sources.insert(*path, source.clone());
                     }

@@ -24,10 +24,10 @@ use crate::diff::{
 use crate::digest::compute_digest;
 use crate::disk::split_path;
 use crate::error::Result;
-use crate::hooks::event::EventKind;
+use crate::hooks::event::{EventKind, StatedEdit};
 use crate::hooks::masking::mask_credentials;
 use candidates::{Candidate, Execution};
-use statement::{IndexedText, Statement};
+use statement::{IndexedText, Statement, diff_targets};
 
 /// The author of a change that an agent's process or a person may have made.
 const UNKNOWN_AUTHOR: &str = "unknown";
@@ -51,6 +51,7 @@ struct Evidence<'a> {
     /// The words of its input, if it can write text that it does not state.
     words: Option<&'a FxHashSet<&'a str>>,
     statement: Option<Statement>,
+    edits: Vec<&'a StatedEdit>,
 }
 
 /// The evidence for the changes to one file.
@@ -220,6 +221,7 @@ impl Attribution {
                         statement: edits
                             .first()
                             .and_then(|_| Statement::locate(&edits, &texts.0, &texts.1)),
+                        edits,
                     })
                 });
             let evidence = FileEvidence {
@@ -229,7 +231,8 @@ impl Attribution {
                 new,
             };
             let hunks = Vec::from_iter(
-                diff_text(old, new)
+                evidence
+                    .list_changes()
                     .iter()
                     .flat_map(|change| evidence.split_change(change)),
             );
@@ -247,6 +250,22 @@ impl Attribution {
 }
 
 impl FileEvidence<'_> {
+    /// Beside equal lines, several diffs are equally short. An edit call states which one happened.
+    fn list_changes(&self) -> Vec<Replacement> {
+        let count_bytes = |changes: &Vec<Replacement>| -> usize {
+            changes
+                .iter()
+                .map(|change| change.old.len() + change.new.len())
+                .sum()
+        };
+        let calls = self.calls.iter().filter(|call| call.statement.is_some());
+        let diff = diff_text(self.old, self.new);
+        calls
+            .filter_map(|call| diff_targets(&call.edits, [self.old, self.new], &diff))
+            .find(|changes| count_bytes(changes) <= count_bytes(&diff))
+            .unwrap_or(diff)
+    }
+
     /// Splits `change` between the lines that have different causes.
     fn split_change(&self, change: &Replacement) -> Vec<Hunk> {
         let (start, text) = (change.new.start, &self.new[change.new.clone()]);

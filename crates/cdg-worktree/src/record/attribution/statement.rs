@@ -7,8 +7,11 @@ use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
-use crate::diff::{Replacement, hash_line, list_line_ranges, list_word_ranges};
+use crate::diff::{Replacement, diff_text, hash_line, list_line_ranges, list_word_ranges};
 use crate::hooks::event::StatedEdit;
+
+/// Finding the line of each target takes time in proportion to that line's length.
+const MAX_TARGET_COUNT: usize = 64;
 
 pub struct IndexedText<'a> {
     text: &'a str,
@@ -123,6 +126,75 @@ fn reproduces_change(edits: &[&StatedEdit], old: &str, new: &str) -> bool {
     }
 }
 
+/// Returns whether the texts differ by the removal of `stated[0]` and the addition of `stated[1]`,
+/// which share a line, and by nothing else. A diff may then take the other lines for the moved ones.
+fn is_exact_exchange(stated: [&[StatedLine<'_>]; 2], texts: [&IndexedText<'_>; 2]) -> bool {
+    let [removed, added] =
+        stated.map(|lines| FxHashSet::from_iter(lines.iter().map(|line| line.hash)));
+    if removed.is_disjoint(&added) {
+        return false;
+    }
+    let [old, new] = [0, 1].map(|side| {
+        let mut hashes = Vec::from_iter(stated[1 - side].iter().map(|line| line.hash));
+        let mut other_lines = Vec::new();
+        for (range, hash) in &texts[side].lines {
+            match removed.contains(hash) || added.contains(hash) {
+                true => hashes.push(*hash),
+                false => other_lines.push(&texts[side].text[range.clone()]),
+            }
+        }
+        hashes.sort_unstable();
+        (hashes, other_lines)
+    });
+    old == new
+}
+
+/// If `edits` turn `old` into `new`, but `diff` changes lines that they do not name, returns a diff
+/// that does not.
+pub fn diff_targets(
+    edits: &[&StatedEdit],
+    [old, new]: [&str; 2],
+    diff: &[Replacement],
+) -> Option<Vec<Replacement>> {
+    let ranges = locate_targets(edits, old)?.into_iter().map(|range| {
+        let start = old[..range.start]
+            .rfind('\n')
+            .map_or(0, |offset| offset + 1);
+        let rest = &old.as_bytes()[range.end - 1..];
+        start
+            ..rest
+                .iter()
+                .position(|byte| *byte == b'\n')
+                .map_or(old.len(), |length| range.end + length)
+    });
+    let ranges = merge_ranges(ranges.take(MAX_TARGET_COUNT).collect());
+    if diff.iter().all(|change| {
+        (ranges.iter()).any(|range| range.start <= change.old.start && change.old.end <= range.end)
+    }) {
+        return None;
+    }
+    let (mut text, mut old_offset, mut changes) = (String::new(), 0, Vec::new());
+    for range in ranges {
+        text += &old[old_offset..range.start];
+        let lines = edits
+            .iter()
+            .try_fold(old[range.clone()].to_owned(), |lines, edit| {
+                Some(lines.replace(edit.old_text.as_ref()?, &edit.new_text))
+            })?;
+        changes.extend(
+            diff_text(&old[range.clone()], &lines)
+                .into_iter()
+                .map(|change| Replacement {
+                    old: range.start + change.old.start..range.start + change.old.end,
+                    new: text.len() + change.new.start..text.len() + change.new.end,
+                }),
+        );
+        text += &lines;
+        old_offset = range.end;
+    }
+    (text + &old[old_offset..] == new).then_some(changes)
+}
+
 impl Statement {
     /// Returns `None` unless the change from `old` to `new` includes `edits`.
     pub fn locate(
@@ -131,14 +203,6 @@ impl Statement {
         new: &IndexedText<'_>,
     ) -> Option<Self> {
         let is_whole_file = edits.iter().any(|edit| edit.old_text.is_none());
-        if !is_whole_file && reproduces_change(edits, old.text, new.text) {
-            return Some(Self {
-                old_ranges: None,
-                new_ranges: Vec::from_iter(std::iter::once(0..new.text.len())),
-                target_ranges: None,
-                is_applicable: true,
-            });
-        }
         let (mut old_lines, mut new_lines) = (Vec::new(), Vec::new());
         for StatedEdit {
             old_text, new_text, ..
@@ -149,6 +213,17 @@ impl Statement {
                 false,
             ));
             new_lines.extend(list_stated_lines(new_text, is_whole_file));
+        }
+        if !is_whole_file
+            && (reproduces_change(edits, old.text, new.text)
+                || is_exact_exchange([&old_lines, &new_lines], [old, new]))
+        {
+            return Some(Self {
+                old_ranges: None,
+                new_ranges: Vec::from_iter(std::iter::once(0..new.text.len())),
+                target_ranges: None,
+                is_applicable: true,
+            });
         }
         let added_lines = Vec::from_iter(new_lines.iter().filter(|line| !old.contains_line(line)));
         // A formatter or a later call may have replaced some of the lines before the scan.
