@@ -159,15 +159,38 @@ impl RequestClient {
         text: &str,
         is_active: bool,
     ) -> Result<(), SyncError> {
+        self.write_fingerprint(project, None, text, is_active)
+    }
+
+    /// As [`Self::set_fingerprint`], which also ends it, for the uploads of `thread` alone.
+    pub fn add_thread_fingerprint(
+        &mut self,
+        thread: &ThreadName,
+        text: &str,
+    ) -> Result<(), SyncError> {
+        self.write_fingerprint(thread.get_project(), Some(thread), text, true)
+    }
+
+    fn write_fingerprint(
+        &mut self,
+        project: &str,
+        thread: Option<&ThreadName>,
+        text: &str,
+        is_active: bool,
+    ) -> Result<(), SyncError> {
         let shard_count = self.get_shard_count()?;
+        let shards = (0..shard_count).filter(|&shard| {
+            thread.is_none_or(|thread| shard == cdg_protocol::get_thread_shard(thread, shard_count))
+        });
         let create_request = |shard, expected_revision| Request::SetFingerprint {
             shard,
             project: project.to_owned(),
+            thread: thread.cloned(),
             text: text.to_owned(),
             is_active,
             expected_revision,
         };
-        let mut pending = Vec::from_iter((0..shard_count).map(|shard| (shard, 0)));
+        let mut pending = Vec::from_iter(shards.map(|shard| (shard, 0)));
         while !pending.is_empty() {
             let requests = pending
                 .iter()

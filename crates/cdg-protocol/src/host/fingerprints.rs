@@ -6,8 +6,11 @@
 //! A backup may hold a fingerprint that was removed later. So a removal also records the fingerprint's
 //! *removal ID* as an erased blob. Replicas keep those IDs and return them to a restored cluster.
 //!
+//! A fingerprint for one thread is stored only in that thread's shard, under a key that releases up
+//! to 0.3 do not read. A removal covers the text's fingerprints for the project and for all its threads.
+//!
 //! ```text
-//! key   = 'f' project 0 hash
+//! key   = 'f' project (1 thread)? 0 hash
 //! value = version varint(byte count) varint(prefix code) varint(expiry_ms) bytes(user) is_ascii? varint(revision)?
 //!         removal_id*
 //! ```
@@ -25,7 +28,7 @@ use super::{ConnectionId, Host};
 use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::wire::FINGERPRINT_TEXT_BYTES;
 use crate::wire::blobs::REMOVAL_ID_PREFIX;
-use crate::{ClusterId, Refusal, ShardId};
+use crate::{ClusterId, Refusal, ShardId, ThreadName};
 
 const KEY_PREFIX: u8 = b'f';
 const FORMAT_VERSION: u8 = 2;
@@ -39,6 +42,8 @@ type TextHash = [u8; 16];
 #[derive(Clone, Serialize, Deserialize)]
 struct Fingerprint {
     hash: TextHash,
+    /// The only thread that it applies to, or `None` for the whole project.
+    thread: Option<String>,
     byte_count: usize,
     prefix_code: u16,
     /// A Unix time. It is 0 for a fingerprint that was removed.
@@ -47,7 +52,7 @@ struct Fingerprint {
     user: Arc<str>,
     /// If so, a scan need not decode blobs in the legacy encodings.
     is_ascii: bool,
-    /// The number of writes of this fingerprint. Releases up to 0.3 neither write nor read it.
+    /// The number of writes of this text's fingerprints. Releases up to 0.3 neither write nor read it.
     revision: u64,
     /// The fingerprint counts as removed once the first ID is recorded. The others are those that it
     /// had before a renewal, as in a backup. Releases up to 0.3 store none.
@@ -78,12 +83,12 @@ fn has_removal(recorded_ids: &BTreeSet<BlobId>, id: BlobId, expiry_ms: u64) -> b
 fn select_removal_id(
     key: &[u8; 32],
     timeline: u64,
-    project: &str,
+    scope: &str,
     hash: &TextHash,
     used_ids: &BTreeSet<BlobId>,
 ) -> BlobId {
     let mut hasher = blake3::Hasher::new_keyed(&blake3::derive_key("cdg removal ID", key));
-    (hasher.update(&timeline.to_le_bytes()).update(hash)).update(project.as_bytes());
+    (hasher.update(&timeline.to_le_bytes()).update(hash)).update(scope.as_bytes());
     loop {
         let id = build_removal_id(hasher.update(&[0]));
         if !has_removal(used_ids, id, 0) {
@@ -102,13 +107,25 @@ fn compute_text_hash(cluster: &ClusterId, text: &[u8]) -> TextHash {
     blake3::keyed_hash(&key, text).as_bytes().as_chunks().0[0]
 }
 
-fn build_key(project: &str, suffix: &[u8]) -> Vec<u8> {
-    [&[KEY_PREFIX], project.as_bytes(), suffix].concat()
+fn build_scope(project: &str, thread: Option<&str>) -> String {
+    thread.map_or(project.to_owned(), |thread| {
+        format!("{project}\x01{thread}")
+    })
+}
+
+fn build_key(scope: &str, suffix: &[u8]) -> Vec<u8> {
+    [&[KEY_PREFIX], scope.as_bytes(), suffix].concat()
+}
+
+/// Names contain no control characters.
+fn is_key_separator(byte: &u8) -> bool {
+    *byte <= 1
 }
 
 impl Fingerprint {
     fn build_key(&self, project: &str) -> Vec<u8> {
-        [&build_key(project, &[0])[..], &self.hash].concat()
+        let scope = build_scope(project, self.thread.as_deref());
+        [&build_key(&scope, &[0])[..], &self.hash].concat()
     }
 
     /// Lists the IDs of this record and of its earlier forms. Release 0.3 stores none, so one is derived.
@@ -121,19 +138,21 @@ impl Fingerprint {
         }
     }
 
-    /// Returns the write that adds this fingerprint to `others`. Expired and removed ones are deleted
+    /// Adds this fingerprint to `others`, in `batch`. Expired and removed ones are deleted
     /// only at the count limit, because `unix_ms` may come from a clock that is far ahead, and because
     /// their revisions reject delayed requests.
-    fn build_write(
+    fn write_record(
         &self,
         project: &str,
         mut others: Vec<Self>,
         unix_ms: u64,
-    ) -> Result<WriteBatch, Refusal> {
-        let mut batch = WriteBatch::default();
+        batch: &mut WriteBatch,
+    ) -> Result<(), Refusal> {
         let is_full = others.len() >= MAX_FINGERPRINT_COUNT;
-        let is_replaced =
-            |other: &mut Self| (is_full && other.expiry_ms <= unix_ms) || other.hash == self.hash;
+        let is_replaced = |other: &mut Self| {
+            (is_full && other.expiry_ms <= unix_ms)
+                || (other.hash == self.hash && other.thread == self.thread)
+        };
         for replaced in others.extract_if(.., is_replaced) {
             batch.delete(replaced.build_key(project));
         }
@@ -143,7 +162,7 @@ impl Fingerprint {
             MAX_FINGERPRINT_COUNT,
         )?;
         batch.put(self.build_key(project), self.encode());
-        Ok(batch)
+        Ok(())
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -165,8 +184,14 @@ impl Fingerprint {
     fn decode(key: &[u8], value: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(value);
         reader.expect_version(FORMAT_VERSION)?;
+        let (scope, hash) = key.split_last_chunk().ok_or(DecodeError::Truncated)?;
+        let thread = scope
+            .split(is_key_separator)
+            .nth(1)
+            .filter(|name| !name.is_empty());
         let mut fingerprint = Self {
-            hash: *key.last_chunk().ok_or(DecodeError::Truncated)?,
+            hash: *hash,
+            thread: thread.map(|name| String::from_utf8_lossy(name).into_owned()),
             byte_count: reader.read_u32()? as usize,
             prefix_code: reader.read_u32()? as u16,
             expiry_ms: reader.read_varint()?,
@@ -185,7 +210,7 @@ impl Fingerprint {
     }
 }
 
-/// Returns the fingerprints of `project`, and its recorded removal IDs.
+/// Returns the fingerprints of `project` and of its threads, and its recorded removal IDs.
 fn read_fingerprints(
     reader: &mut dyn ShardReader,
     shard: ShardId,
@@ -195,7 +220,7 @@ fn read_fingerprints(
     reader.scan(
         shard,
         &build_key(project, &[0]),
-        &build_key(project, &[1]),
+        &build_key(project, &[2]),
         &mut |key, value| {
             results.push(Fingerprint::decode(key, &value));
             true
@@ -212,7 +237,7 @@ fn read_fingerprints(
     Ok((fingerprints, removal_ids))
 }
 
-/// The active fingerprints of a project.
+/// The active fingerprints that apply to a thread.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct FingerprintSet {
     /// Sorted by prefix code.
@@ -240,10 +265,12 @@ impl FingerprintSet {
     pub fn read(
         reader: &mut dyn ShardReader,
         shard: ShardId,
-        project: &str,
+        thread: &ThreadName,
         unix_ms: u64,
     ) -> Result<Self, ReadError> {
-        let (mut fingerprints, _) = read_fingerprints(reader, shard, project)?;
+        let (mut fingerprints, _) = read_fingerprints(reader, shard, thread.get_project())?;
+        fingerprints
+            .retain(|stored| (stored.thread.as_ref()).is_none_or(|name| name == thread.as_str()));
         let [unexpired_digest, digest] = [0, unix_ms].map(|time_ms| {
             fingerprints.retain(|fingerprint| fingerprint.expiry_ms > time_ms);
             compute_digest(&fingerprints)
@@ -269,7 +296,7 @@ impl FingerprintSet {
             &[KEY_PREFIX + 1],
             &mut |key, value| {
                 if Fingerprint::decode(key, &value).is_ok_and(|stored| stored.expiry_ms > unix_ms) {
-                    let project = key[1..].split(|&byte| byte == 0).next();
+                    let project = key[1..].split(is_key_separator).next();
                     projects.extend(project.map(|name| String::from_utf8_lossy(name).into_owned()));
                 }
                 true
@@ -340,13 +367,14 @@ impl FingerprintSet {
 }
 
 impl Host {
-    /// Returns a job that builds the write which adds the fingerprint of `text`, or removes it.
-    /// The job also returns the revision that the write replaces.
+    /// Returns a job that builds the write which adds the fingerprint of `text`, for `thread` or else
+    /// for `project`, or removes all its fingerprints. The job also returns the revision that the write replaces.
     pub(super) fn prepare_fingerprint(
         &self,
         connection: ConnectionId,
         shard: ShardId,
         project: String,
+        thread: Option<String>,
         text: String,
         is_active: bool,
     ) -> impl FnOnce(&mut dyn ShardReader) -> Result<(u64, WriteBatch), Refusal> + use<> {
@@ -367,32 +395,37 @@ impl Host {
             let cluster = cluster?;
             let hash = compute_text_hash(&cluster.id, text.as_bytes());
             let (stored, used_ids) = read_fingerprints(reader, shard, &project)?;
-            let previous = stored.iter().find(|other| other.hash == hash);
-            let revision = previous.map_or(0, |previous| previous.revision);
-            let mut removal_ids = (previous.filter(|previous| previous.expiry_ms > 0))
-                .map_or(Vec::new(), |previous| previous.list_removal_ids(&project));
-            let max_expiry_ms =
-                (unix_ms + LIFETIME_MS).max(previous.map_or(0, |previous| previous.expiry_ms));
-            let removed_ids = match is_active {
-                true => Vec::new(),
-                false => std::mem::take(&mut removal_ids),
-            };
-            let id = select_removal_id(&key, cluster.timeline, &project, &hash, &used_ids);
-            removal_ids.retain(|other| *other != id);
-            removal_ids.insert(0, id);
-            let fingerprint = Fingerprint {
-                hash,
-                revision: revision.wrapping_add(1),
-                byte_count: text.len(),
-                prefix_code: compute_prefix_code(*prefix),
-                expiry_ms: if is_active { unix_ms + LIFETIME_MS } else { 0 },
-                user,
-                is_ascii: text.is_ascii(),
-                removal_ids,
-            };
-            let mut batch = fingerprint.build_write(&project, stored, unix_ms)?;
-            for id in removed_ids {
-                write_removal_id(&mut batch, &project, set_max_expiry(id, max_expiry_ms));
+            let of_text = || stored.iter().filter(|other| other.hash == hash);
+            let revision = of_text().map(|other| other.revision).max().unwrap_or(0);
+            let removed = of_text().filter(|other| !is_active && other.thread != thread);
+            let mut threads = Vec::from_iter(removed.map(|other| other.thread.clone()));
+            threads.push(thread);
+            let mut batch = WriteBatch::default();
+            for thread in threads {
+                let previous = of_text().find(|other| other.thread == thread);
+                let mut removal_ids = (previous.filter(|previous| previous.expiry_ms > 0))
+                    .map_or(Vec::new(), |previous| previous.list_removal_ids(&project));
+                let max_expiry_ms =
+                    (unix_ms + LIFETIME_MS).max(previous.map_or(0, |previous| previous.expiry_ms));
+                for id in removal_ids.extract_if(.., |_| !is_active) {
+                    write_removal_id(&mut batch, &project, set_max_expiry(id, max_expiry_ms));
+                }
+                let scope = build_scope(&project, thread.as_deref());
+                let id = select_removal_id(&key, cluster.timeline, &scope, &hash, &used_ids);
+                removal_ids.retain(|other| *other != id);
+                removal_ids.insert(0, id);
+                let fingerprint = Fingerprint {
+                    hash,
+                    thread,
+                    revision: revision.wrapping_add(1),
+                    byte_count: text.len(),
+                    prefix_code: compute_prefix_code(*prefix),
+                    expiry_ms: if is_active { unix_ms + LIFETIME_MS } else { 0 },
+                    user: user.clone(),
+                    is_ascii: text.is_ascii(),
+                    removal_ids,
+                };
+                fingerprint.write_record(&project, stored.clone(), unix_ms, &mut batch)?;
             }
             Ok((revision, batch))
         }

@@ -1,7 +1,7 @@
 //! The storage keys of a shard. Names contain no zero byte, so a thread's keys are contiguous.
 //!
 //! ```text
-//! 'f' project 0 hash                fingerprint of a secret
+//! 'f' project (1 thread)? 0 hash    fingerprint of a secret
 //! 'n' thread                        catalog record
 //! 't' thread 0 kind number          see ThreadKey; numbers are big-endian
 //! 't' thread 0 'p' item end_byte    piece of a large chunk

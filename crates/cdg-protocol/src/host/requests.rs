@@ -103,13 +103,21 @@ impl Host {
             Request::DeleteThread { thread } => self.delete_thread(connection, shard, id, thread),
             Request::SetFingerprint {
                 project,
+                thread,
                 text,
                 is_active,
                 expected_revision,
                 ..
             } => {
-                let build_write =
-                    self.prepare_fingerprint(connection, shard, project.clone(), text, is_active);
+                let thread = thread.map(|thread| thread.to_string());
+                let build_write = self.prepare_fingerprint(
+                    connection,
+                    shard,
+                    project.clone(),
+                    thread,
+                    text,
+                    is_active,
+                );
                 let run = move |reader: &mut dyn ShardReader| {
                     let threads = list_staging_threads(reader, shard, &project)?;
                     Ok((build_write(reader)?, project, threads))

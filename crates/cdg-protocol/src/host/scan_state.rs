@@ -37,7 +37,7 @@ impl ScanState {
         let ThreadStatus::Present(_) = catalog::read_status(reader, shard, thread)? else {
             return Ok(None);
         };
-        let fingerprints = FingerprintSet::read(reader, shard, thread.get_project(), unix_ms)?;
+        let fingerprints = FingerprintSet::read(reader, shard, thread, unix_ms)?;
         let delta_count = find_last_number(reader, shard, thread, ThreadKey::Entry)?;
         let checkpoint = reader.get(shard, &ThreadKey::ScanCheckpoint.build(thread, 0))?;
         let suffix = [fingerprints.digest, fingerprints.unexpired_digest]

@@ -28,6 +28,8 @@ pub enum Request {
     SetFingerprint {
         shard: ShardId,
         project: String,
+        /// Limits a new fingerprint to this thread. Nodes up to release 0.3 accept only `None`.
+        thread: Option<ThreadName>,
         text: String,
         is_active: bool,
         /// The request has no effect at another revision of the fingerprint, so that a delayed copy
@@ -101,17 +103,23 @@ impl Request {
             Self::SetFingerprint {
                 shard,
                 project,
+                thread,
                 text,
                 is_active,
                 expected_revision,
             } => {
-                output.push(if expected_revision.is_some() { 8 } else { 7 });
+                output.push(
+                    7 + u8::from(expected_revision.is_some()) + 2 * u8::from(thread.is_some()),
+                );
                 write_varint(output, (*shard).into());
                 write_str(output, project);
                 write_str(output, text);
                 output.push((*is_active).into());
                 if let Some(revision) = expected_revision {
                     write_varint(output, *revision);
+                }
+                if let Some(thread) = thread {
+                    write_str(output, thread.as_str());
                 }
             }
             Self::Admin(payload) => {
@@ -136,12 +144,15 @@ impl Request {
                 thread: read_thread_name(reader)?,
             },
             6 => Self::Admin(source.slice_ref(reader.read_bytes()?)),
-            tag @ (7 | 8) => Self::SetFingerprint {
+            tag @ 7..=10 => Self::SetFingerprint {
                 shard: reader.read_u32()?,
                 project: read_name_prefix(reader)?,
                 text: reader.read_str()?.to_owned(),
                 is_active: reader.read_u8()? != 0,
-                expected_revision: (tag == 8).then(|| reader.read_varint()).transpose()?,
+                expected_revision: matches!(tag, 8 | 10)
+                    .then(|| reader.read_varint())
+                    .transpose()?,
+                thread: (tag >= 9).then(|| read_thread_name(reader)).transpose()?,
             },
             _ => return Err(DecodeError::Invalid("unknown request tag")),
         })

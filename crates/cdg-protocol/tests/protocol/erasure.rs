@@ -296,6 +296,7 @@ fn a_scan_checkpoint_holds_until_the_thread_or_the_fingerprints_change() {
         let request = Request::SetFingerprint {
             shard,
             project: "project".into(),
+            thread: None,
             text: text.into(),
             is_active: true,
             expected_revision: None,
@@ -345,6 +346,7 @@ fn fingerprints_follow_the_clock_and_a_renewal_after_the_expiry_needs_another_sc
         let request = Request::SetFingerprint {
             shard,
             project: "project".into(),
+            thread: None,
             text: text.into(),
             is_active: true,
             expected_revision: None,
@@ -372,6 +374,7 @@ fn a_delayed_request_does_not_revive_a_fingerprint_after_a_write_of_another_one(
         let request = Request::SetFingerprint {
             shard: 0,
             project: "project".into(),
+            thread: None,
             text: text.into(),
             is_active,
             expected_revision: Some(expected_revision),
@@ -397,6 +400,7 @@ fn a_removal_covers_the_earlier_records_of_its_fingerprint() {
         let request = Request::SetFingerprint {
             shard: 0,
             project: "project".into(),
+            thread: None,
             text: "allowed-text".into(),
             is_active,
             expected_revision: None,
@@ -432,7 +436,8 @@ fn a_removal_covers_the_earlier_records_of_its_fingerprint() {
         for record in &records {
             let mut shards = world.nodes[0].shards.clone();
             shards.apply(0, record);
-            let fingerprints = FingerprintSet::read(&mut shards, 0, "project", 0).unwrap();
+            let fingerprints =
+                FingerprintSet::read(&mut shards, 0, &THREAD.parse().unwrap(), 0).unwrap();
             assert_eq!(
                 fingerprints.get_max_text_bytes(),
                 None,
@@ -451,6 +456,7 @@ fn a_returned_removal_does_not_end_a_later_fingerprint_of_a_shard_that_missed_it
         let request = Request::SetFingerprint {
             shard,
             project: "project".into(),
+            thread: None,
             text: "secret-123".into(),
             is_active,
             expected_revision: None,
@@ -468,6 +474,46 @@ fn a_returned_removal_does_not_end_a_later_fingerprint_of_a_shard_that_missed_it
     result.unwrap();
     assert_eq!(removals.operations.len(), 1);
     shards.apply(1, &removals);
-    let fingerprints = FingerprintSet::read(shards, 1, "project", 0).unwrap();
+    let fingerprints = FingerprintSet::read(shards, 1, &THREAD.parse().unwrap(), 0).unwrap();
     assert_eq!(fingerprints.get_max_text_bytes(), Some(10));
+}
+
+#[test]
+fn a_removal_ends_the_fingerprint_of_a_thread_despite_a_delayed_request_or_a_backup() {
+    use cdg_protocol::host::FingerprintSet;
+    use cdg_protocol::store::{ShardReader, WriteBatch};
+    let (mut world, thread) = (World::new(), THREAD.parse().unwrap());
+    let set_fingerprint = |world: &mut World, is_active: bool, expected_revision| {
+        let request = Request::SetFingerprint {
+            shard: 0,
+            project: "project".into(),
+            thread: is_active.then(|| THREAD.parse().unwrap()),
+            text: "allowed-text".into(),
+            is_active,
+            expected_revision: Some(expected_revision),
+        };
+        world.send_request("admin:write", request).unwrap();
+        world.advance_time(100);
+    };
+    let has_fingerprint = |world: &mut World| {
+        let fingerprints = FingerprintSet::read(&mut world.nodes[0].shards, 0, &thread, 0);
+        fingerprints.unwrap().get_max_text_bytes().is_some()
+    };
+    set_fingerprint(&mut world, true, 0);
+    assert!(has_fingerprint(&mut world));
+    let mut backup = WriteBatch::default();
+    let result = (world.nodes[0].shards).scan(0, b"f", b"g", &mut |key, value| {
+        assert!(
+            !key.starts_with(b"fproject\0"),
+            "release 0.3 would apply it to every thread"
+        );
+        backup.put(key.to_vec(), value);
+        true
+    });
+    result.unwrap();
+    set_fingerprint(&mut world, false, 1);
+    set_fingerprint(&mut world, true, 0);
+    assert!(!has_fingerprint(&mut world));
+    world.nodes[0].shards.apply(0, &backup);
+    assert!(!has_fingerprint(&mut world));
 }

@@ -92,6 +92,7 @@ fn fingerprint_erases_the_unfinished_pieces_of_its_project() {
     let request = Request::SetFingerprint {
         shard: get_thread_shard(&parse_name(THREAD), SHARD_COUNT),
         project: "project".into(),
+        thread: None,
         text: "unfinished".into(),
         is_active: true,
         expected_revision: None,
@@ -109,6 +110,7 @@ fn fingerprint_erases_the_pieces_of_a_thread_that_a_new_host_has_not_loaded() {
     let request = Request::SetFingerprint {
         shard: get_thread_shard(&parse_name(THREAD), SHARD_COUNT),
         project: "project".into(),
+        thread: None,
         text: "unfinished".into(),
         is_active: true,
         expected_revision: None,

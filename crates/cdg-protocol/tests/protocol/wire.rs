@@ -118,10 +118,19 @@ fn list_client_frames() -> Vec<ClientFrame> {
             prefix: "p".into(),
             after: String::new(),
         },
+        Request::SetFingerprint {
+            shard: 1,
+            project: "project".into(),
+            thread: Some(thread.clone()),
+            text: "password".into(),
+            is_active: true,
+            expected_revision: Some(2),
+        },
         Request::DeleteThread { thread },
         Request::SetFingerprint {
             shard: 1,
             project: "project".into(),
+            thread: None,
             text: "password".into(),
             is_active: false,
             expected_revision: Some(300),
@@ -129,6 +138,7 @@ fn list_client_frames() -> Vec<ClientFrame> {
         Request::SetFingerprint {
             shard: 3,
             project: "p".into(),
+            thread: None,
             text: "password".into(),
             is_active: true,
             expected_revision: None,

@@ -219,12 +219,12 @@ fn restore_keeps_blobs_and_later_redactions_are_applied_again() {
     client.sync_thread().unwrap();
     client.process.close().unwrap();
     back_up_cluster(&cluster, &backup_directory);
-    for target in ["--text hunter2", &format!("--blob {key_blob}")] {
-        run_command(
-            create_command(&cluster.get_endpoint(), &format!("redact {target} --store"))
-                .arg(client.store.path()),
-        )
-        .unwrap();
+    // The text is too short for a fingerprint, so that command is incomplete.
+    for (target, exit_code) in [("--text hunter2", 1), (&format!("--blob {key_blob}"), 0)] {
+        let mut command =
+            create_command(&cluster.get_endpoint(), &format!("redact {target} --store"));
+        let output = command.arg(client.store.path()).output().unwrap();
+        assert_eq!(output.status.code(), Some(exit_code), "{output:?}");
     }
 
     let restored = restore_cluster(&cluster, &backup_directory, 3);

@@ -455,8 +455,13 @@ fn the_nodes_search_the_other_threads_of_the_project_within_the_role_of_the_toke
             endpoint
         });
     let (store, original_texts) = (create_other_store(), read_texts());
-    let list_matches = |endpoint, arguments: &[&str]| {
-        let report = run_redact(store.path(), Some(endpoint), arguments);
+    let list_matches = |endpoint: &Endpoint, arguments: &[&str], failure_count: usize| {
+        let mut command = create_command("redact", store.path());
+        endpoint.apply_to(command.arg("--json").args(arguments));
+        let output = command.output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(output.status.success(), failure_count == 0);
+        assert_eq!(report["failures"].as_array().unwrap().len(), failure_count);
         assert_eq!(report["searched_thread_count"], 3);
         let mut threads = report["threads"].as_array().unwrap().clone();
         threads.sort_by_key(|thread| thread["thread"].to_string());
@@ -465,7 +470,7 @@ fn the_nodes_search_the_other_threads_of_the_project_within_the_role_of_the_toke
     let expected = ["project", THREAD]
         .map(|thread| json!({"thread": thread, "paths": [PATH], "messages": []}));
     assert_eq!(
-        list_matches(&reader, &["--text", SECRET, "--dry-run"]),
+        list_matches(&reader, &["--text", SECRET, "--dry-run"], 0),
         expected
     );
     for (endpoint, is_dry_run) in [(&reader, false), (&outsider, true)] {
@@ -478,8 +483,11 @@ fn the_nodes_search_the_other_threads_of_the_project_within_the_role_of_the_toke
     assert_eq!(read_texts(), original_texts);
 
     // The second text is too short for a fingerprint.
-    for text in [SECRET, "4711"] {
-        assert_eq!(list_matches(&writer, &["--text", text]), expected);
+    for (text, failure_count) in [(SECRET, 0), ("4711", 1)] {
+        assert_eq!(
+            list_matches(&writer, &["--text", text], failure_count),
+            expected
+        );
     }
     let redacted = format!("key={} pin=****", "*".repeat(SECRET.len()));
     assert_eq!(
@@ -625,6 +633,46 @@ fn later_copies_are_redacted_in_every_form_and_after_a_failover_until_they_are_a
     sync_until_erased(&mut laptop, directory.path(), SECRET);
     assert!(laptop.read_text().starts_with(&format!("{TEXT} *")));
     assert_erased_from_nodes(&cluster);
+}
+
+#[test]
+fn thread_only_erases_later_copies_in_its_thread_until_any_thread_allows_them() {
+    const TEXT: &str = "thread-secret";
+    let cluster = Cluster::start_with_arguments(BINARY, &["--shards", "1"]).unwrap();
+    let endpoint = cluster.get_endpoint();
+    let (directory, mut replica) = create_replica(Some(&endpoint));
+    let other_store = create_other_store();
+    let mut other = cluster.start_replica("other", "project/other").unwrap();
+    replica.append_prompt(&format!("{TEXT} {SECRET}"));
+    for arguments in [&["--text", SECRET][..], &["--text", TEXT, "--thread-only"]] {
+        run_redact(directory.path(), Some(&endpoint), arguments);
+    }
+    // Once a second scan has erased `SECRET`, all redactions of the first one are committed.
+    let is_copy_kept = |replica: &mut RpcProcess| {
+        let read_text = |replica: &mut RpcProcess, message: &Value| {
+            replica.sync();
+            replica.request("get_message", json!({"message": message}))["text"].to_string()
+        };
+        let [message, _] = [TEXT, ""].map(|text| {
+            let message = replica.append_prompt(&format!("{text} {SECRET}"));
+            let probe = || (!read_text(replica, &message).contains(SECRET)).then_some(());
+            wait_until("the scan erases the secret", DEFAULT_TIMEOUT, probe).unwrap();
+            message
+        });
+        read_text(replica, &message).contains(TEXT)
+    };
+    assert!(!is_copy_kept(&mut replica));
+    assert!(is_copy_kept(&mut other));
+    let mut allow = create_command("redact", other_store.path());
+    endpoint.apply_to(allow.args(["--allow", "--text", TEXT]));
+    cdg_testkit::run_command(&mut allow).unwrap();
+    assert!(is_copy_kept(&mut replica));
+    run_redact(
+        directory.path(),
+        Some(&endpoint),
+        &["--text", TEXT, "--thread-only"],
+    );
+    assert!(!is_copy_kept(&mut replica));
 }
 
 #[test]

@@ -59,7 +59,12 @@ fn a_range_that_another_thread_redacts_is_replaced_on_disk() {
         checkout.run_cdg("sync");
         let other = checkout.clone_repository("other", "--quiet");
         other.run_cdg(&format!("init --thread {THREAD}-other"));
-        other.run_cdg(&format!("redact --text add_tax{scope}"));
+        let errors = other.run_failing(&format!("redact --text add_tax{scope}"));
+        assert_eq!(errors.matches("incomplete: ").count(), 1, "{errors}");
+        assert!(
+            errors.contains("later uploads will not be searched"),
+            "{errors}"
+        );
         checkout.replace_text("tax.py", "7", "19");
         checkout.run_cdg("sync");
         let expected = TAX_SOURCE.replace('7', "19").replace("add_tax", "*******");

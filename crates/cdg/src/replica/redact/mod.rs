@@ -112,7 +112,7 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
             .0
             .get_thread()
             .parse()?;
-        redactor.set_fingerprint(thread.get_project(), text)?;
+        redactor.remove_fingerprints(thread.get_project(), text)?;
         return Ok(ExitCode::SUCCESS);
     }
     redactor.report.acknowledged = redactor.server.is_some() && !redactor.arguments.dry_run;
@@ -171,6 +171,8 @@ impl Redactor<'_> {
         }
         if let Some(text) = project_text {
             self.redact_remote_threads(&text, name.get_project(), &threads);
+        } else if let Some(thread) = threads.first() {
+            self.add_thread_fingerprint(thread)?;
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cdg_client::Store;
 use cdg_client::sync::{RequestClient, SyncError};
 use cdg_core::Redaction;
@@ -17,6 +17,10 @@ use cdg_worktree::Layout;
 
 use super::Redactor;
 use super::syncing::{DownloadStatus, StoredThread};
+
+fn describe_fingerprint_error(error: anyhow::Error) -> String {
+    format!("later uploads will not be searched: {error:#}")
+}
 
 impl Redactor<'_> {
     /// Opens the other threads of the project of `current` that the repository of `layout` holds.
@@ -111,7 +115,7 @@ impl Redactor<'_> {
         let (mut report, mut fingerprint_result) = (std::mem::take(&mut self.report), None);
         let set_fingerprint = || match self.arguments.dry_run || self.server.is_none() {
             true => Ok(()),
-            false => self.set_fingerprint(project, text),
+            false => self.add_fingerprint(project, None, text),
         };
         // A local redaction that was not uploaded, as in a deleted thread, covers no blob.
         let local_ranges = self.blob_ranges.iter().filter(|_| self.arguments.dry_run);
@@ -134,7 +138,7 @@ impl Redactor<'_> {
             )?)
         });
         if let Err(error) = fingerprint_result.unwrap_or_else(set_fingerprint) {
-            (report.failures).push(format!("later uploads will not be searched: {error:#}"));
+            (report.failures).push(describe_fingerprint_error(error));
         }
         self.report = report;
         if let Err(error) = result {
@@ -196,22 +200,48 @@ impl Redactor<'_> {
         Ok(())
     }
 
-    /// Makes the cluster erase `text` in the later uploads of `project`, or stops that for `--allow`.
-    pub(super) fn set_fingerprint(&self, project: &str, text: &str) -> Result<()> {
-        if !FINGERPRINT_TEXT_BYTES.contains(&text.len()) {
-            let (min_bytes, max_bytes) = FINGERPRINT_TEXT_BYTES.into_inner();
-            eprintln!(
-                "Later uploads are searched only for text of {min_bytes} to {max_bytes} bytes"
-            );
-            return Ok(());
+    /// Makes the cluster erase `text` in the later uploads of `thread`, or else of `project`.
+    fn add_fingerprint(
+        &self,
+        project: &str,
+        thread: Option<&ThreadName>,
+        text: &str,
+    ) -> Result<()> {
+        let (min_bytes, max_bytes) = FINGERPRINT_TEXT_BYTES.into_inner();
+        ensure!(
+            FINGERPRINT_TEXT_BYTES.contains(&text.len()),
+            "the text has {} bytes, and a fingerprint needs {min_bytes} to {max_bytes}; \
+             an unsynced copy stays until you repeat the command after its upload",
+            text.len()
+        );
+        let mut client = self.connect_client()?;
+        match thread {
+            Some(thread) => client.add_thread_fingerprint(thread, text)?,
+            None => client.set_fingerprint(project, text, true)?,
         }
-        (self.connect_client()?).set_fingerprint(project, text, !self.arguments.allow)?;
-        match self.arguments.allow {
-            true => eprintln!("Later uploads may contain the text"),
-            false => eprintln!(
-                "For 90 days the cluster erases the text in later uploads; --allow ends that"
-            ),
+        eprintln!("For 90 days the cluster erases the text in later uploads; --allow ends that");
+        Ok(())
+    }
+
+    /// Extends `--thread-only` to the later uploads of `thread`. A failed sync is already reported.
+    pub(super) fn add_thread_fingerprint(&mut self, thread: &StoredThread) -> Result<()> {
+        if let (Some(text), DownloadStatus::Complete) =
+            (&self.arguments.target.text, &thread.download)
+            && !self.arguments.dry_run
+        {
+            let name: ThreadName = thread.store.get_thread().parse()?;
+            let result = self.add_fingerprint(name.get_project(), Some(&name), text);
+            (self.report.failures).extend(result.err().map(describe_fingerprint_error));
         }
+        Ok(())
+    }
+
+    /// Stops the cluster from erasing `text` in the later uploads of any thread of `project`.
+    pub(super) fn remove_fingerprints(&self, project: &str, text: &str) -> Result<()> {
+        if FINGERPRINT_TEXT_BYTES.contains(&text.len()) {
+            (self.connect_client()?).set_fingerprint(project, text, false)?;
+        }
+        eprintln!("Later uploads may contain the text");
         Ok(())
     }
 }

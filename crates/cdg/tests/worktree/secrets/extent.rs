@@ -244,7 +244,8 @@ fn a_range_after_converted_line_endings_is_refused() {
 #[test]
 fn a_redaction_stays_in_its_project() {
     let (_cluster, checkout) = start_host();
-    checkout.run_cdg("redact --text add_tax");
+    checkout.run_failing("redact --text add_tax");
+    assert!(!checkout.read_file("tax.py").contains("add_tax"));
     checkout.run_git("restore tax.py");
     checkout.run_cdg("init --thread billing/tax");
     let (_other_cluster, other) = start_host();
