@@ -84,6 +84,21 @@ impl Worktree {
         Ok(sources)
     }
 
+    /// Lists the last known roots of the forks named `branch` that have been moved or removed.
+    pub fn list_missing_forks(&self, branch: &str) -> Result<Vec<std::path::PathBuf>> {
+        let mut layouts = Layout::list_all(self.get_layout().get_repository_directory())?;
+        layouts.retain(|listed| {
+            self.get_layout().is_linked_to(&listed.layout)
+                && listed.layout.is_fork_named(branch)
+                && !listed.layout.get_root().exists()
+        });
+        Ok(Vec::from_iter(
+            layouts
+                .iter()
+                .map(|listed| listed.layout.get_root().to_owned()),
+        ))
+    }
+
     /// Returns the branch that continues `branch`, and the others to which git has moved its fork.
     pub fn find_source_branches(&mut self, branch: &str) -> Result<(String, Vec<Arc<str>>)> {
         self.replica.refresh()?;

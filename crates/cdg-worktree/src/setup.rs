@@ -58,6 +58,7 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     let previous = Layout::load(&root)?;
     let directory = Directory::prepare(&root)?;
     let lock = acquire_setup_lock(&directory.repository_directory)?;
+    crate::automatic::exclude_unrecorded_files(&directory.repository_directory)?;
     let commit = repository.resolve_commit("HEAD")?;
     let thread = select_thread(&directory, thread, commit.as_deref())?;
     let mut worktree = Worktree::open(directory.join_thread(thread, MAIN_BRANCH, None)?)?;

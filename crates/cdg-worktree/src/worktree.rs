@@ -267,6 +267,11 @@ impl Worktree {
         })
     }
 
+    /// Returns whether the file at `path` has the bytes that were last recorded or written there.
+    pub fn matches_index(&self, path: &str) -> Result<bool> {
+        self.capture.matches_index(path)
+    }
+
     /// Returns the fork marker of this branch, or else the thread's first import. A branch that a git
     /// command led to starts where the one before it did.
     pub fn get_start_version(&mut self) -> Result<Frontier> {

@@ -51,6 +51,15 @@ pub(super) struct Appended {
     pub is_seal_due: bool,
 }
 
+impl Drop for Log {
+    fn drop(&mut self) {
+        // Closing is not enough: a child process shares the descriptor until it calls `exec`.
+        if let Some(lock) = &self.usage_lock {
+            lock.unlock().ok();
+        }
+    }
+}
+
 impl Log {
     pub fn open(disk: Arc<dyn Disk>, directory: &Path, seal_interval_bytes: u64) -> Result<Self> {
         let log = Self {
@@ -314,5 +323,23 @@ impl Log {
             durability.generation = generation;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::disk::SystemDisk;
+    use super::*;
+    use crate::Store;
+
+    #[test]
+    fn an_inherited_descriptor_does_not_keep_a_closed_store_in_use() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path(), "project/thread").unwrap();
+        let log = Log::open(Arc::new(SystemDisk), directory.path(), 1 << 20).unwrap();
+        let _inherited = log.usage_lock.as_ref().unwrap().try_clone().unwrap();
+        assert!(!store.try_lock_exclusively().unwrap());
+        drop(log);
+        assert!(store.try_lock_exclusively().unwrap());
     }
 }

@@ -19,11 +19,12 @@ use serde::{Deserialize, Serialize};
 pub(crate) use conversations::{HookContext, prepare_hook};
 pub use health::list_setup_warnings;
 
+use crate::capture::Capture;
 use crate::clock::get_time_ms;
 use crate::error::{Error, IoContext, Result};
 use crate::hooks::{Agent, install_user_hooks, uninstall_hooks};
 use crate::json::{read_json_file, write_json_file};
-use crate::layout::{Layout, get_repository_directory};
+use crate::layout::{Layout, LockKind, get_repository_directory};
 use crate::setup::find_checkout;
 use crate::state_files::{create_private_directory, lock_file};
 use crate::worktree::parse_thread_name;
@@ -118,8 +119,26 @@ pub fn enable_repository(
         enabled_time_ms: get_time_ms(),
         registered_path: None,
     };
-    Recording::Enabled(settings).save(&get_repository_directory(&root)?)?;
+    let repository_directory = get_repository_directory(&root)?;
+    exclude_unrecorded_files(&repository_directory)?;
+    Recording::Enabled(settings).save(&repository_directory)?;
     Ok(project)
+}
+
+/// If recording is disabled, makes the unrecorded untracked files count as older than the thread.
+pub(crate) fn exclude_unrecorded_files(repository_directory: &Path) -> Result<()> {
+    if !matches!(
+        Recording::load(repository_directory),
+        Ok(Some(Recording::Disabled))
+    ) {
+        return Ok(());
+    }
+    for layout in Layout::list_active(repository_directory)? {
+        let capture = Capture::open(layout)?;
+        let _lock = capture.get_layout().acquire_lock(LockKind::Scan)?;
+        capture.note_preexisting_paths(Some(&capture))?;
+    }
+    Ok(())
 }
 
 /// Undoes [`enable_repository`]. The recorded threads stay.
@@ -180,6 +199,7 @@ impl Layout {
     /// Lets this directory's own hooks record again after `cdg disable`.
     pub fn resume_hooks(&self) -> Result<()> {
         if let Some(Recording::Disabled) = Recording::load(self.get_repository_directory())? {
+            exclude_unrecorded_files(self.get_repository_directory())?;
             let path = self.get_repository_directory().join(SETTINGS_FILE_NAME);
             std::fs::remove_file(&path).add_context("remove", &path)?;
         }

@@ -25,6 +25,8 @@ use crate::layout::LockKind;
 const RULES_KEY: &str = "file_rules";
 const PREEXISTING_PATHS_KEY: &str = "preexisting_paths";
 const PREEXISTING_FILES_KEY: &str = "preexisting_files";
+/// The nested checkouts that predate the thread. Each path ends with `/`.
+const PREEXISTING_CHECKOUTS_KEY: &str = "preexisting_checkouts";
 /// For absent files that predate the thread, the key of the last call that began to write their paths.
 const CREATING_CALLS_KEY: &str = "creating_calls";
 pub(super) const ADMITTED_PATHS_KEY: &str = "admitted_paths";
@@ -174,7 +176,11 @@ impl Capture {
         };
         let mut index = IndexEditor::new(&previous.unwrap_or(self).database);
         let mut paths = BTreeSet::new();
-        for path in repository.list_untracked_paths()? {
+        let (checkouts, untracked_paths): (Vec<_>, Vec<_>) =
+            (repository.list_untracked_paths()?.into_iter()).partition(|path| path.ends_with('/'));
+        self.database
+            .set_value(PREEXISTING_CHECKOUTS_KEY, &checkouts)?;
+        for path in untracked_paths {
             if index.get_entry(&path)?.is_none() && !is_ignored_by_default(&path) {
                 paths.insert(path);
             }
@@ -203,11 +209,25 @@ impl Capture {
             .unwrap_or_default())
     }
 
-    /// Notes those of `created_paths` that a file which predates the thread has moved to. Returns
-    /// whether there are any.
+    /// Notes those of `created_paths` that a file which predates the thread has moved to, or that
+    /// were in a nested checkout which predates it. Returns whether there are any.
     pub(super) fn follow_preexisting_files(&self, mut created_paths: Vec<&String>) -> Result<bool> {
         if created_paths.is_empty() {
             return Ok(false);
+        }
+        let (former, remaining): (Vec<_>, Vec<_>) =
+            (self.load_paths(PREEXISTING_CHECKOUTS_KEY)?.into_iter())
+                .partition(|checkout| created_paths.iter().any(|path| path.starts_with(checkout)));
+        if let Some(repository) = self.get_checkout().filter(|_| !former.is_empty()) {
+            let mut paths = repository.list_untracked_paths()?;
+            paths.extend(created_paths.into_iter().cloned());
+            paths.retain(|path| former.iter().any(|checkout| path.starts_with(checkout)));
+            self.database.run_transaction(|| {
+                self.add_preexisting_paths(paths)?;
+                self.database
+                    .set_value(PREEXISTING_CHECKOUTS_KEY, &remaining)
+            })?;
+            return Ok(true);
         }
         let files = self.list_preexisting_files()?;
         created_paths.retain(|path| {

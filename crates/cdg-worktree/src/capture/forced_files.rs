@@ -99,6 +99,11 @@ impl Capture {
         Ok(paths)
     }
 
+    pub fn matches_index(&self, path: &str) -> Result<bool> {
+        let entry = IndexEditor::new(&self.database).get_entry(path)?;
+        Ok(entry.is_some_and(|entry| Some(entry.disk_digest) == self.read_disk_digest(path)))
+    }
+
     /// Returns `None` for a file that is unreadable or empty, and so cannot be identified.
     pub(super) fn read_disk_digest(&self, path: &str) -> Option<u64> {
         let (directory, metadata) = self.open_root().ok()?.find_file(path)?;

@@ -149,8 +149,14 @@ impl Capture {
                 .extend(state.unsettled_paths.iter().cloned());
             return self.save_disk_state(state, Some(|| database.append_event(id, event, text)));
         };
+        // A shell call also reports files that it has touched without naming them, as a formatter does.
+        let mut written_paths = call.paths.clone();
+        written_paths.retain(|path| {
+            call.effect != ToolEffect::WritesAnyPath
+                || call.edits.iter().any(|edit| edit.path == *path)
+        });
         let (state, call_key) = (
-            self.scan_disk(&scope, Some(&call.paths))?,
+            self.scan_disk(&scope, Some(&written_paths))?,
             event.format_call_key(call),
         );
         self.confirm_created_files(&call_key, &call.paths)?;

@@ -113,7 +113,14 @@ impl Capture {
     pub(super) fn admit_excluded_paths(&self, mut paths: Vec<String>) -> Result<()> {
         if !paths.is_empty() {
             let entries = self.load_excluded_entries()?;
-            paths.retain(|path| entries.contains_key(path));
+            let files =
+                HashSet::<_>::from_iter(entries.values().filter_map(|entry| entry.identity));
+            paths.retain(|path| {
+                entries.contains_key(path)
+                    || self
+                        .identify_file(path)
+                        .is_some_and(|file| files.contains(&file))
+            });
         }
         self.add_paths(ADMITTED_PATHS_KEY, paths)
     }

@@ -422,13 +422,10 @@ impl Capture {
     ) -> Result<DiskState> {
         let mut refused_paths = BTreeSet::new();
         unsettled_paths.append(&mut self.list_possible_git_removals(&scan));
-        let filtered_paths = self.follow_filtered_files(&scan, written_paths)?;
-        let mut copies = list_temporary_copies(
-            self.layout.get_root(),
-            &scan,
-            &filtered_paths,
-            written_paths,
-        );
+        let mut private_paths = self.follow_filtered_files(&scan, written_paths)?;
+        private_paths.extend(rules.hidden_paths.iter().cloned());
+        let mut copies =
+            list_temporary_copies(self.layout.get_root(), &scan, &private_paths, written_paths);
         if let Some(repository) = self.get_checkout() {
             let tracked = repository
                 .list_index_entries(&copies.iter().map(|copy| copy.path.as_str()).collect())?;

@@ -45,7 +45,12 @@ pub struct EditorBuffer {
 impl EditorBuffer {
     pub fn open(path: &Path, editor: &str, text: &str) -> Self {
         let mut buffer = Self {
-            path: path.to_owned(),
+            // An editor shows and saves the target of a symlink.
+            path: (path
+                .is_symlink()
+                .then(|| path.canonicalize().ok())
+                .flatten())
+            .unwrap_or_else(|| path.to_owned()),
             editor: editor.to_owned(),
             saved_text: String::new(),
             text: if path.exists() { text } else { "" }.to_owned(),
@@ -57,6 +62,10 @@ impl EditorBuffer {
         buffer.mark_saved();
         buffer.replace_range(0..buffer.text.len(), text);
         buffer
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
     }
 
     pub fn get_text(&self) -> &str {
@@ -119,7 +128,7 @@ impl EditorBuffer {
         self.text.replace_range(range, text);
     }
 
-    /// Restores the latest deletion directly before the piece at `index`, if it deleted `inserted`.
+    /// Restores the latest deletions directly before the piece at `index`, if they deleted `inserted`.
     /// A single character is a keystroke, not an undo.
     fn undo_deletion(&mut self, index: usize, inserted: &str) -> bool {
         if inserted.chars().nth(1).is_none() {
@@ -130,8 +139,20 @@ impl EditorBuffer {
             .rposition(|piece| piece.length > 0);
         let pieces = &mut self.pieces[previous.map_or(0, |previous| previous + 1)..index];
         let deletions = pieces.iter().flat_map(|piece| &piece.deletion);
-        let latest = deletions.clone().map(|(sequence, _)| *sequence).max();
-        let deletions = deletions.filter(|(sequence, _)| Some(*sequence) == latest);
+        let mut lengths = Vec::from_iter(
+            deletions
+                .clone()
+                .map(|(sequence, text)| (*sequence, text.len())),
+        );
+        lengths.sort_unstable();
+        let mut total_length = 0;
+        let Some((first, _)) = lengths.into_iter().rfind(|(_, length)| {
+            total_length += length;
+            total_length >= inserted.len()
+        }) else {
+            return false;
+        };
+        let deletions = deletions.filter(|(sequence, _)| *sequence >= first);
         if !deletions
             .flat_map(|(_, text)| text.bytes())
             .eq(inserted.bytes())
@@ -139,10 +160,7 @@ impl EditorBuffer {
             return false;
         }
         for piece in pieces {
-            if let Some((_, text)) = piece
-                .deletion
-                .take_if(|(sequence, _)| Some(*sequence) == latest)
-            {
+            if let Some((_, text)) = piece.deletion.take_if(|(sequence, _)| *sequence >= first) {
                 piece.length = text.len();
             }
         }
@@ -205,15 +223,23 @@ impl EditorBuffer {
 
     /// Removes each run of adjacent corrections that exceeds `MAX_CORRECTION_LENGTH`.
     fn remove_long_corrections(&self, mut changes: Vec<Change>) -> Vec<Change> {
-        let corrections = Vec::from_iter(changes.iter().filter_map(|change| {
-            Some((
-                change.new.start,
-                change.deletion.as_ref()?.1.chars().count(),
-            ))
+        let corrections =
+            Vec::from_iter(self.pieces.iter().enumerate().filter_map(|(index, piece)| {
+                let (_, text) = piece
+                    .deletion
+                    .as_ref()
+                    .filter(|_| piece.saved_offset.is_none())?;
+                Some((index, text.chars().count()))
+            }));
+        let offsets = Vec::from_iter(self.pieces.iter().scan(0, |end, piece| {
+            Some(std::mem::replace(end, *end + piece.length))
         }));
-        let runs = corrections.chunk_by(|(left, _), (right, _)| {
-            self.text[*left..*right]
-                .chars()
+        let runs = corrections.chunk_by(|&(left, _), &(right, _)| {
+            // Later text, such as what replaced the two, has never separated them.
+            let sequence = self.pieces[left].sequence.max(self.pieces[right].sequence);
+            (left..right)
+                .filter(|&index| self.pieces[index].sequence <= sequence)
+                .flat_map(|index| self.text[offsets[index]..offsets[index + 1]].chars())
                 .nth(MAX_CORRECTION_GAP)
                 .is_none()
         });

@@ -185,11 +185,9 @@ impl Repository {
         self.list_files(&["--cached", "--ignored", "--exclude-standard"])
     }
 
+    /// A nested checkout is one path that ends with `/`.
     pub(crate) fn list_untracked_paths(&self) -> Result<BTreeSet<String>> {
-        let mut paths = self.list_files(&["--others", "--exclude-standard"])?;
-        // A nested checkout is listed as a directory.
-        paths.retain(|path| !path.ends_with('/'));
-        Ok(paths)
+        self.list_files(&["--others", "--exclude-standard"])
     }
 
     fn list_files(&self, options: &[&str]) -> Result<BTreeSet<String>> {

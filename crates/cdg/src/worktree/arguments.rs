@@ -171,7 +171,8 @@ impl Location {
                 std::fs::read(&disk_path).with_context(|| format!("cannot read {path}"))?,
             )
         {
-            let index = cdg_worktree::diff::map_line_index(&disk_text, &text, number - 1, true).with_context(|| {
+            let is_converted = worktree.matches_index(path)?;
+            let index = cdg_worktree::diff::map_line_index(&disk_text, &text, number - 1, is_converted).with_context(|| {
                 format!("line {number} of {path} is not recorded as it is on disk, as with conflict markers or a git filter")
             })?;
             self.line = Some(index + 1);

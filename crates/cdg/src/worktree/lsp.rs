@@ -197,7 +197,7 @@ impl Server {
             let prefix = prefix.strip_prefix('\u{feff}').unwrap_or(prefix);
             let (index, line) = prefix.split('\n').enumerate().last()?;
             Some((
-                path,
+                buffer.get_path().to_owned(),
                 buffer.find_disk_line(index)? + 1,
                 line.chars().count() + 1,
             ))

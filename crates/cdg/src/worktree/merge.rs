@@ -149,6 +149,12 @@ fn record_source_branch(
     for mut source in worktree.open_source_directories(&argument)? {
         record_source_directory(&mut source)?;
     }
+    for root in worktree.list_missing_forks(&argument)? {
+        eprintln!(
+            "warning: the fork {root:?} is missing, so only its recorded changes are merged; \
+             if it has moved, pass its new path"
+        );
+    }
     let (branch, other_branches) = worktree.find_source_branches(&argument)?;
     if worktree.get_document().get_head(&branch).is_err()
         && let Some(thread) = worktree.list_threads_with_branch(&branch)?.last()
