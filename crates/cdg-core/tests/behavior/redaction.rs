@@ -247,3 +247,45 @@ fn search_keeps_the_imported_template_of_a_secret_and_reports_a_doubtful_one() {
         );
     }
 }
+
+#[test]
+fn search_finds_text_whose_chunks_are_adjacent_only_on_a_fork() {
+    for is_merged in [false, true] {
+        let mut fixture = Fixture::new();
+        let append = |writes: &mut crate::TestTransaction| {
+            writes.append_message(Role::Assistant, "Voilà the sec", None, None)
+        };
+        let message = fixture.write(append).unwrap();
+        fixture.writer = cdg_core::Writer::new(cdg_graph::ActorId(2), "ann", "main");
+        fixture.create_branch("fork");
+        for (branch, text) in [("main", " [interrupted]"), ("fork", "r"), ("fork", "et!")] {
+            fixture.writer.set_branch(branch);
+            fixture
+                .write(|writes| writes.extend_message(message, text))
+                .unwrap();
+        }
+        let version = fixture.get_head();
+        if is_merged {
+            fixture.write(|writes| writes.merge_branch("main")).unwrap();
+        }
+        let (bounds, mut is_visited) = (
+            cdg_core::TextBounds {
+                max_scalar_count: 6,
+                is_ascii: true,
+            },
+            false,
+        );
+        let mut visit =
+            |text: &[u8]| is_visited |= String::from_utf8_lossy(text).contains("secret");
+        (fixture
+            .document
+            .visit_searchable_texts(bounds, &Default::default(), &mut visit))
+        .unwrap();
+        assert!(is_visited);
+        let redaction = fixture.document.locate_text("secret").unwrap();
+        assert_eq!(redaction.ranges.len(), 3);
+        fixture.write(|writes| writes.redact(redaction)).unwrap();
+        let redacted = fixture.document.get_message_at(&version, message).unwrap();
+        assert_eq!(redacted.text, "Voilà the ******!");
+    }
+}

@@ -2,17 +2,11 @@
 
 use std::sync::Arc;
 
-use cdg_delta::Run;
-use cdg_graph::DeltaId;
-
 use super::history_search::HistoryMatches;
 use super::replacements::{SecretForms, get_min_reported_length};
-use super::{
-    Occurrences, Redaction, SearchGap, SearchedBlobs, clip_ranges, find_occurrences,
-    subtract_ranges,
-};
+use super::{Occurrences, Redaction, SearchGap, SearchedBlobs, subtract_ranges};
 use crate::query::join_ranges;
-use crate::{Document, Error, Result, Source};
+use crate::{Document, Result, Source};
 
 impl<S: Source> Document<S> {
     /// Returns the redaction of [`Self::search_text`].
@@ -75,62 +69,5 @@ impl<S: Source> Document<S> {
                 .map(|(_, entry)| &entry.path),
         );
         paths.cloned().chain(self.list_branches()).collect()
-    }
-
-    /// Lists, for each message and comment, the ranges of deltas that hold its text.
-    pub(super) fn list_text_streams(&self) -> Vec<Vec<(DeltaId, u32)>> {
-        let (index, mut streams) = (&self.index, Vec::new());
-        for (actor, length) in index.graph.list_actors() {
-            for &sequence in index.runs.list_messages(actor, 0..length) {
-                let mut ranges =
-                    Vec::from_iter(index.list_message_ranges(DeltaId { actor, sequence }, None));
-                ranges[1..].sort_by_key(|&(id, _)| index.get_order_key(id));
-                streams.push(ranges);
-            }
-        }
-        let comments = index.comments.values().flatten();
-        streams.extend(comments.map(|comment| vec![(index.runs[comment.run].get_id(), 1)]));
-        streams.sort_by_cached_key(|ranges| {
-            (index.graph.get_actor_number(ranges[0].0.actor), ranges[0].0)
-        });
-        streams
-    }
-
-    /// Calls `visit` with the ID, the runs and the text of each message and comment.
-    pub(super) fn visit_messages(
-        &mut self,
-        mut visit: impl FnMut(DeltaId, &[Run], &str),
-    ) -> Result<Option<SearchGap>> {
-        let mut missing_count = 0;
-        for stream in self.list_text_streams() {
-            let runs = match self.load_stream(&stream) {
-                Err(Error::MissingTranscript(_)) => {
-                    missing_count += 1;
-                    continue;
-                }
-                result => result?,
-            };
-            let text: String = runs.iter().map(|run| run.body.get_text()).collect();
-            visit(stream[0].0, &runs, &text);
-        }
-        Ok((missing_count > 0).then_some(SearchGap::MissingMessages(missing_count)))
-    }
-
-    fn search_messages(&mut self, pattern: &str, occurrences: &mut Occurrences) -> Result<()> {
-        let gap = self.visit_messages(|message, runs, text| {
-            let (ranges, mut offset) = (find_occurrences(text, pattern), 0);
-            if ranges.is_empty() {
-                return;
-            }
-            occurrences.messages.insert(message);
-            for run in runs {
-                let end = offset + run.body.get_text().chars().count() as u32;
-                let located = run.locate_text(clip_ranges(&ranges, offset..end));
-                occurrences.redaction.ranges.extend(located);
-                offset = end;
-            }
-        })?;
-        occurrences.gaps.extend(gap);
-        Ok(())
     }
 }

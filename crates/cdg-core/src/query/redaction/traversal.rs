@@ -53,7 +53,8 @@ impl<S: Source> Document<S> {
         visit: &mut dyn FnMut(&[u8]),
     ) -> Result<Occurrences> {
         let mut occurrences = Occurrences::default();
-        let gap = self.visit_messages(|_, _, text| visit(text.as_bytes()))?;
+        let max_text_bytes = bounds.max_scalar_count * char::MAX.len_utf8();
+        let gap = self.visit_messages(max_text_bytes, |_, _, text| visit(text.as_bytes()))?;
         occurrences.gaps.extend(gap);
         let mut observer = WindowObserver {
             max_scalar_count: bounds.max_scalar_count,

@@ -1,0 +1,162 @@
+//! Finds a text in messages and comments.
+//!
+//! A version shows the chunks that it contains. If several writers have extended a message
+//! concurrently, other chunks are adjacent in each of their versions.
+
+use cdg_delta::{Run, TextRange};
+use cdg_graph::{Clock, DeltaId};
+
+use super::{Occurrences, SearchGap, clip_ranges, find_occurrences};
+use crate::index::Index;
+use crate::{Document, Error, Result, Source};
+
+/// The text of one delta, from `start_byte` on.
+#[derive(Clone, Copy)]
+pub(super) struct MessageChunk<'a> {
+    delta: DeltaId,
+    text: &'a str,
+    start_byte: usize,
+}
+
+impl<'a> MessageChunk<'a> {
+    fn get_text(&self) -> &'a str {
+        &self.text[self.start_byte..]
+    }
+}
+
+fn list_chunks(run: &Run) -> impl Iterator<Item = MessageChunk<'_>> {
+    (run.body.list_texts().zip(0..)).map(|(text, index)| MessageChunk {
+        delta: run.header.id.advance_by(index),
+        text,
+        start_byte: 0,
+    })
+}
+
+/// Visits the chunks of `runs` at each of `clocks`, and each run with the `margin_bytes` that
+/// preceded it when it was written.
+fn visit_concurrent_chunks(
+    index: &Index,
+    runs: &[Run],
+    clocks: &[Clock],
+    margin_bytes: usize,
+    mut visit: impl FnMut(&[MessageChunk]),
+) {
+    let mut chunks = Vec::from_iter(runs.iter().flat_map(list_chunks));
+    let get_key = |id| (id != runs[0].header.id, index.get_order_key(id));
+    chunks.sort_by_cached_key(|chunk| get_key(chunk.delta));
+    for &clock in clocks {
+        let is_included = |chunk: &MessageChunk| index.graph.includes(clock, chunk.delta);
+        visit(&Vec::from_iter(chunks.iter().copied().filter(is_included)));
+    }
+    for run in &runs[1..] {
+        let id = run.header.id;
+        let earlier = &chunks[..chunks.partition_point(|chunk| get_key(chunk.delta) < get_key(id))];
+        let ancestors =
+            (earlier.iter().rev()).filter(|chunk| index.graph.is_ancestor(chunk.delta, id));
+        let (mut window, mut remaining_bytes) = (Vec::new(), margin_bytes);
+        for chunk in ancestors {
+            let byte_count = remaining_bytes.min(chunk.text.len());
+            let start_byte = chunk
+                .text
+                .floor_char_boundary(chunk.text.len() - byte_count);
+            window.push(MessageChunk {
+                start_byte,
+                ..*chunk
+            });
+            remaining_bytes -= byte_count;
+            if remaining_bytes == 0 {
+                break;
+            }
+        }
+        window.reverse();
+        window.extend(list_chunks(run));
+        visit(&window);
+    }
+}
+
+impl<S: Source> Document<S> {
+    /// Lists, for each message and comment, the ranges of deltas that hold its text.
+    pub(super) fn list_text_streams(&self) -> Vec<Vec<(DeltaId, u32)>> {
+        let (index, mut streams) = (&self.index, Vec::new());
+        for (actor, length) in index.graph.list_actors() {
+            for &sequence in index.runs.list_messages(actor, 0..length) {
+                let mut ranges =
+                    Vec::from_iter(index.list_message_ranges(DeltaId { actor, sequence }, None));
+                ranges[1..].sort_by_key(|&(id, _)| index.get_order_key(id));
+                streams.push(ranges);
+            }
+        }
+        let comments = index.comments.values().flatten();
+        streams.extend(comments.map(|comment| vec![(index.runs[comment.run].get_id(), 1)]));
+        streams.sort_by_cached_key(|ranges| {
+            (index.graph.get_actor_number(ranges[0].0.actor), ranges[0].0)
+        });
+        streams
+    }
+
+    /// Calls `visit` with the ID of each message and comment, adjacent chunks of it, and their text.
+    /// A text of up to `max_text_bytes` that its writer or a branch head shows is whole in some call.
+    pub(super) fn visit_messages(
+        &mut self,
+        max_text_bytes: usize,
+        mut visit: impl FnMut(DeltaId, &[MessageChunk], &str),
+    ) -> Result<Option<SearchGap>> {
+        let (mut missing_count, mut clocks) = (0, Vec::new());
+        for stream in self.list_text_streams() {
+            let runs = match self.load_stream(&stream) {
+                Err(Error::MissingTranscript(_)) => {
+                    missing_count += 1;
+                    continue;
+                }
+                result => result?,
+            };
+            let mut visit_chunks = |chunks: &[MessageChunk]| {
+                let text = String::from_iter(chunks.iter().map(MessageChunk::get_text));
+                visit(stream[0].0, chunks, &text);
+            };
+            visit_chunks(&Vec::from_iter(runs.iter().flat_map(list_chunks)));
+            let is_linear = runs.is_sorted_by(|previous, next| {
+                (self.index.graph).is_ancestor(previous.header.get_last_id(), next.header.id)
+            });
+            if is_linear {
+                continue;
+            }
+            if clocks.is_empty() {
+                clocks.push(self.get_clock(&self.index.graph.get_frontier())?);
+                clocks.extend(self.list_head_clocks()?.into_iter().map(|(_, clock)| clock));
+            }
+            visit_concurrent_chunks(&self.index, &runs, &clocks, max_text_bytes, visit_chunks);
+        }
+        Ok((missing_count > 0).then_some(SearchGap::MissingMessages(missing_count)))
+    }
+
+    pub(super) fn search_messages(
+        &mut self,
+        pattern: &str,
+        occurrences: &mut Occurrences,
+    ) -> Result<()> {
+        let mut matches = Vec::new();
+        let gap = self.visit_messages(pattern.len(), |message, chunks, text| {
+            let (ranges, mut offset) = (find_occurrences(text, pattern), 0);
+            if ranges.is_empty() {
+                return;
+            }
+            occurrences.messages.insert(message);
+            for chunk in chunks {
+                let end = offset + chunk.get_text().chars().count() as u32;
+                let skipped_count = chunk.text[..chunk.start_byte].chars().count() as u32;
+                matches.extend(clip_ranges(&ranges, offset..end).map(|range| TextRange {
+                    delta: chunk.delta,
+                    offset: skipped_count + range.start,
+                    length: range.len() as u32,
+                }));
+                offset = end;
+            }
+        })?;
+        matches.sort_unstable();
+        matches.dedup();
+        occurrences.redaction.ranges.append(&mut matches);
+        occurrences.gaps.extend(gap);
+        Ok(())
+    }
+}

@@ -1,0 +1,8 @@
+# A redaction misses a secret in a message that two branches extended
+- Status: fixed
+- Scripts: `redaction_misses_forked_stream`
+- Finder: a model that tested the core
+- Symptom: A secret spanned two chunks of a streamed message, and another branch had extended the message in between. `cdg redact --text` exited 0, and the fork still showed the whole secret.
+- Cause: The search read only the concatenation of all branches' chunks, which no version need show.
+- Fix: If a message has concurrent chunks, the search and the nodes' scan also read it at each branch head, and each run with the text that preceded it for its writer. That text is limited to the secret's length, so that the work does not grow with the square of the run count.
+- Test: `crates/cdg-core/tests/behavior/redaction.rs::search_finds_text_whose_chunks_are_adjacent_only_on_a_fork`
