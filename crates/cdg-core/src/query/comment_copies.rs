@@ -257,10 +257,11 @@ impl<S: Source> Document<S> {
                 if (fragment.span.origin).is_none_or(|origin| graph.is_ancestor(origin, previous)) {
                     let ids = fragment.deleters.iter().map(|deleter| deleter.id);
                     let later_ids = ids.filter(|&id| !graph.is_ancestor(id, previous));
-                    merges.extend(later_ids.flat_map(|id| record.list_writing_merges(graph, id)));
+                    merges.extend(
+                        later_ids.flat_map(|id| record.list_writing_merges(graph, clock, id)),
+                    );
                 }
             })?;
-            merges.retain(|&id| graph.includes(clock, id));
             let first = merges.into_iter().min_by_key(|&id| index.get_order_key(id));
             let merge = record
                 .conflict_records

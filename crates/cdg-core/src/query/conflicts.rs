@@ -63,15 +63,17 @@ pub struct ConflictPaths {
 }
 
 impl FileRecord {
-    /// Lists the records of the three-way checks that wrote `delta`: it precedes them, but neither side.
+    /// Lists the records in `clock` of the three-way checks that wrote `delta`: it precedes them, but neither side.
     pub(super) fn list_writing_merges(
         &self,
         graph: &Graph,
+        clock: Clock,
         delta: DeltaId,
     ) -> impl Iterator<Item = DeltaId> {
         let records = self.conflict_records.iter().filter(move |(id, record)| {
             let mut tips = record.sides.iter().flat_map(|side| side.iter());
             decode_tree_conflict(record).is_none()
+                && graph.includes(clock, *id)
                 && graph.is_ancestor(delta, *id)
                 && !tips.any(|&tip| graph.is_ancestor(delta, tip))
         });
@@ -193,7 +195,10 @@ impl ConflictFinder<'_> {
     fn is_merge_splice(self, file: &FileRecord, change: DeltaId) -> bool {
         let (graph, run) = (&self.index.graph, self.index.runs.find_record(change));
         run.is_some_and(|run| run.kind == RunKind::Splices)
-            && file.list_writing_merges(graph, change).next().is_some()
+            && file
+                .list_writing_merges(graph, self.clock, change)
+                .next()
+                .is_some()
     }
 
     fn find_edit_remove(self, record: &FileRecord) -> Option<Vec<DeltaId>> {

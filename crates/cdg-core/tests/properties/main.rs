@@ -5,6 +5,7 @@
 mod generator;
 mod model;
 mod model_conflicts;
+mod model_excerpts;
 mod model_overlaps;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use rand::prelude::{IndexedRandom, IteratorRandom, Rng, SeedableRng, StdRng};
 
 use crate::generator::History;
 use crate::model::{Model, Version};
+use crate::model_excerpts::ConflictExcerpts;
 
 fn generate_options(rng: &mut StdRng) -> Options {
     Options {
@@ -209,29 +211,22 @@ fn check_version(
         comments
     );
     let conflicts = expected.list_conflicts(&files);
-    let has_later_edit = |conflict: &cdg_core::Conflict| {
-        let file = &files[&*conflict.path];
-        let (start, mut offset) = (conflict.offset.unwrap(), 0);
-        let end = start + conflict.length.unwrap();
-        file.characters.iter().any(|character| {
-            let is_visible = u64::from(character.deleters.is_empty());
-            let is_inside = start <= offset && offset + is_visible <= end;
-            offset += is_visible;
-            is_inside
-                && character
-                    .origin
-                    .iter()
-                    .chain(&character.deleters)
-                    .any(|&id| {
-                        !conflict
-                            .deltas
-                            .iter()
-                            .any(|&side| expected.model.is_ancestor(id, side))
-                            && !expected.is_merge_splice(file, id)
-                    })
-        })
-    };
-    check_conflicts(document, version, &conflicts, has_later_edit);
+    check_conflicts(document, version, &conflicts);
+    let details = document
+        .describe_conflicts(version, &conflicts, Unit::Scalar)
+        .unwrap();
+    assert_eq!(details.len(), conflicts.len());
+    for (conflict, detail) in conflicts.iter().zip(details) {
+        let excerpts = detail.merged.map(|merged| ConflictExcerpts {
+            base: detail.base.unwrap(),
+            merged: (detail.line.unwrap(), merged),
+            sides: (detail.sides.into_iter())
+                .map(|side| (side.delta, side.line.unwrap(), side.text.unwrap()))
+                .collect(),
+        });
+        assert_eq!(excerpts, expected.read_excerpts(&files, conflict));
+        excerpts.inspect(ConflictExcerpts::check_coverage);
+    }
     conflicts.iter().map(|conflict| conflict.kind).collect()
 }
 
@@ -240,7 +235,6 @@ fn check_conflicts(
     document: &mut Document<MemorySource>,
     version: &[DeltaId],
     expected: &[cdg_core::Conflict],
-    has_later_edit: impl Fn(&cdg_core::Conflict) -> bool,
 ) {
     let paths = document.list_conflicted_paths(version, |_| true).unwrap();
     assert_eq!(
@@ -260,48 +254,6 @@ fn check_conflicts(
             .unwrap(),
         expected
     );
-    let details = document
-        .describe_conflicts(version, expected, Unit::Scalar)
-        .unwrap();
-    for (conflict, detail) in expected.iter().zip(details) {
-        let Some(merged) = &detail.merged else {
-            continue;
-        };
-        let file = document
-            .find_file(version, &conflict.path)
-            .unwrap()
-            .unwrap()
-            .file;
-        let texts = String::from_iter(detail.sides.iter().filter_map(|side| side.text.clone()));
-        for character in merged.chars() {
-            assert!(
-                merged.matches(character).count() <= texts.matches(character).count(),
-                "no side has {character:?} of {detail:?}"
-            );
-        }
-        if has_later_edit(conflict) {
-            continue;
-        }
-        for side in detail.sides {
-            let entries = document.list_files(&[side.delta]).unwrap();
-            let entry = entries
-                .iter()
-                .find(|entry| entry.file == file && entry.blob.is_none());
-            let Some(entry) = entry else { continue };
-            let text = document.read_file(&[side.delta], &entry.path).unwrap();
-            let rest: String = text
-                .split_inclusive('\n')
-                .skip(side.line.unwrap() - 1)
-                .collect();
-            let start = rest
-                .find(&side.text.unwrap())
-                .expect("the side's version has its text");
-            assert!(
-                !rest[..start].contains('\n'),
-                "the text starts on a later line"
-            );
-        }
-    }
 }
 
 /// Checks that the diff, in UTF-8 offsets, turns the files of `from` into those of `to`.
@@ -379,6 +331,11 @@ fn check_seed(seed: u64) -> Vec<ConflictKind> {
         check_diff(&mut document, versions.choose(rng).unwrap(), version);
     }
     conflict_kinds
+}
+
+#[test]
+fn a_version_inside_a_merge_ignores_its_later_record() {
+    check_seed(1172);
 }
 
 #[test]

@@ -126,7 +126,8 @@ impl<S: Source> Document<S> {
             let line_breaks = LineBreaks::read(weave, graph, clock, end)?;
             let record = index.files.find_record(state.entry.file);
             let is_merge_edit = |id| {
-                record.is_some_and(|file| file.list_writing_merges(graph, id).next().is_some())
+                record
+                    .is_some_and(|file| file.list_writing_merges(graph, clock, id).next().is_some())
             };
             for ((detail, range), (deltas, ancestors, union_clock)) in
                 details.iter_mut().zip(ranges).zip(&ancestor_lists)

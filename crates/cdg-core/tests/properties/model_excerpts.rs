@@ -1,0 +1,176 @@
+//! The texts that describe an overlap, by "Conflict markers" of `docs/data-model.md`.
+
+use std::collections::BTreeMap;
+
+use cdg_core::Conflict;
+use cdg_graph::DeltaId;
+use cdg_model::Character;
+
+use crate::model::{File, Version};
+
+#[derive(Debug, PartialEq)]
+pub struct ConflictExcerpts {
+    pub base: String,
+    /// The number of the first line, and the text.
+    pub merged: (usize, String),
+    pub sides: Vec<(DeltaId, usize, String)>,
+}
+
+impl ConflictExcerpts {
+    /// Checks that the sides hide no character of the merged text.
+    pub fn check_coverage(&self) {
+        let texts = String::from_iter(self.sides.iter().map(|(_, _, text)| text.as_str()));
+        for character in self.merged.1.chars() {
+            assert!(
+                self.merged.1.matches(character).count() <= texts.matches(character).count(),
+                "no side has {character:?} of {self:?}"
+            );
+        }
+    }
+}
+
+fn is_visible(character: &Character, has_edit: impl Fn(DeltaId) -> bool) -> bool {
+    character.origin.is_none_or(&has_edit) && !character.deleters.iter().any(|&id| has_edit(id))
+}
+
+/// Returns the text of `characters` with only the edits for which `has_edit` holds.
+fn read_text(characters: &[Character], has_edit: impl Fn(DeltaId) -> bool) -> String {
+    let visible = (characters.iter()).filter(|character| is_visible(character, &has_edit));
+    visible.map(|character| character.value).collect()
+}
+
+struct Region<'a> {
+    version: &'a Version<'a>,
+    file: &'a File,
+    sides: &'a [DeltaId],
+}
+
+impl Region<'_> {
+    fn is_in_side_version(&self, edit: DeltaId) -> bool {
+        (self.sides.iter()).any(|&side| self.version.model.is_ancestor(edit, side))
+    }
+
+    /// Returns whether `edit` descends from some sides, but not from all.
+    fn continues_some_sides(&self, edit: DeltaId) -> bool {
+        let sides = (self.sides.iter()).filter(|&&side| self.version.model.is_ancestor(side, edit));
+        (1..self.sides.len()).contains(&sides.count())
+    }
+
+    fn belongs_to_side(&self, edit: DeltaId, side: DeltaId) -> bool {
+        let model = self.version.model;
+        model.is_ancestor(edit, side)
+            || (model.is_ancestor(side, edit) && self.continues_some_sides(edit))
+    }
+
+    /// Returns whether `edit` is a user's, and descends from all sides or from none.
+    fn is_correction(&self, edit: DeltaId) -> bool {
+        !self.is_in_side_version(edit)
+            && !self.continues_some_sides(edit)
+            && !self.version.is_merge_splice(self.file, edit)
+    }
+
+    fn has_correction(&self, character: &Character) -> bool {
+        (character.origin.iter().chain(&character.deleters)).any(|&id| self.is_correction(id))
+    }
+
+    /// Returns the text of each side without the corrections.
+    fn read_own_texts(&self, characters: &[Character]) -> Vec<String> {
+        let read_side = |&side| read_text(characters, |id| self.belongs_to_side(id, side));
+        self.sides.iter().map(read_side).collect()
+    }
+
+    /// Splits `characters` after each line break at which all sides and the merged text have whole lines.
+    fn split_lines<'a>(&self, mut characters: &'a [Character]) -> Vec<&'a [Character]> {
+        let mut groups = Vec::new();
+        while !characters.is_empty() {
+            let length = (1..characters.len()).find(|&length| {
+                let mut texts = self.read_own_texts(&characters[..length]);
+                texts.push(read_text(&characters[..length], |_| true));
+                characters[length - 1].value == '\n'
+                    && (texts.iter()).all(|text| text.is_empty() || text.ends_with('\n'))
+            });
+            groups.extend(characters.split_off(..length.unwrap_or(characters.len())));
+        }
+        groups
+    }
+
+    fn read_side(&self, characters: &[Character], side_index: usize) -> String {
+        let (mut text, mut has_lines) = (String::new(), true);
+        for lines in self.split_lines(characters) {
+            let own_texts = self.read_own_texts(lines);
+            // Lines that no side has follow the preceding ones.
+            if !own_texts.concat().is_empty() {
+                has_lines = !own_texts[side_index].is_empty();
+            }
+            let uncorrected_text = read_text(lines, |id| !self.is_correction(id));
+            text += &if !has_lines || !lines.iter().any(|other| self.has_correction(other)) {
+                own_texts[side_index].clone()
+            } else if uncorrected_text.is_empty() || own_texts.contains(&uncorrected_text) {
+                read_text(lines, |_| true)
+            } else {
+                self.correct_mixed_lines(lines, self.sides[side_index])
+            };
+        }
+        text
+    }
+
+    /// `side` gets each correction, unless that replaces only text of other sides.
+    fn correct_mixed_lines(&self, lines: &[Character], side: DeltaId) -> String {
+        let is_own = |character| is_visible(character, |id| self.belongs_to_side(id, side));
+        let is_changed = |character: &Character| {
+            self.has_correction(character) || !character.deleters.is_empty()
+        };
+        let mut text = String::new();
+        for change in lines.chunk_by(|left, right| is_changed(left) && is_changed(right)) {
+            let (corrected, others): (Vec<_>, Vec<_>) =
+                (change.iter()).partition(|character| self.has_correction(character));
+            let mut replaced = corrected.clone();
+            replaced.retain(|character| is_visible(character, |id| !self.is_correction(id)));
+            let mut shown = Vec::from_iter(others.into_iter().filter(|&other| is_own(other)));
+            if replaced.is_empty() || replaced.into_iter().any(is_own) {
+                shown.extend((corrected.iter()).filter(|character| character.deleters.is_empty()));
+            }
+            text.extend(shown.iter().map(|character| character.value));
+        }
+        text
+    }
+}
+
+impl Version<'_> {
+    /// Returns `None` unless `conflict` is an overlap.
+    pub fn read_excerpts(
+        &self,
+        files: &BTreeMap<String, File>,
+        conflict: &Conflict,
+    ) -> Option<ConflictExcerpts> {
+        let (start, length) = (conflict.offset? as usize, conflict.length? as usize);
+        let (file, sides) = (&files[&*conflict.path], &conflict.deltas[..]);
+        let mut visible_indexes = Vec::from_iter(0..file.characters.len());
+        visible_indexes.retain(|&index| file.characters[index].deleters.is_empty());
+        visible_indexes.push(file.characters.len());
+        // The tombstones at both ends belong to the region.
+        let first_index = (start.checked_sub(1)).map_or(0, |offset| visible_indexes[offset] + 1);
+        let (prefix, characters) =
+            file.characters[..visible_indexes[start + length]].split_at(first_index);
+        let count_lines = |text: String| text.split('\n').count();
+        let region = Region {
+            version: self,
+            file,
+            sides,
+        };
+        let side_excerpts = sides.iter().enumerate().map(|(index, &side)| {
+            let line = count_lines(read_text(prefix, |id| self.model.is_ancestor(id, side)));
+            (side, line, region.read_side(characters, index))
+        });
+        Some(ConflictExcerpts {
+            base: read_text(characters, |id| {
+                sides.iter().all(|&side| self.model.is_ancestor(id, side))
+            }),
+            merged: (
+                count_lines(read_text(prefix, |_| true)),
+                read_text(characters, |_| true),
+            ),
+            sides: side_excerpts.collect(),
+        })
+    }
+}
