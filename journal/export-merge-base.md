@@ -13,7 +13,7 @@ skipped the file and silently kept the committed text.
 | --- | --- |
 | The checkout's `HEAD` | Not built. After `cdg switch`, `HEAD` can hold commits that the branch has never seen, and the export would revert them. |
 | A git record for each commit | Not built. A partial commit equals no version of the thread, and existing threads have no such records. |
-| For each file, its latest committed content that the thread also had | Chosen. It needs no stored data. A file without a match keeps the earlier base. |
+| For each file, its latest committed content that the thread also had | Chosen. It needs no stored data. A file without a match keeps the earlier base. Later fixes added [the order of the contents](bugs/export_undoes_revert_of_second_commit.md), [who undid them](bugs/export_keeps_amended_line.md) and [single hunks](bugs/export_keeps_line_of_partial_commit.md). |
 
 ## Cost
 

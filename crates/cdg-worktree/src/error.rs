@@ -27,6 +27,10 @@ pub enum Error {
     RunningRemoval(PathBuf),
     #[error("the thread's changes to {} conflict with commit {commit:.12}; merge that commit in a checkout of the thread first", paths.join(", "))]
     ExportConflict { commit: String, paths: Vec<String> },
+    #[error(
+        "commit {0:.12} has exported later changes of the thread to that branch; export this revision to a branch without it"
+    )]
+    LaterExport(String),
     #[error("directory {0:?} already exists and is not empty")]
     DirectoryNotEmpty(PathBuf),
     #[error("{path:?} is outside the working directory {root:?}")]

@@ -6,8 +6,10 @@
 //! thread has not seen. A side that cannot be read is a conflict.
 
 mod commits;
+mod file_history;
 mod files;
 mod redacted_lines;
+mod target_hunks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -21,7 +23,7 @@ use crate::disk::list_ancestors;
 use crate::error::{Error, Result};
 use crate::git::{CommitBuilder, Conversion, Repository, Settings};
 use crate::worktree::Worktree;
-use commits::SharedHistory;
+use commits::{SharedHistory, check_no_later_export};
 use files::{FileSides, read_file_sides};
 
 const VERSION_TRAILER: &str = "Cdg-Version";
@@ -29,6 +31,12 @@ const VERSION_TRAILER: &str = "Cdg-Version";
 const PREVIOUS_VERSION_TRAILER: &str = "Cdg-Previous-Version";
 /// The git branch that had those exports.
 const BRANCH_TRAILER: &str = "Cdg-Branch";
+
+pub struct Export {
+    pub commit: String,
+    /// The new files that it omits, because git ignores them and does not track them.
+    pub ignored_paths: BTreeSet<String>,
+}
 
 /// Commits the changes of `version` to the git branch `branch` of the checkout at `root`, and
 /// returns the commit. Its parent is the branch's tip or, for a new branch, `HEAD`.
@@ -38,7 +46,7 @@ pub fn export_commit(
     root: &Path,
     branch: &str,
     description: &str,
-) -> Result<String> {
+) -> Result<Export> {
     let root = crate::layout::resolve_path(root)?;
     let repository = Repository::open(&root).ok_or(Error::NotGitCheckout(root))?;
     if worktree.capture.may_have_unfiltered_files()?
@@ -51,7 +59,10 @@ pub fn export_commit(
     let parent = tip.or(repository.resolve_commit("HEAD")?);
     let (document, target) = (worktree.get_document(), parent.as_deref());
     let history = SharedHistory::find(document, version, &repository, target)?;
-    let files = merge_changes(document, version, &history, &repository, target)?;
+    if let Some(target) = target {
+        check_no_later_export(document, version, &repository, target)?;
+    }
+    let (files, ignored_paths) = merge_changes(document, version, &history, &repository, target)?;
 
     let thread = worktree.get_layout().get_thread();
     let mut message = format!("{description}\n\nCdg-Thread: {thread}\n");
@@ -71,7 +82,10 @@ pub fn export_commit(
             .iter()
             .for_each(|content| builder.add_file(path, content));
     }
-    builder.finish()
+    Ok(Export {
+        commit: builder.finish()?,
+        ignored_paths,
+    })
 }
 
 fn format_trailer(key: &str, version: &[DeltaId]) -> String {
@@ -81,14 +95,15 @@ fn format_trailer(key: &str, version: &[DeltaId]) -> String {
 
 type Files = BTreeMap<String, Option<FileContent>>;
 
-/// Returns the files in which the merge of `version` differs from the commit `parent`.
+/// Returns the files in which the merge of `version` differs from the commit `parent`, and
+/// [`Export::ignored_paths`].
 fn merge_changes(
     document: &mut Document,
     version: &[DeltaId],
     history: &SharedHistory,
     repository: &Repository,
     parent: Option<&str>,
-) -> Result<Files> {
+) -> Result<(Files, BTreeSet<String>)> {
     let settings = Settings::read(Some(repository))?;
     let (mut files, mut conflicted_paths) = (Files::new(), Vec::new());
     let mut created_paths = BTreeSet::new();
@@ -116,7 +131,7 @@ fn merge_changes(
     if let Some(parent) = parent.filter(|_| !created_paths.is_empty()) {
         let mut kept_paths = repository.list_tree_paths(parent)?;
         kept_paths.retain(|path| files.get(path) != Some(&None));
-        conflicted_paths.extend(list_obstructed_paths(created_paths, &kept_paths));
+        conflicted_paths.extend(list_obstructed_paths(created_paths.clone(), &kept_paths));
     }
     if !conflicted_paths.is_empty() {
         return Err(Error::ExportConflict {
@@ -124,12 +139,14 @@ fn merge_changes(
             paths: conflicted_paths,
         });
     }
+    let ignored_paths = repository.list_ignored_untracked_paths(&created_paths)?;
+    files.retain(|path, _| !ignored_paths.contains(path));
     let contents = files
         .iter_mut()
         .filter_map(|(path, content)| Some((path.as_str(), content.as_mut()?)));
     match normalize_files(repository, &settings, contents.collect())?.pop_first() {
         Some((path, reason)) => Err(Error::Conversion { path, reason }),
-        None => Ok(files),
+        None => Ok((files, ignored_paths)),
     }
 }
 
@@ -190,11 +207,17 @@ fn merge_sides(repository: &Repository, sides: &FileSides) -> Result<Option<Opti
     }
     let lines = &sides.redacted_lines;
     let (masked_target, mut results) = (lines.mask_content(target), Vec::new());
-    for base in &sides.bases {
-        results.push(merge_file(
+    let merge_with_base = |base| {
+        merge_file(
             repository,
             [&lines.mask_content(base), &sides.own, &masked_target],
-        )?);
+        )
+    };
+    for base in &sides.bases {
+        results.push(merge_with_base(base)?);
+    }
+    for base in sides.other_bases.iter().filter(|_| !sides.bases.is_empty()) {
+        results.extend(merge_with_base(base)?.map(Some));
     }
     results.dedup();
     let merged = results.pop().filter(|_| results.is_empty()).flatten();

@@ -5,9 +5,9 @@ use std::collections::HashMap;
 use cdg_client::Document;
 use cdg_graph::{DeltaId, Frontier};
 
-use super::files::lacks_earlier_exports;
+use super::files::{has_later_changes, lacks_earlier_exports};
 use super::{BRANCH_TRAILER, PREVIOUS_VERSION_TRAILER, VERSION_TRAILER};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::git::Repository;
 use crate::record::{find_first_import, list_git_changes};
 
@@ -37,6 +37,11 @@ pub struct SharedHistory {
     pub base: Base,
     /// The version at which the thread reached `base`. It contains `start`.
     pub base_version: Frontier,
+    /// The version since which the thread's commits contain `base`. It precedes `base_version` if they
+    /// have since dropped a later commit of the target, as a reset or an amend does.
+    pub earliest_base_version: Frontier,
+    /// Whether the commit on which `start` was is such a later commit.
+    pub is_start_dropped: bool,
     /// The commit on which `start` was, and the thread's last one, if only the target has the former.
     pub diverged_commits: Option<[String; 2]>,
 }
@@ -69,6 +74,8 @@ impl SharedHistory {
         }
         let mut history = Self {
             base_version: start.clone(),
+            earliest_base_version: start.clone(),
+            is_start_dropped: false,
             start,
             exported_versions,
             is_exported: export_commit.is_some(),
@@ -94,6 +101,22 @@ impl SharedHistory {
             && (history.is_exported || repository.is_ancestor(old_commit, target)?)
         {
             history.diverged_commits = Some([old_commit.clone(), last_commit.clone()]);
+        }
+        let contains_base = |commit: &Option<String>| match (&shared_commit, commit) {
+            (Some(shared), Some(commit)) if shared != commit => {
+                repository.is_ancestor(shared, commit)
+            }
+            (shared, commit) => Ok(shared == commit),
+        };
+        while first_index > 0 && contains_base(&find_shared(&later_commits[first_index - 1].1)?)? {
+            first_index -= 1;
+        }
+        if first_index > 0 || !contains_base(&old_commit)? {
+            let tips = [&history.start[..], &[later_commits[first_index].0]].concat();
+            history.earliest_base_version = document.get_graph().reduce_frontier(&tips);
+        } else {
+            history.is_start_dropped =
+                shared_commit != old_commit && history.diverged_commits.is_some();
         }
         history.base = match (shared_commit, export_commit, old_commit) {
             (None, ..) => Base::Ambiguous(last_commit.clone()),
@@ -196,11 +219,7 @@ fn find_exported_version(
     commit: &str,
 ) -> Result<Option<(String, Vec<Frontier>)>> {
     let mut list_versions = |key| -> Result<Vec<(String, Frontier)>> {
-        let trailers = repository.list_trailers(commit, key)?.into_iter();
-        let mut versions = Vec::from_iter(trailers.filter_map(|(commit, value)| {
-            let ids = value.split(',').map(|id| id.parse().ok());
-            Some((commit, ids.collect::<Option<Frontier>>()?))
-        }));
+        let mut versions = list_trailer_versions(repository, commit, key)?;
         // The version of another thread is unknown.
         versions.retain(|(_, other)| document.contains_version(version, other).unwrap_or(false));
         Ok(versions)
@@ -238,6 +257,39 @@ fn find_exported_version(
         }
     }
     Ok(latest_commit.map(|commit| (commit, versions)))
+}
+
+/// Fails if `target` has the changes of an export of a descendant of `version`. An export undoes no
+/// commit, so its files would not be those of `version`.
+pub fn check_no_later_export(
+    document: &mut Document,
+    version: &[DeltaId],
+    repository: &Repository,
+    target: &str,
+) -> Result<()> {
+    let exports = list_trailer_versions(repository, target, VERSION_TRAILER)?;
+    let latest = (exports.into_iter())
+        .find(|(_, exported)| (document.contains_version(exported, version)).unwrap_or(false));
+    match latest {
+        Some((commit, later))
+            if has_later_changes(document, [version, &later], repository, target)? =>
+        {
+            Err(Error::LaterExport(commit))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn list_trailer_versions(
+    repository: &Repository,
+    commit: &str,
+    key: &str,
+) -> Result<Vec<(String, Frontier)>> {
+    let trailers = repository.list_trailers(commit, key)?.into_iter();
+    Ok(Vec::from_iter(trailers.filter_map(|(commit, value)| {
+        let ids = value.split(',').map(|id| id.parse().ok());
+        Some((commit, ids.collect::<Option<Frontier>>()?))
+    })))
 }
 
 fn unite_versions(document: &Document, first: &Frontier, others: &[Frontier]) -> Frontier {

@@ -1,26 +1,29 @@
 //! Reads the sides of each file that an export may change.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use cdg_client::Document;
 use cdg_graph::DeltaId;
 
-use super::commits::{Base, SharedHistory, resolve_recorded_commit};
+use super::commits::{Base, SharedHistory};
+use super::file_history::{FileHistory, map_git_causes};
 use super::redacted_lines::RedactedLines;
+use super::target_hunks::TargetHunks;
 use super::{Files, merge_file};
 use crate::disk::content::FileContent;
 use crate::error::Result;
 use crate::git::{Repository, Settings, compute_object_id};
-use crate::record::{list_git_changes, read_content};
+use crate::record::read_content;
 
 pub struct FileSides {
     pub path: String,
     pub own: Option<FileContent>,
     /// `None` if the file cannot be read.
     pub target: Option<Option<FileContent>>,
-    /// It has several items if none is known to be the latest, and none if the base cannot be read.
+    /// It has several items if none is known to be the latest, and none if the base is unknown.
     pub bases: Vec<Option<FileContent>>,
+    /// These are less likely than `bases`. Each must give the same result, or a conflict.
+    pub other_bases: Vec<Option<FileContent>>,
     pub redacted_lines: RedactedLines,
 }
 
@@ -34,15 +37,22 @@ pub fn read_file_sides(
     target: Option<&str>,
 ) -> Result<Vec<FileSides>> {
     let (start, base_commit) = (&history.start, history.get_base_commit());
-    let mut committed_files = Files::new();
+    let commits = map_git_causes(document, version)?;
+    let (mut range, mut local_heads, mut local_base) = (Vec::new(), Vec::new(), None);
+    let mut deltas_by_path = BTreeMap::new();
     if let Some(target) = target {
-        let range =
-            repository.format_range(target, history.start_commit.iter().chain(base_commit))?;
-        committed_files =
-            find_committed_files(document, &history.base_version, version, repository, &range)?;
+        range = repository.format_range(target, history.start_commit.iter().chain(base_commit))?;
+        if !repository.list_path_commits(&range, ".")?.is_empty() {
+            deltas_by_path =
+                list_deltas_by_path(document, &history.earliest_base_version, version)?;
+            local_heads = repository.list_recent_heads()?;
+        }
+        if let Some(head) = local_heads.first() {
+            local_base = repository.query_merge_base(head, target)?;
+        }
     }
-    let mut paths = list_changed_paths(document, version, repository, history)?;
-    paths.extend(committed_files.keys().cloned());
+    let changed_paths = list_changed_paths(document, version, repository, history)?;
+    let paths = BTreeSet::from_iter(changed_paths.iter().chain(deltas_by_path.keys()).cloned());
 
     // Alternating between the two versions would move the file tree for each path.
     let own_files = read_contents(document, version, &paths)?;
@@ -54,6 +64,7 @@ pub fn read_file_sides(
     let mut target_files = read_commit(target)?;
     let start_commit_files = read_commit(history.start_commit.as_deref())?;
     let base_files = read_commit(base_commit.map(String::as_str))?;
+    let local_files = read_commit(local_base.as_deref())?;
     let old_files = match &history.base {
         Base::Rebased { old_commit, .. } => read_commit(Some(old_commit))?,
         _ => Files::new(),
@@ -61,6 +72,10 @@ pub fn read_file_sides(
     let diverged_paths = match &history.diverged_commits {
         Some([old, last]) => Some(repository.list_changed_paths(old, last)?),
         None => None,
+    };
+    let amended_paths = match history.is_start_dropped {
+        true => list_amended_paths(document, [start, version], repository, &base_files)?,
+        false => BTreeSet::new(),
     };
     let redacted_paths = BTreeSet::from_iter(document.list_redacted_paths(start)?);
 
@@ -78,10 +93,10 @@ pub fn read_file_sides(
             }
             _ => {}
         }
-        let is_unchanged_by_git =
-            (diverged_paths.as_ref()).is_some_and(|paths| !paths.contains(path));
-        let bases = match (&history.base, base_files.get(path)) {
-            _ if let Some(committed) = committed_files.remove(path) => vec![committed],
+        let is_unchanged_by_git = (diverged_paths.as_ref())
+            .is_some_and(|paths| !paths.contains(path))
+            || amended_paths.contains(path);
+        let mut bases = match (&history.base, base_files.get(path)) {
             _ if is_unchanged_by_git => vec![start_file.clone()],
             (Base::Start, _) => vec![start_file.clone()],
             (_, None) => Vec::new(),
@@ -94,6 +109,33 @@ pub fn read_file_sides(
                 rebased.map_or_else(|| vec![start_file.clone(), base.clone()], |base| vec![base])
             }
         };
+        let target = target_files.remove(path);
+        let (mut is_changed, mut other_bases) = (changed_paths.contains(path), Vec::new());
+        if let Some(deltas) = deltas_by_path.get(path) {
+            let mut file = FileHistory::new(document, repository, path, deltas, &commits)?;
+            let mut base_version = history.earliest_base_version.clone();
+            if let Some(committed) =
+                file.find_committed_contents(&range, &history.base_version, &local_heads)?
+            {
+                other_bases = std::mem::replace(&mut bases, committed.contents);
+                other_bases.retain(|_| committed.may_be_coincidence);
+                (is_changed, base_version) = (true, committed.delta.into());
+            }
+            let local = local_files.get(path).and_then(Option::as_ref);
+            if let ([base], Some(Some(target))) = (&bases[..], &target)
+                && let Some(mut hunks) = TargetHunks::new(base.as_ref(), own.as_ref(), target)
+            {
+                file.visit_contents(&base_version, |content, is_by_git| {
+                    hunks.add_content(content.as_ref(), is_by_git)
+                })?;
+                let new_bases = Vec::from_iter(hunks.compute_base(local));
+                is_changed |= new_bases != bases;
+                bases = new_bases;
+            }
+        }
+        if !is_changed {
+            continue;
+        }
         // Such a checkout does not record a change of mode that git has made.
         if settings.ignores_executable_bit
             && let (Some(own), Some(start_file), [Some(base)]) = (&mut own, &start_file, &bases[..])
@@ -104,8 +146,9 @@ pub fn read_file_sides(
         sides.push(FileSides {
             path: path.clone(),
             own,
-            target: target_files.remove(path),
+            target,
             bases,
+            other_bases,
             redacted_lines,
         });
     }
@@ -182,6 +225,25 @@ pub fn lacks_earlier_exports(
     Ok(has_missing_change)
 }
 
+/// Returns whether `commit` has the changes of some file from `version` to `later`.
+pub fn has_later_changes(
+    document: &mut Document,
+    [version, later]: [&[DeltaId]; 2],
+    repository: &Repository,
+    commit: &str,
+) -> Result<bool> {
+    let paths = list_differing_paths(document, version, later)?;
+    let old_files = read_contents(document, version, &paths)?;
+    let new_files = read_contents(document, later, &paths)?;
+    for (path, committed) in repository.read_paths(commit, &paths)? {
+        let (old, new) = (&old_files[&path], &new_files[&path]);
+        if old != new && merge_file(repository, [old, new, &committed])? == Some(committed) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// As [`Repository::read_paths`], but takes a blob that a partial clone lacks from `known_files`.
 fn read_commit_files(
     repository: &Repository,
@@ -239,90 +301,24 @@ fn read_contents(
     contents.collect()
 }
 
-/// Returns each file's latest content in the commits of `range` that it also had in the thread,
-/// after `start` and up to `version`. `git commit` changes no file, so the thread has no record of it.
-fn find_committed_files(
+/// Lists the changed paths at which git has undone no difference between `base_files` and `start`.
+/// The thread's own edits have then made them differ from the dropped commit, as before an amend.
+fn list_amended_paths(
     document: &mut Document,
-    start: &[DeltaId],
-    version: &[DeltaId],
+    [start, version]: [&[DeltaId]; 2],
     repository: &Repository,
-    range: &[String],
-) -> Result<Files> {
-    let mut files = Files::new();
-    if repository.list_path_commits(range, ".")?.is_empty() {
-        return Ok(files);
-    }
-    let mut commits_by_cause = BTreeMap::new();
-    for (delta, commit) in list_git_changes(document, version)? {
-        commits_by_cause.insert(document.get_cause(delta)?.0, commit);
-    }
+    base_files: &Files,
+) -> Result<BTreeSet<String>> {
+    let (commits, mut paths) = (map_git_causes(document, version)?, BTreeSet::new());
     for (path, deltas) in list_deltas_by_path(document, start, version)? {
-        let mut contents = list_committed_contents(repository, range, &path)?;
-        for &delta in &deltas {
-            if contents.is_empty() {
-                break;
-            }
-            let content = read_content(document, &[delta], &path)?;
-            if let Some(index) = contents.iter().position(|committed| *committed == content) {
-                // The thread has not chosen to undo what git brought and took away again.
-                let names = list_replacing_commits(document, &commits_by_cause, &deltas, delta)?;
-                let mut heads = Vec::new();
-                for name in &names {
-                    heads.extend(resolve_recorded_commit(repository, name)?);
-                }
-                let is_in_history = !heads.is_empty()
-                    && list_committed_contents(repository, &heads, &path)?.contains(&content);
-                if !names.is_empty() && !is_in_history {
-                    continue;
-                }
-                contents.truncate(index);
-                files.insert(path.clone(), content);
-            }
+        let mut file = FileHistory::new(document, repository, &path, &deltas, &commits)?;
+        if let Some(base) = base_files.get(&path)
+            && !file.may_be_undone_by_git(start, std::slice::from_ref(base))?
+        {
+            paths.insert(path);
         }
     }
-    Ok(files)
-}
-
-/// Lists the latest contents of `path` in the commits of `range`, newest first.
-fn list_committed_contents(
-    repository: &Repository,
-    range: &[String],
-    path: &str,
-) -> Result<Vec<Option<FileContent>>> {
-    let mut contents = Vec::new();
-    for commit in repository.list_path_commits(range, path)? {
-        contents.extend(
-            repository
-                .read_paths(&commit, &[path.to_owned()].into())?
-                .into_values(),
-        );
-    }
-    Ok(contents)
-}
-
-/// If git has written a file both up to `delta` and after it, as in an aborted merge, lists the commits
-/// of `HEAD` at the later writes. `deltas` are the changes of that file.
-fn list_replacing_commits(
-    document: &mut Document,
-    commits_by_cause: &BTreeMap<DeltaId, Arc<str>>,
-    deltas: &[DeltaId],
-    delta: DeltaId,
-) -> Result<BTreeSet<Arc<str>>> {
-    let own_cause = document.get_cause(delta)?.0;
-    let (mut has_earlier_write, mut commits) = (false, BTreeSet::new());
-    for &other in deltas {
-        let cause = document.get_cause(other)?.0;
-        let Some(commit) = commits_by_cause.get(&cause) else {
-            continue;
-        };
-        if document.contains_version(&[delta], &[other])? {
-            has_earlier_write = true;
-        } else if cause != own_cause && document.contains_version(&[other], &[delta])? {
-            commits.insert(commit.clone());
-        }
-    }
-    commits.retain(|_| has_earlier_write);
-    Ok(commits)
+    Ok(paths)
 }
 
 /// Returns the files of [`SharedHistory::start`]. Concurrent exports are merged as git has merged them,

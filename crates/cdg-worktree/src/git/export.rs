@@ -7,8 +7,9 @@ use std::process::{Child, ChildStdin};
 use bytes::Bytes;
 
 use super::scratch::create_private_directory;
-use super::{Repository, check_status, create_error};
+use super::{Repository, check_status, create_error, join_fields, split_fields};
 use crate::disk::content::{FileContent, encode_mode};
+use crate::disk::list_ancestors;
 use crate::error::{IoContext, Result};
 
 // With `--done`, git discards a stream that ends early.
@@ -144,6 +145,39 @@ impl Repository {
             );
         }
         Ok(range)
+    }
+
+    /// Lists the commit of `HEAD`, and then those of its latest reflog entries.
+    pub(crate) fn list_recent_heads(&self) -> Result<Vec<String>> {
+        let mut commits = Vec::from_iter(self.resolve_commit("HEAD")?);
+        if !commits.is_empty() {
+            let output = self.query(&["rev-list", "--walk-reflogs", "-n100", "HEAD", "--"])?;
+            commits.extend(output.unwrap_or_default().lines().map(str::to_owned));
+        }
+        Ok(commits)
+    }
+
+    /// Lists those of `paths` that `git add` refuses without `--force`.
+    pub(crate) fn list_ignored_untracked_paths(
+        &self,
+        paths: &BTreeSet<String>,
+    ) -> Result<BTreeSet<String>> {
+        // Git fails on a path below a symlink or in a submodule. The prefix disables pathspec magic.
+        let is_boundary = |directory| {
+            let directory = self.root.join(directory);
+            directory.is_symlink() || directory.join(".git").exists()
+        };
+        let paths = (paths.iter()).filter(|path| !list_ancestors(path).skip(1).any(is_boundary));
+        let paths = Vec::from_iter(paths.map(|path| format!("./{path}")));
+        let arguments = ["--no-literal-pathspecs", "check-ignore", "--stdin", "-z"];
+        let output =
+            self.capture_output(&arguments, &join_fields(paths.iter().map(String::as_str)))?;
+        if output.status.code() == Some(1) {
+            return Ok(BTreeSet::new());
+        }
+        let output = check_status(&arguments[1..], output)?;
+        let paths = split_fields(&output).into_iter();
+        Ok((paths.filter_map(|path| Some(path?.strip_prefix("./")?.to_owned()))).collect())
     }
 
     /// Lists the paths that differ between two commits.

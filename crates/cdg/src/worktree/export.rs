@@ -71,7 +71,13 @@ pub fn run_export(command: ExportCommand) -> Result<()> {
             let root = arguments
                 .repository
                 .unwrap_or(worktree.get_layout().get_root().to_owned());
-            let commit = export_commit(&mut worktree, &version, &root, &branch, &description)?;
+            let export = export_commit(&mut worktree, &version, &root, &branch, &description)?;
+            for path in &export.ignored_paths {
+                eprintln!(
+                    "warning: {path:?} is not exported, because git ignores it; `git add -f` includes it"
+                );
+            }
+            let commit = export.commit;
             let result = json!({ "commit": commit, "branch": branch, "version": version });
             arguments.format.print_result(&result, |printer| {
                 printer.print_line(format!("Created commit {commit} on branch {branch}."))

@@ -100,6 +100,46 @@ fn an_aborted_merge_is_not_exported() {
 }
 
 #[test]
+fn a_reset_that_discards_an_edit_and_a_commit_is_not_exported() {
+    let [origin, checkout] = create_clone("");
+    commit_script(&origin, "sed -i 20s/$/x/ lines.txt");
+    for script in [
+        "git fetch -q origin main:review; git cherry-pick -x review",
+        "sed -i 5s/$/discarded/ lines.txt",
+        "git reset -q --hard HEAD~",
+        "sed -i s/7/9/ tax.py",
+    ] {
+        record_script(&checkout, script);
+    }
+    assert_eq!(export_changes(&checkout), "1\t1\ttax.py\n");
+}
+
+#[test]
+fn amending_a_commit_of_the_target_is_exported() {
+    for pull_script in ["true", "git pull -q"] {
+        for has_export in [false, true] {
+            let [origin, checkout] = create_clone("");
+            commit_script(&origin, "seq 40 > lines.txt");
+            record_script(&checkout, &format!("{pull_script}; git branch review"));
+            if has_export {
+                checkout.write_file("new.txt", "new\n");
+                export_changes(&checkout);
+            }
+            for script in [
+                "sed -i '$d' lines.txt",
+                "git commit -qa --amend --no-edit",
+                "sed -i 5s/$/x/ lines.txt",
+                "git stash -q",
+                "git stash pop -q",
+            ] {
+                record_script(&checkout, script);
+            }
+            assert_eq!(export_changes(&checkout), "1\t2\tlines.txt\n");
+        }
+    }
+}
+
+#[test]
 fn deleting_the_work_of_an_exported_fork_is_exported() {
     let checkout = Checkout::create_thread();
     for name in ["first", "second"] {
