@@ -134,14 +134,11 @@ pub fn lacks_changes_outside(contents: [&FileContent; 3], ranges: &[Range<usize>
             .all(|hunk| own.find_adjacent_hunks(&hunk.old).is_empty())
 }
 
-/// Returns whether `later` has changed a position of `source` at or beside which `saved` has no change.
-pub fn lacks_whole_change(contents: [&FileContent; 3]) -> bool {
-    let [source, later, saved] = contents.map(decode_text);
-    let (missing, own) = (
-        LineDiff::new(&source, &later),
-        LineDiff::new(&source, &saved),
-    );
-    (missing.hunks.iter()).any(|hunk| own.find_adjacent_hunks(&hunk.old_range).is_empty())
+/// Returns whether `saved` may be an edit of `later`, because it keeps or revises the changes from
+/// `source` to `later`, or there are none.
+pub fn may_continue_change([source, later, saved]: [&FileContent; 3]) -> bool {
+    measure_distance(Some(later), saved) <= measure_distance(Some(source), saved)
+        || revises_insertion([source, later], source, saved)
 }
 
 /// Returns whether `saved` lacks a line that `later` has inserted into `base`, or keeps one that it has

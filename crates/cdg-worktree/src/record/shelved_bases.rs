@@ -14,9 +14,7 @@ use super::{Cause, Origin, Recorder, read_content, stale_saves};
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
-use crate::lineage::{
-    is_stale_save, lacks_whole_change, measure_distance, revises_insertion, undoes_change,
-};
+use crate::lineage::{is_stale_save, measure_distance, revises_insertion, undoes_change};
 use crate::other_threads::OtherThreads;
 use crate::worktree::Worktree;
 
@@ -190,7 +188,7 @@ impl Recorder<'_> {
             return Ok(());
         }
         if saved.as_text().is_none()
-            || !lacks_whole_change([older, &texts.replaced, saved])
+            || !undoes_change([Some(older), Some(&texts.replaced), Some(saved)])
             || !is_stale_save([&current, older, saved])
             || revises_insertion([&texts.replaced, &current], older, saved)
         {

@@ -12,7 +12,8 @@ use crate::disk::content::FileContent;
 use crate::editor::{compute_buffer_digest, find_source_digest};
 use crate::error::Result;
 use crate::lineage::{
-    is_replaced, is_stale_save, lacks_changes_outside, measure_distance, revises_insertion,
+    is_replaced, is_stale_save, lacks_changes_outside, may_continue_change, measure_distance,
+    revises_insertion,
 };
 use crate::renames::match_renames;
 
@@ -268,7 +269,7 @@ impl Recorder<'_> {
     ) -> Result<Vec<(Frontier, FileContent)>> {
         let (document, current_base) = (self.replica.get_document(), self.state.get_base(path));
         let (mut closest, mut min_distance, mut farther_count) = (Vec::new(), usize::MAX, 0);
-        // After a switch away and back, the editor has most probably kept this branch's text.
+        // After a switch away and back, the editor may have the text of either branch.
         let mut has_returned = false;
         for base in bases.iter().rev().take(MAX_FARTHER_COUNT) {
             has_returned |= document
@@ -288,17 +289,31 @@ impl Recorder<'_> {
                     true => base,
                     false => document.intersect_versions(current_base, &base)?,
                 };
+                let shared = match is_on_branch {
+                    true => None,
+                    false => read_content(document, &base, path)?,
+                };
                 if !is_on_branch
-                    && (has_returned
-                        || current.is_none()
-                        || read_content(document, &base, path)?
-                            .is_none_or(|shared| Some(&shared) == current))
+                    && (shared.as_ref().zip(current)).is_none_or(|(shared, current)| {
+                        shared == current
+                            || (has_returned
+                                && !is_source(&older)
+                                && !may_continue_change([shared, &older, saved]))
+                    })
                 {
                     continue;
                 }
                 if is_source(&older) {
                     return Ok(vec![(base, older)]);
                 }
+                // A revision of the other branch's change is closer to the text before it.
+                let older = shared
+                    .filter(|shared| {
+                        measure_distance(Some(shared), saved)
+                            < measure_distance(Some(&older), saved)
+                            && may_continue_change([shared, &older, saved])
+                    })
+                    .unwrap_or(older);
                 let distance = measure_distance(Some(&older), saved);
                 farther_count = if distance > min_distance {
                     farther_count + 1

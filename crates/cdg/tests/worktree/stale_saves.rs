@@ -426,24 +426,68 @@ fn a_resolution_may_also_undo_the_clean_changes_of_a_merge() {
     assert_eq!(checkout.run_cdg("show HEAD:list"), expected);
 }
 
+/// Runs `steps` in a checkout whose fork has inserted `merged_line` after line 15 of the committed `list`.
+fn run_beside_fork(steps: &str) -> Checkout {
+    let checkout = Checkout::create_repository();
+    checkout.run_shell("seq 20 > list");
+    checkout.commit_all();
+    checkout.init_thread();
+    checkout
+        .create_fork("fork")
+        .run_shell("sed -i '15a merged_line' list");
+    checkout.run_shell(&format!(
+        "cdg() {{ {BINARY} \"$@\"; }}; (cd ../fork; cdg status); {steps}"
+    ));
+    checkout
+}
+
 #[test]
 fn an_ordinary_edit_is_not_stale_in_the_next_thread_or_after_a_switch_away_and_back() {
     for steps in [
-        "cdg merge fork; cdg init --thread shop/next; sed -i 's/^merged_line$/limit = 5/' list",
+        "cdg merge fork; cdg init --thread shop/next; sed -i 's/^merged_line$/merged_line = 5/' list",
+        "cdg merge fork; cdg init --thread shop/next; sed -i /merged_line/d list; cdg status; sed -i '15a limit = 5' list",
         "sed -i s/^9$/own/ list; cdg switch fork; cdg switch main; sed -i 's/own/9/; s/^2$/two/' list",
     ] {
-        let checkout = Checkout::create_thread();
-        checkout.run_shell("seq 20 > list");
-        checkout
-            .create_fork("fork")
-            .run_shell("sed -i '15a merged_line' list");
-        checkout.run_shell(&format!(
-            "cdg() {{ {BINARY} \"$@\"; }}; (cd ../fork; cdg status); {steps}"
-        ));
+        let checkout = run_beside_fork(steps);
         assert_eq!(
             checkout.run_cdg("show HEAD:list"),
             checkout.read_file("list"),
             "{steps}"
         );
+    }
+}
+
+fn assert_recorded_once(checkout: &Checkout, words: [&str; 2], context: &str) {
+    let text = checkout.run_cdg("show HEAD:list");
+    let counts = words.map(|word| text.matches(word).count());
+    assert_eq!(counts, [1, 1], "{context}: {text}");
+}
+
+#[test]
+fn a_stale_save_keeps_an_adjacent_change_after_a_git_command_and_in_the_next_thread() {
+    for command in [
+        "git stash -q; cdg status; git stash pop -q",
+        "cdg init --thread shop/next",
+    ] {
+        for edit in ["15a typed", "s/^16$/typed/"] {
+            let steps =
+                format!("cdg merge fork; {command}; cdg status; seq 20 | sed '{edit}' > list");
+            assert_recorded_once(&run_beside_fork(&steps), ["merged_line", "typed"], &steps);
+        }
+    }
+}
+
+#[test]
+fn a_save_of_the_other_branchs_text_after_a_switch_back_keeps_this_branchs_change() {
+    for (branch, edit) in [
+        ("fork", "s/^2$/typed/"),
+        ("fork", "s/merged_line/& typed/"),
+        ("unchanged", "s/^2$/typed/"),
+    ] {
+        let steps = format!(
+            "cdg fork ../unchanged; sed -i '9a own_line' list; cdg switch {branch}; cp list ../buffer
+             cdg switch main; sed '{edit}' ../buffer > list"
+        );
+        assert_recorded_once(&run_beside_fork(&steps), ["own_line", "typed"], &steps);
     }
 }
