@@ -325,7 +325,8 @@ impl<'a> Evidence<'a> {
             }
         }
         let known_objects = self.list_known_objects(&undecided)?;
-        let merged_paths = self.list_committed_merges(&undecided, commands)?;
+        let mut merged_paths = self.list_committed_merges(&undecided, commands)?;
+        merged_paths.extend(self.list_merged_removals(&undecided, commands)?);
         let created = undecided
             .iter()
             .filter(|(change, _)| self.has_new_state && created_paths.contains(&change.path));
@@ -586,7 +587,7 @@ impl<'a> Evidence<'a> {
         let committed = BTreeMap::from_iter(changes.iter().filter_map(|(change, object)| {
             let (path, object) = (change.path.as_str(), object.as_ref()?);
             (self.committed_entries.get(path).and_then(get_object) == Some(object)
-                && !(self.repository.is_stored_after_write(object, path)).unwrap_or(!has_merge)
+                && self.repository.is_stored_after_write(object, path) != Some(true)
                 && !commands.has_file_argument(path))
             .then_some((path, object))
         }));
@@ -622,6 +623,34 @@ impl<'a> Evidence<'a> {
             {
                 merged_paths.insert(path);
             }
+        }
+        Ok(merged_paths)
+    }
+
+    /// Lists the newly committed removals that a merge explains: the new commits revert all of the
+    /// commit that added the file, or repeat all of a commit of another branch that removes it.
+    fn list_merged_removals(
+        &self,
+        changes: &[(&FileChange, Option<String>)],
+        commands: &RunningCommands,
+    ) -> Result<Vec<String>> {
+        let removals = changes.iter().filter(|(change, object)| {
+            object.is_none()
+                && (self.committed_entries.get(&change.path))
+                    .is_some_and(|entry| entry.mode.is_none())
+                && !commands.has_file_argument(&change.path)
+        });
+        let paths = BTreeSet::from_iter(removals.map(|(change, _)| change.path.as_str()));
+        if paths.is_empty() || commands.has_commit_without_merge() || commands.has_removal() {
+            return Ok(Vec::new());
+        }
+        let mut merged_paths = Vec::new();
+        for commit in &self.new_commits {
+            merged_paths.extend(self.repository.list_replayed_removals(
+                commit,
+                &self.new_commits,
+                &paths,
+            )?);
         }
         Ok(merged_paths)
     }

@@ -272,13 +272,7 @@ impl Repository {
         if paths.is_empty() {
             return Ok(objects);
         }
-        let arguments = [
-            "rev-list",
-            "--ignore-missing",
-            "--all",
-            MAX_RECENT_COMMITS_OPTION,
-        ];
-        let commits = self.run(&[&arguments, revisions, &["--"]].concat(), b"")?;
+        let commits = self.list_recent_commits(&[&["--all"], revisions].concat())?;
         let is_included = |line: &&[u8]| {
             !excluded_commits
                 .iter()
@@ -305,14 +299,7 @@ impl Repository {
             arguments.extend(paths);
         }
         let selected_paths: HashSet<_> = paths.iter().collect();
-        let output = match self.run(&arguments, &commits) {
-            // Git stops at the first tree that it has not fetched, and has written no file from it.
-            Err(_) if self.is_partial_clone()? => {
-                let commits = self.select_fetched_commits(&commits)?;
-                self.capture_output(&arguments, &commits)?.stdout
-            }
-            result => result?,
-        };
+        let output = self.diff_each_commit(&arguments, &commits)?;
         for fields in split_fields(&output).chunks_exact(2) {
             if let [Some(description), Some(path)] = fields
                 && selected_paths.contains(path)
@@ -327,7 +314,25 @@ impl Repository {
         Ok(objects)
     }
 
-    fn is_partial_clone(&self) -> Result<bool> {
+    /// Lists the latest commits of `revisions`, one on each line.
+    pub(super) fn list_recent_commits(&self, revisions: &[&str]) -> Result<Vec<u8>> {
+        let arguments = ["rev-list", "--ignore-missing", MAX_RECENT_COMMITS_OPTION];
+        self.run(&[&arguments, revisions, &["--"]].concat(), b"")
+    }
+
+    /// Runs `git diff-tree --stdin` with `arguments` on those of `commits` whose trees are present.
+    pub(super) fn diff_each_commit(&self, arguments: &[&str], commits: &[u8]) -> Result<Vec<u8>> {
+        match self.run(arguments, commits) {
+            // Git stops at the first tree that it has not fetched, and has written no file from it.
+            Err(_) if self.is_partial_clone()? => {
+                let commits = self.select_fetched_commits(commits)?;
+                Ok(self.capture_output(arguments, &commits)?.stdout)
+            }
+            result => result,
+        }
+    }
+
+    pub(super) fn is_partial_clone(&self) -> Result<bool> {
         let pattern = r"^(extensions\.partialclone|remote\..*\.promisor)$";
         Ok(self.query(&["config", "--get-regexp", pattern])?.is_some())
     }

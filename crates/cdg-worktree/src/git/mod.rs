@@ -8,6 +8,7 @@ mod export;
 mod history;
 mod lfs;
 mod objects;
+mod replays;
 mod scratch;
 mod settings;
 

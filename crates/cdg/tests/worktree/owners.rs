@@ -755,7 +755,7 @@ fn a_merge_that_is_committed_before_a_scan_leaves_the_other_checkout_unchanged()
     origin.run_shell(
         "seq 30 > lines.txt; git add .; git commit -qm lines; git switch -qc side
          for line in 9 14; do sed -i ${line}s/$/side/ lines.txt; git commit -qam side; done
-         git switch -q main",
+         git switch -qc removal main; git rm -q notes.txt; git commit -qm removal; git switch -q main",
     );
     let commands = [
         ("git revert -n HEAD~; git commit -qm x", false),
@@ -764,6 +764,14 @@ fn a_merge_that_is_committed_before_a_scan_leaves_the_other_checkout_unchanged()
             false,
         ),
         ("git cherry-pick -n origin/side; git commit -qm x", false),
+        ("git revert -n HEAD~; git commit -qm x; git gc -q", false),
+        ("git revert -n HEAD~2; git commit -qm x", false),
+        ("git revert -n HEAD~3..; git commit -qm x; git gc -q", false),
+        ("git cherry-pick -n origin/removal; git commit -qm x", false),
+        (
+            "git merge -q --squash origin/removal; git commit -qm x",
+            false,
+        ),
         ("git revert -n HEAD; git commit -qm x", true),
         ("git revert -n HEAD~2; git commit -qm x", true),
         ("git checkout HEAD~ -- lines.txt; git commit -qm x", true),
@@ -823,5 +831,23 @@ fn a_committed_edit_keeps_its_call_although_its_object_predates_the_last_write()
             ["tool: Bash"],
             "{command}"
         );
+    }
+}
+
+#[test]
+fn a_committed_removal_or_move_that_reverts_no_commit_reaches_the_owner() {
+    let (_cluster, origin) = create_origin();
+    origin.run_shell("seq 9 > a.txt; seq 10 19 > b.txt; git add .; git commit -qm both");
+    let commands = [
+        "git rm -q a.txt; git commit -qm x",
+        "git rm -q a.txt; git commit -qm x; git push -q origin HEAD:review; git commit -qm y --amend",
+        "git mv notes.txt moved.txt; git commit -qm x",
+    ];
+    for (index, command) in commands.into_iter().enumerate() {
+        let checkouts = create_pair(&origin, &index.to_string());
+        checkouts[1].run_shell(command);
+        let expected = read_files(&checkouts[1]);
+        sync_all(&checkouts);
+        assert_eq!(read_files(&checkouts[0]), expected, "{command}");
     }
 }
