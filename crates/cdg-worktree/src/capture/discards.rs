@@ -1,7 +1,7 @@
 //! Lists the changes of a scan by which git may have discarded work, although no object proves it:
 //! git has no content for a partly restored file, and `git clean` writes nothing in its directory.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -88,7 +88,7 @@ impl Capture {
             && old_time_ms.is_some()
             && state.is_removal_after_git
             && removals.count() == 1;
-        let mut removed_paths = Vec::new();
+        let (mut removed_paths, mut replaced_paths) = (Vec::new(), BTreeSet::new());
         for change in &state.changes {
             let (path, is_removed) = (&change.path, change.content.is_none());
             let is_stashed = old.branch.is_some() && stashed_paths.contains(path);
@@ -115,7 +115,15 @@ impl Capture {
             };
             discards.insert(path.clone(), evidence);
             removed_paths.extend(is_removed.then_some(path.as_str()));
+            if !is_removed && evidence == DiscardEvidence::UnknownCommand {
+                replaced_paths.insert(path.as_str());
+            }
         }
+        // Git restores hunks only in a file of its index.
+        for entry in repository.list_index_entries(&replaced_paths)? {
+            replaced_paths.remove(entry.path.as_str());
+        }
+        discards.retain(|path, _| !replaced_paths.contains(path.as_str()));
         // The removal of a committed file is no return to a commit, unless a call says otherwise.
         let heads = HashSet::<_>::from_iter(old.head.iter().chain(&new.head));
         for head in heads.into_iter().filter(|_| !removed_paths.is_empty()) {

@@ -148,3 +148,14 @@ fn the_scan_of_a_fork_does_not_make_a_removal_count_as_git_clean() {
     fork.run_cdg("merge main");
     assert!(!fork.root.join("obsolete.py").exists());
 }
+
+#[test]
+fn a_deletion_in_an_untracked_file_after_a_git_command_reaches_the_owner() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[0].run_shell("seq 3 > list.txt");
+    sync_all(&checkouts);
+    checkouts[1].run_shell("git status; sed -i 2d list.txt; git status");
+    sync_all(&checkouts);
+    assert_eq!(checkouts[0].read_file("list.txt"), "1\n3\n");
+}

@@ -301,7 +301,7 @@ fn a_staged_file_that_git_restores_after_a_remote_rename_keeps_its_prompts() {
 fn seeds_of_open_bugs_still_fail() {
     // A seed does not fix the timing of watchers and kills.
     const MAX_ATTEMPT_COUNT: usize = 5;
-    for (seed, expected_reason) in [(1201736, "left the branch"), (1201850, "doubled:")] {
+    for (seed, expected_reason) in [(1201850, "doubled:")] {
         let shows_bug = |_| {
             let cluster = Cluster::start(BINARY, 1).unwrap();
             run_seed(&cluster.get_endpoint(), seed)
