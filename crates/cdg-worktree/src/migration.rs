@@ -141,17 +141,18 @@ pub fn migrate_directory(root: &Path) -> Result<bool> {
 
 /// Returns whether a migrated directory has created the branch whose head is `head`, which format 1
 /// does not store. A fork has. `cdg init` wrote the configuration before the import, and `cdg clone` after it.
+/// Returns `None` if the directory did not join under format 1.
 pub fn has_created_branch(
     layout: &Layout,
     document: &mut Document,
     head: &Frontier,
-) -> Result<bool> {
+) -> Result<Option<bool>> {
     let directory = layout.get_thread_directory();
     let Some(config) = Config::read(&directory)? else {
-        return Ok(false);
+        return Ok(None);
     };
     if config.shared_store.is_some() || config.branch != MAIN_BRANCH {
-        return Ok(config.shared_store.is_some());
+        return Ok(Some(config.shared_store.is_some()));
     }
     let path = directory.join(CONFIG_FILE_NAME);
     let join_time = path.metadata().and_then(|metadata| metadata.modified());
@@ -161,10 +162,10 @@ pub fn has_created_branch(
         if (join_time.duration_since(UNIX_EPOCH))
             .is_ok_and(|time| time.as_millis() >= end_ms.into())
         {
-            return Ok(false);
+            return Ok(Some(false));
         }
     }
-    Ok(true)
+    Ok(Some(true))
 }
 
 /// Returns a layout that reads the store of `root` in place, if [`migrate_directory`] has left it.

@@ -157,6 +157,7 @@ impl Recorder<'_> {
     /// Rebuilds the file index from the store, unless it is known to describe it.
     pub fn verify_index(&mut self) -> Result<()> {
         self.migrate_filtered_files()?;
+        self.correct_migrated_ownership()?;
         let (checkpoint, is_copy) = (self.load_checkpoint()?, self.is_copy()?);
         if self.state.branches.current.is_none() {
             self.restore_branch(checkpoint.as_ref())?;
@@ -215,7 +216,7 @@ impl Recorder<'_> {
         }
         // Format 1 does not say whether a guest has made edits, which must stay on its disk.
         self.state.branches.has_edits = true;
-        let is_owner = has_created_branch(layout, document, &head)?;
+        let is_owner = has_created_branch(layout, document, &head)? == Some(true);
         self.join_branch(branch, self.state.base.clone(), is_owner)
     }
 

@@ -8,6 +8,7 @@ use super::stale_saves::format_key;
 use super::{Recorder, read_content};
 use crate::error::Result;
 use crate::git::Conversion;
+use crate::migration::has_created_branch;
 
 /// The files that are in memory, and that one git process converts.
 const BATCH_FILE_COUNT: usize = 16;
@@ -45,6 +46,20 @@ impl Recorder<'_> {
             })
         })?;
         self.update_state(|_| {})
+    }
+
+    /// Releases 0.2 and 0.3 made every directory of format 1 the owner of its branch.
+    pub(super) fn correct_migrated_ownership(&mut self) -> Result<()> {
+        let (layout, document) = (self.capture.get_layout(), self.replica.get_document());
+        let branch = layout.get_first_branch();
+        if self.state.branches.owned.contains(branch)
+            && let Ok(head) = document.get_head(branch)
+            && has_created_branch(layout, document, &head)? == Some(false)
+        {
+            self.state.branches.owned.remove(branch);
+            self.update_state(|state| state.branches.has_edits = true)?;
+        }
+        Ok(())
     }
 
     /// Makes the next scan record the filter's output for [`Self::list_unfiltered_paths`]. That
