@@ -17,6 +17,8 @@ use crate::platform::{read_boot_id, read_boot_time_ms, read_mount_id};
 
 /// The [`Mount`] at the last scan of all files.
 pub(super) const MOUNT_KEY: &str = "mount";
+/// Set by a scan that finds an emptied file, until a hook has tried to write it again.
+const REWRITE_REQUEST_KEY: &str = "has_emptied_files";
 /// A program writes a file within this time after creating it.
 const MAX_WRITE_DELAY_MS: u64 = 1_000;
 
@@ -91,13 +93,26 @@ impl Capture {
         let paths = Vec::from_iter(changes.map(|change| change.path));
         for path in &paths {
             self.database.set_value(&format_key(path), &true)?;
+            self.database.set_value(REWRITE_REQUEST_KEY, &true)?;
         }
         Ok(paths)
     }
 
+    pub fn has_rewrite_request(&self) -> Result<bool> {
+        Ok(self.database.get_value(REWRITE_REQUEST_KEY)? == Some(true))
+    }
+
+    pub fn remove_rewrite_request(&self) -> Result<()> {
+        self.database.remove_value(REWRITE_REQUEST_KEY)
+    }
+
+    pub fn has_emptied_flag(&self, path: &str) -> Result<bool> {
+        Ok(self.database.get_value(&format_key(path))? == Some(true))
+    }
+
     /// Returns whether a scan has found the file at `path` emptied since the last call.
     pub fn take_emptied_flag(&self, path: &str) -> Result<bool> {
-        let is_emptied = self.database.get_value(&format_key(path))? == Some(true);
+        let is_emptied = self.has_emptied_flag(path)?;
         self.database.remove_value(&format_key(path))?;
         Ok(is_emptied)
     }

@@ -14,6 +14,7 @@ use crate::error::{Error, Result};
 use crate::layout::Layout;
 use crate::lock_timeout::run_with_timeout;
 use crate::nested::select_layout;
+use crate::worktree::Worktree;
 
 pub struct Delivery<'a> {
     pub agent: Agent,
@@ -148,10 +149,25 @@ impl SavedEvent {
                 LOCK_TIMEOUT
             };
             run_with_timeout(timeout, || {
-                capture.observe_hook(self.id, &mut self.event, &self.text)
+                capture.observe_hook(self.id, &mut self.event, &self.text)?;
+                rewrite_emptied_files(&capture)
             })
         }))
     }
+}
+
+/// Keeps the agent from reading, or appending to, a file that a power loss has emptied.
+fn rewrite_emptied_files(capture: &Capture) -> Result<()> {
+    if !capture.has_rewrite_request()? {
+        return Ok(());
+    }
+    let mut worktree = Worktree::open(capture.get_layout().clone())?;
+    // A copy must download the thread before it records.
+    if worktree.is_copy()? {
+        return capture.remove_rewrite_request();
+    }
+    worktree.record_settled_changes()?;
+    worktree.open_recorder()?.rewrite_emptied_files()
 }
 
 fn ignore_timeout(result: Result<()>) -> Result<()> {

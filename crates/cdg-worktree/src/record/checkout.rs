@@ -108,11 +108,9 @@ impl Recorder<'_> {
     /// `is_requested` says that the user asked for the changes, as by a merge, and so knows of them.
     pub fn check_out_head(&mut self, is_requested: bool) -> Result<CheckoutReport> {
         self.collect_displaced_files(BatchFilter::Expired)?;
-        let mut report = CheckoutReport::default();
         let Some(target) = self.prepare_target()? else {
-            return Ok(report);
+            return Ok(CheckoutReport::default());
         };
-        let mut redaction_count = self.replica.get_document().get_redaction_count();
         let mut paths = self.list_outdated_paths(&target)?;
         let markers = self.plan_markers(&target)?;
         paths.extend(markers.keys().cloned());
@@ -123,8 +121,46 @@ impl Recorder<'_> {
                     state.unverified_paths.clear();
                 })?;
             }
-            return Ok(report);
+            return Ok(CheckoutReport::default());
         }
+        let redaction_count = self.replica.get_document().get_redaction_count();
+        self.check_out_paths(target, paths, markers, redaction_count, is_requested)
+    }
+
+    /// Writes the recorded content of the files that a power loss has emptied, and no remote change.
+    pub fn rewrite_emptied_files(&mut self) -> Result<()> {
+        let (base, mut paths) = (self.state.base.clone(), BTreeSet::new());
+        let document = self.replica.get_document();
+        for (path, path_base) in &self.state.path_bases {
+            if self.capture.has_emptied_flag(path)?
+                && read_content(document, path_base, path)? == read_content(document, &base, path)?
+            {
+                paths.insert(path.clone());
+            }
+        }
+        for path in self.state.branches.list_deferred_paths() {
+            paths.remove(path);
+        }
+        if !paths.is_empty() {
+            let redaction_count = self.state.redaction_count;
+            self.check_out_paths(base, paths, BTreeMap::new(), redaction_count, false)?;
+        }
+        self.capture.remove_rewrite_request()
+    }
+
+    /// Writes `paths` as they are in `target`. Every other file must be equal in the directory's base
+    /// and `target`, or have its own base. If no file is blocked, the disk then reflects `redaction_count` redactions.
+    fn check_out_paths(
+        &mut self,
+        target: Frontier,
+        mut paths: BTreeSet<String>,
+        markers: BTreeMap<String, MarkerAction>,
+        mut redaction_count: usize,
+        is_requested: bool,
+    ) -> Result<CheckoutReport> {
+        let (mut report, mut other_bases) =
+            (CheckoutReport::default(), self.state.path_bases.clone());
+        other_bases.retain(|path, _| !paths.contains(path));
         let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
         let database = self.capture.get_database();
         let Some(paths_in_use) = self.list_paths_in_use(&paths)? else {
@@ -183,6 +219,7 @@ impl Recorder<'_> {
             checkout: checkout.clone(),
             path_bases: blocked_paths
                 .map(|path| (path.clone(), self.state.get_base(path).clone()))
+                .chain(other_bases)
                 .collect(),
             redaction_count,
             blocked_files: report.blocked_files.clone(),

@@ -241,7 +241,7 @@ impl<'a> Recorder<'a> {
             let base = self.state.get_base(path).clone();
             self.state.path_bases.insert(path.clone(), base);
             let message = format!(
-                "{path} was empty after a restart, as after a power loss, which is not recorded; `cdg sync` writes it again"
+                "{path} was empty after a restart, as after a power loss, which is not recorded; the next hook or `cdg sync` writes it again"
             );
             self.capture.get_database().add_warning(&message, 1)?;
         }
