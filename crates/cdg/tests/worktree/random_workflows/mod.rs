@@ -301,15 +301,14 @@ fn a_staged_file_that_git_restores_after_a_remote_rename_keeps_its_prompts() {
 fn seeds_of_open_bugs_still_fail() {
     // A seed does not fix the timing of watchers and kills.
     const MAX_ATTEMPT_COUNT: usize = 5;
-    for (seed, expected_reason) in [(1201850, "doubled:")] {
-        let shows_bug = |_| {
-            let cluster = Cluster::start(BINARY, 1).unwrap();
-            run_seed(&cluster.get_endpoint(), seed)
-                .is_err_and(|reason| reason.starts_with(expected_reason))
-        };
-        assert!(
-            (0..MAX_ATTEMPT_COUNT).any(shows_bug),
-            "seed {seed} did not fail with {expected_reason:?}"
-        );
-    }
+    let (seed, expected_reason) = (1201850, "doubled:");
+    let shows_bug = |_| {
+        let cluster = Cluster::start(BINARY, 1).unwrap();
+        run_seed(&cluster.get_endpoint(), seed)
+            .is_err_and(|reason| reason.starts_with(expected_reason))
+    };
+    assert!(
+        (0..MAX_ATTEMPT_COUNT).any(shows_bug),
+        "seed {seed} did not fail with {expected_reason:?}"
+    );
 }
