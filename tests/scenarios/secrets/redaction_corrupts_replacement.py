@@ -1,11 +1,16 @@
 """Alice replaces a leaked key by one with the same prefix, and Bob redacts it before she syncs. Her
 file does not hold it, so it must not change. --control syncs the replacement before the redaction.
+
+With the argument `identifier`, the prefix is random.
 """
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, read_cluster_files, start_cluster
 
-SECRET = "xx-live-v03-Qm7xT2pLw9Rk4ZsB"
+PREFIX = "Ak4Pq2Lm9Tz6" if "identifier" in sys.argv else "xx-live-v03"
+SECRET = f"{PREFIX}-Qm7xT2pLw9Rk4ZsB"
 OLD_TEXT = f'import os\nBILLING = "{SECRET}"\n'
 NEW_TEXT = OLD_TEXT.replace("Qm7xT2pLw9Rk4ZsB", "Hn3cV8yDu5Ge1JaF")
 

@@ -116,8 +116,7 @@ pub fn search_blobs(
     Ok((matches, compressed_count))
 }
 
-/// Erases `matches` in the blobs of `project`, without a delta. An empty range at the start of each
-/// tells a thread which imports the blob later that no search has protected its replacement.
+/// Erases `matches` in the blobs of `project`, without a delta.
 pub fn erase_blob_matches(
     client: &mut RequestClient,
     project: &str,
@@ -126,14 +125,9 @@ pub fn erase_blob_matches(
 ) -> Result<(), SyncError> {
     let mut operations = Vec::new();
     for found in matches {
-        let markers = found
-            .ranges
-            .iter()
-            .map(|&range| BlobRange { length: 0, ..range });
-        let ranges = Vec::from_iter(found.ranges.iter().copied().chain(markers));
         match found.is_finished {
             true => operations.extend(
-                BlobRedaction::from_ranges(&ranges)
+                BlobRedaction::from_ranges(&found.ranges)
                     .into_iter()
                     .map(Into::into),
             ),

@@ -31,14 +31,14 @@ struct Remnant {
 
 impl<S: Source> Document<S> {
     /// Lists, for each file at `version`, the ranges of scalars that remain of a redacted range after
-    /// `author` has replaced it on `branch`. A search that saw this would have kept them unreported.
-    /// Any number may remain of a range that was erased while no thread named its blob, because the
-    /// scan of this thread would have kept them. An empty range at its start marks such a range.
+    /// `author` has replaced it on `branch`. They are so few that a search would have kept them
+    /// unreported, or `is_public` holds for the file's path and text, them, and the deleted count.
     pub fn list_reused_placeholders(
         &mut self,
         version: &[DeltaId],
         author: &str,
         branch: &str,
+        mut is_public: impl FnMut(&str, &str, &[Range<u32>], usize) -> bool,
     ) -> Result<BTreeMap<Arc<str>, Vec<Range<u32>>>> {
         let redacted_paths = BTreeSet::from_iter(self.list_redacted_paths(version)?);
         let (clock, mut files) = (self.check_out(version)?, BTreeMap::new());
@@ -69,7 +69,7 @@ impl<S: Source> Document<S> {
                     );
                 }
             }
-            let imported_ranges = erased.0.get(&(state.entry.file, None));
+            let mut text = None;
             let (mut reused_ranges, mut secret_ranges) = (Vec::new(), Vec::new());
             let remnants = match self.list_remnants(&state, clock, &erased) {
                 // No checkout can write this file either.
@@ -78,19 +78,21 @@ impl<S: Source> Document<S> {
             };
             for mut remnant in remnants {
                 let visible_count = remnant.file_ranges.iter().map(Range::len).sum::<usize>();
-                let marker = remnant.range.start..remnant.range.start;
-                let is_unreferenced = remnant.splice.is_none()
-                    && imported_ranges.is_some_and(|ranges| ranges.contains(&marker));
-                let end_count = match is_unreferenced {
-                    true => remnant.range.len(),
-                    false => get_min_fragment_length(remnant.range.len()),
-                };
                 let mut is_reused = false;
-                if (1..end_count).contains(&visible_count) {
+                if (1..remnant.range.len()).contains(&visible_count) {
                     for &deleter in &remnant.deleters {
                         let header = self.get_run_header(deleter)?;
                         is_reused |= *header.author == *author && *header.branch == *branch;
                     }
+                }
+                if is_reused && visible_count >= get_min_fragment_length(remnant.range.len()) {
+                    let text = match &text {
+                        Some(text) => text,
+                        None => &*text.insert(self.read_file(version, &state.entry.path)?),
+                    };
+                    let deleted_count = remnant.range.len() - visible_count;
+                    is_reused =
+                        is_public(&state.entry.path, text, &remnant.file_ranges, deleted_count);
                 }
                 match is_reused {
                     true => reused_ranges.append(&mut remnant.file_ranges),

@@ -77,6 +77,27 @@ impl<'a> SecretForms<'a> {
                 .is_some_and(|suffix| suffix.starts_with(char::is_alphanumeric))
     }
 
+    /// Lists those of the sorted `ranges` of `text` that form a whole value with all the letters and
+    /// digits of the secret.
+    fn list_reformatted_ranges(&self, text: &[char], ranges: &[Range<u32>]) -> Vec<Range<u32>> {
+        let is_alphanumeric = |character: &char| character.is_alphanumeric();
+        let is_in_name =
+            |character: &char| is_alphanumeric(character) || "._-/".contains(*character);
+        let secret = Vec::from_iter(self.text.chars().filter(is_alphanumeric));
+        let values = ranges.chunk_by(|left, right| {
+            let gap = &text[left.end as usize..right.start as usize];
+            !gap.iter().any(is_alphanumeric) && !gap.contains(&'\n')
+        });
+        let is_secret = |value: &&[Range<u32>]| {
+            let (start, end) = (value[0].start as usize, value[value.len() - 1].end as usize);
+            secret.len() >= MIN_FRAGMENT_LENGTH
+                && (text[start..end].iter().copied().filter(is_alphanumeric))
+                    .eq(secret.iter().copied())
+                && !(text[..start].last().into_iter().chain(text.get(end))).any(is_in_name)
+        };
+        values.filter(is_secret).flatten().cloned().collect()
+    }
+
     /// Lists the ranges of `text` that `spans` cover, and that are no longer the secret.
     fn list_reused_ranges(&self, text: &[char], spans: &[VisibleSpan]) -> Vec<Range<u32>> {
         let mut ranges = Vec::from_iter(spans.iter().map(VisibleSpan::get_file_range));
@@ -127,6 +148,15 @@ impl<S: Source> Document<S> {
         Ok(heads)
     }
 
+    /// Leaves the file tree at the version of all deltas.
+    fn is_file_removed(&mut self, branch: &str, file: FileId) -> Result<bool> {
+        let head = self.get_head(branch)?;
+        self.check_out(&head)?;
+        let is_removed = self.tree.find_claim(file).is_none();
+        self.check_out(&self.index.graph.get_frontier())?;
+        Ok(is_removed)
+    }
+
     /// Returns the characters of `selection` that a branch head shows outside the secret, and adds
     /// the long fragments among them to `gaps`. The file tree must be at the version of all deltas.
     pub(super) fn find_reused_characters(
@@ -150,11 +180,15 @@ impl<S: Source> Document<S> {
                     let text = Vec::from_iter(weave.read_text(graph, clock)?.chars());
                     Ok((secret.list_reused_ranges(&text, &spans), spans, text))
                 });
-                let (ranges, spans, text) = match result {
+                let (mut ranges, spans, text) = match result {
                     // The search has reported this file as unreadable.
                     Err(Error::MissingBlob(_) | Error::HistoryTooLong { .. }) => continue,
                     result => result?,
                 };
+                let reformatted = secret.list_reformatted_ranges(&text, &ranges);
+                if !reformatted.is_empty() && self.is_file_removed(branch, state.entry.file)? {
+                    ranges = subtract_ranges(&ranges, &reformatted);
+                }
                 // If only separators have changed, short fragments add up to the whole secret.
                 let fragments = BTreeSet::from_iter(
                     (ranges.iter()).map(|range| &text[range.start as usize..range.end as usize]),

@@ -6,6 +6,7 @@
 mod copies;
 mod file;
 mod replacements;
+mod rotation;
 mod secrets;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -9,6 +9,7 @@ use std::ops::Range;
 use cdg_core::Unit;
 use cdg_delta::REDACTION_PLACEHOLDER;
 
+use super::rotation::is_credential_rotated;
 use crate::clock::get_time_ms;
 use crate::disk::split_path;
 use crate::error::Result;
@@ -64,6 +65,31 @@ fn find_splices(recorded: &str, ranges: &[Range<u32>], disk: &str) -> Vec<(u64, 
     splices
 }
 
+/// Returns whether `disk` shows that the `ranges` of `recorded` are the public parts of one value.
+fn is_remnant_public(
+    recorded: &str,
+    ranges: &[Range<u32>],
+    deleted_count: usize,
+    disk: &str,
+) -> bool {
+    let (splices, mut text) = (
+        find_splices(recorded, ranges, disk),
+        Vec::from_iter(recorded.chars()),
+    );
+    let ranges = Vec::from_iter(
+        ranges
+            .iter()
+            .map(|range| range.start as usize..range.end as usize),
+    );
+    if splices.len() != ranges.len() {
+        return false;
+    }
+    for (range, (.., kept_text)) in ranges.iter().zip(splices) {
+        text.splice(range.clone(), kept_text.chars());
+    }
+    is_credential_rotated(&text, &ranges, deleted_count)
+}
+
 impl Recorder<'_> {
     /// Records again the characters that the redactions since the last checkout have erased in this
     /// directory's replacements.
@@ -74,12 +100,21 @@ impl Recorder<'_> {
             return Ok(());
         }
         let mut edits = Vec::new();
-        for (path, ranges) in document.list_reused_placeholders(base, self.author, &branch)? {
-            if !self.state.path_bases.contains_key(&*path)
-                && let Some((directory, metadata)) = self.capture.open_root()?.find_file(&path)
-                && let Ok(content) = directory.read_file(split_path(&path).1, &metadata)
-                && let Some(disk) = content.as_text()
-            {
+        let root = self.capture.open_root()?;
+        let read_disk_text = |path: &str| {
+            let (directory, metadata) =
+                (root.find_file(path)).filter(|_| !self.state.path_bases.contains_key(path))?;
+            let content = directory.read_file(split_path(path).1, &metadata).ok()?;
+            content.as_text().map(str::to_owned)
+        };
+        let is_public = |path: &str, recorded: &str, ranges: &[Range<u32>], deleted_count| {
+            read_disk_text(path)
+                .is_some_and(|disk| is_remnant_public(recorded, ranges, deleted_count, &disk))
+        };
+        for (path, ranges) in
+            document.list_reused_placeholders(base, self.author, &branch, is_public)?
+        {
+            if let Some(disk) = &read_disk_text(&path) {
                 let recorded = document.read_file_bytes(base, &path)?;
                 let splices = find_splices(&String::from_utf8_lossy(&recorded), &ranges, disk);
                 edits.extend((!splices.is_empty()).then_some((path, splices)));

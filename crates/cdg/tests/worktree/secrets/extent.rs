@@ -289,3 +289,69 @@ fn a_secret_that_stays_between_new_separators_is_reported() {
     let output = checkout.run_failing("redact --thread-only --text 7GH2K-QW9XP-LM4ZT-88RVB");
     assert!(output.contains("that part was kept"), "{output}");
 }
+
+#[test]
+fn a_removed_file_loses_a_reformatted_secret_but_keeps_a_replacement() {
+    for (secret, edited, expected) in [
+        (
+            "correct horse battery",
+            "correct-horse-battery",
+            "*******-*****-*******",
+        ),
+        (
+            "postgres-admin",
+            "config.postgres.admin",
+            "config.postgres.admin",
+        ),
+        (OLD_KEY, NEW_KEY, NEW_KEY),
+    ] {
+        let checkout = Checkout::create_thread();
+        for value in [secret, edited] {
+            checkout.write_file("keys", format!("KEY = {value}\n"));
+            checkout.run_cdg("status");
+        }
+        let version = checkout.open_replica().get_head().unwrap();
+        std::fs::remove_file(checkout.root.join("keys")).unwrap();
+        let mut command =
+            checkout.create_command(crate::fixture::BINARY, "redact --thread-only --text");
+        let status = command.arg(secret).output().unwrap().status;
+        assert_eq!(status.success(), secret != "postgres-admin");
+        let text = checkout
+            .open_replica()
+            .get_document()
+            .read_file(&version, "keys");
+        assert_eq!(text.unwrap(), format!("KEY = {expected}\n"));
+    }
+}
+
+#[test]
+fn an_unsynced_replacement_is_recorded_again_only_if_its_credential_is_new() {
+    let (old_password, new_password) = ("Qm7xT2pLw9Rk4ZsB", "Hn3cV8yDu5Ge1JaF");
+    let url = format!("postgres://app:{old_password}@staging/shop");
+    for (secret, old_part, new_part) in [
+        (
+            &format!("xx-live-v03-{old_password}"),
+            old_password,
+            new_password,
+        ),
+        (&url, old_password, new_password),
+        (&url, "staging", "db7f3a9c2e1b4d9x8k"),
+    ] {
+        let (_cluster, author) = start_host();
+        author.write_file("keys", format!("KEY = '{secret}'\n"));
+        author.run_cdg("sync");
+        author.run_cdg(&format!("clone {THREAD} ../redactor"));
+        author.replace_text("keys", old_part, new_part);
+        author.run_cdg("status");
+        let (redactor, edited) = (author.get_sibling("redactor"), author.read_file("keys"));
+        redactor.run_cdg(&format!("redact --text {secret}"));
+        for checkout in [&author, &author, &redactor] {
+            checkout.run_cdg("sync");
+            assert_eq!(
+                checkout.read_file("keys") == edited,
+                new_part == new_password
+            );
+            assert_not_stored(checkout, old_password);
+        }
+    }
+}
