@@ -33,6 +33,24 @@ impl ProbeDirectory {
 }
 
 impl LocalThread {
+    /// Returns a handle whose sync claims the name by itself, if `store` belongs to a working directory.
+    /// Any other store is identified by its name alone, and is returned as it is.
+    pub fn add_name_claims(
+        store: Store,
+        download: impl Fn(&Store) -> Result<()> + Send + Sync + 'static,
+    ) -> Result<Store> {
+        let Some(thread) = Self::find_by_store_directory(store.get_directory())? else {
+            return Ok(store);
+        };
+        Ok(store.with_name_resolver(!thread.is_claimed(), move || {
+            match thread.claim_store(&download) {
+                Ok((_, store)) => Ok(store),
+                Err(Error::Sync(error)) => Err(error),
+                Err(error) => Err(SyncError::Storage(error.to_string().into())),
+            }
+        }))
+    }
+
     /// Call this before uploading. The first time, and after the cluster has lost deltas of the thread,
     /// it asks the host, through `download`, for a thread of this name. If that one is unrelated, this
     /// one takes a free name.

@@ -121,6 +121,19 @@ impl LocalThread {
             .find(|thread| thread.get_name() == name))
     }
 
+    pub(crate) fn find_by_store_directory(directory: &Path) -> Result<Option<Self>> {
+        let directory = directory.canonicalize().add_context("resolve", directory)?;
+        let key = directory
+            .parent()
+            .and_then(|parent| parent.file_name()?.to_str());
+        match key.zip(directory.ancestors().nth(3)) {
+            Some((key, root)) if Self::new(root, key, "").get_store_directory() == directory => {
+                Self::load(root, key)
+            }
+            _ => Ok(None),
+        }
+    }
+
     pub fn list_unsynced(repository_directory: &Path) -> Result<Vec<UnsyncedThread>> {
         let (timeline, mut unsynced) =
             (HostStatus::load(repository_directory)?.timeline, Vec::new());
@@ -357,24 +370,31 @@ impl LocalThread {
     /// Takes another name if another checkout has started `remote_store`. All replicas of the thread choose
     /// the same one.
     pub(crate) fn resolve_restored_collision(&mut self, remote_store: Store) -> Result<()> {
-        let list_imports = |store| -> Result<_> {
-            let mut replica = Replica::from_store(store, "")?;
-            let document = replica.get_document();
-            let head = document.get_head(MAIN_BRANCH)?;
-            Ok(document.list_imports(&head)?)
-        };
-        let (local, remote) = (
-            list_imports(self.open_store()?)?,
-            list_imports(remote_store)?,
+        let (mut local, mut remote) = (
+            Replica::from_store(self.open_store()?, "")?,
+            Replica::from_store(remote_store, "")?,
         );
-        if let Some((_, commit)) = local.first()
-            && !remote.is_empty()
-            && !local.iter().any(|import| remote.contains(import))
-        {
-            self.set_name_suffix(commit);
-            self.save_description()?;
+        let (local, remote) = (local.get_document(), remote.get_document());
+        let (local_head, remote_head) =
+            (local.get_head(MAIN_BRANCH)?, remote.get_head(MAIN_BRANCH)?);
+        let is_related = (local.get_graph().list_actors())
+            .any(|(actor, _)| remote.get_graph().get_actor_length(actor) > 0);
+        // A program with a new store may have added messages to the lost thread.
+        let has_content = !remote.list_imports(&remote_head)?.is_empty()
+            || !remote.list_files(&remote_head)?.is_empty();
+        if is_related || !has_content {
+            return Ok(());
         }
-        Ok(())
+        let history = local.list_history(&local_head, HistoryFilter::All)?;
+        let Some(root) = history.first() else {
+            return Ok(());
+        };
+        // Another replica may lack an import that came later.
+        self.set_name_suffix(&match find_first_import(local, &local_head)? {
+            Some((import, commit)) if import.actor == root.actor => commit,
+            _ => root.actor.to_string(),
+        });
+        self.save_description()
     }
 
     pub(crate) fn resolve_collision(&mut self, remote_store: Store) -> Result<()> {

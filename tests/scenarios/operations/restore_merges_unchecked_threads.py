@@ -3,13 +3,16 @@ has lost the first.
 
 rpc: `cdg rpc` syncs the first checkout's store. --control runs `cdg sync` instead.
 no_commit: the repositories have no commit. --control commits their files.
+one_commit: only the first repository has a commit.
+rpc_free_name: no thread takes the name, so `cdg rpc` must upload the lost one again.
 """
 
+import json
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.directories import THREAD, Directory, start_cluster, sync_directories
-from support.local_cluster import Replica
+from support.local_cluster import Replica, RpcError
 
 
 def create_checkout(name, has_commit):
@@ -22,20 +25,40 @@ def create_checkout(name, has_commit):
     return checkout
 
 
+def sync_store(checkout, cluster):
+    """Returns the message of the error, if any."""
+    (store,) = checkout.root.glob(".git/cdg/stores/*/store")
+    with Replica(store, THREAD, cluster.variables) as replica:
+        try:
+            replica.call_method("sync")
+        except RpcError as error:
+            return str(error)
+    return ""
+
+
+def list_cloned_files(checkout, thread, directory_name):
+    checkout.run_shell(f"cdg clone {thread} ../{directory_name}")
+    return sorted(path.name for path in (ROOT / directory_name).glob("*.txt"))
+
+
 def compute_results(case_name):
-    has_commit = case_name == "rpc" or IS_CONTROL
+    has_commit = case_name.startswith("rpc") or IS_CONTROL
     cluster = start_cluster()
     cluster.run_command("backup", ROOT / "backup")
-    first = create_checkout("first", has_commit)
+    first = create_checkout("first", has_commit or case_name == "one_commit")
     cluster.restore_backup("restored", ROOT / "backup")
+    if case_name == "rpc_free_name":
+        error = sync_store(first, cluster)
+        return ("", ["first.txt"]), (error, list_cloned_files(first, THREAD, "reader"))
     second = create_checkout("second", has_commit)
-    if case_name == "rpc" and not IS_CONTROL:
-        (store,) = first.root.glob(".git/cdg/stores/*/store")
-        with Replica(store, THREAD, cluster.variables) as replica:
-            replica.call_method("sync")
+    error = sync_store(first, cluster) if case_name == "rpc" and not IS_CONTROL else None
     sync_directories(first, second)
-    second.run_shell(f"cdg clone {THREAD} ../reader")
-    return ["second.txt"], sorted(path.name for path in (ROOT / "reader").glob("*.txt"))
+    new_name = json.loads(cluster.run_command("status", "--json", cwd=first.root).stdout)["thread"]
+    return (["second.txt"], ["first.txt"], True), (
+        list_cloned_files(second, THREAD, "reader"),
+        list_cloned_files(second, new_name, "other-reader"),
+        error is None or f"is now {new_name}" in error,
+    )
 
 
 run_comparison(compute_results, sys.argv[1])

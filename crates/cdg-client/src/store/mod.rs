@@ -38,6 +38,7 @@ mod log;
 mod log_file;
 mod metadata;
 mod missing_blobs;
+mod name_resolver;
 mod outline;
 mod plan;
 mod ranges;
@@ -88,6 +89,9 @@ pub struct Store {
     checks_name: bool,
     /// See [`Self::with_free_name`].
     free_name_check: Option<NameCheckId>,
+    /// See [`Self::with_name_resolver`].
+    name_resolver: Option<Arc<name_resolver::NameResolver>>,
+    is_name_check_due: bool,
 }
 
 struct SharedState {
@@ -228,6 +232,8 @@ impl Store {
             download_lease: None,
             checks_name: false,
             free_name_check: None,
+            name_resolver: None,
+            is_name_check_due: false,
         };
         if !store.is_read_only() {
             store.try_finish_erasure();

@@ -137,10 +137,26 @@ impl Store {
         self.set_metadata_unsynced(UNCONFIRMED_NAME_KEY, None)
     }
 
-    /// Returns whether another handle has given the store another thread name.
-    fn is_renamed(&self) -> super::error::Result<bool> {
+    /// Returns the thread name that another handle has given the store, if it differs.
+    fn find_new_name(&self) -> super::error::Result<Option<String>> {
         let state = self.lock_state()?;
-        Ok((state.identity.as_ref()).is_some_and(|identity| identity.thread != self.get_thread()))
+        let name = state.identity.as_ref().map(|identity| &identity.thread);
+        Ok(name.filter(|name| *name != self.get_thread()).cloned())
+    }
+
+    /// Fails unless this handle may sync under its thread name.
+    fn check_name(&mut self) -> Result<()> {
+        // In this order, because a rename precedes the removal of the pending check.
+        let is_unchecked = |check| self.checks_name && Some(check) != self.free_name_check;
+        let is_due =
+            self.get_pending_name_check()?.is_some_and(is_unchecked) || self.is_name_check_due;
+        let result = match (self.find_new_name()?, self.name_resolver.clone()) {
+            (None, _) if !is_due => Ok(()),
+            (_, None) => return Err(client::StoreError::UnconfirmedName),
+            (Some(new_name), _) => Err(self.create_rename_error(&new_name)),
+            (None, Some(resolver)) => self.poll_name_check(resolver),
+        };
+        result.map_err(client::StoreError::NameCheck)
     }
 
     fn set_metadata_unsynced(&self, key: &str, value: Option<Vec<u8>>) -> super::error::Result<()> {
@@ -173,11 +189,8 @@ impl ReplicaStore for Store {
             (None, Some(blob_store)) => blob_store.get_metadata(INITIAL_STATE_KEY)?,
             (stored, _) => stored,
         };
-        // In this order, because a reset follows the key's creation, and a rename precedes its removal.
-        let is_unchecked = |check| self.checks_name && Some(check) != self.free_name_check;
-        if self.get_pending_name_check()?.is_some_and(is_unchecked) || self.is_renamed()? {
-            return Err(client::StoreError::UnconfirmedName);
-        }
+        // In this order, because a reset follows the creation of the pending check.
+        self.check_name()?;
         decode_state(stored.as_deref())
     }
 
@@ -268,7 +281,11 @@ impl ReplicaStore for Store {
             if progress.acknowledged.iter().any(|&(_, length)| length > 0) {
                 self.confirm_name()?;
             } else if !progress.downloads.is_empty() {
-                return Err(client::StoreError::UnconfirmedName);
+                self.is_name_check_due = self.name_resolver.is_some();
+                return Err(match self.is_name_check_due {
+                    true => client::StoreError::Stale,
+                    false => client::StoreError::UnconfirmedName,
+                });
             }
         }
         let downloads = progress.downloads.iter();

@@ -74,6 +74,9 @@ pub enum StoreError {
     Stale,
     #[error("{}", super::Cause::UnconfirmedName)]
     UnconfirmedName,
+    /// The store's own check of its thread name is running or has failed.
+    #[error("{0}")]
+    NameCheck(super::SyncError),
     #[error("{0}")]
     Corrupt(String),
     #[error("{0}")]

@@ -2,7 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use cdg_client::sync::{ServerConfig, SyncDriver, SyncReport, SyncTimeout, Until};
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until};
+use cdg_client::{ErrorKind, Store};
+use cdg_protocol::ThreadName;
+use cdg_worktree::LocalThread;
 use serde_json::value::RawValue;
 
 use super::error::{Result, RpcError};
@@ -27,17 +30,26 @@ pub fn get_timeout(parameters: &Parameters) -> Result<Option<Duration>> {
     Ok(timeout_ms.map(Duration::from_millis))
 }
 
+/// Makes the store of a working directory check its thread name as `cdg sync` does.
+fn add_name_claims(store: &Store, config: ServerConfig) -> Result<Store> {
+    let download = move |probe: &Store| {
+        let thread = (probe.get_thread().parse::<ThreadName>())
+            .map_err(|error| SyncError::Invalid(error.to_string().into()))?;
+        SyncDriver::start(config.clone(), thread, probe.clone())?.sync(DEFAULT_SYNC_TIMEOUT)?;
+        Ok(())
+    };
+    LocalThread::add_name_claims(store.clone(), download)
+        .map_err(|error| RpcError::new(ErrorKind::Storage, error))
+}
+
 impl Session {
     pub(super) fn get_driver(&mut self) -> Result<&SyncDriver> {
         let driver = match self.driver.take() {
             Some(driver) => driver,
             None => {
                 let config = ServerConfig::from_environment(self.server.as_deref())?;
-                SyncDriver::start(
-                    config,
-                    self.thread.clone(),
-                    self.replica.get_store().clone(),
-                )?
+                let store = add_name_claims(self.replica.get_store(), config.clone())?;
+                SyncDriver::start(config, self.thread.clone(), store)?
             }
         };
         Ok(self.driver.insert(driver))
