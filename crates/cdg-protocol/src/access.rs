@@ -12,6 +12,9 @@ use crate::Refusal;
 /// The key in [`Identity::roles`] that applies to every project.
 pub const ALL_PROJECTS: &str = "*";
 
+/// The user of the requests that a node makes on its own behalf.
+pub const NODE_USER: &str = "node";
+
 /// Each role includes the ones before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -60,6 +63,10 @@ impl Identity {
             user: user.into(),
             roles: [(ALL_PROJECTS.to_owned(), AccessRole::Admin)].into(),
         }
+    }
+
+    pub(crate) fn is_node(&self) -> bool {
+        &*self.user == NODE_USER && self.has_role(ALL_PROJECTS, AccessRole::Admin)
     }
 
     pub fn has_role(&self, project: &str, role: AccessRole) -> bool {

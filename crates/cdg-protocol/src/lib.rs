@@ -19,7 +19,9 @@ mod summary;
 pub mod timeline;
 pub mod wire;
 
-pub use access::{ALL_PROJECTS, AccessRole, Identity, compute_certificate_pin, split_token};
+pub use access::{
+    ALL_PROJECTS, AccessRole, Identity, NODE_USER, compute_certificate_pin, split_token,
+};
 pub use cluster::{ClusterId, ClusterIdentity, ExpectedCluster};
 pub use cursor::Cursor;
 pub use name::{ShardId, ThreadName, ThreadNameError, get_project_shard, get_thread_shard};

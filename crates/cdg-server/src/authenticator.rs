@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cdg_protocol::client::SyncError;
 use cdg_protocol::wire::negotiation::ClusterHash;
-use cdg_protocol::{Identity, Refusal};
+use cdg_protocol::{Identity, NODE_USER, Refusal};
 use parking_lot::RwLock;
 use tokio_util::sync::CancellationToken;
 
@@ -126,7 +126,7 @@ impl Authenticator {
         let node_tokens = config.get_member_secrets().list_node_tokens();
         let configured_identities = (node_tokens
             .iter()
-            .map(|token| (TokenHash::compute(token), "node")))
+            .map(|token| (TokenHash::compute(token), NODE_USER)))
         .chain([(config.admin_token_hash, "admin")])
         .map(|(hash, user)| (hash, Arc::new(Identity::new_admin(user))))
         .collect();

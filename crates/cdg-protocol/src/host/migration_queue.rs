@@ -1,10 +1,10 @@
-//! Schedules the steps of the migration from format 1, so that its copies never use a disk reserve.
+//! Schedules the steps of the migration from format 1, so that its copies never accumulate in a disk reserve.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use super::{Host, ThreadId};
 use crate::store::WriteBatch;
-use crate::{ShardId, ThreadName, get_thread_shard};
+use crate::{Refusal, ShardId, ThreadName, get_thread_shard};
 
 /// The steps that run at once with [`DiskHeadroom::Ample`]. Otherwise one runs.
 const MAX_RUNNING_STEP_COUNT: usize = 4;
@@ -79,6 +79,20 @@ impl Host {
         self.overload_reason.is_none()
             && (self.disk_headroom != DiskHeadroom::Exhausted
                 || self.migrations.copied_bytes < self.config.rewrite_step_bytes)
+    }
+
+    /// Admits `byte_count` bytes that another node migrates to `shard`, if an upload or an own step could
+    /// start. Reads wait for them, so they must not stop with the uploads at the disk reserve.
+    pub(super) fn admit_migrated_bytes(
+        &mut self,
+        shard: ShardId,
+        byte_count: usize,
+    ) -> Result<(), Refusal> {
+        if !self.may_start_migration_step() {
+            self.check_bulk_capacity(shard)?;
+        }
+        self.migrations.copied_bytes += byte_count;
+        Ok(())
     }
 
     pub(super) fn start_migration_steps(&mut self) {

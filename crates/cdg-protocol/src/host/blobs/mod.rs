@@ -40,6 +40,8 @@ enum Requester {
         connection: ConnectionId,
         id: u64,
         may_forward: bool,
+        /// Another node uploads blobs only to migrate them.
+        is_node: bool,
     },
     Migration,
     Expiry,
@@ -198,6 +200,7 @@ impl Host {
             connection,
             id,
             may_forward: !state.is_final,
+            is_node: state.identity.is_node(),
         };
         match state.identity.check_role(&project, role) {
             Ok(()) => self.start_blob_request(requester, project, operations),
@@ -353,7 +356,8 @@ impl Host {
     fn run_blob_task(&mut self, shard: ShardId, id: u64) {
         let task = self.blobs.tasks.get_mut(&id).expect("the task is pending");
         let (operations, project) = (mem::take(&mut task.operations), task.project.clone());
-        let queue = match self.blobs.requests[&task.request].requester {
+        let requester = self.blobs.requests[&task.request].requester;
+        let queue = match requester {
             Requester::Client { connection, .. } => Some(get_request_queue(connection)),
             _ => None,
         };
@@ -376,10 +380,14 @@ impl Host {
             Ok::<_, Refusal>(scope?.execute_operations(reader, operations)?)
         };
         self.spawn_job(shard, queue, class, run, move |host, outcome| {
-            let admission = if is_upload {
-                host.check_bulk_capacity(shard)
-            } else {
-                Ok(())
+            let admission = match (requester, &outcome) {
+                _ if !is_upload => Ok(()),
+                // Its step was admitted as a whole.
+                (Requester::Migration, _) => Ok(()),
+                (Requester::Client { is_node: true, .. }, Ok((_, batch))) => {
+                    host.admit_migrated_bytes(shard, batch.get_byte_count())
+                }
+                _ => host.check_bulk_capacity(shard),
             };
             // A loss of leadership has ended the task.
             let Some(task) = host.blobs.tasks.get_mut(&id) else {
