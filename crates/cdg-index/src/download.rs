@@ -136,6 +136,7 @@ impl ReplicaStore for SparseStore {
         list_pending_transcripts() -> Vec<PendingTranscript>;
         commit_progress(progress: &Progress) -> u64;
         reset_progress(cluster: ClusterId) -> ();
+        clear_downloads() -> ();
         list_blob_headers() -> Vec<RunHeader>;
         read_blob(id: &BlobId) -> Option<Bytes>;
         has_blobs() -> bool;

@@ -65,6 +65,11 @@ pub fn is_superseded(timeline: u64, known_timeline: u64) -> bool {
     (get_rank(timeline), timeline != 0) < (get_rank(known_timeline), known_timeline != 0)
 }
 
+/// Returns whether a restore is known to lie between the two timelines.
+pub(crate) fn is_other_restore(timeline: u64, other_timeline: u64) -> bool {
+    get_rank(timeline) != get_rank(other_timeline)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

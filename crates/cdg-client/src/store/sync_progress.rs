@@ -24,6 +24,9 @@ pub(super) const STATE_KEY: &str = "sync/state";
 /// repository's cluster, so that they refuse any other.
 const INITIAL_STATE_KEY: &str = "sync/initial_state";
 
+/// Exists once the store has cleared its download cursor to learn missing uploaders.
+const UPLOADER_REQUEST_KEY: &str = "sync/uploaders_requested";
+
 /// Each of these keys ends with the ID of a removed fingerprint, which is also its value.
 const REMOVAL_KEY_PREFIX: &str = "removed_fingerprint/";
 
@@ -95,6 +98,29 @@ impl Store {
                 }
             }
         }
+    }
+
+    fn commit_with_cleared_downloads(&self, batch: Batch) -> Result<()> {
+        self.commit_with_state(self.prepare_batch(batch)?, |state| {
+            state.clear_downloads();
+            Ok(())
+        })?;
+        Ok(())
+    }
+
+    /// Format 1 recorded no uploader for the store's own uploads, and only the log names it. Makes the
+    /// next sync download the log again, once, if a delta before the cursor lacks its uploader.
+    fn request_missing_uploaders(&self) -> Result<()> {
+        let downloaded_count = self.read_own_state()?.get_downloaded_count();
+        if self.lock_state()?.users.count_deltas() >= downloaded_count
+            || self.get_metadata(UPLOADER_REQUEST_KEY)?.is_some()
+        {
+            return Ok(());
+        }
+        self.commit_with_cleared_downloads(Batch {
+            metadata: vec![(UPLOADER_REQUEST_KEY.into(), Some(vec![1]))],
+            ..Batch::default()
+        })
     }
 
     fn read_own_state(&self) -> super::error::Result<SyncState> {
@@ -185,6 +211,10 @@ fn decode_state(bytes: Option<&[u8]>) -> Result<SyncState> {
 
 impl ReplicaStore for Store {
     fn get_sync_state(&mut self) -> Result<SyncState> {
+        if let Err(error) = self.request_missing_uploaders() {
+            // A store on a full or read-only disk must still upload.
+            tracing::debug!(%error, "failed to clear the download cursor");
+        }
         let stored = match (self.get_metadata(STATE_KEY)?, &self.shared.blob_store) {
             (None, Some(blob_store)) => blob_store.get_metadata(INITIAL_STATE_KEY)?,
             (stored, _) => stored,
@@ -335,6 +365,10 @@ impl ReplicaStore for Store {
             Ok(())
         })?;
         Ok(())
+    }
+
+    fn clear_downloads(&mut self) -> Result<()> {
+        self.commit_with_cleared_downloads(Batch::default())
     }
 
     fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>> {

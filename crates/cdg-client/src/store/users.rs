@@ -76,6 +76,13 @@ impl UserMap {
         })
     }
 
+    pub fn count_deltas(&self) -> u64 {
+        let spans = self.0.values().flatten();
+        spans
+            .map(|(span, _)| u64::from(span.end - span.start))
+            .sum()
+    }
+
     pub fn set_users(&mut self, users: &Arc<Users>, ranges: &[SequenceRange]) {
         for &range in ranges {
             let spans = self.0.entry(range.actor).or_default();

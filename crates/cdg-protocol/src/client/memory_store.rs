@@ -451,6 +451,11 @@ impl ReplicaStore for MemoryStore {
         Ok(())
     }
 
+    fn clear_downloads(&mut self) -> Result<(), StoreError> {
+        self.state.clear_downloads();
+        Ok(())
+    }
+
     fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>, StoreError> {
         let mut headers = Vec::from_iter(self.redactions.iter().map(|run| run.header.clone()));
         for chunk in &self.chunks {

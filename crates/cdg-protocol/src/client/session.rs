@@ -280,6 +280,16 @@ impl Session {
                 {
                     return self.reset_store(store, cluster, true, status);
                 }
+                // A cursor matches the same deltas from any uploader.
+                ServerFrame::Opened(SessionInfo { cluster, .. })
+                    if self
+                        .inbox
+                        .stored
+                        .has_downloads_from_before(cluster.timeline) =>
+                {
+                    store.clear_downloads()?;
+                    return Err(self.create_reconnect_failure());
+                }
                 ServerFrame::Opened(info) => {
                     self.handle_opened(store, info, status)?;
                     // The next session follows an interrupted one, so it does not start early.

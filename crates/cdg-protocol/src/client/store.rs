@@ -150,6 +150,9 @@ pub trait ReplicaStore {
     /// recorded uploaders stay.
     fn reset_progress(&mut self, cluster: ClusterId) -> Result<(), StoreError>;
 
+    /// Calls [`SyncState::clear_downloads`]. Deltas and acknowledgements stay.
+    fn clear_downloads(&mut self) -> Result<(), StoreError>;
+
     /// Lists the headers of all runs that need blobs or redact them. It is called once for each new
     /// timeline, so it may read the whole store.
     fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>, StoreError>;

@@ -10,7 +10,7 @@ use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_varint};
 use cdg_graph::ActorId;
 
-use crate::timeline::is_superseded;
+use crate::timeline::{is_other_restore, is_superseded};
 use crate::{ClusterId, ClusterIdentity, Cursor, DeltaRange, ExpectedCluster};
 
 const FORMAT_VERSION: u8 = 2;
@@ -68,9 +68,16 @@ impl SyncState {
         }
     }
 
-    /// Makes the next sync download the log from its start.
+    /// Makes the next sync download the log from its start. The progress of running sessions becomes stale.
     pub fn clear_downloads(&mut self) {
+        self.generation += 1;
+        // The host must still confirm the whole prefix that the store has seen.
+        self.acknowledged.advance_to(self.downloaded);
         (self.downloaded, self.transcript_offset) = (Cursor::default(), 0);
+    }
+
+    pub fn get_downloaded_count(&self) -> u64 {
+        self.downloaded.offset
     }
 
     /// Returns whether the store has synced in format 1, and not since.
@@ -149,6 +156,11 @@ impl SyncState {
 
     pub(super) fn has_restorers_from_before(&self, timeline: u64) -> bool {
         self.restoration_hash != 0 && self.log_timeline != timeline
+    }
+
+    /// Returns whether the store has log entries from before the restore that began `timeline`.
+    pub(super) fn has_downloads_from_before(&self, timeline: u64) -> bool {
+        self.downloaded.offset > 0 && is_other_restore(timeline, self.log_timeline)
     }
 
     /// Returns whether the store has synced with a later restore of `cluster`.

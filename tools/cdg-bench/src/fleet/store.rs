@@ -227,6 +227,10 @@ impl ReplicaStore for CheckingStore<'_> {
         ))
     }
 
+    fn clear_downloads(&mut self) -> Result<(), StoreError> {
+        Err(StoreError::Corrupt("the cluster was restored".to_owned()))
+    }
+
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool, StoreError> {
         Ok(self.find_blob(id).is_some())
     }

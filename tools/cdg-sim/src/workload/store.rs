@@ -125,6 +125,10 @@ impl ReplicaStore for CheckedStore<'_> {
         self.store.reset_progress(cluster)
     }
 
+    fn clear_downloads(&mut self) -> Result<(), StoreError> {
+        self.store.clear_downloads()
+    }
+
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool, StoreError> {
         self.store.contains_blob(id)
     }

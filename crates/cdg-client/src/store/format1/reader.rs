@@ -240,13 +240,7 @@ impl Format1Store {
             ..Batch::default()
         })?;
         let lengths = (batch.acknowledged.iter()).map(|id| (id.actor, id.sequence + 1));
-        let mut state = SyncState::from_format_1(lengths);
-        // Format 1 recorded no uploader for the store's own uploads. Only the log names it.
-        for &last in &batch.acknowledged {
-            if store.get_uploader(last)?.is_none() {
-                state.clear_downloads();
-            }
-        }
+        let state = SyncState::from_format_1(lengths);
         batch.metadata.retain(|(key, _)| key != STATE_KEY);
         (batch.metadata).push((STATE_KEY.into(), Some(state.to_bytes())));
         batch.should_reset_acknowledgements = true;

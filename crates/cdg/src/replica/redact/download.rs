@@ -58,6 +58,7 @@ impl ReplicaStore for DownloadOnlyStore {
         list_pending_transcripts() -> Result<Vec<PendingTranscript>>;
         commit_progress(progress: &Progress) -> Result<u64>;
         reset_progress(cluster: ClusterId) -> Result<()>;
+        clear_downloads() -> Result<()>;
         contains_blob(id: &BlobId) -> Result<bool>;
         read_blob(id: &BlobId) -> Result<Option<Bytes>>;
         save_blobs(blobs: Vec<(BlobId, Option<Bytes>)>) -> Result<()>;
