@@ -21,6 +21,9 @@ const WIDE_SEARCH: [CParameter; 3] = [
     CParameter::HashLog(20),
 ];
 
+/// Starts a frame that zstd decoders skip (RFC 8878, section 3.1.2). A 32-bit length follows.
+const SKIPPABLE_FRAME_MAGIC: [u8; 4] = 0x184d_2a50u32.to_le_bytes();
+
 thread_local! {
     static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::default();
     static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::default();
@@ -90,6 +93,20 @@ pub(crate) fn write_compressed_with_prefix(
     }
     write_varint(output, (bytes.len() as u64) << 1);
     output.extend_from_slice(bytes);
+}
+
+/// As [`write_compressed`], with `annex` in a skippable frame, which [`Reader::read_compressed`] ignores.
+pub(crate) fn write_compressed_with_annex(output: &mut Vec<u8>, bytes: &[u8], annex: &[u8]) {
+    let mut frame = Vec::with_capacity(compress_bound(bytes.len()));
+    COMPRESSOR
+        .with_borrow_mut(|context| context.compress(&mut frame, bytes, 1))
+        .expect("compression into a buffer of the zstd bound succeeds");
+    let length = (annex.len() as u32).to_le_bytes();
+    write_varint(output, (bytes.len() as u64) << 1 | 1);
+    write_bytes(
+        output,
+        &[&SKIPPABLE_FRAME_MAGIC, &length, annex, &frame].concat(),
+    );
 }
 
 fn compress_with_wide_search(
@@ -309,6 +326,20 @@ impl<'a> Reader<'a> {
                 "zstd frame does not have its declared content size",
             )),
         }
+    }
+
+    /// Reads a compressed section, and returns its annex if [`write_compressed_with_annex`] wrote it.
+    pub(crate) fn read_annex(&mut self) -> Result<Option<&'a [u8]>, DecodeError> {
+        let prefix = self.read_u32()?;
+        if prefix & 1 == 0 {
+            return self.read_slice(prefix as usize >> 1).map(|_| None);
+        }
+        let Some(frames) = self.read_bytes()?.strip_prefix(&SKIPPABLE_FRAME_MAGIC) else {
+            return Ok(None);
+        };
+        let mut reader = Self::new(frames);
+        let length = u32::from_le_bytes(reader.read_array()?);
+        reader.read_slice(length as usize).map(Some)
     }
 
     /// Skips a section written by [`write_compressed`] and returns its decompressed size.

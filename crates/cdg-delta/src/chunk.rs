@@ -6,7 +6,7 @@
 //! structure  = compressed(header*) [groups] compressed(sizes) compressed(tags) compressed(operands)
 //! groups     = compressed(codes) compressed(counts), if there are several runs
 //! sizes      = (tag bytes, operand bytes, code bytes)*, for each header
-//! keystrokes = compressed(keystroke times), in version 3
+//! keystrokes = compressed(keystroke times), in version 3; its annex, if any, is the external ID table
 //! descriptor = varint(decompressed transcript bytes) [digest]
 //! transcript = transcript block, then the CRC-32 of the files part's checksum and that block
 //! ```
@@ -23,8 +23,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::binary::{Reader, append_checksum, verify_checksum, write_compressed, write_varint};
+use crate::binary::{
+    Reader, append_checksum, verify_checksum, write_compressed, write_compressed_with_annex,
+    write_varint,
+};
 use crate::body::Columns;
+use crate::external_id_table::{
+    ExternalIdTable, decode_external_id_table, encode_external_id_table,
+};
 use crate::header_codec::HeaderEncoder;
 use crate::keystroke_times::{KeystrokeTimes, encode_keystroke_times};
 use crate::limits::{
@@ -86,7 +92,8 @@ impl Chunk {
             descriptor.extend(transcript.compute_digest());
             let times = encode_keystroke_times(runs);
             if times.len() <= KEYSTROKE_TIME_ALLOWANCE_BYTES + byte_count / KEYSTROKE_TIME_DIVISOR {
-                write_compressed(&mut keystrokes, &times, 1);
+                let table = encode_external_id_table(runs);
+                write_compressed_with_annex(&mut keystrokes, &times, &table);
             }
         }
         let (mut output, code) = encode_files_part(runs, &keystrokes, &descriptor);
@@ -311,6 +318,28 @@ impl Chunk {
         Ok(())
     }
 
+    fn find_external_id_table(&self) -> Result<Option<&[u8]>, DecodeError> {
+        match self.get_keystroke_block() {
+            [] => Ok(None),
+            block => Reader::new(block).read_annex(),
+        }
+    }
+
+    /// Decodes the hashes of the external IDs from the files part. Returns `None` for a chunk of version 2,
+    /// and for one that release 0.3 has encoded.
+    pub fn decode_external_id_table(&self) -> Result<Option<ExternalIdTable>, DecodeError> {
+        (self.find_external_id_table()?.map(decode_external_id_table)).transpose()
+    }
+
+    fn verify_external_id_table(&self, runs: &[Run]) -> Result<(), DecodeError> {
+        match self.find_external_id_table()? {
+            Some(table) if table != encode_external_id_table(runs) => Err(DecodeError::Invalid(
+                "the external ID table of the files part does not match the transcript",
+            )),
+            _ => Ok(()),
+        }
+    }
+
     fn get_transcript_block(&self) -> Result<&[u8], DecodeError> {
         match self.bytes[self.files_end as usize..].split_last_chunk::<CHECKSUM_BYTES>() {
             Some((block, _)) => Ok(block),
@@ -450,6 +479,7 @@ impl Chunk {
         let mut runs = self.decode_partial_runs(None, &boundaries)?;
         transcript.complete_runs(&mut runs, file_columns)?;
         self.verify_keystroke_times(&runs)?;
+        self.verify_external_id_table(&runs)?;
         for run in &runs {
             match run.header.operation {
                 // `complete_runs` has just counted its texts.

@@ -1,20 +1,29 @@
 """`append_message` with an `external_id` among the ancestors writes nothing, also offline after a
 files-first sync. --control syncs completely.
+
+old_cluster: release 0.3 runs the nodes, and reads the result.
+old_writer: release 0.3 writes the messages.
 """
 
 import os
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, start_cluster
+from support.releases import select_release
 
 
-def compute_results():
+def compute_results(case_name):
+    cluster_release = "0.3" if case_name == "old_cluster" else "current"
+    select_release(cluster_release)
     cluster = start_cluster()
     texts = {f"event-{index}": os.urandom(500_000).hex() for index in range(100)}
+    select_release("0.3" if case_name == "old_writer" else "current")
     with cluster.open_replica(THREAD) as writer:
         for external_id, text in texts.items():
             writer.call_method("append_message", role="tool", text=text, external_id=external_id)
         writer.call_method("sync")
+    select_release("current")
     with cluster.open_replica(THREAD, "reader") as replica:
         replica.call_method("sync", until="complete" if IS_CONTROL else "files")
         replica.process.kill()
@@ -22,7 +31,8 @@ def compute_results():
         for external_id in texts:
             replica.call_method("append_message", role="tool", text="copy", external_id=external_id)
         replica.call_method("sync")
-        return f"{len(texts)} messages", f"{len(replica.list_texts())} messages"
+    select_release(cluster_release)
+    return f"{len(texts)} messages", f"{len(cluster.read_messages(THREAD, 'reader'))} messages"
 
 
-run_comparison(compute_results)
+run_comparison(compute_results, sys.argv[1])

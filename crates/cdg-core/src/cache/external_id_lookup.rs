@@ -40,6 +40,19 @@ impl<S: Source> Document<S> {
         Ok(())
     }
 
+    /// As [`Self::find_scoped_message`], but also finds a message whose transcript is not stored.
+    pub(crate) fn find_stored_or_pending_message(
+        &mut self,
+        external_id: &str,
+        scope: Scope,
+    ) -> Result<Option<DeltaId>> {
+        let stored = self.find_scoped_message(external_id, scope)?;
+        let ids = self.external_ids.as_mut().expect("the index is updated");
+        let pending =
+            ids.find_pending_message(&self.index, &mut self.loader.source, external_id, scope)?;
+        Ok(stored.into_iter().chain(pending).min())
+    }
+
     /// Lists the messages in `scope` whose external IDs had the hash of `external_id` at the last
     /// [`Self::update_external_ids`]. It loads none of them.
     pub(crate) fn list_external_candidates(

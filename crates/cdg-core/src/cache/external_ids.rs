@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::loader::ActorRanges;
+use super::pending_external_ids::PendingExternalIds;
 use super::{ChunkPart, Loader};
 use crate::index::{Index, Scope};
 use crate::{Result, Source};
@@ -47,6 +48,7 @@ struct Bucket {
 pub(crate) struct ExternalIds {
     progress: Progress,
     buckets: Vec<Bucket>,
+    pending: PendingExternalIds,
     stored: Option<Box<dyn BlockSource>>,
     /// The delta count of the graph at the last scan.
     pub(super) graph_delta_count: u64,
@@ -72,6 +74,7 @@ impl ExternalIds {
             stored: stored.filter(|_| progress.is_some()),
             progress: progress.unwrap_or_default(),
             buckets: vec![Bucket::default(); BUCKET_COUNT],
+            pending: PendingExternalIds::default(),
             graph_delta_count: 0,
             unsaved_delta_count: 0,
         }
@@ -113,9 +116,32 @@ impl ExternalIds {
         )
     }
 
-    /// Returns a message in `scope` whose external ID was pending at the last scan.
-    pub(crate) fn find_pending_message(&self, index: &Index, scope: Scope) -> Option<DeltaId> {
-        (self.progress.missing_chunks.iter().flatten()).find_map(|(&actor, range)| {
+    /// Returns the lowest message in `scope` that has `external_id`, and had no transcript at a scan.
+    pub(super) fn find_pending_message(
+        &mut self,
+        index: &Index,
+        source: &mut impl Source,
+        external_id: &str,
+        scope: Scope,
+    ) -> Result<Option<DeltaId>> {
+        if self.progress.missing_chunks.is_empty() {
+            self.pending = PendingExternalIds::default();
+            return Ok(None);
+        }
+        for ranges in &self.progress.missing_chunks {
+            self.pending.scan_ranges(index, source, ranges)?;
+        }
+        let messages = self.pending.list_messages(external_id).filter(|&id| {
+            id.sequence < index.get_scoped_count(id.actor, scope) && index.check_message(id).is_ok()
+        });
+        Ok(messages.min())
+    }
+
+    /// Returns a message in `scope` whose external ID [`Self::find_pending_message`] could not read.
+    pub(crate) fn find_unlisted_message(&self, index: &Index, scope: Scope) -> Option<DeltaId> {
+        let ranges = self.progress.missing_chunks.iter().flatten();
+        let mut ranges = ranges.filter(|&(&actor, range)| self.pending.is_unlisted(actor, range));
+        ranges.find_map(|(&actor, range)| {
             let end = range.end.min(index.get_scoped_count(actor, scope));
             let messages =
                 (range.start < end).then(|| index.runs.list_messages(actor, range.start..end))?;

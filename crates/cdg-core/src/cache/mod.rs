@@ -8,6 +8,7 @@ mod history_limit;
 mod index_pages;
 mod loader;
 mod lru;
+mod pending_external_ids;
 mod replay;
 mod snapshots;
 mod weave_cache;

@@ -194,12 +194,12 @@ impl<'a, S: Source> Transaction<'a, S> {
     }
 
     /// As [`Self::find_external_message`], among the ancestors of the next write. If none is found while
-    /// the text of one is pending, the error is [`Error::MissingTranscript`].
+    /// one is in a pending chunk of release 0.2 or 0.3, the error is [`Error::MissingTranscript`].
     pub fn find_external_ancestor(&mut self, external_id: &str) -> Result<Option<DeltaId>> {
         let message = self.find_scoped_message(external_id, Some(self.clock))?;
         if message.is_none()
             && let Some(ids) = &self.document.external_ids
-            && let Some(pending) = ids.find_pending_message(&self.document.index, Some(self.clock))
+            && let Some(pending) = ids.find_unlisted_message(&self.document.index, Some(self.clock))
         {
             return Err(Error::MissingTranscript(pending));
         }
@@ -213,7 +213,9 @@ impl<'a, S: Source> Transaction<'a, S> {
     ) -> Result<Option<DeltaId>> {
         match self.new_external_ids.get(external_id) {
             Some(&message) => Ok(Some(message)),
-            None => self.document.find_scoped_message(external_id, scope),
+            None => self
+                .document
+                .find_stored_or_pending_message(external_id, scope),
         }
     }
 

@@ -158,6 +158,29 @@ fn an_external_id_in_pending_text_is_not_written_again() {
 }
 
 #[test]
+fn an_external_id_in_pending_text_is_found_offline_among_the_ancestors() {
+    let (source, mut writer) = create_replica(None);
+    let create_parameters =
+        |id| json!({"role": "tool", "text": "a".repeat(1_600_000), "external_id": id});
+    let first = writer.request("append_message", create_parameters("first"));
+    let second = writer.request("append_message", create_parameters("second"));
+    let directory = copy_files_parts(source.path());
+    let mut replica = start_replica(directory.path(), None);
+    assert_ne!(replica.get_status()["pending_transcript_bytes"], 0);
+    for (id, original) in [("first", &first), ("second", &second)] {
+        let result = replica.request("append_message", create_parameters(id));
+        assert_eq!(result["message"], original["message"]);
+        assert_eq!(result["created"], false);
+    }
+    let mut parameters = create_parameters("second");
+    parameters["version"] = first["version"].clone();
+    assert_eq!(
+        replica.request("append_message", parameters)["created"],
+        true
+    );
+}
+
+#[test]
 fn a_message_with_an_external_id_is_saved_if_pending_text_cannot_be_fetched() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
     let (source, mut writer) = create_replica(Some(&cluster.get_endpoint()));
