@@ -21,3 +21,23 @@ cdg-bench storm --scale 0.1 --replicas 300 --deltas 5000
 
 All 300 state hashes were equal in every storm. A hook now fsyncs its event before any other work, and each file that it has read;
 their shares were not measured separately. The fleet and the opening of an old version were not timed.
+
+## At c960363
+
+The same method, on another day.
+
+| Milliseconds, range of the three runs | 7acc18d | c960363 |
+| --- | --- | --- |
+| `Edit` hook, median | 9.3 to 12.7 | 15.9 to 19.5 |
+| `Edit` hook, p99 | 15.1 to 17.6 | 27.9 to 33.5 |
+| `Bash` hook, median | 17.6 to 23.3 | 27.7 to 32.6 |
+| Prompt hook, median | 17.2 to 23.1 | 26.2 to 31.6 |
+| First hook in a worktree, median | 30 to 39 | 57 to 61 |
+| `cdg fork`, median | 461 to 606 | 570 to 610 |
+| `cdg merge`, median | 124 to 160 | 143 to 169 |
+| `cdg status`, median | 60 to 66 | 75 to 100 |
+| `cdg blame` after 300 calls | 1,273 to 1,524 | 1,800 to 2,098 |
+| Storm, rejoin p99 | 2,265 to 3,877 | 2,300 to 2,669 |
+| Storm, acknowledged p99 | 273 to 888 | 434 to 544 |
+
+All 300 state hashes were equal in every storm.

@@ -257,6 +257,8 @@ impl Capture {
     /// Keeps a fork from recording copies of the files that predate the thread in its `parent`.
     pub fn inherit_preexisting_paths(&self, parent: &Capture) -> Result<()> {
         self.database
+            .set_value(PREEXISTING_FILES_KEY, &parent.list_preexisting_files()?)?;
+        self.database
             .set_value(PREEXISTING_PATHS_KEY, &parent.list_preexisting_paths()?)
     }
 

@@ -53,6 +53,7 @@ fn follow_call<'a>(
             match open.find_end(later).map(|event| &event.kind) {
                 Some(EventKind::ToolEnd(call)) => return (Execution::Confirmed, &call.paths),
                 None if open.phase == CallPhase::Running
+                    && !open.is_superseded
                     && time_ms < open.start_time_ms + MAX_RUNNING_TIME_MS =>
                 {
                     Execution::Open

@@ -84,11 +84,18 @@ fn merge_ranges(mut ranges: Vec<Range<usize>>) -> Vec<Range<usize>> {
 }
 
 fn locate_targets(edits: &[&StatedEdit], old: &str) -> Option<Vec<Range<usize>>> {
+    locate_texts(edits.iter().map(|edit| edit.old_text.as_deref()), old)
+}
+
+/// Returns `None` unless `content` has all `texts` verbatim.
+fn locate_texts<'a>(
+    texts: impl Iterator<Item = Option<&'a str>>,
+    content: &str,
+) -> Option<Vec<Range<usize>>> {
     let mut ranges = Vec::new();
-    for edit in edits {
-        let text = edit.old_text.as_deref();
-        let text = text.filter(|text| !text.trim().is_empty() && old.contains(text))?;
-        let offsets = old.match_indices(text);
+    for text in texts {
+        let text = text.filter(|text| !text.trim().is_empty() && content.contains(text))?;
+        let offsets = content.match_indices(text);
         ranges.extend(offsets.map(|(offset, _)| offset..offset + text.len()));
     }
     Some(merge_ranges(ranges))
@@ -124,6 +131,27 @@ fn reproduces_change(edits: &[&StatedEdit], old: &str, new: &str) -> bool {
         Some(text) => text == new,
         None => apply_edits(fold_quotes).is_some_and(|text| text == fold_quotes(new)),
     }
+}
+
+/// Returns whether `new` lacks the result of `edit`, and still has its target between the same lines.
+fn is_unapplied(edit: &StatedEdit, old: &str, new: &str) -> bool {
+    let target = edit
+        .old_text
+        .as_deref()
+        .filter(|text| !text.trim().is_empty());
+    let Some((before, after)) = target.and_then(|text| old.split_once(text)) else {
+        return false;
+    };
+    let start = before.rmatch_indices('\n').nth(1).map(|(offset, _)| offset);
+    let end = after
+        .match_indices('\n')
+        .nth(1)
+        .map(|(offset, _)| old.len() - after.len() + offset);
+    target.is_some_and(|text| !after.contains(text))
+        && !new.contains(&edit.new_text)
+        && start
+            .zip(end)
+            .is_some_and(|(start, end)| new.contains(&old[start..=end]))
 }
 
 /// Returns whether the texts differ by the removal of `stated[0]` and the addition of `stated[1]`,
@@ -225,6 +253,12 @@ impl Statement {
                 is_applicable: true,
             });
         }
+        if edits
+            .iter()
+            .all(|edit| is_unapplied(edit, old.text, new.text))
+        {
+            return None;
+        }
         let added_lines = Vec::from_iter(new_lines.iter().filter(|line| !old.contains_line(line)));
         // A formatter or a later call may have replaced some of the lines before the scan.
         let is_included = match (added_lines.is_empty(), is_whole_file) {
@@ -237,7 +271,8 @@ impl Statement {
         };
         is_included.then(|| Self {
             old_ranges: (!is_whole_file).then(|| old.locate_lines(&old_lines)),
-            new_ranges: new.locate_lines(&new_lines),
+            new_ranges: locate_texts(edits.iter().map(|edit| Some(&*edit.new_text)), new.text)
+                .unwrap_or_else(|| new.locate_lines(&new_lines)),
             target_ranges: locate_targets(edits, old.text),
             is_applicable: old.contains_half(&Vec::from_iter(&old_lines)),
         })

@@ -7,6 +7,7 @@ use crate::capture::spool::SpoolEntry;
 use crate::capture::{ASSUMED_CALL_DURATION_MS, Capture};
 use crate::clock::get_time_ms;
 use crate::error::Result;
+use crate::hooks::Agent;
 use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
 
 const LOST_INPUT_NOTE: &str = "\nInput omitted: the spool no longer holds it.";
@@ -135,6 +136,7 @@ impl SessionWriter<'_, '_> {
             unsettled_paths: event.unsettled_paths.clone(),
             nonce: event.get_scope().map(|_| entry.nonce),
             phase: CallPhase::Running,
+            is_superseded: false,
             earlier_messages: Vec::new(),
             input: if is_final {
                 InputStatus::Final
@@ -157,6 +159,17 @@ impl SessionWriter<'_, '_> {
         text: &str,
     ) -> Result<()> {
         self.start_call(entry, event, call, text, &[])?;
+        let open_calls = &mut self.sessions.open_calls;
+        // Claude Code runs the writing calls of one conversation one at a time.
+        if event.conversation.agent == Agent::Claude
+            && call.effect != ToolEffect::SpawnsSubagent
+            && let Some(index) =
+                (open_calls.iter()).position(|open| open.matches_call(event, &call.id))
+        {
+            for open in open_calls.range_mut(..index) {
+                open.is_superseded |= open.conversation == event.conversation;
+            }
+        }
         self.update_calls(|writer, open| {
             if call
                 .outer_call

@@ -67,6 +67,9 @@ pub struct OpenCall {
     /// The same for single files.
     #[serde(default)]
     pub unsettled_paths: Vec<String>,
+    /// A later call of its conversation has ended, so this one was probably denied.
+    #[serde(default)]
+    pub is_superseded: bool,
     /// The spool entry that holds the call's input. It is retained while the call is open.
     pub nonce: Option<i64>,
     #[serde(default)]
