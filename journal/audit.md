@@ -308,3 +308,15 @@ The repeat on d0697e2, with new seeds and all those faults, found nothing. It re
 All 12 storms and 3 fleets verified, a new replica of each storm had the expected state hash, and no node counted a cursor mismatch. The slowest acknowledgement took 24 s.
 On one machine 39 of 39 fault runs passed; ten that were still in progress are not counted.
 The simulator passed 100,000 new seeds, from 910000000, on 8c5af2f.
+
+## Exemptions of the harness
+
+| Exemption | Now |
+| --- | --- |
+| Any sync could time out while a fault lasted | `cdg-faults hold` requires progress during each single fault. On 0.3 it fails at the first cut link, as [that bug](bugs/one_cut_link_blocks_user_tokens.md) predicts. |
+| Every error of `cdg blame`, `cdg sync` and `cdg clone` was ignored | Only pending text, a timeout, and a missing thread after a restore are accepted. |
+| `list_conflicts` could be `unavailable` | Rejected |
+| A bit-flipped store could give any error, even a panic | Only `corrupt`, or exit status 1 |
+| `restored_by` of comments was not compared | Compared as for messages. A store learns it only by a sync, so it cannot be equal before one. |
+| The shared thread's users were administrators, who may fill any text | `--shared-role write` requires each user to return that user's own text. |
+| The backup before a restore has 100 s, not 3 s | Kept, because 3 s tests the machine's speed. A backup must now also succeed during each single fault. |

@@ -1,7 +1,9 @@
 //! Short runs of the fault harness. The `cdg-faults` program does longer ones with new seeds.
 
 use cdg_faults::checker::Summary;
-use cdg_faults::{RunOptions, check_merges, record_local_cluster};
+use cdg_faults::{
+    RunOptions, SharedRole, SingleFault, check_merges, record_local_cluster, record_single_faults,
+};
 use tempfile::TempDir;
 
 const FAULT_COUNT: usize = 4;
@@ -24,9 +26,43 @@ fn run_seed(seed: u64, run: impl FnOnce(&RunOptions) -> anyhow::Result<Summary>)
 fn recorded_histories_satisfy_the_promises() {
     for seed in 1..=3 {
         run_seed(seed, |options| {
-            options.check_run(record_local_cluster(options, FAULT_COUNT))
+            options.check_run(record_local_cluster(
+                options,
+                FAULT_COUNT,
+                SharedRole::Admin,
+            ))
         });
     }
+}
+
+#[test]
+fn a_restore_under_users_without_the_admin_role_satisfies_the_promises() {
+    const SEED_WITH_RESTORES: u64 = 100;
+    run_seed(SEED_WITH_RESTORES, |options| {
+        let result = record_local_cluster(options, FAULT_COUNT, SharedRole::Write);
+        options.check_run(result)
+    });
+}
+
+fn hold_fault(fault: SingleFault) {
+    run_seed(1, |options| {
+        options.check_run(record_single_faults(options, fault))
+    });
+}
+
+#[test]
+fn users_make_progress_while_a_node_is_dead() {
+    hold_fault(SingleFault::KillNode);
+}
+
+#[test]
+fn users_make_progress_while_a_node_is_paused() {
+    hold_fault(SingleFault::PauseNode);
+}
+
+#[test]
+fn users_make_progress_while_a_link_is_cut() {
+    hold_fault(SingleFault::CutNodeLink);
 }
 
 #[test]

@@ -300,6 +300,11 @@ impl Deployment {
         }
     }
 
+    /// Sets the state of both directions between the slots `ends`.
+    pub fn set_link(&self, state: LinkState, ends: [usize; 2]) {
+        self.set_links(state, |from, to| ends.contains(&from) && ends.contains(&to));
+    }
+
     /// Reconnects all links, and starts or resumes all nodes.
     pub fn clear_faults(&mut self) -> Result<()> {
         self.set_links(LinkState::Connected, |_, _| true);

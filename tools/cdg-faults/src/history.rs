@@ -35,6 +35,8 @@ pub enum Action {
         process: ProcessId,
         store: StoreId,
         access: Access,
+        /// Identifies a user of a shared thread who is not an administrator.
+        shared_writer: Option<usize>,
     },
     Call(Call),
     CopyStore {
@@ -58,6 +60,8 @@ pub enum Action {
     },
     /// `cdg clone` produced files with these hashes. An empty file has `None`.
     CloneBlobs(BTreeMap<String, Option<String>>),
+    /// The error of a `cdg sync` or `cdg clone` in any working directory.
+    FailSyncCommand(String),
     Checkout(StoreId, CheckoutAction),
     BackUp,
     /// All nodes have exited, and the latest backup replaces their data.
@@ -85,7 +89,10 @@ pub enum CheckoutAction {
     },
     /// `cdg sync` or `cdg clone` succeeded.
     Sync,
-    FailSync(String),
+    /// `cdg sync` failed or was killed.
+    InterruptSync,
+    StartWatcher,
+    KillWatcher,
     /// The inserted lines of all files on disk.
     ReadLines(Vec<String>),
     /// The inserted lines of one file at one version, each with its prompt.
@@ -93,6 +100,8 @@ pub enum CheckoutAction {
         revision: String,
         lines: Vec<(String, String)>,
     },
+    /// The error of `cdg blame`, which runs without a server.
+    FailBlame(String),
 }
 
 /// What the token of a process allows.

@@ -10,7 +10,10 @@ pub mod history;
 mod merges;
 mod node_faults;
 mod run;
+mod single_faults;
 mod workload;
 
 pub use merges::check_merges;
 pub use run::{RunOptions, record_external_cluster, record_local_cluster};
+pub use single_faults::{SingleFault, record_single_faults};
+pub use workload::SharedRole;

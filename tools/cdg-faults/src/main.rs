@@ -7,7 +7,10 @@ use std::time::Duration;
 use anyhow::Result;
 use cdg_faults::checker::{Summary, check_history};
 use cdg_faults::history::read_history;
-use cdg_faults::{RunOptions, check_merges, record_external_cluster, record_local_cluster};
+use cdg_faults::{
+    RunOptions, SharedRole, SingleFault, check_merges, record_external_cluster,
+    record_local_cluster, record_single_faults,
+};
 use cdg_testkit::Endpoint;
 use clap::Parser;
 use parking_lot::Mutex;
@@ -44,6 +47,15 @@ enum Command {
         /// Number of node faults in each run
         #[arg(long, default_value_t = 10)]
         faults: usize,
+        /// The role of the two users of the shared thread
+        #[arg(long, value_enum, default_value_t = SharedRole::Admin)]
+        shared_role: SharedRole,
+    },
+    /// Require progress while each node in turn has FAULT. A failed run keeps its directory too
+    Hold {
+        #[command(flatten)]
+        batch: Batch,
+        fault: SingleFault,
     },
     /// Compare reads of large concurrent forks with a model. A failed run keeps its directory too
     Merge {
@@ -93,9 +105,18 @@ fn main() -> Result<ExitCode> {
         None => std::env::current_exe()?.with_file_name("cdg"),
     };
     let summary = match arguments.command {
-        Command::Run { batch, faults } => {
+        Command::Run {
+            batch,
+            faults,
+            shared_role,
+        } => {
             return run_seeds(&binary, seed, &batch, &|options| {
-                options.check_run(record_local_cluster(options, faults))
+                options.check_run(record_local_cluster(options, faults, shared_role))
+            });
+        }
+        Command::Hold { batch, fault } => {
+            return run_seeds(&binary, seed, &batch, &|options| {
+                options.check_run(record_single_faults(options, fault))
             });
         }
         Command::Merge { batch, rounds } => {

@@ -111,8 +111,7 @@ impl<'a> FaultInjector<'a> {
                 let mut peers = self.deployment.list_slots();
                 peers.retain(|&peer| peer != slot);
                 let ends = [slot, self.choose_item(&peers)];
-                self.deployment
-                    .set_links(state, |from, to| ends.contains(&from) && ends.contains(&to));
+                self.deployment.set_link(state, ends);
             }
             WipeNode | RollBackNode | FlipNodeBit => {
                 return self.inject_disk_fault(fault, self.damaged_slot.unwrap_or(slot));

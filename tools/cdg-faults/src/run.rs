@@ -13,7 +13,7 @@ use crate::checker::{Summary, check_history};
 use crate::deployment::Deployment;
 use crate::history::{Action, Recorder, read_history};
 use crate::node_faults::{FaultInjector, REPLICA_COUNT};
-use crate::workload::{Secret, SecretKind, Workload, check_presence};
+use crate::workload::{Secret, SecretKind, SharedRole, Workload, check_presence};
 
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The record of a thread grows quadratically, so a long run moves to new threads in each round.
@@ -36,7 +36,7 @@ impl RunOptions {
         result.map(|()| summary)
     }
 
-    fn get_history_path(&self) -> PathBuf {
+    pub(crate) fn get_history_path(&self) -> PathBuf {
         self.directory.join("history.jsonl")
     }
 }
@@ -44,7 +44,11 @@ impl RunOptions {
 /// Records clients of a new local cluster during `fault_count` node faults.
 ///
 /// An error means that a process crashed or that the cluster did not recover.
-pub fn record_local_cluster(options: &RunOptions, fault_count: usize) -> Result<()> {
+pub fn record_local_cluster(
+    options: &RunOptions,
+    fault_count: usize,
+    shared_role: SharedRole,
+) -> Result<()> {
     let mut random = StdRng::seed_from_u64(options.seed);
     let recorder = Recorder::create(&options.get_history_path())?;
     let node_count = random.random_range(REPLICA_COUNT..=REPLICA_COUNT + 1);
@@ -61,7 +65,8 @@ pub fn record_local_cluster(options: &RunOptions, fault_count: usize) -> Result<
         has_low_limits,
     )?;
     deployment.recover_cluster()?;
-    let workload = Workload::prepare(options, &recorder, &deployment.get_endpoint(), 0, 1)?;
+    let endpoint = deployment.get_endpoint();
+    let workload = Workload::prepare(options, &recorder, &endpoint, 0, 1, shared_role)?;
     let mut injector =
         FaultInjector::new(&mut deployment, &recorder, StdRng::from_rng(&mut random));
     workload.run_clients_during(&mut random, || {
@@ -126,8 +131,11 @@ pub fn record_external_cluster(
 ) -> Result<()> {
     let recorder = Recorder::create(&options.get_history_path())?;
     let round_count = duration.div_duration_f64(MAX_ROUND_DURATION).ceil() as u32;
+    let role = SharedRole::Admin;
     let workloads = (0..round_count)
-        .map(|round| Workload::prepare(options, &recorder, admin_endpoint, round, group_count))
+        .map(|round| {
+            Workload::prepare(options, &recorder, admin_endpoint, round, group_count, role)
+        })
         .collect::<Result<Vec<_>>>()?;
     let mut random = StdRng::seed_from_u64(options.seed);
     for workload in &workloads {

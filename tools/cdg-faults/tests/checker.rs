@@ -529,6 +529,57 @@ fn rejects_synced_stores_that_name_different_restorers() {
 }
 
 #[test]
+fn rejects_synced_stores_that_name_different_restorers_of_a_comment() {
+    const COMMENT: &str = "a-00000004";
+    let create_commented = |restorers: [&str; 2]| {
+        let mut history = create_edit_history();
+        history
+            .add_write(
+                "add_comment",
+                &[SECOND_EDIT],
+                json!({"text": "note"}),
+                COMMENT,
+            )
+            .add_sync("", WRITER);
+        for (process, restorer) in [WRITER, READER].into_iter().zip(restorers) {
+            let comment = json!({"comment": COMMENT, "text": "note", "restored_by": restorer});
+            let result = json!({"comments": [comment]});
+            history
+                .add_sync("", process)
+                .add_read("", process, "list_comments", COMMENT, result);
+        }
+        history
+    };
+    create_commented(["ann", "ann"]).assert_accepted();
+    create_commented(["ann", "bob"]).assert_violates(Promise::Convergence);
+}
+
+#[test]
+fn rejects_conflicts_that_need_pending_text() {
+    let mut history = create_edit_history();
+    history.add_read("read", READER, "list_conflicts", SECOND_EDIT, json!({}));
+    history
+        .set_field("download", "/call/params", json!({"until": "files"}))
+        .set_error("read", "unavailable")
+        .assert_violates(Promise::Availability);
+}
+
+#[test]
+fn a_damaged_store_may_report_corruption_but_not_panic() {
+    let create_damaged = |kind, message| {
+        create_edit_history()
+            .truncate_after("blame")
+            .insert_before("blame", json!({"damage_store": READER}))
+            .set_error("blame", kind)
+            .set_field("blame", "/call/outcome/error/message", json!(message))
+    };
+    create_damaged("corrupt", "").assert_accepted();
+    create_damaged("process_failure", "exit status: 1").assert_accepted();
+    create_damaged("process_failure", "exit status: 101").assert_violates(Promise::Availability);
+    create_damaged("not_found", "").assert_violates(Promise::AcknowledgedDeltasArrive);
+}
+
+#[test]
 fn rejects_a_retry_that_writes_again() {
     let create_retried = |id| {
         let mut history = create_edit_history().truncate_after(SECOND_EDIT);
@@ -627,6 +678,35 @@ fn rejects_wrong_lines_and_prompts_in_checkouts() {
             .set_field(label, &format!("/checkout/1/{field}"), value)
             .assert_violates(expected);
     }
+}
+
+#[test]
+fn blame_in_a_checkout_may_fail_only_for_text_that_may_be_pending() {
+    const PENDING_TEXT: &str = "the transcript of delta a-00000000 is not in the local store";
+    let create_failed = |actions: &[&str], error| {
+        let mut history = create_checkout_history();
+        for action in actions {
+            history.add_action("", json!({"checkout": [READER, action]}));
+        }
+        history.add_action("", json!({"checkout": [READER, {"fail_blame": error}]}));
+        history
+    };
+    for actions in [&["interrupt_sync"][..], &["start_watcher", "sync"]] {
+        create_failed(actions, PENDING_TEXT).assert_accepted();
+        create_failed(actions, "database is locked").assert_violates(Promise::Availability);
+    }
+    for actions in [&[][..], &["start_watcher", "kill_watcher", "sync"]] {
+        create_failed(actions, PENDING_TEXT).assert_violates(Promise::Availability);
+    }
+}
+
+#[test]
+fn a_sync_command_may_fail_only_by_its_timeout() {
+    let create_failed = |error| {
+        create_checkout_history().insert_before("read", json!({"fail_sync_command": error}))
+    };
+    create_failed("sync did not finish within 3000 ms").assert_accepted();
+    create_failed("database is locked").assert_violates(Promise::Availability);
 }
 
 #[test]

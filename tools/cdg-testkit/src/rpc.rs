@@ -88,9 +88,10 @@ impl RpcProcess {
         let mut line = serde_json::to_vec(&request)?;
         line.push(b'\n');
         let input = self.child.stdin.as_mut().expect("stdin is piped");
-        input
-            .write_all(&line)
-            .map_err(Error::wrap_io("write a request to cdg rpc"))?;
+        input.write_all(&line).map_err(|error| match error.kind() {
+            std::io::ErrorKind::BrokenPipe => self.wait_for_exit(),
+            _ => Error::wrap_io("write a request to cdg rpc")(error),
+        })?;
         Ok(RequestId(self.request_count))
     }
 
@@ -142,12 +143,16 @@ impl RpcProcess {
         })
     }
 
-    fn describe_exit_status(&mut self) -> String {
+    /// Returns `RpcClosed` with the exit status.
+    fn wait_for_exit(&mut self) -> Error {
         // `wait` would drop stdin, on which a later request must fail.
         let stdin = self.child.stdin.take();
         let status = self.child.wait();
         self.child.stdin = stdin;
-        status.map_or_else(|error| error.to_string(), |status| status.to_string())
+        Error::RpcClosed {
+            pid: self.child.id(),
+            status: status.map_or_else(|error| error.to_string(), |status| status.to_string()),
+        }
     }
 
     fn receive_line(&mut self, timeout: Duration) -> Result<()> {
@@ -159,10 +164,7 @@ impl RpcProcess {
                     description: "cdg rpc writes a line".to_owned(),
                     timeout,
                 },
-                RecvTimeoutError::Disconnected => Error::RpcClosed {
-                    pid: self.child.id(),
-                    status: self.describe_exit_status(),
-                },
+                RecvTimeoutError::Disconnected => self.wait_for_exit(),
             })?;
         let message: Value = serde_json::from_str(&line)?;
         match message["id"].as_u64() {

@@ -5,6 +5,10 @@ use std::collections::{BTreeSet, HashMap};
 use super::{CheckResult, require};
 use crate::history::{Action, CheckoutAction, Event, StoreId};
 
+const TIMEOUT_ERRORS: [&str; 2] = ["sync did not finish within", "no server responded within"];
+const NO_THREAD_ERROR: &str = "does not exist or has no deltas";
+const PENDING_TEXT_ERROR: &str = "the transcript of delta";
+
 type Lines<'a> = BTreeSet<&'a str>;
 
 #[derive(Default)]
@@ -18,17 +22,29 @@ pub(super) struct CheckoutChecker<'a> {
     required: HashMap<u64, Lines<'a>>,
     blames_by_revision: HashMap<&'a str, &'a [(String, String)]>,
     restore_time_us: u64,
+    watched: BTreeSet<StoreId>,
+    /// The checkouts that may have downloaded files without their message text.
+    incomplete: BTreeSet<StoreId>,
+    /// Whether a checkout was incomplete at a restore, so that any other may lack that text too.
+    may_have_lost_text: bool,
 }
 
 impl<'a> CheckoutChecker<'a> {
     pub fn start_event(&mut self, event: &'a Event) {
+        use CheckoutAction::{InterruptSync, StartWatcher, Sync};
+        if let Action::Checkout(checkout, Sync | InterruptSync | StartWatcher) = event.action {
+            self.incomplete.insert(checkout);
+        }
         match &event.action {
             Action::Checkout(_, CheckoutAction::WriteLine { line, prompt }) => {
                 self.prompts_by_line.insert(line, prompt);
             }
-            Action::Checkout(_, CheckoutAction::Sync) | Action::BackUp => {
+            Action::Checkout(_, Sync) | Action::BackUp => {
                 self.required
                     .insert(event.start_us, self.acknowledged.clone());
+            }
+            Action::Checkout(checkout, StartWatcher) => {
+                self.watched.insert(*checkout);
             }
             _ => {}
         }
@@ -44,6 +60,23 @@ impl<'a> CheckoutChecker<'a> {
                     lines.retain(|line| self.backed_up.contains(line));
                 }
                 self.acknowledged = self.backed_up.clone();
+                self.may_have_lost_text |= !self.incomplete.is_empty();
+            }
+            Action::Checkout(checkout, CheckoutAction::KillWatcher) => {
+                self.watched.remove(checkout);
+            }
+            Action::Checkout(checkout, CheckoutAction::FailBlame(error)) => {
+                let may_lack_text = self.may_have_lost_text || self.incomplete.contains(checkout);
+                require!(
+                    Availability,
+                    may_lack_text && error.contains(PENDING_TEXT_ERROR),
+                    "{error}"
+                );
+            }
+            Action::FailSyncCommand(error) => {
+                let is_timeout = TIMEOUT_ERRORS.iter().any(|text| error.contains(text));
+                let is_lost_thread = self.restore_time_us > 0 && error.contains(NO_THREAD_ERROR);
+                require!(Availability, is_timeout || is_lost_thread, "{error}");
             }
             Action::Checkout(checkout, CheckoutAction::WriteLine { line, .. }) => {
                 self.expected.entry(*checkout).or_default().insert(line);
@@ -54,6 +87,9 @@ impl<'a> CheckoutChecker<'a> {
                     self.acknowledged.extend(expected.iter());
                 }
                 expected.extend(required);
+                if !self.watched.contains(checkout) {
+                    self.incomplete.remove(checkout);
+                }
             }
             Action::Checkout(checkout, CheckoutAction::ReadLines(lines)) => {
                 self.check_lines(*checkout, lines)?;

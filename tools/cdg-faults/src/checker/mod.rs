@@ -2,7 +2,7 @@
 //!
 //! The starts and ends of all events are replayed in time order. What was acknowledged when a call
 //! started is required when it ends. Faults excuse nothing, except that a restore withdraws the
-//! acknowledgements since its backup began, and that a damaged store may return errors.
+//! acknowledgements since its backup began, and that a damaged store may report corruption.
 
 mod blobs;
 mod checkouts;
@@ -92,7 +92,9 @@ impl Summary {
                 let name = match action {
                     CheckoutAction::WriteLine { .. } => "checkout_edits",
                     CheckoutAction::Sync => "checkout_syncs",
-                    CheckoutAction::FailSync(_) => "checkout_sync_errors",
+                    CheckoutAction::InterruptSync => "interrupted_checkout_syncs",
+                    CheckoutAction::FailBlame(_) => "checkout_blame_errors",
+                    CheckoutAction::StartWatcher | CheckoutAction::KillWatcher => return,
                     CheckoutAction::ReadLines(_) => "checkout_reads",
                     CheckoutAction::Blame { .. } => "checkout_blames",
                 };

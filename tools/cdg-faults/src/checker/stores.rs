@@ -115,12 +115,13 @@ impl<'a> StoreChecker<'a> {
                 process,
                 store,
                 access,
+                shared_writer,
             } => {
                 self.stores.entry(store).or_insert_with(|| Store {
                     contact_time_us: event.start_us,
                     ..Store::default()
                 });
-                self.texts.open_store(store);
+                self.texts.open_store(store, shared_writer);
                 let inventory = Inventory::default();
                 self.processes.insert(
                     process,
@@ -276,10 +277,13 @@ impl<'a> StoreChecker<'a> {
     fn check_error(&mut self, call: &Call, kind: &str, message: &str) -> CheckResult {
         let message_index = self.graph.find_write(&call.params["message"]);
         let is_expected = match kind {
-            _ if self.get_store(call).is_damaged => true,
+            "corrupt" => self.get_store(call).is_damaged,
+            // A process exits with this status if it cannot open its store. A panic has another one.
+            "process_failure" => {
+                self.get_store(call).is_damaged && message.ends_with("exit status: 1")
+            }
             "unavailable" => match call.method.as_str() {
-                // Conflicts between keystrokes depend on times, which travel with the text.
-                "list_conflicts" | "list_messages" | "get_state_hash" => {
+                "list_messages" | "get_state_hash" => {
                     let ancestors = self.graph.get_ancestors(&call.params["version"])?;
                     self.may_lack_text(call, ancestors.ones())
                 }
@@ -523,18 +527,17 @@ impl<'a> StoreChecker<'a> {
     }
 
     fn compare_uploaders(&mut self, call: &Call, result: &'a Value) -> CheckResult {
-        let id = self.processes[&call.process].store;
-        for message in list_elements(&result["messages"]) {
-            if let Some(index) = self.graph.find_write(&message["message"]) {
-                self.texts.compare_restorer(id, index, message)?;
-            }
-        }
-        let store = &self.stores[&id];
+        let store_id = self.processes[&call.process].store;
+        let store = &self.stores[&store_id];
         let unsynced = store.local.difference(&store.uploaded);
         let unsynced_ids = BTreeSet::from_iter(unsynced.map(|index| self.graph.writes[index].id));
         for (list_field, id_field) in [("messages", "message"), ("comments", "comment")] {
             for item in list_elements(&result[list_field]) {
                 let id = get_string(&item[id_field]);
+                if let Some(index) = self.graph.find_write(&item[id_field]) {
+                    self.texts
+                        .compare_restorer(store_id, index, id, &item["restored_by"])?;
+                }
                 if !unsynced_ids.contains(id) {
                     self.state.compare_uploader(id, &item["relayed_by"])?;
                 }

@@ -22,6 +22,8 @@ struct StoreTexts {
     lost: WriteSet,
     /// The writes whose restorers a sync on the current timeline has delivered.
     attributed: WriteSet,
+    /// Its user, if the cluster may refuse that user's fill of another user's text.
+    shared_writer: Option<usize>,
 }
 
 #[derive(Clone, Default)]
@@ -42,12 +44,14 @@ pub(super) struct TextChecker<'a> {
     started: HashMap<u64, ClusterTexts>,
     /// The `restored_by` of each write on the current timeline.
     restorers: HashMap<usize, &'a Value>,
+    writes_by_shared_writer: HashMap<usize, WriteSet>,
 }
 
 impl<'a> TextChecker<'a> {
-    pub fn open_store(&mut self, store: StoreId) {
+    pub fn open_store(&mut self, store: StoreId, shared_writer: Option<usize>) {
         self.stores.entry(store).or_insert_with(|| StoreTexts {
             lost: self.cluster.lost.clone(),
+            shared_writer,
             ..StoreTexts::default()
         });
     }
@@ -63,6 +67,10 @@ impl<'a> TextChecker<'a> {
 
     pub fn add_write(&mut self, store: StoreId, index: usize) {
         self.get_store(store).held.grow_and_insert(index);
+        if let Some(user) = self.stores[&store].shared_writer {
+            let writes = self.writes_by_shared_writer.entry(user).or_default();
+            writes.grow_and_insert(index);
+        }
     }
 
     /// Records the start or the end of `call`.
@@ -104,7 +112,7 @@ impl<'a> TextChecker<'a> {
         self.restorers.clear();
     }
 
-    /// `has_uploaded` is whether the sync must have given the cluster all text of its store.
+    /// `has_uploaded` is whether the sync must have given the cluster all text that it may fill.
     pub fn complete_sync(
         &mut self,
         store: StoreId,
@@ -117,8 +125,14 @@ impl<'a> TextChecker<'a> {
         };
         let store = self.stores.entry(store).or_default();
         if has_uploaded {
-            self.cluster.held.union_with(&store.held);
-            self.cluster.lost.difference_with(&store.held);
+            let mut filled = store.held.clone();
+            if let Some(user) = store.shared_writer {
+                let mut refusable = self.cluster.lost.clone();
+                refusable.difference_with(self.writes_by_shared_writer.entry(user).or_default());
+                filled.difference_with(&refusable);
+            }
+            self.cluster.held.union_with(&filled);
+            self.cluster.lost.difference_with(&filled);
         }
         if call.params["until"] != "files" {
             store.is_files_first = self.live_processes.contains(&call.process);
@@ -143,16 +157,15 @@ impl<'a> TextChecker<'a> {
         &mut self,
         store: StoreId,
         index: usize,
-        message: &'a Value,
+        id: &str,
+        restorer: &'a Value,
     ) -> CheckResult {
         if self.stores[&store].attributed.contains(index) {
-            let restorer = &message["restored_by"];
             let expected = *self.restorers.entry(index).or_insert(restorer);
             require!(
                 Convergence,
                 restorer == expected,
-                "message {} was restored by {restorer} and by {expected}",
-                message["message"]
+                "delta {id} was restored by {restorer} and by {expected}"
             );
         }
         Ok(())

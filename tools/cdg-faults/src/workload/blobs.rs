@@ -7,7 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
-use cdg_testkit::run_command;
+use cdg_testkit::{Endpoint, run_command};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -24,9 +24,11 @@ pub(super) fn run_blob_client(
     mut random: StdRng,
 ) -> Result<()> {
     let thread_name = Some(thread.name.as_str());
+    let endpoint = &workload.writer_endpoint;
     while workload.is_running() {
         std::thread::sleep(Duration::from_millis(random.random_range(0..600)));
-        let Ok((directory, paths)) = clone_thread(workload, thread, COMMAND_TIMEOUT) else {
+        let Ok((directory, paths)) = clone_thread(workload, thread, endpoint, COMMAND_TIMEOUT)
+        else {
             continue;
         };
         let path = match paths
@@ -38,39 +40,64 @@ pub(super) fn run_blob_client(
                     .recorder
                     .record_instant(thread_name, Action::RedactBlob { path: path.clone() });
                 run_command(
-                    create_command(workload, &directory)
+                    create_command(workload, endpoint, &directory)
                         .env_remove("CDG_SERVER")
                         .args(["redact", "--path", path]),
                 )?;
                 path.clone()
             }
-            None => {
-                let path = format!("{}.bin", workload.create_id());
-                // The first byte makes the content invalid as UTF-8.
-                let mut content = vec![0xff_u8; 1 << random.random_range(5..19)];
-                random.fill(&mut content[1..]);
-                fs::write(directory.join(&path), &content)?;
-                let hash = blake3::hash(&content).to_string();
-                workload.recorder.record_instant(
-                    thread_name,
-                    Action::WriteBlob {
-                        path: path.clone(),
-                        hash,
-                    },
-                );
-                path
-            }
+            None => write_blob(workload, thread, &directory, &mut random)?,
         };
-        let start_us = workload.recorder.create_timestamp();
-        let timeout = COMMAND_TIMEOUT.as_secs().to_string();
-        if run_command(create_command(workload, &directory).args(["sync", "--timeout", &timeout]))
-            .is_ok()
-        {
-            workload
-                .recorder
-                .record_interval(start_us, thread_name, Action::SyncBlob { path });
-        }
+        let paths = vec![path];
+        // The checker judges a failure.
+        let _ = sync_blobs(
+            workload,
+            thread,
+            endpoint,
+            &directory,
+            paths,
+            COMMAND_TIMEOUT,
+        );
         remove_directory(&directory)?;
+    }
+    Ok(())
+}
+
+/// Writes a new binary file to `directory`, and returns its path.
+pub(super) fn write_blob(
+    workload: &Workload,
+    thread: &Thread,
+    directory: &Path,
+    random: &mut StdRng,
+) -> Result<String> {
+    let path = format!("{}.bin", workload.create_id());
+    // The first byte makes the content invalid as UTF-8.
+    let mut content = vec![0xff_u8; 1 << random.random_range(5..19)];
+    random.fill(&mut content[1..]);
+    fs::write(directory.join(&path), &content)?;
+    let action = Action::WriteBlob {
+        path: path.clone(),
+        hash: blake3::hash(&content).to_string(),
+    };
+    workload.recorder.record_instant(Some(&thread.name), action);
+    Ok(path)
+}
+
+/// Syncs `directory`, and records that the latest changes of `paths` are acknowledged.
+pub(super) fn sync_blobs(
+    workload: &Workload,
+    thread: &Thread,
+    endpoint: &Endpoint,
+    directory: &Path,
+    paths: Vec<String>,
+    timeout: Duration,
+) -> Result<()> {
+    let recorder = workload.recorder;
+    let start_us = recorder.create_timestamp();
+    let mut command = create_command(workload, endpoint, directory);
+    workload.run_sync_command(command.arg("sync"), timeout)?;
+    for path in paths {
+        recorder.record_interval(start_us, Some(&thread.name), Action::SyncBlob { path });
     }
     Ok(())
 }
@@ -79,19 +106,14 @@ pub(super) fn run_blob_client(
 pub(super) fn clone_thread(
     workload: &Workload,
     thread: &Thread,
+    endpoint: &Endpoint,
     timeout: Duration,
 ) -> Result<(PathBuf, Vec<String>)> {
     let directory = workload.get_store_directory(workload.create_id());
     fs::create_dir(&directory)?;
     let start_us = workload.recorder.create_timestamp();
-    let timeout = timeout.as_secs().to_string();
-    run_command(create_command(workload, &directory).args([
-        "clone",
-        &thread.name,
-        ".",
-        "--timeout",
-        &timeout,
-    ]))?;
+    let mut command = create_command(workload, endpoint, &directory);
+    workload.run_sync_command(command.args(["clone", &thread.name, "."]), timeout)?;
     let mut hashes = BTreeMap::new();
     for entry in fs::read_dir(&directory)? {
         let entry = entry?;
@@ -112,10 +134,12 @@ pub(super) fn clone_thread(
     Ok((directory, paths))
 }
 
-pub(super) fn create_command(workload: &Workload, directory: &Path) -> Command {
+pub(super) fn create_command(
+    workload: &Workload,
+    endpoint: &Endpoint,
+    directory: &Path,
+) -> Command {
     let mut command = Command::new(&workload.options.binary);
-    workload
-        .writer_endpoint
-        .apply_to(command.current_dir(directory));
+    endpoint.apply_to(command.current_dir(directory));
     command
 }

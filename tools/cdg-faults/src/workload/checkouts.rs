@@ -67,7 +67,7 @@ pub(super) fn run_checkout_client(
             8 => checkout.toggle_watcher()?,
             9 => checkout.kill_sync(&mut random)?,
             10 => checkout.write_ignored_file()?,
-            // A fault can fail the download. Such a clone records nothing.
+            // A fault can fail the download. The checker judges that error.
             _ => drop(read_new_clone(workload, thread, COMMAND_TIMEOUT)),
         }
         checkout.read_files(&[PATHS.choose(&mut random).expect("PATHS is not empty")])?;
@@ -83,8 +83,8 @@ pub(super) fn read_new_clone(
 ) -> Result<()> {
     let clone = Checkout::open(workload, thread, &format!("clone-{}", workload.create_id()))?;
     let start_us = workload.recorder.create_timestamp();
-    let timeout_s = timeout.as_secs();
-    clone.run_cdg(&format!("clone {} . --timeout {timeout_s}", thread.name))?;
+    let mut command = clone.create_cdg_command(&format!("clone {} .", thread.name));
+    workload.run_sync_command(&mut command, timeout)?;
     clone.record_action(start_us, CheckoutAction::Sync);
     clone.read_files(&PATHS)?;
     let action = Action::SearchReplicas(search_files(&clone.directory, &[IGNORED_TEXT]));
@@ -206,14 +206,19 @@ impl<'a> Checkout<'a> {
 
     fn sync_thread(&self) {
         let start_us = self.workload.recorder.create_timestamp();
-        let action = match self.run_cdg(&format!("sync --timeout {}", COMMAND_TIMEOUT.as_secs())) {
+        let mut command = self.create_cdg_command("sync");
+        let action = match self
+            .workload
+            .run_sync_command(&mut command, COMMAND_TIMEOUT)
+        {
             Ok(()) => CheckoutAction::Sync,
-            Err(error) => CheckoutAction::FailSync(error.to_string()),
+            Err(_) => CheckoutAction::InterruptSync,
         };
         self.record_action(start_us, action);
     }
 
     fn kill_sync(&self, random: &mut StdRng) -> Result<()> {
+        self.record_instant(CheckoutAction::InterruptSync);
         let sync = self.spawn_cdg("sync")?;
         std::thread::sleep(Duration::from_millis(random.random_range(0..60)));
         self.kill_process(sync, "KillCheckoutSync")
@@ -223,6 +228,7 @@ impl<'a> Checkout<'a> {
         if self.watcher.is_some() {
             return self.kill_watcher();
         }
+        self.record_instant(CheckoutAction::StartWatcher);
         self.watcher = Some(self.spawn_cdg("watch")?);
         Ok(())
     }
@@ -236,6 +242,7 @@ impl<'a> Checkout<'a> {
             status.is_none(),
             "the watcher of {directory:?} ended with {status:?}"
         );
+        self.record_instant(CheckoutAction::KillWatcher);
         self.kill_process(watcher, "KillWatcher")
     }
 
@@ -261,12 +268,17 @@ impl<'a> Checkout<'a> {
         for path in blamed_paths {
             let start_us = self.workload.recorder.create_timestamp();
             let mut command = self.create_cdg_command(&format!("blame {path} --json"));
-            // Offline, a message whose text is still pending fails the command at once.
-            if let Ok(blame) = run_json_command(command.env_remove("CDG_SERVER")) {
-                self.record_action(start_us, parse_blame(&blame));
-            }
+            let action = match run_json_command(command.env_remove("CDG_SERVER")) {
+                Ok(blame) => parse_blame(&blame),
+                Err(error) => CheckoutAction::FailBlame(error.to_string()),
+            };
+            self.record_action(start_us, action);
         }
         Ok(())
+    }
+
+    fn record_instant(&self, action: CheckoutAction) {
+        self.record_action(self.workload.recorder.create_timestamp(), action);
     }
 
     fn record_action(&self, start_us: u64, action: CheckoutAction) {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -28,7 +29,7 @@ pub struct Secret<'a> {
     directory: PathBuf,
     /// The name and the working directory of each thread.
     threads: Vec<(String, PathBuf)>,
-    timeout_s: String,
+    timeout: Duration,
 }
 
 impl<'a> Secret<'a> {
@@ -54,15 +55,11 @@ impl<'a> Secret<'a> {
             text: generate_text(random, 20),
             threads: threads.collect(),
             directory,
-            timeout_s: timeout.as_secs().to_string(),
+            timeout,
         };
         for (name, directory) in &secret.threads {
-            // `cdg clone` needs an existing thread.
             let thread = Thread::new(name.clone(), ThreadKind::Blobs);
-            let mut replica = workload.start_new_replica(&thread)?;
-            replica.append_message("start")?;
-            replica.sync_thread(timeout)?;
-            replica.destroy_store()?;
+            workload.create_thread(&thread, timeout)?;
             fs::create_dir_all(directory)?;
             secret.run_cdg(directory, &["clone", name, "."])?;
             fs::write(
@@ -85,7 +82,7 @@ impl<'a> Secret<'a> {
     pub fn redact_and_search(&self) -> Result<()> {
         let recorder = self.workload.recorder;
         let start_us = recorder.create_timestamp();
-        let mut command = create_command(self.workload, &self.threads[0].1);
+        let mut command = self.create_command(&self.threads[0].1);
         run_command(
             command
                 .env_remove("CDG_SERVER")
@@ -103,12 +100,13 @@ impl<'a> Secret<'a> {
     }
 
     fn run_cdg(&self, directory: &Path, arguments: &[&str]) -> Result<()> {
-        run_command(
-            create_command(self.workload, directory)
-                .args(arguments)
-                .args(["--timeout", &self.timeout_s]),
-        )?;
-        Ok(())
+        let mut command = self.create_command(directory);
+        self.workload
+            .run_sync_command(command.args(arguments), self.timeout)
+    }
+
+    fn create_command(&self, directory: &Path) -> Command {
+        create_command(self.workload, &self.workload.writer_endpoint, directory)
     }
 }
 

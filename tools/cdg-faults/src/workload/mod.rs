@@ -6,11 +6,13 @@ mod checkouts;
 mod client;
 mod edits;
 mod erasure;
+mod progress;
 mod replica;
 
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::Result;
 use cdg_testkit::{DEFAULT_TIMEOUT, Endpoint, run_command};
@@ -28,6 +30,15 @@ use crate::history::{Access, Action, Recorder, StoreId};
 
 const CLIENTS_PER_SHARED_THREAD: usize = 4;
 const FINAL_OLD_VERSION_COUNT: usize = 10;
+
+/// The role of the two users of each shared thread.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum SharedRole {
+    /// After a restore, a user can fill any text that it holds.
+    Admin,
+    /// The cluster may refuse another user's text, if no digest verifies it.
+    Write,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum ThreadKind {
@@ -70,8 +81,9 @@ pub struct Workload<'a> {
     recorder: &'a Recorder,
     threads: Vec<Thread>,
     writer_endpoint: Endpoint,
-    /// The users of the shared threads. As administrators, they can fill any text that they hold.
+    /// The users of the shared threads.
     shared_endpoints: [Endpoint; 2],
+    shared_role: SharedRole,
     reader_endpoint: Endpoint,
     revoked_endpoint: Endpoint,
     id_count: AtomicU64,
@@ -86,6 +98,7 @@ impl<'a> Workload<'a> {
         admin_endpoint: &Endpoint,
         round: u32,
         group_count: usize,
+        shared_role: SharedRole,
     ) -> Result<Self> {
         let project = format!("faults-{}-{round}", options.seed);
         let run_token_command = |arguments: &str| {
@@ -113,15 +126,20 @@ impl<'a> Workload<'a> {
         let threads = (0..group_count).flat_map(|group| {
             kinds.map(|(prefix, kind)| Thread::new(format!("{project}/{prefix}-{group}"), kind))
         });
+        let role_name = match shared_role {
+            SharedRole::Admin => "admin",
+            SharedRole::Write => "write",
+        };
         let workload = Self {
             options,
             recorder,
             threads: threads.collect(),
             writer_endpoint: create_endpoint("writer", "write")?,
             shared_endpoints: [
-                create_endpoint("first", "admin")?,
-                create_endpoint("second", "admin")?,
+                create_endpoint("first", role_name)?,
+                create_endpoint("second", role_name)?,
             ],
+            shared_role,
             reader_endpoint: create_endpoint("reader", "read")?,
             revoked_endpoint: create_endpoint("revoked", "write")?,
             id_count: AtomicU64::new(0),
@@ -129,15 +147,12 @@ impl<'a> Workload<'a> {
         };
         run_token_command(&format!("revoke --user {project}-revoked"))?;
         workload.destroy_stores()?;
-        // `cdg clone` needs an existing thread.
         for thread in &workload.threads {
             if let ThreadKind::Checkouts(count) = thread.kind {
                 checkouts::create_checkouts(&workload, thread, count)?;
                 continue;
             }
-            let mut replica = workload.start_new_replica(thread)?;
-            replica.append_message("start")?;
-            replica.sync_thread(DEFAULT_TIMEOUT)?;
+            workload.create_thread(thread, DEFAULT_TIMEOUT)?;
         }
         Ok(workload)
     }
@@ -200,7 +215,7 @@ impl<'a> Workload<'a> {
     pub fn read_from_new_replicas(&self) -> Result<()> {
         for thread in self.threads.iter().chain(&self.threads) {
             if thread.kind == ThreadKind::Blobs {
-                blobs::clone_thread(self, thread, DEFAULT_TIMEOUT)?;
+                blobs::clone_thread(self, thread, &self.writer_endpoint, DEFAULT_TIMEOUT)?;
                 continue;
             }
             if let ThreadKind::Checkouts(_) = thread.kind {
@@ -237,6 +252,32 @@ impl<'a> Workload<'a> {
             .iter()
             .flat_map(|thread| thread.redactions.lock().clone());
         redactions.map(|(_, text)| text).collect()
+    }
+
+    /// Uploads a first message, because `cdg clone` needs an existing thread.
+    fn create_thread(&self, thread: &Thread, timeout: Duration) -> Result<()> {
+        let mut replica = self.start_new_replica(thread)?;
+        replica.append_message("start")?;
+        replica.sync_thread(timeout)?;
+        replica.destroy_store()
+    }
+
+    /// Runs `cdg sync` or `cdg clone` with `timeout`, and records a failure for the checker.
+    fn run_sync_command(&self, command: &mut Command, timeout: Duration) -> Result<()> {
+        let result = run_command(command.args(["--timeout", &timeout.as_secs().to_string()]));
+        if let Err(error) = &result {
+            let action = Action::FailSyncCommand(error.to_string());
+            self.recorder
+                .record_instant(Some(self.get_shared_thread()), action);
+        }
+        Ok(result.map(drop)?)
+    }
+
+    /// Returns the index of the shared thread's user of `endpoint`, if it has only the write role.
+    fn find_shared_writer(&self, endpoint: &Endpoint) -> Option<usize> {
+        let mut endpoints = self.shared_endpoints.iter();
+        let index = endpoints.position(|shared| shared.token == endpoint.token);
+        index.filter(|_| self.shared_role == SharedRole::Write)
     }
 
     fn start_new_replica<'b>(&'b self, thread: &'b Thread) -> Result<Replica<'b>> {

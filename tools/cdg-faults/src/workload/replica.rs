@@ -49,6 +49,7 @@ impl<'a> Replica<'a> {
                 process: id,
                 store,
                 access,
+                shared_writer: workload.find_shared_writer(endpoint),
             },
         );
         let log_path = workload.options.directory.join("clients.log");
