@@ -159,7 +159,8 @@ fn is_unapplied(edit: &StatedEdit, old: &str, new: &str) -> bool {
 fn is_exact_exchange(stated: [&[StatedLine<'_>]; 2], texts: [&IndexedText<'_>; 2]) -> bool {
     let [removed, added] =
         stated.map(|lines| FxHashSet::from_iter(lines.iter().map(|line| line.hash)));
-    if removed.is_disjoint(&added) {
+    // Only a patch has no fragments. The shared lines of another edit are its context.
+    if removed.is_disjoint(&added) || stated[0].iter().any(|line| line.fragment.is_some()) {
         return false;
     }
     let [old, new] = [0, 1].map(|side| {
