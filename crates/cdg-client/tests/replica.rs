@@ -201,7 +201,8 @@ fn a_blob_that_the_cluster_erased_reads_as_redacted_without_a_redaction_delta() 
             expected
         );
     }
-    assert!(replica.compute_state_hash(&head).unwrap().1.is_none());
+    let report = replica.compute_state_hash(&head).unwrap().1.unwrap();
+    assert_ne!(report.key, replica.get_document().compute_state_key(&head));
 }
 
 #[test]
@@ -262,4 +263,47 @@ fn a_replica_that_adopts_a_newer_checkpoint_keeps_its_own_writes() {
     });
     assert_eq!(read_text(&mut follower).len(), 1_100_600);
     assert!(follower.get_head().unwrap().contains(&message.unwrap()));
+}
+
+#[test]
+fn replicas_compare_hashes_if_they_know_the_same_redactions_of_other_threads() {
+    let ((_directory, mut first), directory) = (create_replica(), TempDir::new().unwrap());
+    let content = &b"\xff secret"[..];
+    let blob = BlobId::compute(content);
+    let result = first.write(|transaction| {
+        transaction.create_binary_file("key", content.into(), FileMode::Regular)
+    });
+    result.unwrap();
+    let (head, mut second) = (first.get_head().unwrap(), open_replica(&directory));
+    let ids = (0..=head[0].sequence).map(|sequence| DeltaId::new(head[0].actor, sequence));
+    let runs = Vec::from_iter(ids.map(|id| first.get_document().get_run(id).unwrap()));
+    let batch = Batch {
+        chunks: Chunk::encode_all(&runs),
+        blobs: vec![(blob, content.into())],
+        ..Batch::default()
+    };
+    second.get_store().commit(batch).unwrap();
+    let erase_and_report = |replica: &mut Replica, offset| {
+        let range = cdg_delta::BlobRange {
+            blob,
+            is_text: false,
+            offset,
+            length: 2,
+        };
+        let batch = Batch {
+            erased_blob_ranges: vec![range],
+            ..Batch::default()
+        };
+        replica.get_store().commit(batch).unwrap();
+        replica.read().unwrap();
+        replica.compute_hash_report(&head).unwrap().unwrap()
+    };
+    assert_ne!(
+        erase_and_report(&mut first, 2).key,
+        erase_and_report(&mut second, 5).key
+    );
+    assert_eq!(
+        erase_and_report(&mut first, 5),
+        erase_and_report(&mut second, 2)
+    );
 }

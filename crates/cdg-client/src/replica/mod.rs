@@ -182,8 +182,8 @@ impl Replica {
     }
 
     /// Returns the report by which the host compares the files of `version` with those of other
-    /// replicas. There is none if the cluster erased a blob that no known redaction names, because
-    /// replicas that downloaded it earlier still show its content.
+    /// replicas. Its key covers the blobs that other threads have redacted, because replicas learn
+    /// of those at different times. There is none if the document lacks a redaction of the store.
     pub fn compute_hash_report(
         &mut self,
         version: &Frontier,
@@ -206,13 +206,18 @@ impl Replica {
         version: &Frontier,
         file_hash: StateHash,
     ) -> Result<Option<StateHashReport>, Error> {
+        let (store, mut key) = (self.get_store(), self.document.compute_state_key(version));
+        if let Some(digest) = store.hash_foreign_blob_redactions()? {
+            key = blake3::keyed_hash(digest.as_bytes(), &key)
+                .as_bytes()
+                .as_chunks()
+                .0[0];
+        }
         let report = StateHashReport {
-            key: self.document.compute_state_key(version),
+            key,
             hash: std::array::from_fn(|index| file_hash.0[index]),
         };
-        let store = self.get_store();
-        let is_comparable = !store.has_foreign_blob_redactions()?
-            && store.get_redaction_count()? == self.document.get_redaction_count();
+        let is_comparable = store.get_redaction_count()? == self.document.get_redaction_count();
         Ok(is_comparable.then_some(report))
     }
 }

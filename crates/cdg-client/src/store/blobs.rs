@@ -74,17 +74,18 @@ impl Store {
         Ok(ranges.into_iter().collect())
     }
 
-    /// Returns whether a blob or a range of one is redacted that no delta of this thread names.
-    pub(crate) fn has_foreign_blob_redactions(&self) -> Result<bool> {
+    /// Returns a digest of the redacted blobs and ranges that no delta of this thread names, if any.
+    pub(crate) fn hash_foreign_blob_redactions(&self) -> Result<Option<blake3::Hash>> {
         let own = self.lock_state()?.redactions.clone();
-        self.holds_for_any_blob_store(|store| {
-            let all = store.lock_state()?.redactions.list_blob_targets();
-            Ok(all.blobs.iter().any(|blob| !own.named_blobs.contains(blob))
-                || all
-                    .blob_ranges
-                    .iter()
-                    .any(|range| !own.named_blob_ranges.contains(range)))
-        })
+        let (mut blobs, mut ranges) = (BTreeSet::new(), BTreeSet::new());
+        for store in self.list_blob_stores() {
+            let targets = store.lock_state()?.redactions.list_blob_targets();
+            blobs.extend(targets.blobs);
+            ranges.extend(targets.blob_ranges);
+        }
+        let (blobs, ranges) = (&blobs - &own.named_blobs, &ranges - &own.named_blob_ranges);
+        let bytes = postcard::to_allocvec(&(&blobs, &ranges)).expect("targets are serializable");
+        Ok((!blobs.is_empty() || !ranges.is_empty()).then(|| blake3::hash(&bytes)))
     }
 
     /// Returns the store that receives new blobs.
