@@ -28,7 +28,7 @@ impl Store {
     }
 
     /// Removes the remaining copies of redacted bytes from the store's files, if there are any.
-    /// Commits and opens do this by themselves, but only log a failure.
+    /// Commits and opens do this by themselves, but only log a failure. A sync fails with it.
     pub fn finish_erasure(&self) -> Result<()> {
         loop {
             let redactions = self.lock_state()?.redactions.clone();
@@ -83,7 +83,7 @@ impl Store {
 
     pub(super) fn try_finish_erasure(&self) {
         if let Err(error) = self.finish_erasure() {
-            tracing::error!(%error, "redacted bytes remain on disk until the store is opened again");
+            tracing::error!(%error, "redacted bytes remain on disk until the store is synced or opened again");
         }
     }
 }

@@ -399,6 +399,10 @@ impl ReplicaStore for Store {
         Ok(Store::read_blob(self, *id)?)
     }
 
+    fn finish_erasure(&mut self) -> Result<()> {
+        Ok(Store::finish_erasure(self)?)
+    }
+
     fn has_blobs(&mut self) -> Result<bool> {
         Ok(Store::has_blobs(self)?)
     }

@@ -21,17 +21,26 @@ use super::{
 
 /// How often live sync looks for deltas that other processes have saved in the store.
 const STORE_POLL_INTERVAL_MS: u64 = 100;
+/// How often live sync repeats an erasure that has failed.
+const ERASURE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 type SyncCallback = Box<dyn FnOnce(Result<SyncReport, SyncError>) + Send>;
 
 /// Starts a request of the client, given the time in milliseconds and the timeout.
 type StartFunction = Box<dyn FnOnce(&mut SyncClient, u64, SyncTimeout) -> u64 + Send>;
 
+enum RequestKind {
+    /// It succeeds only if no redacted bytes remain on disk.
+    Sync,
+    Fetch,
+}
+
 enum Command {
     Request {
         start_request: StartFunction,
         start: Instant,
         timeout: SyncTimeout,
+        kind: RequestKind,
         on_finished: SyncCallback,
     },
     SetLive(Option<Until>),
@@ -129,7 +138,7 @@ impl SyncDriver {
     ) {
         let start: StartFunction =
             Box::new(|client, now_ms, timeout| client.fetch_transcripts(now_ms, timeout, deltas));
-        self.send_request(start, timeout, on_finished);
+        self.send_request(RequestKind::Fetch, start, timeout, on_finished);
     }
 
     /// See [`SyncClient::adopt_cluster`].
@@ -156,11 +165,12 @@ impl SyncDriver {
         let start: StartFunction = Box::new(move |client, now_ms, timeout| {
             client.start_sync_until(now_ms, timeout, until)
         });
-        self.send_request(start, timeout, Box::new(on_finished));
+        self.send_request(RequestKind::Sync, start, timeout, Box::new(on_finished));
     }
 
     fn send_request(
         &self,
+        kind: RequestKind,
         start_request: StartFunction,
         timeout: impl Into<SyncTimeout>,
         on_finished: SyncCallback,
@@ -169,6 +179,7 @@ impl SyncDriver {
             start_request,
             start: Instant::now(),
             timeout: timeout.into(),
+            kind,
             on_finished,
         });
     }
@@ -242,13 +253,13 @@ struct Worker {
     origin_lookup: OriginLookup,
     store: Box<dyn ReplicaStore + Send>,
     shared: Arc<Mutex<SharedState>>,
-    callbacks: HashMap<u64, SyncCallback>,
+    callbacks: HashMap<u64, (RequestKind, SyncCallback)>,
     epoch: Instant,
 }
 
 impl Worker {
     fn run_loop(mut self, commands: &Receiver<Command>) {
-        let mut store_poll_ms = None;
+        let (mut store_poll_ms, mut erasure_time) = (None, Instant::now());
         loop {
             for command in commands.try_iter() {
                 match command {
@@ -256,11 +267,12 @@ impl Worker {
                         start_request,
                         start,
                         timeout,
+                        kind,
                         on_finished,
                     } => {
                         let start_ms = self.convert_time(start);
                         let request = start_request(&mut self.client, start_ms, timeout);
-                        self.callbacks.insert(request, on_finished);
+                        self.callbacks.insert(request, (kind, on_finished));
                     }
                     Command::SetLive(until) => {
                         self.client.set_live_until(until);
@@ -273,7 +285,7 @@ impl Worker {
                         return self
                             .callbacks
                             .into_values()
-                            .for_each(|on_finished| on_finished(Err(create_stopped_error())));
+                            .for_each(|(_, on_finished)| on_finished(Err(create_stopped_error())));
                     }
                 }
             }
@@ -281,6 +293,12 @@ impl Worker {
             if let Some(poll_ms) = store_poll_ms.as_mut().filter(|poll_ms| **poll_ms <= now_ms) {
                 *poll_ms = now_ms + STORE_POLL_INTERVAL_MS;
                 self.client.handle_saved();
+                if erasure_time.elapsed() >= ERASURE_RETRY_INTERVAL {
+                    if let Err(error) = self.store.finish_erasure() {
+                        tracing::warn!(%error, "redacted bytes remain on disk");
+                    }
+                    erasure_time = Instant::now();
+                }
             }
             self.update_link();
             if let Some(origin) = self.origin_lookup.poll_result() {
@@ -340,8 +358,12 @@ impl Worker {
                 ClientOutput::Send { socket, bytes } => self.network.send_bytes(socket, &bytes),
                 ClientOutput::Close { socket } => self.network.close(socket),
                 ClientOutput::SyncFinished { request, result } => {
-                    if let Some(on_finished) = self.callbacks.remove(&request) {
-                        on_finished(result);
+                    if let Some((kind, on_finished)) = self.callbacks.remove(&request) {
+                        let erasure = match kind {
+                            RequestKind::Sync => self.store.finish_erasure(),
+                            RequestKind::Fetch => Ok(()),
+                        };
+                        on_finished(result.and_then(|report| Ok(erasure.map(|()| report)?)));
                     }
                 }
             }

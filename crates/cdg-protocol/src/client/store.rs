@@ -126,6 +126,11 @@ pub trait ReplicaStore {
 
     fn release_download_lease(&mut self) {}
 
+    /// Removes the redacted bytes that an earlier, failed erasure has left on disk.
+    fn finish_erasure(&mut self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Notes in the lease that its holder's transfer has advanced since it took the lease.
     fn mark_download_progress(&mut self) {}
 
