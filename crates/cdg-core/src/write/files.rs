@@ -97,6 +97,36 @@ impl<S: Source> Transaction<'_, S> {
         Ok(())
     }
 
+    /// Fails if offsets in `unit` are ambiguous at this version, because it lacks a redaction that has
+    /// shortened the file. With `distrusts_widths`, every redaction that it lacks counts, because those
+    /// of other threads and of releases up to 0.3 do not record widths.
+    pub fn check_file_offsets(
+        &mut self,
+        path: &str,
+        unit: Unit,
+        distrusts_widths: bool,
+    ) -> Result<()> {
+        let state = self.load_tree()?.get_text_file(path)?;
+        if self
+            .document
+            .has_shifted_offsets(&state, self.clock, unit, distrusts_widths)?
+        {
+            let path = path.to_owned();
+            return Err(Error::OffsetsChanged { path, unit });
+        }
+        Ok(())
+    }
+
+    /// See [`Document::get_redaction_count`].
+    pub fn get_redaction_count(&self) -> usize {
+        self.document.get_redaction_count()
+    }
+
+    /// Returns whether the parents of this transaction include `version`.
+    pub fn descends_from(&self, version: &[DeltaId]) -> bool {
+        (version.iter()).all(|&id| self.document.index.graph.includes(self.clock, id))
+    }
+
     /// Applies `splices` of offset, delete count and text in order, as one delta each. Returns the
     /// new length. Offsets, counts and the length are in `unit`.
     pub fn edit_file<T: AsRef<str>>(

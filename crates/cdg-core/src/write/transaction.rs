@@ -335,7 +335,7 @@ impl<'a, S: Source> Transaction<'a, S> {
             .chain(blob_range_batches.map(|ranges| (&[][..], &[][..], ranges)))
         {
             let actor = map_actor(self.writer.create_redaction_actor());
-            let run = Run::new_redaction(
+            let mut run = Run::new_redaction(
                 actor,
                 self.author.clone(),
                 self.time_ms,
@@ -343,6 +343,7 @@ impl<'a, S: Source> Transaction<'a, S> {
                 blobs,
                 blob_ranges,
             );
+            run.header.certainty = self.document.compute_width_code(ranges, blobs, blob_ranges);
             run.validate().map_err(Error::InvalidWrite)?;
             runs.push(run);
         }

@@ -227,6 +227,79 @@ fn a_write_is_refused_if_a_redaction_has_changed_the_offsets_of_its_version() {
 }
 
 #[test]
+fn a_write_at_an_unremembered_version_is_refused_until_its_shortened_file_is_read() {
+    for (secret, unit, is_refused) in [
+        ("für-Jörg", "utf8", true),
+        ("für-Jörg", "utf16", false),
+        ("key-😀", "utf16", true),
+        ("ascii-key", "utf8", false),
+    ] {
+        let (directory, mut author) = create_replica(None);
+        author.create_file(&format!("{secret} = 100;"));
+        let version = author.request("create_branch", json!({"branch": "fork"}))["version"].take();
+        run_redact(directory.path(), None, &["--thread-only", "--text", secret]);
+        let mut replica = start_replica(directory.path(), None);
+        let edit_file = |replica: &mut RpcProcess, branch: &str, version: Value| {
+            let parameters = json!({
+                "path": PATH, "branch": branch, "version": version, "unit": unit, "splices": [[0, 0, " "]],
+            });
+            replica.call("edit_file", parameters)
+        };
+        let result = edit_file(&mut replica, "fork", version);
+        assert_eq!(result.is_err(), is_refused, "{secret} in {unit}");
+
+        // The head of `main` includes the redaction, and that of the fork never does.
+        let version =
+            author.request("stat_file", json!({"path": PATH, "branch": "main"}))["version"].take();
+        edit_file(&mut replica, "main", version).unwrap();
+        replica.request("read_file", json!({"path": PATH, "branch": "fork"}));
+        edit_file(&mut replica, "fork", author.splice_text(0, 0, "#")).unwrap();
+    }
+}
+
+#[test]
+fn a_write_is_refused_after_the_eviction_of_its_length_even_if_another_thread_redacts() {
+    let text = "für-Jörg = 100;";
+    for is_foreign in [false, true] {
+        let (directory, mut replica) = create_replica(None);
+        let (blob, scalar_count) = (BlobId::compute(text.as_bytes()), Some(15));
+        let entry = ManifestEntry {
+            path: PATH.into(),
+            mode: FileMode::Regular,
+            blob,
+            scalar_count,
+        };
+        let mut library = Replica::open(directory.path(), THREAD, "joelle").unwrap();
+        let result = library.write_batch(|transaction, batch| {
+            batch.blobs.push((blob, text.into()));
+            Ok::<_, cdg_client::Error>(transaction.import_tree("c0", vec![entry.clone()])?)
+        });
+        result.unwrap();
+        replica.request("create_file", json!({"path": "other", "text": ""}));
+        let version = replica.request("read_file", json!({"path": PATH}))["version"].take();
+        for _ in 0..512 {
+            replica.request("read_file", json!({"path": "other"}));
+        }
+        if is_foreign {
+            let range = cdg_delta::BlobRange {
+                blob,
+                is_text: true,
+                offset: 0,
+                length: 8,
+            };
+            let mut store = library.get_store().clone();
+            cdg_protocol::client::ReplicaStore::erase_blobs(&mut store, &[], &[range]).unwrap();
+        } else {
+            run_redact(directory.path(), None, &["--path", PATH, "--length", "8"]);
+        }
+        let parameters =
+            json!({"path": PATH, "version": version, "unit": "utf8", "splices": [[13, 1, "5"]]});
+        let error = replica.call("edit_file", parameters).unwrap_err();
+        assert_eq!(error.get_rpc_kind(), Some("out_of_range"));
+    }
+}
+
+#[test]
 fn a_blob_that_another_thread_redacts_leaves_an_open_replica() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
     let endpoint = Some(&cluster.get_endpoint());

@@ -11,6 +11,7 @@ mod replacements;
 mod search;
 mod selection;
 mod traversal;
+mod widths;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

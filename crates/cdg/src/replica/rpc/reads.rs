@@ -86,16 +86,27 @@ impl Session {
     pub fn read_file(&mut self, parameters: &Parameters) -> Result<JsonObject> {
         let path = parameters.get_string("path")?;
         let has_markers = parameters.get_optional("conflict_markers")? == Some(true);
-        let (text, version) = self.use_branch(parameters, "branch", |replica| {
-            let (document, version) = open_version(replica, parameters)?;
-            let text = match has_markers {
-                true => document.format_conflict_markers(&version, &path)?.text,
-                false => document.read_file(&version, &path)?,
-            };
-            Ok((text, version))
-        })?;
+        let (text, version, redaction_count, branch) =
+            self.use_branch(parameters, "branch", |replica| {
+                let (document, version) = open_version(replica, parameters)?;
+                let text = match has_markers {
+                    true => document.format_conflict_markers(&version, &path)?.text,
+                    false => document.read_file(&version, &path)?,
+                };
+                Ok((
+                    text,
+                    version,
+                    document.get_redaction_count(),
+                    replica.get_branch().to_owned(),
+                ))
+            })?;
         if !has_markers {
-            self.known_lengths.record_text(&path, &version, &text);
+            self.known_lengths
+                .record_text(&path, &version, redaction_count, &text);
+        }
+        if parameters.get_version()?.is_none() {
+            self.known_lengths
+                .record_head_read(&path, branch, &version, redaction_count);
         }
         Ok(JsonObject::default()
             .with("text", text)

@@ -59,21 +59,27 @@ impl WriteCall<'_> {
         build: impl Fn(&mut Transaction) -> cdg_core::Result<(JsonObject, Option<u64>)>,
     ) -> Result<JsonObject> {
         let version = self.parameters.get_version()?;
-        let known_length =
-            version.and_then(|version| self.known_lengths.find_length(path, &version, unit));
-        let new_length = Cell::new(None);
+        let branch = self.replica.get_branch().to_owned();
+        let (known_lengths, new_length) = (std::mem::take(self.known_lengths), Cell::new(None));
         let result = self.save_transaction(|transaction| {
-            if let Some(length) = known_length {
-                transaction.check_file_length(path, length, unit)?;
-            }
+            let known_length = match version.as_ref().filter(|_| unit != Unit::Scalar) {
+                Some(version) => {
+                    known_lengths.check_offsets(transaction, &branch, path, version, unit)?
+                }
+                None => None,
+            };
             let (result, length) = build(transaction)?;
             let length = length.or(known_length).filter(|_| unit != Unit::Scalar);
-            new_length.set(length.map(|length| (transaction.get_version().clone(), length)));
+            let redaction_count = transaction.get_redaction_count();
+            new_length.set(
+                length.map(|length| (transaction.get_version().clone(), redaction_count, length)),
+            );
             Ok(result)
         });
-        if let (Ok(_), Some((version, length))) = (&result, new_length.take()) {
+        *self.known_lengths = known_lengths;
+        if let (Ok(_), Some((version, redaction_count, length))) = (&result, new_length.take()) {
             self.known_lengths
-                .record_length(path, &version, unit, length);
+                .record_length(path, &version, redaction_count, unit, length);
         }
         result
     }
@@ -126,11 +132,15 @@ pub fn create_file(call: &mut WriteCall) -> Result<JsonObject> {
     let new_version = Cell::new(None);
     let result = call.save_transaction(|transaction| {
         transaction.create_file(&path, &text, FileMode::Regular)?;
-        new_version.set(Some(transaction.get_version().clone()));
+        new_version.set(Some((
+            transaction.get_version().clone(),
+            transaction.get_redaction_count(),
+        )));
         Ok(JsonObject::default())
     })?;
-    if let Some(version) = new_version.take() {
-        call.known_lengths.record_text(&path, &version, &text);
+    if let Some((version, redaction_count)) = new_version.take() {
+        call.known_lengths
+            .record_text(&path, &version, redaction_count, &text);
     }
     Ok(result)
 }
