@@ -6,10 +6,11 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::diff::{Replacement, diff_lines, diff_text, list_words};
-use crate::disk::content::FileContent;
+use crate::disk::content::{FileContent, MAX_TEXT_BYTES};
 
 /// Bounds the lines of each hunk that [`Hunk::revises`] compares pairwise.
 const MAX_COMPARED_LINE_COUNT: usize = 1000;
+const FORMATTING_BYTES: &[u8] = b" \t\r\"',;";
 
 /// Returns the number of lines that a diff deletes and inserts to turn `old` into `new`.
 pub fn measure_distance(old: Option<&FileContent>, new: &FileContent) -> usize {
@@ -59,11 +60,28 @@ pub fn is_intermediate([recorded, source, saved]: [&FileContent; 3]) -> bool {
     has_absent_hunk || !has_revised_hunk
 }
 
+/// As [`is_intermediate`], without the characters that a formatter changes within a line.
+fn is_formatted_intermediate(contents @ [recorded, source, saved]: [&FileContent; 3]) -> bool {
+    let remove_formatting = |content: &FileContent| FileContent {
+        mode: content.mode,
+        bytes: (content.bytes.iter().copied())
+            .filter(|byte| !FORMATTING_BYTES.contains(byte))
+            .collect(),
+    };
+    // A save that keeps a reformatting of `recorded` is closer to it, or has its lines.
+    measure_distance(Some(source), saved) <= measure_distance(Some(recorded), saved)
+        && is_intermediate(contents.map(remove_formatting).each_ref())
+        && {
+            let [recorded, source, saved] = contents.map(decode_text);
+            !LineDiff::new(&source, &saved).contains_insertion(&LineDiff::new(&source, &recorded))
+        }
+}
+
 /// As [`is_intermediate`], but also where both changes are in the same lines: by token, `saved` is
 /// closer to `source`, and has its own changes only apart from those to `recorded`.
 pub fn is_stale_save(contents: [&FileContent; 3]) -> bool {
     let [recorded, source, saved] = contents.map(decode_text);
-    is_intermediate(contents) || {
+    is_intermediate(contents) || is_formatted_intermediate(contents) || {
         let (missing, own) = (diff_text(&source, &recorded), diff_text(&source, &saved));
         let is_absent = |change: &Replacement| {
             let next = own.get(own.partition_point(|other| other.old.end < change.old.start));
@@ -192,7 +210,13 @@ pub fn list_content_lines(content: &FileContent) -> FxHashSet<&str> {
         .collect()
 }
 
-fn decode_text(content: &FileContent) -> Cow<'_, str> {
+/// Returns whether `content` is text in some encoding whose lines can be compared, such as Latin-1.
+pub fn has_lines(content: &FileContent) -> bool {
+    content.as_text().is_some()
+        || (content.bytes.len() <= MAX_TEXT_BYTES && !content.bytes.contains(&0))
+}
+
+pub fn decode_text(content: &FileContent) -> Cow<'_, str> {
     String::from_utf8_lossy(&content.bytes)
 }
 

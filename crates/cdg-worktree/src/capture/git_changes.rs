@@ -45,6 +45,8 @@ pub struct GitChange {
     /// Git has written one only if that edit starts from its content here, not from the recorded one.
     /// It has removed one only if that entry does not move it.
     pub edited_paths: BTreeSet<String>,
+    /// Those of them that only a command which leaves git's index unchanged may have written.
+    pub unindexed_paths: BTreeSet<String>,
     /// The files that git may have written before the next spool entry moved them, with their new paths.
     pub moved_paths: BTreeMap<String, String>,
     /// Whether a command that discards or replaces changes is known to have run.
@@ -146,6 +148,7 @@ pub fn extract_git_change(
                 &created,
                 &mut change.moved_paths,
             )?;
+            evidence.drop_unwritten_resets(&candidates)?;
             (has_reset, checked_out_entries) = (evidence.has_reset, evidence.checked_out_entries);
             selection
         }
@@ -191,13 +194,69 @@ pub fn extract_git_change(
             }
     });
     let edited_paths = BTreeSet::from_iter(edits.map(|change| change.path.clone()));
+    let mut unindexed_paths = BTreeSet::new();
+    for path in &edited_paths {
+        if contents[path].is_some()
+            && !commands.has_checkout_of(path)
+            && repository.is_unwritten_since(path, old, old_blobs.get(path))?
+        {
+            unindexed_paths.insert(path.clone());
+        }
+    }
     let change = GitChange {
+        unindexed_paths,
         matches_commit,
         edited_paths,
         has_reset,
         ..change
     };
     Ok(Some((change, files)))
+}
+
+/// Lists what git has written since the last scan into the recorded files that are now being written.
+/// No later edit may be recorded before that, because it may move the directory to another branch.
+pub fn list_overwritten_files(
+    repository: &Repository,
+    state: &DiskState,
+    paths: &BTreeSet<&str>,
+    commands: &RunningCommands,
+) -> Result<Vec<FileChange>> {
+    let Some(old) = (state.old_git.as_ref()).filter(|old| **old != state.new_git) else {
+        return Ok(Vec::new());
+    };
+    let mut entries = repository.list_index_entries(paths)?;
+    entries.retain(|entry| repository.is_indexed_since(&entry.path, old));
+    let mut entries = index_entries(entries);
+    // `git stash pop` resets the index after its merge.
+    if entries.len() < paths.len()
+        && repository.has_merged_since(old)
+        && let Some(tree) = repository.get_merge_tree()?
+    {
+        for entry in repository.diff_commits(state.new_git.head.as_deref(), &tree)? {
+            if paths.contains(entry.path.as_str()) {
+                entries.entry(entry.path.clone()).or_insert(entry);
+            }
+        }
+    }
+    let entries = Vec::from_iter(entries.into_values());
+    let contents = repository.read_files(&entries)?.into_iter().zip(entries);
+    let changes = contents.filter_map(|(content, TreeEntry { path, .. })| {
+        content.is_some().then_some(FileChange { path, content })
+    });
+    let mut written = DiskState {
+        changes: changes.collect(),
+        old_git: Some(old.clone()),
+        new_git: state.new_git.clone(),
+        ..DiskState::default()
+    };
+    let extracted = extract_git_change(repository, &mut written, commands, false)?;
+    let mut files = extracted.map(|(_, files)| files).unwrap_or_default();
+    // The index also has the edits that git has added.
+    files.retain(|file| {
+        paths.contains(file.path.as_str())
+            && written.changes.iter().all(|edit| edit.path != file.path)
+    });
+    Ok(files)
 }
 
 type Entries = BTreeMap<String, TreeEntry>;
@@ -220,6 +279,10 @@ struct Evidence<'a> {
     merged_entries: Entries,
     /// What the checkouts since the last scan wrote last.
     checked_out_entries: Entries,
+    /// Those of its paths that no movement other than a reset has changed.
+    reset_paths: HashSet<String>,
+    /// What the stashes since the last scan have saved, with their untracked files.
+    stashed_entries: Entries,
     /// What the commits since the last scan changed.
     committed_entries: Entries,
     new_commits: Vec<String>,
@@ -248,6 +311,8 @@ impl<'a> Evidence<'a> {
             head_entries: index_entries(repository.list_tree(head, &paths)?),
             merged_entries: index_entries(merged_entries.transpose()?.unwrap_or_default()),
             checked_out_entries: Entries::new(),
+            reset_paths: HashSet::new(),
+            stashed_entries: Entries::new(),
             committed_entries: Entries::new(),
             new_commits: Vec::new(),
             has_logged_checkout: false,
@@ -262,14 +327,79 @@ impl<'a> Evidence<'a> {
             evidence.has_reset |= movement.writes_files;
             evidence.has_logged_checkout |= movement.is_logged_checkout;
             match movement.writes_files {
-                true => evidence.checked_out_entries.append(&mut entries),
+                true => {
+                    for path in entries.keys() {
+                        if !movement.has_only_resets {
+                            evidence.reset_paths.remove(path);
+                        } else if !evidence.checked_out_entries.contains_key(path) {
+                            evidence.reset_paths.insert(path.clone());
+                        }
+                    }
+                    evidence.checked_out_entries.append(&mut entries)
+                }
                 false => {
                     evidence.committed_entries.append(&mut entries);
                     evidence.new_commits.extend(movement.new_commits);
                 }
             }
         }
+        let stashes = new.stashes.iter().filter(|_| old.branch.is_some());
+        for stash in stashes.take_while(|stash| !old.stashes.contains(stash)) {
+            let parents = repository.list_parents(stash)?;
+            let mut entries =
+                repository.diff_commits(parents.first().map(String::as_str), stash)?;
+            if let Some(untracked) = parents.get(2) {
+                entries.append(&mut repository.list_tree(untracked, &paths)?);
+            }
+            evidence.stashed_entries.append(&mut index_entries(entries));
+        }
         Ok(evidence)
+    }
+
+    /// Forgets that a reset checked out an edited one of `candidates`, unless git's index has that write.
+    /// The edit's lines then decide whether the reset was a hard one.
+    fn drop_unwritten_resets(&mut self, candidates: &[&FileChange]) -> Result<()> {
+        let edits = candidates.iter().filter(|change| {
+            self.reset_paths.contains(&change.path)
+                && (self.compute_object(change))
+                    .is_some_and(|object| object != self.checked_out_entries[&change.path].object)
+        });
+        let paths = BTreeSet::from_iter(edits.map(|change| change.path.as_str()));
+        for entry in self.repository.list_index_entries(&paths)? {
+            if self.checked_out_entries[&entry.path].object != entry.object
+                || !self.repository.is_indexed_since(&entry.path, self.old)
+            {
+                self.checked_out_entries.remove(&entry.path);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns what a new stash has left of each file that one of `edits` has replaced by unrelated content.
+    /// It omits a file that has returned, and moved to one of `new_files`.
+    fn list_stashed_files(
+        &self,
+        edits: &[&FileChange],
+        new_files: &[&FileChange],
+    ) -> Result<Vec<FileChange>> {
+        let (edits, entries): (Vec<&FileChange>, Vec<_>) = (edits.iter())
+            .filter_map(|edit| Some((*edit, self.stashed_entries.get(&edit.path)?.clone())))
+            .unzip();
+        let contents = edits.into_iter().zip(self.repository.read_files(&entries)?);
+        let paths = BTreeSet::from_iter(contents.filter_map(|(edit, stashed)| {
+            let (stashed, saved) = (stashed?, edit.content.as_ref()?);
+            let others = new_files.iter().filter_map(|file| file.content.as_ref());
+            (others.chain([saved]))
+                .all(|content| stashed.bytes != content.bytes && is_unrelated(&stashed, content))
+                .then(|| edit.path.clone())
+        }));
+        if paths.is_empty() {
+            return Ok(Vec::new());
+        }
+        let files = self.repository.read_paths(self.head, &paths)?.into_iter();
+        Ok(files
+            .map(|(path, content)| FileChange { path, content })
+            .collect())
     }
 
     /// Returns git's files, and whether all of them match `head`. It fills `moved_paths`.
@@ -403,6 +533,10 @@ impl<'a> Evidence<'a> {
             let mut sources = self.find_move_sources(&removals, unseen, &targets, moved_paths)?;
             files.append(&mut sources);
         }
+        let written_paths = HashSet::<_>::from_iter(files.iter().map(|file| &file.path));
+        let mut stashed_files = self.list_stashed_files(&edits, new_files)?;
+        stashed_files.retain(|file| !written_paths.contains(&file.path));
+        files.append(&mut stashed_files);
         let matches_head = files.iter().all(|file| {
             let entry = self.head_entries.get(&file.path);
             entry.and_then(|entry| entry.mode) == file.content.as_ref().map(|content| content.mode)

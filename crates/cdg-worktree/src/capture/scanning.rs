@@ -9,7 +9,7 @@ use cdg_delta::FileMode;
 use super::Capture;
 use super::disk_state::DiskState;
 use super::file_rules::FileRules;
-use super::git_changes::{GitChange, extract_git_change};
+use super::git_changes::{GitChange, extract_git_change, list_overwritten_files};
 use super::index_editor::IndexEditor;
 use super::running_commands::RunningCommands;
 use super::temporary_copies::{TEMPORARY_COPY_REASON, list_temporary_copies};
@@ -619,10 +619,22 @@ impl Capture {
                 earlier.matches_commit &= later.matches_commit;
                 earlier.has_reset |= later.has_reset;
                 earlier.edited_paths.append(&mut later.edited_paths);
+                earlier.unindexed_paths.append(&mut later.unindexed_paths);
                 earlier.moved_paths.append(&mut later.moved_paths);
                 files.append(&mut later_files);
             }
             extracted = Some((earlier, files));
+        }
+        let mut overwritten_files = self.index_overwritten_files(repository, state, &commands)?;
+        if let Some(old) = state
+            .old_git
+            .as_ref()
+            .filter(|_| !overwritten_files.is_empty())
+        {
+            let (change, files) =
+                extracted.get_or_insert_with(|| (GitChange::new(old, &state.new_git), Vec::new()));
+            change.matches_commit = false;
+            files.append(&mut overwritten_files);
         }
         state.changes.append(&mut settled.changes);
         state
@@ -646,6 +658,48 @@ impl Capture {
             change.possible_discards = discards;
         }
         Ok(extracted)
+    }
+
+    /// Returns what git has written into the unsettled files of `state`, and indexes them with that content.
+    fn index_overwritten_files(
+        &self,
+        repository: &Repository,
+        state: &mut DiskState,
+        commands: &RunningCommands,
+    ) -> Result<Vec<FileChange>> {
+        let (mut old_index, mut paths) = (IndexEditor::new(&self.database), BTreeSet::new());
+        for path in state
+            .unsettled_paths
+            .iter()
+            .filter(|_| state.has_git_activity())
+        {
+            if old_index
+                .get_entry(path)?
+                .is_some_and(|entry| entry.blob != IndexEntry::UNREAD.blob)
+                && repository.has_file(path)
+            {
+                paths.insert(path.as_str());
+            }
+        }
+        if paths.is_empty() {
+            return Ok(Vec::new());
+        }
+        let files = list_overwritten_files(repository, state, &paths, commands)?;
+        let mut index =
+            IndexEditor::with_records(&self.database, std::mem::take(&mut state.records));
+        for FileChange { path, content } in &files {
+            if let Some((content, old)) = content.as_ref().zip(index.get_entry(path)?) {
+                index.insert_entry(
+                    path,
+                    IndexEntry {
+                        is_forced: old.is_forced,
+                        ..IndexEntry::new(content)
+                    },
+                )?;
+            }
+        }
+        state.records = index.into_records();
+        Ok(files)
     }
 
     /// Returns whether `git clean` explains the removals of untracked files in `state`.

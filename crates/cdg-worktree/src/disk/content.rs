@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cdg_delta::{FileMode, limits};
 
 /// Larger UTF-8 files are stored as blobs, so that the splices of any edit fit in one run.
-const MAX_TEXT_BYTES: usize = limits::MAX_RUN_BYTES / 2;
+pub const MAX_TEXT_BYTES: usize = limits::MAX_RUN_BYTES / 2;
 
 const LFS_POINTER_PREFIX: &str = "version https://git-lfs.github.com/spec/v1\n";
 /// The output of these clean filters is text, but no combination of two outputs is valid: git-lfs,

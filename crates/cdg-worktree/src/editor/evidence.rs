@@ -107,6 +107,12 @@ fn read_evidence(layout: &Layout, path: &str) -> Option<Evidence> {
     serde_json::from_slice(&fs::read(get_evidence_path(layout, path)).ok()?).ok()
 }
 
+/// Returns whether an editor has an edited buffer for `path` whose text is not `saved`.
+pub(crate) fn has_other_buffer(layout: &Layout, path: &str, saved: &str) -> bool {
+    read_evidence(layout, path)
+        .is_some_and(|evidence| evidence.digests[1] != compute_buffer_digest(saved))
+}
+
 /// Returns the digest of the text from which an editor's buffer for `path` reached `saved`.
 pub(crate) fn find_source_digest(layout: &Layout, path: &str, saved: &str) -> Option<String> {
     let [old, new] = read_evidence(layout, path)?.digests;

@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use cdg_delta::BlobId;
 use serde::{Deserialize, Serialize};
 
 use super::objects::MAX_PATH_ARGUMENT_COUNT;
@@ -58,6 +59,8 @@ pub struct GitState {
     pub branch: Option<String>,
     pub stashes: Vec<String>,
     reflog_position: Vec<String>,
+    /// That of git's index, if it has a hard link.
+    index_inode: Option<u64>,
 }
 
 impl GitState {
@@ -81,6 +84,8 @@ pub struct Movement {
     pub is_logged_checkout: bool,
     /// Whether one of the movements is the reset of a stash.
     pub has_stash_reset: bool,
+    /// Whether all movements are resets, which the reflog does not tell from those that write no file.
+    pub has_only_resets: bool,
     /// The commits that the movements created, oldest first.
     pub new_commits: Vec<String>,
 }
@@ -98,10 +103,12 @@ impl Repository {
     /// Runs git only if the repository has changed since `known`.
     pub(crate) fn refresh_state(&self, known: &GitState) -> Result<GitState> {
         let time_ms = get_time_ms();
-        let fingerprint = self.get_activity_fingerprint();
-        if fingerprint == known.fingerprint {
+        if self.is_in_state(known) {
             return Ok(known.clone());
         }
+        // A new link changes the fingerprint.
+        let index_inode = self.link_index(known.index_inode);
+        let fingerprint = self.get_activity_fingerprint();
         let head = self.resolve_commit("HEAD")?;
         let reflog = if head.is_some() {
             self.read_reflog(&format!("-n{REFLOG_POSITION_LENGTH}"))?
@@ -118,6 +125,7 @@ impl Repository {
             branch: Some(self.get_branch()?),
             stashes: stashes.lines().map(str::to_owned).collect(),
             reflog_position: reflog.lines().map(compute_digest).collect(),
+            index_inode,
         })
     }
 
@@ -207,17 +215,43 @@ impl Repository {
 
     /// Returns whether git's index has the metadata of a write to `path` that followed `state`.
     pub(crate) fn is_indexed_since(&self, path: &str, state: &GitState) -> bool {
-        let read_time_ms = || {
-            let output = self.query(&["ls-files", "--debug", "--", path]).ok()??;
-            let (seconds, nanoseconds) = output
-                .split_once("\n  ctime: ")?
-                .1
-                .lines()
-                .next()?
-                .split_once(':')?;
-            Some(seconds.parse::<u64>().ok()? * 1000 + nanoseconds.parse::<u64>().ok()? / 1_000_000)
-        };
-        state.time_ms > 0 && read_time_ms() >= Some(state.time_ms)
+        state.time_ms > 0 && self.read_indexed_time_ms(path) >= Some(state.time_ms)
+    }
+
+    /// Returns whether git's index shows that no command which updates it has written `path` since `state`:
+    /// the first such command followed the last write, or the entry of `path` is older or has the
+    /// `recorded` content.
+    pub(crate) fn is_unwritten_since(
+        &self,
+        path: &str,
+        state: &GitState,
+        recorded: Option<&BlobId>,
+    ) -> Result<bool> {
+        if (state.index_inode).is_some_and(|inode| self.is_index_replaced_after_write(inode, path))
+        {
+            return Ok(true);
+        }
+        Ok(match self.read_indexed_time_ms(path) {
+            None | Some(0) => false,
+            Some(time_ms) if time_ms + (TIMESTAMP_LAG.as_millis() as u64) < state.time_ms => true,
+            Some(_) => (self
+                .read_files(&self.list_index_entries(&[path].into())?)?
+                .iter()
+                .flatten())
+            .any(|content| Some(&BlobId::compute(&content.bytes)) == recorded),
+        })
+    }
+
+    /// Returns the change time that git's index has for `path`. It is 0 after a reset of the entry.
+    fn read_indexed_time_ms(&self, path: &str) -> Option<u64> {
+        let output = self.query(&["ls-files", "--debug", "--", path]).ok()??;
+        let (seconds, nanoseconds) = output
+            .split_once("\n  ctime: ")?
+            .1
+            .lines()
+            .next()?
+            .split_once(':')?;
+        Some(seconds.parse::<u64>().ok()? * 1000 + nanoseconds.parse::<u64>().ok()? / 1_000_000)
     }
 
     /// Returns the object that git's index has for `path`.
@@ -360,6 +394,12 @@ impl Repository {
         self.query(&["rev-parse", "--quiet", "--verify", "AUTO_MERGE^{tree}"])
     }
 
+    /// Returns whether the merge of [`Self::get_merge_tree`] is known to have followed `state`.
+    pub(crate) fn has_merged_since(&self, state: &GitState) -> bool {
+        let time = get_modification_time(&self.git_directory.join("AUTO_MERGE"));
+        state.time_ms > 0 && time >= Some(UNIX_EPOCH + Duration::from_millis(state.time_ms))
+    }
+
     pub(crate) fn list_parents(&self, commit: &str) -> Result<Vec<String>> {
         let output = self.query(&["rev-parse", &format!("{commit}^@")])?;
         Ok(output
@@ -442,12 +482,14 @@ fn parse_movements(reflog: &str, old: &GitState, new_head: &str) -> Vec<Movement
                 writes_files,
                 is_logged_checkout: false,
                 has_stash_reset: false,
+                has_only_resets: true,
                 new_commits: Vec::new(),
             }),
         }
         if let Some(last) = movements.last_mut() {
             let command = subject.split([' ', ':']).next().unwrap_or_default();
             last.is_logged_checkout |= CHECKOUT_ACTIONS.contains(&command);
+            last.has_only_resets &= command == "reset";
             last.has_stash_reset |= subject.starts_with("reset: moving to HEAD ");
         }
         let (action, description) = subject.split_once(": ").unwrap_or(("checkout", ""));
@@ -478,6 +520,7 @@ mod tests {
             writes_files,
             is_logged_checkout: writes_files,
             has_stash_reset: false,
+            has_only_resets: false,
             new_commits: new_commits.iter().map(ToString::to_string).collect(),
         }
     }
@@ -511,7 +554,10 @@ mod tests {
         assert_eq!(parse_movements("a reset\na clone", &old, "a"), []);
         assert_eq!(
             parse_movements("a reset\na reset\na clone", &old, "a"),
-            [create_movement("a", "a", true, &[])]
+            [Movement {
+                has_only_resets: true,
+                ..create_movement("a", "a", true, &[])
+            }]
         );
     }
 }

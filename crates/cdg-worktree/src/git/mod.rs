@@ -6,6 +6,7 @@ mod command_times;
 mod conversion;
 mod export;
 mod history;
+mod index_links;
 mod lfs;
 mod objects;
 mod replays;

@@ -294,13 +294,30 @@ impl Recorder<'_> {
         })
     }
 
-    /// Returns a version of the branch that has no file at `path`. It prefers one before another
-    /// directory's git change, since a base that contains that change brings it to this disk.
-    fn find_version_without(&mut self, path: &str) -> Result<Option<Frontier>> {
+    /// Returns a version of the branch that has no file at `path`, and none of `absent_changes`. It prefers
+    /// one before another directory's git change, since a base that contains that change brings it to this disk.
+    fn find_version_without(
+        &mut self,
+        path: &str,
+        absent_changes: &[DeltaId],
+    ) -> Result<Option<Frontier>> {
         let (head, base) = (self.replica.get_head()?, self.state.base.clone());
-        let earlier = (self.find_foreign_git_change(&head)?)
-            .map(|version| self.join_versions([&base, &version]));
-        for version in earlier.into_iter().chain([head]) {
+        let mut versions = Vec::new();
+        if let Some(version) = self.find_foreign_git_change(&head)? {
+            versions.push(self.join_versions([&base, &version]));
+            let document = self.replica.get_document();
+            if let Some(entry) = document.find_file(self.state.get_base(path), path)? {
+                let mut deltas = document.list_history(&head, HistoryFilter::File(entry.file))?;
+                let graph = document.get_graph();
+                deltas.retain(|delta| {
+                    !(absent_changes.iter()).any(|change| graph.is_ancestor(*change, *delta))
+                });
+                deltas.extend(base.iter());
+                versions.push(graph.reduce_frontier(&deltas));
+            }
+        }
+        versions.extend(absent_changes.is_empty().then_some(head));
+        for version in versions {
             if self
                 .replica
                 .get_document()
@@ -328,13 +345,13 @@ impl Recorder<'_> {
         for change in changes {
             let (path, content) = (&change.path, &self.mask_for_comparison(change)?);
             let is_moved = moved_paths.contains(path);
-            if is_moved || content.is_none() {
+            if !is_moved && content.is_none() {
                 self.saved_paths.insert(path.clone());
             }
             let base = match content {
                 _ if is_moved => None,
                 None if self.is_deliberate_removal(path, attribution) => self
-                    .find_version_without(path)?
+                    .find_version_without(path, &absent_changes)?
                     .filter(|_| self.state.unverified_paths.contains(path)),
                 _ if self.state.unverified_paths.contains(path) => {
                     let later = match content {
@@ -342,7 +359,7 @@ impl Recorder<'_> {
                             self.create_closest_base(path, content, &absent_changes)?
                         }
                         // The thread may already have this removal or move.
-                        None => self.find_version_without(path)?,
+                        None => self.find_version_without(path, &absent_changes)?,
                     };
                     match later {
                         None => self.find_copied_base(path, path, content.as_ref())?,
@@ -363,13 +380,27 @@ impl Recorder<'_> {
         // Both halves of a move must have one base.
         for [from, to] in moves {
             let index = changes.binary_search_by_key(&to, |change| &change.path);
-            let base = match index.ok().and_then(|index| changes[index].content.as_ref()) {
+            let content = index.ok().and_then(|index| changes[index].content.as_ref());
+            let mut base = match content {
                 Some(content) if self.state.unverified_paths.contains(from) => {
                     self.create_closest_base(from, content, &absent_changes)?
                 }
                 Some(content) => self.find_copied_base(from, to, Some(content))?,
                 None => None,
             };
+            self.saved_paths.insert(to.clone());
+            // An editor keeps its buffer across a move.
+            if base.is_none()
+                && (self.replica.get_document())
+                    .find_file(self.state.get_base(to), to)?
+                    .is_none()
+                && let Ok(index) = index
+                && let Some(saved) = self.mask_for_comparison(&changes[index])?
+            {
+                base = self.find_stale_base(from, &saved, attribution)?;
+                self.shelve_moved_bases([from, to], None)?;
+            }
+            self.saved_paths.insert(from.clone());
             if let Some(base) = base {
                 self.state.path_bases.insert(from.clone(), base);
                 paths.push(from);
@@ -406,7 +437,8 @@ impl Recorder<'_> {
                 || self.state.copied_version.is_some()
                 || self.state.unverified_paths.contains(path)
                 || self.state.path_bases.contains_key(path)
-                || !self.load_older_bases(path)?.is_empty();
+                || !self.load_older_bases(path)?.is_empty()
+                || self.has_shelved_bases(path)?;
         }
         let (mut removed, mut created) = ((Vec::new(), Vec::new()), (Vec::new(), Vec::new()));
         for FileChange { path, content } in changes.iter().filter(|_| has_own_base) {

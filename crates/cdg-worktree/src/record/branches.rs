@@ -405,7 +405,13 @@ impl Recorder<'_> {
                 continue;
             };
             let is_created = recorded.is_none() && new_path.is_none();
+            let is_stale = change.unindexed_paths.contains(&path) && {
+                let distance = measure_distance(Some(source), saved);
+                (self.read_outdated_contents(&path)?.iter())
+                    .any(|older| measure_distance(Some(older), saved) <= distance)
+            };
             let is_written = match change.has_reset {
+                _ if is_stale && !deferred_paths.contains(&path) => false,
                 true => {
                     deferred_paths.contains(&path)
                         || measure_distance(Some(source), saved)

@@ -323,7 +323,7 @@ impl Recorder<'_> {
         progress: &mut CheckoutProgress<'_>,
     ) -> Result<()> {
         let (root, target) = (progress.root, &progress.checkout.target);
-        let mut moved_permissions = BTreeMap::new();
+        let (mut moves, mut moved_permissions) = (Vec::new(), BTreeMap::new());
         for diff in self
             .replica
             .get_document()
@@ -331,12 +331,19 @@ impl Recorder<'_> {
         {
             if let (Some(old), Some(new)) = (diff.old, diff.new)
                 && old.path != new.path
-                && old.mode != FileMode::Symlink
-                && let Some((_, metadata)) = root.find_file(&old.path)
             {
-                moved_permissions.insert(new.path, metadata.get_permissions());
+                if old.mode != FileMode::Symlink
+                    && let Some((_, metadata)) = root.find_file(&old.path)
+                {
+                    moved_permissions.insert(new.path.clone(), metadata.get_permissions());
+                }
+                moves.push((old.path, new.path));
             }
         }
+        self.capture.get_database().run_transaction(|| {
+            (moves.iter())
+                .try_for_each(|(from, to)| self.shelve_moved_bases([from, to], Some(target)))
+        })?;
         // Removals come first, because a file can replace a directory, and the reverse.
         let mut removals = Vec::new();
         for path in paths {

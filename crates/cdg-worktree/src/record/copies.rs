@@ -134,8 +134,11 @@ impl Recorder<'_> {
                     Ok(index) => changes[index].content.clone(),
                     Err(_) => read_content(document, self.state.get_base(&path), &path)?,
                 };
+                // The disk may still have a file that was moved or removed before git restored it.
+                let recorded = read_content(document, self.state.get_base(&path), &path)?;
                 let is_absent = saved.map_or(old.is_none() && new.is_some(), |saved| {
-                    measure_distance(old.as_ref(), &saved) < measure_distance(new.as_ref(), &saved)
+                    measure_distance(old.or(recorded).as_ref(), &saved)
+                        < measure_distance(new.as_ref(), &saved)
                 });
                 match is_absent {
                     true => absent_paths.insert(path),

@@ -13,8 +13,11 @@ use crate::capture::git_changes::GitChange;
 use crate::capture::spool::SpoolEntry;
 use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
+use crate::editor::find_source_digest;
 use crate::error::Result;
-use crate::lineage::{has_own_line_count, measure_distance};
+use crate::lineage::{
+    decode_text, has_own_line_count, is_stale_save, measure_distance, undoes_change,
+};
 use crate::renames::match_renames;
 
 fn format_key(path: &str) -> String {
@@ -60,6 +63,27 @@ impl Recorder<'_> {
         (self.capture.get_database()).set_value(&format_key(path), &true)
     }
 
+    /// Returns whether `reverted` undoes a remote change that has arrived since the last save of `path`,
+    /// and `saved` is no stale save.
+    fn discards_received_hunk(
+        &mut self,
+        path: &str,
+        [recorded, reverted, saved]: [&FileContent; 3],
+    ) -> Result<bool> {
+        if reverted == recorded
+            || find_source_digest(self.capture.get_layout(), path, &decode_text(saved)).is_some()
+        {
+            return Ok(false);
+        }
+        let contents = self.read_outdated_contents(path)?;
+        Ok(contents
+            .first()
+            .is_some_and(|older| undoes_change([older, recorded, reverted].map(Some)))
+            && !contents
+                .iter()
+                .any(|older| is_stale_save([recorded, older, saved])))
+    }
+
     /// Adds to `files`, which git wrote, the discards among the changes of the entry after `entry`.
     pub(super) fn add_discards(
         &mut self,
@@ -87,6 +111,14 @@ impl Recorder<'_> {
             Some(commit) => repository.read_paths(&commit, &discards.keys().cloned().collect())?,
             None => BTreeMap::new(),
         };
+        // `git restore -p` takes a file that the commit lacks from the index.
+        let staged = (discards.iter()).filter(|(path, is_known)| {
+            !**is_known && !matches!(committed_files.get(*path), Some(Some(_)))
+        });
+        let entries =
+            repository.list_index_entries(&staged.map(|(path, _)| path.as_str()).collect())?;
+        let contents = repository.read_files(&entries)?;
+        committed_files.extend(entries.into_iter().map(|entry| entry.path).zip(contents));
         let changes = database.read_changes(entry.sequence + 1)?;
         let document = self.replica.get_document();
         for update in plan_updates(document, &self.state.base, &changes)? {
@@ -99,7 +131,11 @@ impl Recorder<'_> {
         let (mut removed, mut created) = (Vec::new(), Vec::new());
         for file in changes {
             let path = file.path;
-            let recorded = read_content(document, self.state.get_base(&path), &path)?;
+            let recorded = read_content(
+                self.replica.get_document(),
+                self.state.get_base(&path),
+                &path,
+            )?;
             match (recorded, file.content, discards.get(&path)) {
                 (Some(recorded), None, Some(_)) => removed.push((path, recorded)),
                 (None, Some(saved), _) => created.push((path, saved)),
@@ -112,7 +148,11 @@ impl Recorder<'_> {
                     let contents = [&recorded, &committed, &saved];
                     if is_partial_revert(contents) {
                         files.entry(path).or_insert(Some(saved));
-                    } else if is_known && let Some(reverted) = revert_hunks(contents) {
+                    } else if let Some(reverted) = revert_hunks(contents)
+                        && (is_known
+                            || self
+                                .discards_received_hunk(&path, [&recorded, &reverted, &saved])?)
+                    {
                         files.entry(path).or_insert(Some(reverted));
                     }
                 }

@@ -1,11 +1,12 @@
-//! Keeps stale saves recognizable across git's changes of a file, and in the next thread.
+//! Keeps stale saves recognizable across git's changes of a file and its moves, and in the next thread.
 //!
-//! Both shelve the file's older bases, because its characters may then be new. If a save lacks the
+//! All shelve the file's older bases, because its characters or its path may then be new. If a save lacks the
 //! remote changes that followed such a base, and the recorded file has them, the older text is recorded
 //! again, and that version becomes the base of the save.
 
 use std::collections::BTreeMap;
 
+use cdg_client::Document;
 use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +14,11 @@ use super::attribution::Attribution;
 use super::{Cause, Origin, Recorder, read_content, stale_saves};
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
+use crate::editor::{compute_buffer_digest, find_source_digest, has_other_buffer};
 use crate::error::Result;
-use crate::lineage::{is_stale_save, measure_distance, revises_insertion, undoes_change};
+use crate::lineage::{
+    decode_text, has_lines, is_stale_save, measure_distance, revises_insertion, undoes_change,
+};
 use crate::other_threads::OtherThreads;
 use crate::worktree::Worktree;
 
@@ -28,6 +32,9 @@ struct ShelvedBases {
     version: Frontier,
     /// The earlier thread that has these versions.
     thread: Option<String>,
+    /// The file's path in `version`, if it has moved since.
+    #[serde(default)]
+    path: Option<String>,
 }
 
 struct ShelvedTexts {
@@ -40,7 +47,7 @@ impl ShelvedTexts {
     /// Lists the older texts all of whose later changes `content` has.
     fn list_continued(&self, content: Option<&FileContent>) -> Vec<&FileContent> {
         let is_continued = |older: &&FileContent| {
-            content.and_then(FileContent::as_text).is_some()
+            content.is_some_and(has_lines)
                 && !undoes_change([Some(older), Some(&self.replaced), content])
         };
         self.older.iter().filter(is_continued).collect()
@@ -76,6 +83,7 @@ impl Worktree {
                         bases,
                         version,
                         thread: None,
+                        path: None,
                     },
                 );
             }
@@ -95,10 +103,31 @@ pub(super) fn format_key(path: &str) -> String {
     format!("shelved_bases/{path}")
 }
 
+/// Reads in `version` the file that is at `path` in `later`, or else the one at `path`.
+fn read_moved_content(
+    document: &mut Document,
+    version: &Frontier,
+    later: &Frontier,
+    path: &str,
+) -> Result<Option<FileContent>> {
+    if let Some(entry) = document.find_file(later, path)? {
+        for old_path in document.list_file_paths(later, path)? {
+            if (document.find_file(version, &old_path)?).is_some_and(|old| old.file == entry.file) {
+                return read_content(document, version, &old_path);
+            }
+        }
+    }
+    read_content(document, version, path)
+}
+
 impl Recorder<'_> {
     fn load_shelved_bases(&self, path: &str) -> Result<Option<ShelvedBases>> {
         let shelved = self.capture.get_database().get_value(&format_key(path))?;
         Ok(shelved.filter(|_| !self.saved_paths.contains(path)))
+    }
+
+    pub(super) fn has_shelved_bases(&self, path: &str) -> Result<bool> {
+        Ok(self.load_shelved_bases(path)?.is_some())
     }
 
     /// Returns `None` if the store lacks the versions, as after a rollback or pruning.
@@ -123,7 +152,7 @@ impl Recorder<'_> {
                 None => return Ok(None),
             },
         };
-        let mut contents = Vec::new();
+        let (path, mut contents) = (shelved.path.as_deref().unwrap_or(path), Vec::new());
         let bases = shelved
             .bases
             .first()
@@ -136,10 +165,12 @@ impl Recorder<'_> {
             {
                 return Ok(None);
             }
-            contents.push(match read_content(document, version, path) {
-                Err(_) if shelved.thread.is_some() => return Ok(None),
-                result => result?.filter(|content| content.as_text().is_some()),
-            });
+            contents.push(
+                match read_moved_content(document, version, &shelved.version, path) {
+                    Err(_) if shelved.thread.is_some() => return Ok(None),
+                    result => result?.filter(has_lines),
+                },
+            );
         }
         contents.dedup();
         Ok(contents.pop().flatten().map(|replaced| ShelvedTexts {
@@ -152,8 +183,24 @@ impl Recorder<'_> {
         }))
     }
 
-    /// If `saved` is a stale save of a shelved text, records that text and then the current one again,
-    /// so that the file has an older base for it.
+    /// Reads the older texts of the shelved bases of `path`.
+    pub(super) fn read_shelved_contents(&mut self, path: &str) -> Result<Vec<FileContent>> {
+        let Some(shelved) = self.load_shelved_bases(path)? else {
+            return Ok(Vec::new());
+        };
+        Ok((self.read_shelved_texts(path, &shelved)?).map_or(Vec::new(), |texts| texts.older))
+    }
+
+    /// Drops the shelved bases of `path`, unless it has later ones, with which they are dropped.
+    fn drop_shelved_bases(&mut self, path: &str) -> Result<()> {
+        if self.load_older_bases(path)?.is_empty() {
+            self.saved_paths.insert(path.to_owned());
+        }
+        Ok(())
+    }
+
+    /// If `saved` is a stale save of a shelved text, and of no later base, records that text and then the
+    /// current one again, so that the file has an older base for it.
     pub(super) fn restore_shelved_base(
         &mut self,
         path: &str,
@@ -166,8 +213,7 @@ impl Recorder<'_> {
         let current = read_content(self.replica.get_document(), self.state.get_base(path), path)?;
         let (Some(texts), Some(current)) = (self.read_shelved_texts(path, &shelved)?, current)
         else {
-            self.saved_paths.insert(path.to_owned());
-            return Ok(());
+            return self.drop_shelved_bases(path);
         };
         let continued = texts.list_continued(Some(&current));
         let Some(older) = continued
@@ -176,24 +222,34 @@ impl Recorder<'_> {
         else {
             // A scan may take the result of an autostash for git's change and an edit.
             if texts.list_continued(Some(saved)).is_empty() {
-                self.saved_paths.insert(path.to_owned());
+                self.drop_shelved_bases(path)?;
             }
             return Ok(());
         };
-        let strings = [older, &current, saved].map(|content| content.as_text().unwrap_or_default());
+        let (strings, distance) = (
+            [older, &current, saved].map(decode_text),
+            measure_distance(Some(older), saved),
+        );
         if *saved == current
             || attribution.has_shell_call()
-            || attribution.has_informed_call(path, strings)
+            || attribution.has_informed_call(path, strings.each_ref().map(|text| &**text))
+            || (self.read_older_contents(path)?.iter())
+                .any(|later| *later != current && measure_distance(Some(later), saved) <= distance)
         {
             return Ok(());
         }
-        if saved.as_text().is_none()
+        if !has_lines(saved)
             || !undoes_change([Some(older), Some(&texts.replaced), Some(saved)])
             || !is_stale_save([&current, older, saved])
             || revises_insertion([&texts.replaced, &current], older, saved)
+            || find_source_digest(self.capture.get_layout(), path, &strings[2])
+                .is_some_and(|digest| digest == compute_buffer_digest(&strings[1]))
         {
-            self.saved_paths.insert(path.to_owned());
-            return Ok(());
+            let layout = self.capture.get_layout();
+            return match has_other_buffer(layout, path, &strings[2]) {
+                true => Ok(()),
+                false => self.drop_shelved_bases(path),
+            };
         }
         let text = "Recorded again, to keep a change that a stale save lacks.";
         let external_id = format!("stale-save:{}", self.get_source_name());
@@ -213,6 +269,38 @@ impl Recorder<'_> {
         (self.capture.get_database()).set_value(&stale_saves::format_key(path), &[base])
     }
 
+    /// Gives `to` the older bases of the file that moves there from `from`. `target` is the version of the
+    /// checkout that moves it, or `None` if the move is about to be recorded.
+    pub(super) fn shelve_moved_bases(
+        &mut self,
+        [from, to]: [&str; 2],
+        target: Option<&Frontier>,
+    ) -> Result<()> {
+        let (mut bases, base) = (
+            self.load_older_bases(from)?,
+            self.state.get_base(from).clone(),
+        );
+        let earlier = self.load_shelved_bases(from)?.filter(|_| bases.is_empty());
+        bases.extend(target.map(|_| base.clone()));
+        let shelved = match earlier {
+            Some(earlier) => ShelvedBases {
+                path: earlier.path.or(Some(from.to_owned())),
+                ..earlier
+            },
+            None if bases.is_empty() => return Ok(()),
+            None => ShelvedBases {
+                bases,
+                version: target.cloned().unwrap_or(base),
+                thread: None,
+                path: target.is_none().then(|| from.to_owned()),
+            },
+        };
+        if self.saved_paths.remove(to) {
+            self.remove_older_bases([&to.to_owned()])?;
+        }
+        (self.capture.get_database()).set_value(&format_key(to), &shelved)
+    }
+
     /// Call this before recording git's `changes`.
     pub(super) fn shelve_older_bases(&self, changes: &[FileChange]) -> Result<()> {
         let mut shelves = BTreeMap::new();
@@ -228,6 +316,7 @@ impl Recorder<'_> {
                         bases,
                         version,
                         thread: None,
+                        path: None,
                     },
                 );
             }

@@ -9,11 +9,11 @@ use cdg_graph::Frontier;
 use super::attribution::Attribution;
 use super::{Recorder, read_content};
 use crate::disk::content::FileContent;
-use crate::editor::{compute_buffer_digest, find_source_digest};
+use crate::editor::{compute_buffer_digest, find_source_digest, has_other_buffer};
 use crate::error::Result;
 use crate::lineage::{
-    is_replaced, is_stale_save, lacks_changes_outside, may_continue_change, measure_distance,
-    revises_insertion,
+    decode_text, has_lines, is_replaced, is_stale_save, lacks_changes_outside, may_continue_change,
+    measure_distance, revises_insertion,
 };
 use crate::renames::match_renames;
 
@@ -165,30 +165,25 @@ impl Recorder<'_> {
             // This creates a second file at the path, which loses nothing.
             return Ok(Some(Frontier::default()));
         }
-        if self.load_older_bases(path)?.is_empty() {
-            self.restore_shelved_base(path, saved, attribution)?;
-        }
+        self.restore_shelved_base(path, saved, attribution)?;
         let bases = self.load_older_bases(path)?;
-        let Some(saved_text) = saved.as_text().filter(|_| !bases.is_empty()) else {
+        if bases.is_empty() || !has_lines(saved) {
             return Ok(None);
-        };
+        }
         let current = read_content(self.replica.get_document(), self.state.get_base(path), path)?;
-        let current_text = current
-            .as_ref()
-            .and_then(FileContent::as_text)
-            .unwrap_or_default();
+        let saved_text = &*decode_text(saved);
+        let current_text = &*current.as_ref().map(decode_text).unwrap_or_default();
         let source_digest = find_source_digest(self.capture.get_layout(), path, saved_text);
         let is_source = |content: &FileContent| {
             source_digest.is_some() && content.as_text().map(compute_buffer_digest) == source_digest
         };
         let shell_edit = self.read_shell_edit(path, &bases)?;
         let closest = match &current {
-            Some(current) if is_source(current) || current.as_text().is_none() => Vec::new(),
+            Some(current) if is_source(current) || !has_lines(current) => Vec::new(),
             _ => self.list_closest_bases(path, bases, current.as_ref(), saved, is_source)?,
         };
-        let older_text = closest
-            .first()
-            .and_then(|(_, older)| older.as_text())
+        let older_text = &*(closest.first())
+            .map(|(_, older)| decode_text(older))
             .unwrap_or_default();
         if attribution.has_informed_call(path, [older_text, current_text, saved_text]) {
             // An editor may still have an older text.
@@ -217,7 +212,9 @@ impl Recorder<'_> {
         }
         // Only a save by the editor shows that it no longer has an older text.
         let is_editor_save = source_digest.is_some()
-            || (saved_text != current_text && !attribution.has_shell_call());
+            || (saved_text != current_text
+                && !attribution.has_shell_call()
+                && !has_other_buffer(self.capture.get_layout(), path, saved_text));
         if is_editor_save || stale_base.is_some() {
             self.saved_paths.insert(path.to_owned());
         } else if saved_text != current_text && shell_edit.is_none_or(|edit| !edit.is_latest) {
@@ -232,6 +229,28 @@ impl Recorder<'_> {
         );
         self.capture.get_database().add_warning(&message, 1)?;
         Ok(Some(base))
+    }
+
+    /// Reads the file at `path` in its first and its latest older bases, oldest first.
+    pub(super) fn read_older_contents(&mut self, path: &str) -> Result<Vec<FileContent>> {
+        let (bases, document) = (self.load_older_bases(path)?, self.replica.get_document());
+        let mut contents = Vec::new();
+        for (index, base) in bases.iter().enumerate() {
+            // A store that was rolled back lacks some of the older bases.
+            if (index == 0 || bases.len() - index <= MAX_FARTHER_COUNT)
+                && (base.iter()).all(|delta| document.get_graph().contains(*delta))
+            {
+                contents.extend(read_content(document, base, path)?);
+            }
+        }
+        Ok(contents)
+    }
+
+    /// Reads the contents of `path` that an editor may still have, oldest first.
+    pub(super) fn read_outdated_contents(&mut self, path: &str) -> Result<Vec<FileContent>> {
+        let mut contents = self.read_shelved_contents(path)?;
+        contents.append(&mut self.read_older_contents(path)?);
+        Ok(contents)
     }
 
     /// Returns the last edits that shell calls have made between two checkouts of the file at `path`.

@@ -282,3 +282,47 @@ fn a_copy_keeps_a_pending_file_that_was_renamed_and_a_pending_edit_that_was_stas
         assert_eq!(read_files(&original), expected, "{case:?}");
     }
 }
+
+#[test]
+fn a_copy_with_a_pending_rename_or_removal_does_not_receive_the_owners_git_change() {
+    let (_cluster, origin) = create_origin();
+    for (index, pending) in ["mv notes.txt moved.txt", "rm notes.txt"]
+        .into_iter()
+        .enumerate()
+    {
+        let [owner, guest] = create_pair(&origin, &index.to_string());
+        guest.run_shell(&format!("{pending}; cp -a . ../copy-{index}"));
+        let (expected, copy) = (
+            read_files(&guest),
+            guest.get_sibling(&format!("copy-{index}")),
+        );
+        owner.run_git("stash -q");
+        sync_all(&[owner, guest, copy.clone()]);
+        assert_eq!(read_files(&copy), expected, "{pending}");
+    }
+}
+
+#[test]
+fn a_command_beside_an_open_file_that_git_wrote_records_gits_change_first() {
+    let (_cluster, origin) = create_origin();
+    let commands = [
+        "git merge -q origin/topic",
+        "git checkout -q origin/topic -- notes.txt",
+        "git stash apply -q",
+    ];
+    for (index, command) in commands.into_iter().enumerate() {
+        let checkouts = create_pair(&origin, &index.to_string());
+        let (expected, guest) = (read_files(&checkouts[0]), &checkouts[1]);
+        guest.run_shell("echo topic >> notes.txt; git stash push -q notes.txt");
+        guest.run_cdg("sync");
+        guest.run_shell(&format!("sleep 0.05; {command}; sleep 0.05"));
+        guest.replace_text("tax.py", "def add_tax(price):\n", "");
+        let file = std::fs::File::create(guest.root.join("notes.txt")).unwrap();
+        guest.run_cdg("status");
+        guest.write_file("notes.txt", "first\ntopic\ndef add_tax(price):\n");
+        drop(file);
+        let expected = [expected, read_files(guest)];
+        sync_all(&checkouts);
+        assert_eq!(checkouts.each_ref().map(read_files), expected, "{command}");
+    }
+}

@@ -7,7 +7,9 @@ use crate::fixture::{BINARY, Checkout, TAX_SOURCE, THREAD};
 use crate::syncing::start_host;
 
 /// Each runs in a checkout that has an uncommitted edit and a new file from the thread.
-const GIT_COMMANDS: [&str; 20] = [
+const GIT_COMMANDS: [&str; 22] = [
+    "git stash -q; echo unrelated > tax.py",
+    "git commit -qam edit; git reset -q --hard origin/topic; echo later >> notes.txt; git add -u",
     "git restore tax.py; sleep 0.02; touch tax.py",
     "git commit -qam edit; git checkout -q origin/main -- tax.py",
     "git stash -q; echo later >> tax.py",

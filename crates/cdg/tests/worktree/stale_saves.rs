@@ -491,3 +491,68 @@ fn a_save_of_the_other_branchs_text_after_a_switch_back_keeps_this_branchs_chang
         assert_recorded_once(&run_beside_fork(&steps), ["own_line", "typed"], &steps);
     }
 }
+
+#[test]
+fn a_stale_save_by_rename_keeps_a_change_although_git_has_updated_its_index() {
+    for (before, after) in [
+        (":", "git add list"),
+        (":", "git commit -qam work"),
+        ("git commit -qam work", ":"),
+        ("echo x > other; git add other", "git status"),
+    ] {
+        // The delays separate the file system's timestamps.
+        let steps = format!(
+            "sleep 0.05; git status; cdg merge fork; sleep 0.05; {before}; sleep 0.05
+             seq 20 | sed s/^2$/typed/ > ../list; mv ../list list; sleep 0.05; {after}"
+        );
+        assert_recorded_once(&run_beside_fork(&steps), ["merged_line", "typed"], &steps);
+    }
+}
+
+#[test]
+fn an_edit_after_git_has_discarded_a_change_is_not_a_stale_save() {
+    for command in ["git restore list", "git stash -q", "git reset -q --hard"] {
+        for after in [":", "git add list", "git commit -qam work"] {
+            let steps = format!("cdg merge fork; {command}; sed -i s/^2$/typed/ list; {after}");
+            let checkout = run_beside_fork(&steps);
+            assert_eq!(
+                checkout.run_cdg("show HEAD:list"),
+                checkout.read_file("list"),
+                "{steps}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_stale_save_at_the_new_path_of_a_moved_file_keeps_a_change() {
+    for command in [
+        "mv list moved",
+        "mv list moved; cdg status",
+        "mv list first; cdg status; mv first moved; cdg status",
+        "mv ../fork/list ../fork/moved; cdg merge fork",
+        "mv list moved; echo later >> ../fork/list; cdg merge fork",
+    ] {
+        let checkout = run_beside_fork(&format!(
+            "cdg merge fork; {command}; cp moved ../expected; seq 0 20 > moved"
+        ));
+        let expected = format!("0\n{}", checkout.read_file("../expected"));
+        assert_eq!(checkout.run_cdg("show HEAD:moved"), expected, "{command}");
+        checkout.run_failing("show HEAD:list");
+    }
+}
+
+#[test]
+fn a_save_that_has_the_remote_change_is_not_stale_after_a_move_formatting_or_recoding() {
+    for command in [
+        "sed -i s/^2$/typed/ moved",
+        "cdg status; sed -i s/^2$/typed/ moved",
+        "cdg status; sed -i /merged_line/d moved",
+        "cdg status; sed -i 's/^2$/typed/; s/^/  /' moved",
+        "cdg status; LC_ALL=C sed -i 's/^2$/caf\\xe9/' moved",
+    ] {
+        run_beside_fork(&format!(
+            "cdg merge fork; mv list moved; {command}; cdg show HEAD:moved | cmp - moved"
+        ));
+    }
+}

@@ -296,19 +296,8 @@ fn a_staged_file_that_git_restores_after_a_remote_rename_keeps_its_prompts() {
     run_seed(&cluster.get_endpoint(), 901851).unwrap_or_else(|steps| panic!("{steps}"));
 }
 
-/// Expected failures: the README lists these as known issues. Remove a seed when its bug is fixed.
 #[test]
-fn seeds_of_open_bugs_still_fail() {
-    // A seed does not fix the timing of watchers and kills.
-    const MAX_ATTEMPT_COUNT: usize = 5;
-    let (seed, expected_reason) = (1201850, "doubled:");
-    let shows_bug = |_| {
-        let cluster = Cluster::start(BINARY, 1).unwrap();
-        run_seed(&cluster.get_endpoint(), seed)
-            .is_err_and(|reason| reason.starts_with(expected_reason))
-    };
-    assert!(
-        (0..MAX_ATTEMPT_COUNT).any(shows_bug),
-        "seed {seed} did not fail with {expected_reason:?}"
-    );
+fn a_copy_with_a_pending_rename_does_not_receive_the_owners_git_change() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    run_seed(&cluster.get_endpoint(), 1201850).unwrap_or_else(|steps| panic!("{steps}"));
 }

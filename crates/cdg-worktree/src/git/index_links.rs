@@ -1,0 +1,48 @@
+//! Tells when git first replaced its index after a scan.
+//!
+//! Git renames a new index over the old one, which sets the change time of the old inode. A hard link
+//! keeps that inode, so that later commands do not hide the time.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+
+use super::Repository;
+use crate::layout::GIT_STATE_DIRECTORY_NAME;
+
+impl Repository {
+    fn get_link_directory(&self) -> PathBuf {
+        (self.git_directory.join(GIT_STATE_DIRECTORY_NAME)).join("index_links")
+    }
+
+    /// Links the current index, and removes all other links but that of `kept_inode`. Returns the inode
+    /// number of the index, or `None` if it cannot be linked.
+    pub(super) fn link_index(&self, kept_inode: Option<u64>) -> Option<u64> {
+        let (index_path, directory) = (self.git_directory.join("index"), self.get_link_directory());
+        let inode = index_path.metadata().ok()?.ino();
+        fs::create_dir(&directory).ok();
+        let mut is_linked = false;
+        for entry in fs::read_dir(&directory).ok()?.flatten() {
+            // In a copy of the repository, the name differs from the inode number.
+            let linked_inode = (entry.metadata().ok().map(|link| link.ino()))
+                .filter(|number| entry.file_name() == *number.to_string());
+            if linked_inode == Some(inode) {
+                is_linked = true;
+            } else if linked_inode.is_none() || linked_inode != kept_inode {
+                fs::remove_file(entry.path()).ok();
+            }
+        }
+        (is_linked || fs::hard_link(index_path, directory.join(inode.to_string())).is_ok())
+            .then_some(inode)
+    }
+
+    /// Returns whether the index with `inode` is known to have been replaced after the last write to `path`.
+    pub(super) fn is_index_replaced_after_write(&self, inode: u64, path: &str) -> bool {
+        let link = self.get_link_directory().join(inode.to_string()).metadata();
+        let file = self.root.join(path).symlink_metadata();
+        link.ok().zip(file.ok()).is_some_and(|(link, file)| {
+            (link.ino(), link.nlink()) == (inode, 1)
+                && (link.ctime(), link.ctime_nsec()) > (file.ctime(), file.ctime_nsec())
+        })
+    }
+}

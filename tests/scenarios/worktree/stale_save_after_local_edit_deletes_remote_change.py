@@ -1,0 +1,26 @@
+"""A stale save that `cdg lsp` reports must keep a teammate's change.
+
+After a teammate's line arrives, the user runs `sed -i` on another line (or a formatter, or a
+second editor), and then saves the outdated buffer with `cdg lsp`. The line is deleted in every
+checkout, without a warning. --control omits `sed`.
+"""
+
+from support.case import IS_CONTROL, run_comparison
+from support.directories import create_shared_checkouts, sync_directories
+from support.language_client import LanguageClient
+
+
+def compute_results():
+    owner, guest = create_shared_checkouts()
+    editor = LanguageClient(owner, "app.py")
+    editor.replace_buffer("typed = 1\n" + editor.text)
+    guest.replace_text("app.py", "value_20 =", "teammate = 1\nvalue_20 =")
+    sync_directories(guest, owner)
+    if not IS_CONTROL:
+        owner.run_shell("sed -i s/value_9/ninth/ app.py; cdg status")
+    editor.save_buffer()
+    sync_directories(owner, guest)
+    return 1, guest.read_file("app.py").count("teammate")
+
+
+run_comparison(compute_results)
