@@ -271,15 +271,16 @@ impl Drop for Attempt {
     }
 }
 
+/// Returns the smoothed round trip of a TCP socket, plus four times its variation.
 #[cfg(target_os = "linux")]
-fn read_round_trip_ms(stream: &TcpStream) -> u64 {
+pub fn read_round_trip_ms(stream: &impl std::os::fd::AsRawFd) -> u64 {
     let info = read_tcp_info(stream);
     (u64::from(info.tcpi_rtt) + 4 * u64::from(info.tcpi_rttvar)) / 1000
 }
 
 #[cfg(target_os = "linux")]
-fn read_tcp_info(stream: &TcpStream) -> libc::tcp_info {
-    let descriptor = std::os::fd::AsRawFd::as_raw_fd(stream);
+fn read_tcp_info(stream: &impl std::os::fd::AsRawFd) -> libc::tcp_info {
+    let descriptor = stream.as_raw_fd();
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: all zeros is a valid `tcp_info`, and the kernel writes at most `length` bytes of it.
     unsafe {
@@ -296,7 +297,7 @@ fn read_tcp_info(stream: &TcpStream) -> libc::tcp_info {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn read_round_trip_ms(_: &TcpStream) -> u64 {
+pub fn read_round_trip_ms(_: &impl std::os::fd::AsRawFd) -> u64 {
     0
 }
 

@@ -15,7 +15,7 @@ mod tls;
 pub use cdg_protocol::client::{Cause, SyncError, SyncReport, SyncStatus, SyncTimeout, Until};
 pub use cdg_protocol::wire::StateHashReport;
 pub use config::ServerConfig;
-pub use connection::SocketEvent;
+pub use connection::{SocketEvent, read_round_trip_ms};
 pub use driver::SyncDriver;
 pub use network::Network;
 pub use requests::RequestClient;

@@ -1,6 +1,6 @@
 //! The session of a client whose thread another node hosts. Its frames pass through undecoded.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use cdg_protocol::Refusal;
@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 
 use super::Outbox;
 use crate::budget::ByteBudget;
-use crate::forwarding::{BlockReader, LinkConnection};
+use crate::forwarding::{BlockReader, LinkConnection, wait_for_excess_input};
 use crate::transport::Stream;
 
 /// A larger frame is passed on as references to the blocks in the payload cache.
@@ -21,6 +21,7 @@ const MAX_COPIED_FRAME_BYTES: usize = 4096;
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// A session uses the node's budget only beyond this, so that clients that do not read stop no others.
 const EXEMPT_QUEUED_BYTES: usize = 64 << 10;
+const EXCESS_RETRY_DELAY_MS: u32 = 1000;
 
 pub(super) struct Relay {
     upstream: WriteHalf<Stream>,
@@ -42,7 +43,7 @@ impl Relay {
         host_change: impl Future<Output = Refusal> + Send + 'static,
     ) -> Self {
         let (reader, upstream) = (connection.reader, connection.writer);
-        let progress = connection.progress;
+        let (progress, flow_control) = (connection.progress, connection.flow_control);
         let downstream = tokio::spawn(async move {
             let report_progress = async {
                 loop {
@@ -51,7 +52,7 @@ impl Relay {
                 }
             };
             let refusal = tokio::select! {
-                refusal = pass_frames(reader, &outbox, &budget) => refusal,
+                refusal = pass_frames(reader, &flow_control, &outbox, &budget) => refusal,
                 refusal = report_progress => refusal,
                 refusal = host_change => Some(refusal),
             };
@@ -74,7 +75,12 @@ impl Relay {
 
 /// Passes on whole frames, so that this node's responses can lie between them. Returns the host's
 /// refusal, or `None` if the stream ends without one.
-async fn pass_frames(reader: BlockReader, outbox: &Outbox, budget: &ByteBudget) -> Option<Refusal> {
+async fn pass_frames(
+    reader: BlockReader,
+    flow_control: &OnceLock<h2::FlowControl>,
+    outbox: &Outbox,
+    budget: &ByteBudget,
+) -> Option<Refusal> {
     let (mut blocks, input) = reader.into_inner_with_chunk();
     let mut input = input.unwrap_or_default();
     loop {
@@ -111,7 +117,15 @@ async fn pass_frames(reader: BlockReader, outbox: &Outbox, budget: &ByteBudget) 
         if queued_bytes > MAX_QUEUED_BYTES
             || (queued_bytes > EXEMPT_QUEUED_BYTES && !outbox.reserve_encoded_bytes(budget))
         {
-            outbox.wait_until_empty().await;
+            tokio::select! {
+                () = outbox.wait_until_empty() => {}
+                () = Box::pin(wait_for_excess_input(flow_control.get(), budget)) => {
+                    return Some(Refusal::Retry {
+                        delay_ms: EXCESS_RETRY_DELAY_MS,
+                        reason: "the unread download exceeds the budget of the relaying node".into(),
+                    });
+                }
+            }
         }
     }
 }
@@ -122,6 +136,8 @@ mod tests {
 
     use super::*;
     use crate::client::outbox::Outgoing;
+    use crate::forwarding::{Hop, Lane, Links, accept_streams};
+    use crate::write_buffer::WriteBuffer;
 
     #[tokio::test]
     async fn frames_pass_unchanged_up_to_the_refusal_however_the_blocks_are_cut() {
@@ -138,6 +154,7 @@ mod tests {
             let (outbox, mut actual) = (Outbox::default(), Vec::new());
             let result = pass_frames(
                 BlockReader::new(blocks.boxed()),
+                &OnceLock::new(),
                 &outbox,
                 &ByteBudget::new(MAX_QUEUED_BYTES),
             )
@@ -152,8 +169,55 @@ mod tests {
         }
     }
 
-    #[test]
-    fn clients_that_do_not_read_share_one_budget() {
+    #[tokio::test]
+    async fn session_ends_if_its_unread_download_exceeds_the_budget() {
+        let (mut frame, lengths) = (Vec::new(), vec![7; 1000]);
+        ServerEncoder::default().encode_frame(&ServerFrame::Inventory { lengths }, &mut frame);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string().into();
+        tokio::spawn(async move {
+            let link = Box::new(listener.accept().await?.0);
+            accept_streams(link, ByteBudget::new(1 << 20), |mut stream, payloads| {
+                let mut buffer = WriteBuffer {
+                    inline: frame.repeat(8000),
+                    shared: Vec::new(),
+                };
+                tokio::spawn(async move {
+                    payloads.replace_payloads(&mut buffer).await?;
+                    buffer.write_to(&mut stream).await?;
+                    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+                });
+            })
+            .await
+        });
+        let links = Links::new(None, Default::default());
+        let connection = links
+            .open_connection(&address, Lane::Sessions, Hop::Final, "token")
+            .await
+            .unwrap();
+        let outbox = Arc::<Outbox>::default();
+        let mut relay = Relay::start(
+            connection,
+            outbox.clone(),
+            ByteBudget::new(1 << 20),
+            std::future::pending(),
+        );
+        let end = tokio::time::timeout(std::time::Duration::from_secs(50), &mut relay.downstream);
+        end.await
+            .expect("the relay holds 7 MB beyond its budget")
+            .unwrap();
+        let frames = outbox.take_frames().await.unwrap();
+        let delay_ms = frames.iter().find_map(|outgoing| match outgoing {
+            Outgoing::Frame(ServerFrame::Refused(Refusal::Retry { delay_ms, .. })) => {
+                Some(*delay_ms)
+            }
+            _ => None,
+        });
+        assert_eq!(delay_ms, Some(EXCESS_RETRY_DELAY_MS));
+    }
+
+    #[tokio::test]
+    async fn clients_that_do_not_read_share_one_budget() {
         let (mut frame, lengths) = (Vec::new(), vec![7; 1000]);
         ServerEncoder::default().encode_frame(&ServerFrame::Inventory { lengths }, &mut frame);
         let (budget, outboxes) = (
@@ -162,7 +226,13 @@ mod tests {
         );
         for outbox in &outboxes {
             let blocks = futures_util::stream::repeat(Bytes::from(frame.repeat(16))).map(Ok);
-            let relay = pass_frames(BlockReader::new(blocks.boxed()), outbox, &budget);
+            let flow_control = OnceLock::new();
+            let relay = pass_frames(
+                BlockReader::new(blocks.boxed()),
+                &flow_control,
+                outbox,
+                &budget,
+            );
             assert!(futures_util::FutureExt::now_or_never(relay).is_none());
         }
         let queued_bytes: usize = outboxes.iter().map(|outbox| outbox.push_encoded([])).sum();

@@ -1,4 +1,4 @@
-//! Counts the input that HTTP/2 has buffered for the streams of an accepted link.
+//! Counts the input that HTTP/2 has buffered for the streams of a link.
 
 use std::io;
 use std::sync::{Arc, Weak};
@@ -50,5 +50,17 @@ impl InputMeter {
             self.reservation = Some(reservation?);
         }
         Ok(())
+    }
+}
+
+/// Reserves the unread input of one stream in `budget`, and returns when it no longer fits.
+pub(crate) async fn wait_for_excess_input(flow_control: Option<&FlowControl>, budget: &ByteBudget) {
+    let mut meter = InputMeter::new(budget.clone());
+    let _registration = flow_control.map(|stream| meter.add_stream(stream.clone()));
+    loop {
+        tokio::time::sleep(MEASUREMENT_INTERVAL).await;
+        if meter.update_reservation().is_err() {
+            return;
+        }
     }
 }

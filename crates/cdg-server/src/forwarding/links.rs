@@ -3,7 +3,8 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::os::fd::AsRawFd;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use axum::http;
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use cdg_protocol::Refusal;
 use cdg_protocol::wire::ClientFrame;
 use cdg_protocol::wire::negotiation::RELAY_PROTOCOL_NAME;
+use h2::FlowControl;
 use h2::client::SendRequest;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncWriteExt;
@@ -19,6 +21,7 @@ use tokio::sync::Mutex;
 use super::activity::LinkActivity;
 use super::encode_frame;
 use super::input_meter::{InputMeter, MEASUREMENT_INTERVAL};
+use super::outages::limit_retransmission_backoff;
 use super::payloads::{LinkConnection, PayloadCache, PayloadReceiver, PayloadSender};
 use super::stream::create_stream;
 use crate::NodeAddress;
@@ -29,8 +32,8 @@ use crate::transport::{Stream, connect_socket, limit_unsent_bytes, run_with_time
 
 /// The timeout of each handshake, and of TCP's retransmissions.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
-/// A site's link may be deeply queued or briefly down, and a new one starts with an empty cache.
-const SITE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A site's link may be deeply queued or down for 20 s, and a new one starts with an empty cache.
+const SITE_TIMEOUT: Duration = Duration::from_secs(24);
 /// The longest pauses of a link that is carrying transfers.
 const MAX_MEMBER_PAUSE: Duration = Duration::from_secs(1);
 const MAX_SITE_PAUSE: Duration = Duration::from_secs(10);
@@ -82,8 +85,14 @@ struct OpenLink {
 
 impl OpenLink {
     async fn start_client_stream(self) -> io::Result<LinkConnection> {
-        let stream = start_stream(self.sender).await.map_err(io::Error::other)?;
-        Ok(self.payloads.expand_references(stream))
+        let flow_control = Arc::<OnceLock<_>>::default();
+        let stream = start_stream(self.sender, flow_control.clone())
+            .await
+            .map_err(io::Error::other)?;
+        Ok(LinkConnection {
+            flow_control,
+            ..self.payloads.expand_references(stream)
+        })
     }
 }
 
@@ -178,6 +187,7 @@ impl Links {
         };
         let socket = connect_socket(name, timeout).await?;
         limit_unsent_bytes(&socket);
+        let (descriptor, is_site) = (socket.as_raw_fd(), !self.is_member);
         let stream: Stream = match &self.tls {
             Some(tls) => {
                 let address: NodeAddress = address.parse().map_err(io::Error::other)?;
@@ -201,8 +211,13 @@ impl Links {
             .handshake(stream)
             .await
             .map_err(io::Error::other)?;
-        tokio::spawn(connection);
-        let stream = start_stream(sender.clone())
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = connection => {}
+                () = limit_retransmission_backoff(descriptor), if is_site => {}
+            }
+        });
+        let stream = start_stream(sender.clone(), Arc::default())
             .await
             .map_err(io::Error::other)?;
         Ok(OpenLink {
@@ -212,15 +227,20 @@ impl Links {
     }
 }
 
-async fn start_stream(sender: SendRequest<Bytes>) -> Result<Stream, h2::Error> {
+/// Sets `flow_control` when the first read finds the stream accepted.
+async fn start_stream(
+    sender: SendRequest<Bytes>,
+    flow_control: Arc<OnceLock<FlowControl>>,
+) -> Result<Stream, h2::Error> {
     let request = http::Request::post("https://node/sync").body(());
     let request = request.expect("the URI is valid");
     let (response, body) = sender.ready().await?.send_request(request, false)?;
-    Ok(create_stream(
-        body,
-        async { Ok(response.await?.into_body()) },
-        None,
-    ))
+    let receiver = async move {
+        let mut receiver = response.await?.into_body();
+        flow_control.get_or_init(|| receiver.flow_control().clone());
+        Ok(receiver)
+    };
+    Ok(create_stream(body, receiver, None))
 }
 
 /// Serves the accepting end of a link until it closes, or its unread input exceeds `input_budget`.
@@ -285,9 +305,9 @@ mod tests {
         ));
         let (sender, connection) = h2::client::handshake(dialer).await.unwrap();
         tokio::spawn(connection);
-        streams.push(start_stream(sender.clone()).await.unwrap());
+        streams.push(start_stream(sender.clone(), Arc::default()).await.unwrap());
         for _ in 0..4 {
-            let mut stream = start_stream(sender.clone()).await.unwrap();
+            let mut stream = start_stream(sender.clone(), Arc::default()).await.unwrap();
             stream
                 .write_all(&vec![0; UPLOAD_WINDOW_BYTES as usize])
                 .await

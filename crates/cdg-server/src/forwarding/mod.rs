@@ -6,6 +6,7 @@
 mod activity;
 mod input_meter;
 mod links;
+mod outages;
 mod payloads;
 mod probes;
 mod requests;
@@ -15,6 +16,7 @@ mod upstream;
 
 pub(crate) use activity::REPORT_INTERVAL;
 use cdg_protocol::wire::{ClientEncoder, ClientFrame};
+pub(crate) use input_meter::wait_for_excess_input;
 pub(crate) use links::{Hop, Lane, Links, accept_streams};
 pub(crate) use payloads::{BlockReader, LinkConnection, PayloadSender};
 pub(crate) use probes::{ProbeResponder, Prober};

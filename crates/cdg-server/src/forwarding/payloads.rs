@@ -12,7 +12,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -217,6 +217,8 @@ pub(crate) struct LinkConnection {
     pub writer: WriteHalf<Stream>,
     /// Is notified periodically while `reader` waits behind the payloads of other streams.
     pub progress: Arc<Notify>,
+    /// Counts the bytes that wait for `reader`. It is set before `reader` returns any.
+    pub flow_control: Arc<OnceLock<h2::FlowControl>>,
     pub(super) payloads: Arc<PayloadReceiver>,
 }
 
@@ -306,6 +308,7 @@ impl PayloadReceiver {
             reader: StreamReader::new(Box::pin(blocks)),
             writer,
             progress,
+            flow_control: Arc::default(),
             payloads: self,
         }
     }
