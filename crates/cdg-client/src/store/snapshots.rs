@@ -15,10 +15,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Seek, SeekFrom, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{LazyLock, Once};
 
 use bytes::Bytes;
 use cdg_delta::DecodeError;
@@ -48,6 +49,22 @@ static MAX_OPEN_FILE_COUNT: LazyLock<usize> = LazyLock::new(|| {
     limit.rlim_cur.min(1 << 16) as usize / 8 * 3
 });
 static OPEN_FILE_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Half of the initial size of a process's descriptor table on Linux.
+const TABLE_GROWTH_FILE_COUNT: usize = 32;
+
+/// Grows the descriptor table to its final size. Linux pauses a process with several threads for about
+/// 20 ms each time that it doubles the table.
+fn grow_descriptor_table(file: &File) {
+    // SAFETY: the calls take no pointer, and only the new descriptor is closed. A failure only costs time.
+    unsafe {
+        let index = *MAX_OPEN_FILE_COUNT as libc::c_int;
+        let descriptor = libc::fcntl(file.as_raw_fd(), libc::F_DUPFD_CLOEXEC, index);
+        if descriptor >= 0 {
+            libc::close(descriptor);
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 struct Extent {
@@ -146,8 +163,6 @@ impl BlockSource for SnapshotFile {
 
     #[cfg(target_os = "linux")]
     fn prefetch_blocks(&self, indexes: &[usize]) {
-        use std::os::fd::AsRawFd;
-
         let get_start = |index: usize| self.extents[index].offset as libc::off_t;
         let get_end = |index| get_start(index) + self.extents[index].length as libc::off_t;
         let indexes = Vec::from_iter(
@@ -192,6 +207,10 @@ impl Store {
         let file = self.open_snapshot_file(name)?;
         let is_kept_open = file.byte_count >= MIN_OPEN_FILE_BYTES
             && OPEN_FILE_COUNT.load(Ordering::Relaxed) <= *MAX_OPEN_FILE_COUNT;
+        if is_kept_open && OPEN_FILE_COUNT.load(Ordering::Relaxed) >= TABLE_GROWTH_FILE_COUNT {
+            static GROWTH: Once = Once::new();
+            GROWTH.call_once(|| grow_descriptor_table(&file.file));
+        }
         Some(if is_kept_open {
             Box::new(file)
         } else {

@@ -22,6 +22,10 @@ const SNAPSHOT_OVERHEAD_BYTES: u64 = 64 << 10;
 const CHUNK_RECORD_COUNT: u32 = 64;
 /// What a file is charged, in replayed deltas, for each chunk that it needs.
 const CHUNK_REPLAY_COST: u64 = 256;
+/// A snapshot gains too little for a cheaper file.
+const MIN_SNAPSHOT_COST: u64 = CHUNK_REPLAY_COST + 128;
+/// The files without snapshots may have this many snapshot intervals of deltas together.
+const TOTAL_REPLAY_FACTOR: u64 = 512;
 
 /// Identifies the inputs of a snapshot, other than runs, so that a stale one is never used.
 fn compute_fingerprint(index: &Index, file: FileId, base: Option<BaseText>) -> Bytes {
@@ -41,15 +45,35 @@ fn compute_fingerprint(index: &Index, file: FileId, base: Option<BaseText>) -> B
     Bytes::copy_from_slice(hasher.finalize().as_bytes())
 }
 
-/// Returns whether replaying the file `record` costs at least as much as `delta_count` deltas.
-fn is_replay_costly(record: &FileRecord, delta_count: u64) -> bool {
+/// Returns the cost of replaying the file `record` in deltas, or `None` if it is at least `limit`.
+fn estimate_replay_cost(record: &FileRecord, limit: u64) -> Option<u64> {
+    if record.splice_count >= limit {
+        return None;
+    }
     let pairs = record
         .splice_runs
         .iter()
         .zip(record.splice_runs.iter_from(1));
     let gaps = pairs.filter(|(left, right)| left.get_distance(**right) >= CHUNK_RECORD_COUNT);
-    record.splice_count >= delta_count
-        || record.splice_count + (1 + gaps.count() as u64) * CHUNK_REPLAY_COST >= delta_count
+    Some(record.splice_count + (1 + gaps.count() as u64) * CHUNK_REPLAY_COST)
+        .filter(|&cost| cost < limit)
+}
+
+/// Returns the replay cost from which a file needs a snapshot. It is below `interval` if the cheaper files
+/// have too many deltas together.
+fn compute_snapshot_threshold(index: &Index, interval: u64) -> u64 {
+    let records = index.files.list_records().iter();
+    let mut files =
+        Vec::from_iter(records.filter_map(|record| {
+            Some((estimate_replay_cost(record, interval)?, record.splice_count))
+        }));
+    files.sort_unstable();
+    let mut total_count = 0;
+    let first_excess = files.into_iter().find(|&(cost, splice_count)| {
+        total_count += splice_count;
+        cost >= MIN_SNAPSHOT_COST && total_count > interval.saturating_mul(TOTAL_REPLAY_FACTOR)
+    });
+    first_excess.map_or(interval, |(cost, _)| cost)
 }
 
 impl<S: Source> Document<S> {
@@ -202,14 +226,14 @@ impl<S: Source> Document<S> {
     }
 
     /// Merges every file whose replay costs at least [`Options::snapshot_interval`] deltas, on any
-    /// branch, and brings its snapshot up to date.
+    /// branch, and brings its snapshot up to date. The threshold is lower if very many files are below it.
     ///
     /// It proceeds in steps, smallest files first, and returns false as soon as `should_continue` does.
     /// A later call skips the files that are done.
     pub fn update_snapshots(&mut self, should_continue: impl Fn() -> bool) -> Result<bool> {
-        let interval = self.options.snapshot_interval;
+        let threshold = compute_snapshot_threshold(&self.index, self.options.snapshot_interval);
         let (clock, states) =
-            self.list_edited_files(|_, record| is_replay_costly(record, interval))?;
+            self.list_edited_files(|_, record| estimate_replay_cost(record, threshold).is_none())?;
         let update_files = |document: &mut Self| {
             skip_oversized_files(states.clone(), |states| {
                 document.visit_weave_groups(states, &[clock], |document, group| {

@@ -78,7 +78,7 @@ struct TracedText {
 
 /// Reads the directory's thread, and the others in which text originates.
 struct Threads {
-    worktree: Worktree,
+    worktree: super::CommandWorktree,
     others: OtherThreads,
     /// Messages of threads that are not on this disk.
     indexed_messages: IndexedMessages,
@@ -167,7 +167,6 @@ pub fn run_blame(arguments: BlameArguments) -> Result<()> {
     arguments.format.print_result(&blame, |printer| {
         print_character_blame(printer, &blame, line.text)
     })?;
-    threads.worktree.get_document().save_snapshots()?;
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 mod arguments;
 mod automatic;
 mod blame;
+mod command_worktree;
 mod comment;
 mod conflicts;
 mod diff;
@@ -29,6 +30,7 @@ use std::process::ExitCode;
 
 use cdg_worktree::{Layout, Worktree};
 
+use self::command_worktree::CommandWorktree;
 pub use self::git_blame::CheckoutIndex;
 
 #[derive(clap::Subcommand)]
@@ -132,22 +134,22 @@ fn discover_layout() -> cdg_worktree::Result<Layout> {
 }
 
 /// Opens the current working directory and records its pending hooks and disk changes.
-fn open_recorded_worktree() -> cdg_worktree::Result<Worktree> {
+fn open_recorded_worktree() -> cdg_worktree::Result<CommandWorktree> {
     let mut worktree = Worktree::open(discover_layout()?)?;
     worktree.record_changes()?;
-    Ok(worktree)
+    Ok(worktree.into())
 }
 
 /// For commands that only read: runs `record` first, unless a full disk or a paused process prevents that.
 fn open_worktree_for_reading(
     record: fn(&mut Worktree) -> cdg_worktree::Result<Vec<String>>,
-) -> cdg_worktree::Result<Worktree> {
+) -> cdg_worktree::Result<CommandWorktree> {
     match open_current_worktree(record) {
         Err(error) if error.is_lock_holder_paused() => {
             let reason = output::escape_controls(&error.format_chain()).into_owned();
             let warning = "warning: the latest changes are neither recorded nor shown";
             writeln!(std::io::stderr(), "{warning}: {reason}").ok();
-            Worktree::open_for_reading(discover_layout()?)
+            Worktree::open_for_reading(discover_layout()?).map(Into::into)
         }
         result => result,
     }
@@ -156,23 +158,23 @@ fn open_worktree_for_reading(
 /// As [`open_worktree_for_reading`], but fails beside a paused process.
 fn open_current_worktree(
     record: fn(&mut Worktree) -> cdg_worktree::Result<Vec<String>>,
-) -> cdg_worktree::Result<Worktree> {
+) -> cdg_worktree::Result<CommandWorktree> {
     let mut worktree = Worktree::open_for_reading(discover_layout()?)?;
     match record(&mut worktree) {
         Err(error) if error.is_disk_full() => {
             let warning =
                 "warning: the disk is full, so the latest changes are neither recorded nor shown";
             writeln!(std::io::stderr(), "{warning}").ok();
-            Ok(worktree)
+            Ok(worktree.into())
         }
-        result => result.map(|_| worktree),
+        result => result.map(|_| worktree.into()),
     }
 }
 
 /// For commands that need not see the latest disk change: leaves one in the spool while a running
 /// tool call may still claim it.
-fn open_settled_worktree() -> cdg_worktree::Result<Worktree> {
+fn open_settled_worktree() -> cdg_worktree::Result<CommandWorktree> {
     let mut worktree = Worktree::open(discover_layout()?)?;
     worktree.record_settled_changes()?;
-    Ok(worktree)
+    Ok(worktree.into())
 }
