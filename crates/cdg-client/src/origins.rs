@@ -41,11 +41,23 @@ impl Authorship {
         author: Arc<str>,
     ) -> Result<Self, StoreError> {
         let store = document.get_source();
+        let mut uploads = Vec::new();
+        for (first_id, delta_count) in document.list_message_runs(message) {
+            uploads.extend(store.list_uploads(first_id, delta_count)?);
+        }
+        let uploaders = uploads.iter().map(|upload| &*upload.uploader);
+        let restorers = uploads
+            .iter()
+            .filter_map(|upload| upload.restorer.as_deref());
         Ok(Self {
-            relayed_by: find_message_relayer(document, message, &author, |delta| {
-                store.get_uploader(delta)
-            })?,
-            restored_by: store.get_restorer(message)?,
+            relayed_by: find_message_relayer(
+                &author,
+                store.get_uploader(message)?.as_deref(),
+                uploaders,
+            ),
+            restored_by: store
+                .get_restorer(message)?
+                .or(restorers.min().map(str::to_owned)),
             author,
         })
     }
@@ -71,23 +83,17 @@ pub struct Uploaded<T> {
     pub restored_by: Option<String>,
 }
 
-/// Returns a user other than `author` who uploaded text of `message`. One who has extended another
-/// user's upload comes first.
-pub fn find_message_relayer<E>(
-    document: &cdg_core::Document<impl cdg_core::Source>,
-    message: DeltaId,
+/// Returns a user other than `author` among the `uploaders` of a message's text. One who has extended
+/// the upload of `creator` comes first.
+pub fn find_message_relayer<'a>(
     author: &str,
-    get_uploader: impl Fn(DeltaId) -> Result<Option<String>, E>,
-) -> Result<Option<String>, E> {
-    let (creator, mut users) = (get_uploader(message)?, Vec::new());
-    for delta in document.list_message_run_ends(message) {
-        users.extend(get_uploader(delta)?.filter(|user| user != author));
-    }
-    let users = users.into_iter();
-    Ok(users
-        .map(|user| (Some(&user) == creator.as_ref(), user))
-        .min()
-        .map(|(_, user)| user))
+    creator: Option<&str>,
+    uploaders: impl Iterator<Item = &'a str>,
+) -> Option<String> {
+    let relayers = uploaders.filter(|&user| user != author);
+    relayers
+        .min_by_key(|&user| (Some(user) == creator, user))
+        .map(str::to_owned)
 }
 
 impl From<Arc<str>> for Authorship {

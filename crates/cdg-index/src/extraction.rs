@@ -1,7 +1,6 @@
 //! Turns a thread into records.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use cdg_client::{TracedSpan, find_message_relayer, trace_stored_origins};
@@ -275,9 +274,13 @@ impl Extractor<'_, '_> {
             ..
         } = message;
         let source = self.document.get_source();
-        let Ok(relayed_by) = find_message_relayer(self.document, id, &author, |delta| {
-            Ok::<_, Infallible>(source.get_relayer(delta, &author))
-        });
+        let uploaders = (self.document.list_message_runs(id))
+            .flat_map(|(first_id, delta_count)| source.list_uploaders(first_id, delta_count));
+        let relayed_by = find_message_relayer(
+            &author,
+            source.get_relayer(id, &author).as_deref(),
+            uploaders,
+        );
         if role == Role::User {
             let terms = SearchTerms {
                 words: list_words(&text),

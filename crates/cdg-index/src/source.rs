@@ -102,6 +102,22 @@ impl NodeSource<'_> {
         (uploader != author).then(|| uploader.to_owned())
     }
 
+    /// Lists the authenticated uploaders of `delta_count` deltas from `first_id` on.
+    pub fn list_uploaders(
+        &self,
+        first_id: DeltaId,
+        delta_count: u32,
+    ) -> impl Iterator<Item = &str> {
+        let last_id = first_id.advance_by(delta_count - 1);
+        let earlier = self
+            .locations
+            .range(first_id..last_id)
+            .map(|(_, location)| location);
+        earlier
+            .chain(self.find_location(last_id))
+            .map(|location| &*location.uploader)
+    }
+
     fn find_location(&self, delta: DeltaId) -> Option<&RangeLocation> {
         let (last_id, location) = self.locations.range(delta..).next()?;
         (last_id.actor == delta.actor).then_some(location)

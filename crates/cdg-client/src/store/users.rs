@@ -50,6 +50,21 @@ impl Store {
         Ok((self.find_users(id)?).and_then(|users| Some(users.restorer?.to_string())))
     }
 
+    /// Lists the reported uploads of `delta_count` deltas from `first_id` on, in order.
+    pub(crate) fn list_uploads(&self, first_id: DeltaId, delta_count: u32) -> Result<Vec<Upload>> {
+        let (state, end) = (self.lock_state()?, first_id.sequence + delta_count);
+        let spans = state.users.list_spans(SequenceRange {
+            end,
+            ..first_id.into()
+        });
+        Ok(Vec::from_iter(spans.map(|(range, users)| Upload {
+            actor: range.actor,
+            sequences: range.start..range.end,
+            uploader: users.uploader.clone(),
+            restorer: users.restorer.clone(),
+        })))
+    }
+
     fn find_users(&self, id: DeltaId) -> Result<Option<Users>> {
         let state = self.lock_state()?;
         let span = state.users.list_spans(id.into()).next();

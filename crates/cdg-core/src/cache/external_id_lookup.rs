@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::ChunkPart;
 use super::external_ids::{ExternalIds, hash_external_id};
 use crate::index::Scope;
-use crate::{Document, Result, Source};
+use crate::{Document, Error, Result, Source};
 
 const SNAPSHOT_NAME: &str = "external-ids";
 
@@ -47,10 +47,38 @@ impl<S: Source> Document<S> {
         scope: Scope,
     ) -> Result<Option<DeltaId>> {
         let stored = self.find_scoped_message(external_id, scope)?;
+        self.update_pending_ids()?;
+        let pending = self.list_pending_messages(external_id, scope);
+        Ok(pending.chain(stored).min())
+    }
+
+    fn update_pending_ids(&mut self) -> Result<()> {
         let ids = self.external_ids.as_mut().expect("the index is updated");
-        let pending =
-            ids.find_pending_message(&self.index, &mut self.loader.source, external_id, scope)?;
-        Ok(stored.into_iter().chain(pending).min())
+        ids.update_pending(&self.index, &mut self.loader.source)
+    }
+
+    /// As [`Self::update_external_ids`], also for pending messages. The error is
+    /// [`Error::MissingTranscript`] if only a pending transcript has an external ID of `scope`.
+    pub(crate) fn update_all_external_ids(&mut self, scope: Scope) -> Result<()> {
+        self.update_external_ids()?;
+        self.update_pending_ids()?;
+        (self.external_ids.as_ref())
+            .and_then(|ids| ids.find_unlisted_message(&self.index, scope))
+            .map_or(Ok(()), |delta| Err(Error::MissingTranscript(delta)))
+    }
+
+    /// Lists the messages in `scope` that have `external_id`, and that an update has found pending.
+    pub(crate) fn list_pending_messages(
+        &self,
+        external_id: &str,
+        scope: Scope,
+    ) -> impl Iterator<Item = DeltaId> {
+        let (index, ids) = (&self.index, self.external_ids.iter());
+        ids.flat_map(|ids| ids.pending.list_messages(external_id))
+            .filter(move |&id| {
+                id.sequence < index.get_scoped_count(id.actor, scope)
+                    && index.check_message(id).is_ok()
+            })
     }
 
     /// Lists the messages in `scope` whose external IDs had the hash of `external_id` at the last
@@ -68,6 +96,7 @@ impl<S: Source> Document<S> {
         else {
             self.external_ids = Some(ExternalIds::new(None));
             self.update_external_ids()?;
+            self.update_pending_ids()?;
             return self.list_external_candidates(external_id, scope);
         };
         candidates.retain(|id| id.sequence < self.index.get_scoped_count(id.actor, scope));

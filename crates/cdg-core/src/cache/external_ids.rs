@@ -48,7 +48,7 @@ struct Bucket {
 pub(crate) struct ExternalIds {
     progress: Progress,
     buckets: Vec<Bucket>,
-    pending: PendingExternalIds,
+    pub(super) pending: PendingExternalIds,
     stored: Option<Box<dyn BlockSource>>,
     /// The delta count of the graph at the last scan.
     pub(super) graph_delta_count: u64,
@@ -116,28 +116,16 @@ impl ExternalIds {
         )
     }
 
-    /// Returns the lowest message in `scope` that has `external_id`, and had no transcript at a scan.
-    pub(super) fn find_pending_message(
-        &mut self,
-        index: &Index,
-        source: &mut impl Source,
-        external_id: &str,
-        scope: Scope,
-    ) -> Result<Option<DeltaId>> {
+    /// Reads the tables of the chunks that had no transcript at the last [`Self::update`].
+    pub(super) fn update_pending(&mut self, index: &Index, source: &mut impl Source) -> Result<()> {
         if self.progress.missing_chunks.is_empty() {
             self.pending = PendingExternalIds::default();
-            return Ok(None);
         }
-        for ranges in &self.progress.missing_chunks {
-            self.pending.scan_ranges(index, source, ranges)?;
-        }
-        let messages = self.pending.list_messages(external_id).filter(|&id| {
-            id.sequence < index.get_scoped_count(id.actor, scope) && index.check_message(id).is_ok()
-        });
-        Ok(messages.min())
+        (self.progress.missing_chunks.iter())
+            .try_for_each(|ranges| self.pending.scan_ranges(index, source, ranges))
     }
 
-    /// Returns a message in `scope` whose external ID [`Self::find_pending_message`] could not read.
+    /// Returns a message in `scope` whose external ID [`Self::update_pending`] could not read.
     pub(crate) fn find_unlisted_message(&self, index: &Index, scope: Scope) -> Option<DeltaId> {
         let ranges = self.progress.missing_chunks.iter().flatten();
         let mut ranges = ranges.filter(|&(&actor, range)| self.pending.is_unlisted(actor, range));

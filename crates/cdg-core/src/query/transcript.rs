@@ -158,10 +158,9 @@ impl<S: Source> Document<S> {
         Ok(self.load_message(message, scope)?.0)
     }
 
-    /// Lists the first and the last delta of each run that holds text of `message`, on any branch.
-    pub fn list_message_run_ends(&self, message: DeltaId) -> impl Iterator<Item = DeltaId> {
-        let ranges = self.index.list_message_ranges(message, None);
-        ranges.flat_map(|(id, count)| [id, id.advance_by(count - 1)])
+    /// Lists the first ID and the delta count of each run that holds text of `message`, on any branch.
+    pub fn list_message_runs(&self, message: DeltaId) -> impl Iterator<Item = (DeltaId, u32)> {
+        self.index.list_message_ranges(message, None)
     }
 
     /// Returns `message`, then its parent, and so on.
@@ -307,12 +306,14 @@ impl<S: Source> Document<S> {
             let (message, external_id) = self.load_message(ids[index], Some(clock))?;
             if let Some(external_id) = external_id {
                 if !std::mem::replace(&mut are_ids_updated, true) {
-                    self.update_external_ids()?;
+                    self.update_all_external_ids(Some(clock))?;
                 }
                 if let Some(indexes) = shared_ids.get_mut(&external_id) {
                     indexes.push(index);
                 } else {
-                    let candidates = self.list_external_candidates(&external_id, Some(clock))?;
+                    let mut candidates =
+                        self.list_external_candidates(&external_id, Some(clock))?;
+                    candidates.extend(self.list_pending_messages(&external_id, Some(clock)));
                     if candidates.iter().any(|&id| id != ids[index]) {
                         aliases.extend(candidates);
                         shared_ids.insert(external_id, vec![index]);

@@ -198,12 +198,9 @@ impl Host {
             (records.missing_transcripts, records.state_hashes);
         let continuations = thread.load_continuations.take();
         if is_leader {
-            // Releases 0.2 and 0.3 migrated a log without recording its size.
-            let lacks_size = thread.index.end_position > 0
-                && records
-                    .summary
-                    .as_ref()
-                    .is_some_and(|summary| summary.byte_count == 0);
+            // The previous host may have stopped before it recorded the log's size.
+            let lacks_size = (records.summary.as_ref())
+                .is_some_and(|summary| summary.byte_count < thread.index.end_position);
             thread.catalog = records.summary.map(Into::into);
             if let Some(record) = thread.catalog.as_mut().filter(|_| lacks_size) {
                 record.record_migration(&mut cleanup, thread.index.end_position, 0);
