@@ -1,6 +1,7 @@
 """`cdg redact --text` ends within 10 s of CPU time after many concurrent replacements of one range.
 
 It had not ended after 100 s, so the result does not depend on the speed or load of the machine.
+With the argument `conflicts`, RPC `list_conflicts` runs instead, after equal deletions.
 With --control, each replacement follows the previous one.
 """
 
@@ -8,13 +9,14 @@ import random
 import resource
 import signal
 import subprocess
+import sys
 
 from support.case import CDG, IS_CONTROL, ROOT, run_comparison
 from support.directories import SECRET, THREAD
 from support.engine import send_pipelined
 from support.local_cluster import Replica
 
-ACTOR_COUNT, CPU_LIMIT_S = 30_000, 10
+ACTOR_COUNT, CPU_LIMIT_S = 60_000 if "conflicts" in sys.argv else 30_000, 10
 
 
 def limit_cpu_time():
@@ -30,6 +32,8 @@ def compute_results():
         for _ in range(ACTOR_COUNT):
             start, end = generator.randrange(100, 135), generator.randrange(136, 171)
             splice = [start, end - start, generator.randbytes(40).hex()[: end - start]]
+            if "conflicts" in sys.argv:
+                splice = [100, 70, ""]
             parameters = {
                 "path": "a.txt",
                 "splices": [splice],
@@ -37,10 +41,16 @@ def compute_results():
             }
             requests += [("rotate_actor", {}), ("edit_file", parameters)]
         assert all("result" in response for response in send_pipelined(replica, requests))
+    arguments = ["redact", "--thread-only", "--text", SECRET]
+    if "conflicts" in sys.argv:
+        arguments = ["rpc", "--thread", THREAD]
     result = subprocess.run(
-        [CDG, "redact", "--store", store, "--thread-only", "--text", SECRET],
+        [CDG, *arguments, "--store", store],
+        input=b'{"jsonrpc": "2.0", "id": 1, "method": "list_conflicts", "params": {}}\n',
+        stdout=subprocess.PIPE,
         preexec_fn=limit_cpu_time,
     )
+    assert b'"error"' not in result.stdout, result.stdout
     assert result.returncode in (0, -signal.SIGXCPU), f"exit status {result.returncode}"
     return {"exceeds_cpu_limit": False}, {"exceeds_cpu_limit": result.returncode != 0}
 

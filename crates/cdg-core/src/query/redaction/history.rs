@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-use cdg_graph::{Clock, DeltaId};
+use cdg_graph::{Clock, DeltaId, Graph};
 use cdg_text::SpliceRun;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -19,6 +19,7 @@ use crate::{Document, Error, Result, Source};
 const MAX_GROUP_FILE_COUNT: usize = 1024;
 /// The splices of a group may use this fraction of the memory budget.
 const GROUP_BUDGET_DIVISOR: usize = 4;
+const MAX_UNDO_SPLICE_COUNT: usize = 1 << 16;
 /// The size of a loaded run without its edits and its text.
 const RUN_OVERHEAD_BYTES: usize = 256;
 
@@ -96,6 +97,36 @@ impl TextBuffer {
             .then(|| self.replace_range(deleted.clone(), text))?;
         observer.shift_offsets(&deleted, &inserted);
         Some(inserted)
+    }
+}
+
+/// The inverses of the splices since the last diff. Returning to the parent of a fork this way takes
+/// no longer than its replay, but a diff reads the deletions of all concurrent forks.
+#[derive(Default)]
+struct UndoLog {
+    /// Each delta, the range of its text, and the text that it deleted.
+    splices: Vec<(DeltaId, Range<usize>, String)>,
+}
+
+impl UndoLog {
+    /// Undoes the last splices that `clock` lacks. Returns the version of `text` if that has changed.
+    /// `observer` has already scanned those versions.
+    fn undo_splices(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        text: &mut TextBuffer,
+        observer: &mut impl ChangeObserver,
+    ) -> Option<Clock> {
+        let mut last_clock = None;
+        while let Some((delta, range, deleted)) =
+            (self.splices).pop_if(|(delta, ..)| !graph.includes(clock, *delta))
+        {
+            let changed = text.replace_range(range.clone(), &deleted);
+            observer.shift_offsets(&range, &changed);
+            last_clock = graph.get_parent_clock(delta);
+        }
+        last_clock
     }
 }
 
@@ -197,13 +228,20 @@ impl<S: Source> Document<S> {
         };
         let record = self.index.files.find_record(state.entry.file);
         let has_merges = record.expect("the file has splices").has_concurrent_splices;
+        let mut undo_log = UndoLog::default();
         for (mut id, end_sequence) in self.list_splices_by_actor(state) {
             let parents = self
                 .index
                 .graph
                 .get_parent_clock(id)
                 .expect("the run was ingested");
-            self.switch_version(state, &mut text, [clock, parents], observer)?;
+            clock = (undo_log.undo_splices(&self.index.graph, parents, &mut text, observer))
+                .unwrap_or(clock);
+            let splice_count = undo_log.splices.len() + (end_sequence - id.sequence) as usize;
+            let is_logged = has_merges && splice_count <= MAX_UNDO_SPLICE_COUNT;
+            if self.switch_version(state, &mut text, [clock, parents], observer)? || !is_logged {
+                undo_log.splices.clear();
+            }
             let graph = &self.index.graph;
             let get_clock = |id| graph.get_delta_clock(id).expect("the run was ingested");
             clock = get_clock(DeltaId::new(id.actor, end_sequence - 1));
@@ -215,13 +253,24 @@ impl<S: Source> Document<S> {
                 has_nul |= splices.body.get_text().contains('\0');
                 let deltas = (0..).map(|index| id.advance_by(index));
                 for (splice, delta) in splices.body.list_splices().zip(deltas) {
+                    let offsets = (splice.offset as usize..).take(splice.delete_count as usize);
+                    let deleted = is_logged.then(|| {
+                        offsets
+                            .map_while(|offset| text.get_character(offset))
+                            .collect()
+                    });
                     match text.apply_splice(
                         splice.offset,
                         splice.delete_count,
                         splice.text,
                         observer,
                     ) {
-                        Some(changed) => observer.scan_range(&text, changed, || get_clock(delta)),
+                        Some(changed) => {
+                            undo_log
+                                .splices
+                                .extend(deleted.map(|deleted| (delta, changed.clone(), deleted)));
+                            observer.scan_range(&text, changed, || get_clock(delta))
+                        }
                         None => observer.scan_unapplied_text(delta, splice.text),
                     }
                 }
@@ -260,16 +309,17 @@ impl<S: Source> Document<S> {
     }
 
     /// Changes `text` from the first of `clocks` to the second, and shows `observer` the changes.
+    /// Returns whether there are any.
     fn switch_version(
         &mut self,
         state: &FileState,
         text: &mut TextBuffer,
         clocks: [Clock; 2],
         observer: &mut impl ChangeObserver,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let [clock, next_clock] = clocks;
         if clock == next_clock {
-            return Ok(());
+            return Ok(false);
         }
         let changes = self.map_weave(state, &clocks, |index, weave, _| {
             Ok(weave.diff_versions(&index.graph, clock, next_clock)?)
@@ -280,6 +330,6 @@ impl<S: Source> Document<S> {
         for changed in Vec::from_iter(ranges) {
             observer.scan_range(text, changed, || next_clock);
         }
-        Ok(())
+        Ok(!changes.is_empty())
     }
 }
