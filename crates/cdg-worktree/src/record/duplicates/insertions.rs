@@ -30,6 +30,8 @@ pub struct DuplicateInsertions {
 
 /// A delta, and the start and the end of one line in its text.
 type LineId = (DeltaId, u64, u64);
+/// For two deltas, the number of lines by which the first one's position precedes the second one's.
+type Rotations = FxHashMap<[DeltaId; 2], usize>;
 type FragmentsByDelta<'a> = BTreeMap<DeltaId, Vec<&'a Fragment>>;
 
 pub fn find_duplicates(
@@ -38,7 +40,9 @@ pub fn find_duplicates(
     keys: &mut SourceKeys,
 ) -> Result<DuplicateInsertions> {
     let mut duplicates = DuplicateInsertions::default();
-    let mut is_separator = list_separators(document.get_graph(), &file.fragments).into_iter();
+    let mut is_separator = list_separators(document.get_graph(), &file.fragments);
+    let rotations = join_shifted_positions(document, file, &mut is_separator)?;
+    let mut is_separator = is_separator.into_iter();
     let positions = file.fragments.split(|_| is_separator.next() == Some(true));
     for position in positions.filter(|position| position.iter().any(Fragment::is_visible)) {
         let mut fragments = FragmentsByDelta::new();
@@ -61,7 +65,7 @@ pub fn find_duplicates(
         }
         let mut classes = LineClasses::default();
         for deltas in deltas_by_key.into_values() {
-            classes.add_deltas(document, deltas)?;
+            classes.add_deltas(document, deltas, &rotations)?;
         }
         let merged_lines = match classes.classes.is_empty() {
             true => Default::default(),
@@ -114,6 +118,40 @@ fn list_separators(graph: &Graph, fragments: &[Fragment]) -> Vec<bool> {
     is_separator
 }
 
+/// An insertion that starts with the lines that follow it equals a rotated one after those lines, and a
+/// diff may choose either. Clears `is_separator` for such lines between an insertion of each side.
+fn join_shifted_positions(
+    document: &mut Document,
+    file: &MergedFile,
+    is_separator: &mut [bool],
+) -> Result<Rotations> {
+    let (mut rotations, mut fragments) = (Rotations::default(), &file.fragments[..]);
+    let mut groups = Vec::from_iter(
+        (is_separator.chunk_by_mut(|left, right| left == right))
+            .filter_map(|flags| Some((fragments.split_off(..flags.len())?, flags))),
+    );
+    for index in 2..groups.len() {
+        let [before, shared, after] = [2, 1, 0].map(|distance| groups[index - distance].0);
+        let is_from_side = |fragments: &[Fragment], side: usize| {
+            (fragments.iter()).all(|fragment| !fragment.is_inserted[1 - side])
+        };
+        if !(0..2).any(|side| is_from_side(before, side) && is_from_side(after, 1 - side)) {
+            continue;
+        }
+        let range = shared[0].offset as usize..after[0].offset as usize;
+        let lines = String::from_iter(&file.characters[range]);
+        for first in before.iter().take(MAX_COMPARED_DELTA_COUNT) {
+            if lines.ends_with('\n') && read_text(document, first.delta)?.starts_with(&lines) {
+                let line_count = lines.lines().count();
+                let seconds = after.iter().take(MAX_COMPARED_DELTA_COUNT);
+                rotations.extend(seconds.map(|second| ([first.delta, second.delta], line_count)));
+                groups[index - 1].1.fill(false);
+            }
+        }
+    }
+    Ok(rotations)
+}
+
 /// Returns whether no two of `deltas`, which are sorted by causal depth, are concurrent.
 fn is_linear(graph: &Graph, deltas: &[DeltaId]) -> bool {
     deltas.is_sorted_by(|left, right| graph.is_ancestor(*left, *right))
@@ -128,7 +166,12 @@ struct LineClasses {
 
 impl LineClasses {
     /// `deltas` have one source and one position, and are sorted by causal depth.
-    fn add_deltas(&mut self, document: &mut Document, mut deltas: Vec<DeltaId>) -> Result<()> {
+    fn add_deltas(
+        &mut self,
+        document: &mut Document,
+        mut deltas: Vec<DeltaId>,
+        rotations: &Rotations,
+    ) -> Result<()> {
         deltas.drain(..deltas.len().saturating_sub(MAX_COMPARED_DELTA_COUNT));
         if is_linear(document.get_graph(), &deltas) {
             return Ok(());
@@ -142,7 +185,7 @@ impl LineClasses {
             let earlier_texts = texts[..index].iter();
             for earlier in earlier_texts.filter(|earlier| are_concurrent(graph, earlier.0, later.0))
             {
-                for [earlier_line, line] in match_lines([earlier, later]) {
+                for [earlier_line, line] in match_lines([earlier, later], rotations) {
                     self.add_copy(graph, earlier_line, line);
                 }
             }
@@ -205,14 +248,37 @@ fn list_deduplicated_lines(
 }
 
 /// Pairs the equal lines of the texts of two deltas, if they are at least half of the shorter text.
-fn match_lines(texts: [&(DeltaId, String); 2]) -> Vec<[LineId; 2]> {
-    let [left, right] = texts.map(|(_, text)| Vec::from_iter(text.split_inclusive('\n')));
+fn match_lines(texts: [&(DeltaId, String); 2], rotations: &Rotations) -> Vec<[LineId; 2]> {
+    let [(left_ids, left), (right_ids, right)]: [(Vec<LineId>, Vec<&str>); 2] =
+        [0, 1].map(|side| {
+            let (delta, text) = texts[side];
+            let mut lines = Vec::from_iter(text.split_inclusive('\n').scan(0, |end, line| {
+                let start = std::mem::replace(end, *end + line.chars().count() as u64);
+                Some(((*delta, start, *end), line))
+            }));
+            lines.rotate_left(
+                rotations
+                    .get(&[*delta, texts[1 - side].0])
+                    .copied()
+                    .unwrap_or(0),
+            );
+            lines.into_iter().unzip()
+        });
     let end = Replacement {
         old: left.len()..left.len(),
         new: right.len()..right.len(),
     };
+    let shorter_count = left.len().min(right.len());
+    // A diff could pair the last lines of the shorter text with later, equal ones.
+    let gaps = match left[..shorter_count] == right[..shorter_count] {
+        true => vec![Replacement {
+            old: shorter_count..left.len(),
+            new: shorter_count..right.len(),
+        }],
+        false => diff_lines(&left, &right),
+    };
     let (mut pairs, mut left_start, mut right_start) = (Vec::new(), 0, 0);
-    for gap in diff_lines(&left, &right).into_iter().chain([end]) {
+    for gap in gaps.into_iter().chain([end]) {
         let indexes = left_start..gap.old.start;
         // Braces and blank lines alone are equal by coincidence.
         if left == right
@@ -224,15 +290,9 @@ fn match_lines(texts: [&(DeltaId, String); 2]) -> Vec<[LineId; 2]> {
         }
         (left_start, right_start) = (gap.old.end, gap.new.end);
     }
-    if 2 * pairs.len() < left.len().min(right.len()) {
+    if 2 * pairs.len() < shorter_count {
         return Vec::new();
     }
-    let [left_ids, right_ids] = [(texts[0].0, left), (texts[1].0, right)].map(|(delta, lines)| {
-        Vec::from_iter(lines.iter().scan(0, |end, line| {
-            let start = std::mem::replace(end, *end + line.chars().count() as u64);
-            Some((delta, start, *end))
-        }))
-    });
     let pairs = pairs.into_iter();
     pairs
         .map(|(left, right)| [left_ids[left], right_ids[right]])

@@ -40,6 +40,8 @@ impl Fragment {
 pub struct MergedFile {
     pub id: FileId,
     pub fragments: Vec<Fragment>,
+    /// The visible text.
+    pub characters: Vec<char>,
     /// The ascending offsets at which the visible lines start, and then the length of the text.
     line_boundaries: Vec<u64>,
 }
@@ -52,7 +54,8 @@ impl MergedFile {
         sides: [&[DeltaId]; 2],
     ) -> Result<Self> {
         let mut line_boundaries = vec![0];
-        for line in document.read_file(merged, path)?.split_inclusive('\n') {
+        let text = document.read_file(merged, path)?;
+        for line in text.split_inclusive('\n') {
             let start = line_boundaries[line_boundaries.len() - 1];
             line_boundaries.push(start + line.chars().count() as u64);
         }
@@ -81,6 +84,7 @@ impl MergedFile {
         Ok(Self {
             id,
             fragments: spans.into_iter().map(create_fragment).collect(),
+            characters: text.chars().collect(),
             line_boundaries,
         })
     }
