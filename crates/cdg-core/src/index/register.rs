@@ -28,6 +28,16 @@ impl<T> Register<T> {
         self.chains.iter().flatten().map(|(_, value)| value)
     }
 
+    /// Lists the values of all writes of the version, in any order.
+    pub fn list_past_values<'a>(
+        &'a self,
+        graph: &'a Graph,
+        clock: Clock,
+    ) -> impl Iterator<Item = &'a T> {
+        let writes = self.chains.iter().flatten();
+        writes.filter_map(move |(id, value)| graph.includes(clock, *id).then_some(value))
+    }
+
     /// Adds the write `id`, which `graph` contains. Ancestors must be added first.
     pub fn add_write(&mut self, graph: &Graph, id: DeltaId, value: T) {
         let chain = self

@@ -129,6 +129,7 @@ impl<S: Source> Document<S> {
     /// Returns an empty map if all `states` are visible.
     pub(super) fn list_former_paths<'a>(
         &self,
+        clock: Clock,
         mut states: impl Iterator<Item = &'a FileState>,
     ) -> FormerPaths {
         let mut paths = FormerPaths::default();
@@ -137,7 +138,7 @@ impl<S: Source> Document<S> {
         }
         for record in self.index.files.list_records() {
             if !record.removals.is_empty() || record.path.list_values().nth(1).is_some() {
-                for path in record.path.list_values() {
+                for path in record.path.list_past_values(&self.index.graph, clock) {
                     paths.entry(path.clone()).or_default().push(record.id);
                 }
             }
@@ -162,18 +163,24 @@ impl<S: Source> Document<S> {
         let (index, graph, path) = (&self.index, &self.index.graph, &state.entry.path);
         let record = (index.files.find_record(state.entry.file))
             .filter(|record| self.tree.find_claim(record.id).is_none())?;
-        let files = [path]
+        let paths = [path]
             .into_iter()
-            .chain(record.path.list_values())
-            .flat_map(|path| {
-                let former_files = former_paths.get(path).into_iter().flatten().copied();
-                self.tree
-                    .paths
-                    .find_file(path)
-                    .into_iter()
-                    .chain(former_files)
-            });
-        let copies = files.filter(|file| *file != record.id);
+            .chain(record.path.list_past_values(graph, clock));
+        let mut files = Vec::from_iter(paths.flat_map(|path| {
+            let former_files = former_paths.get(path).into_iter().flatten();
+            (self.tree.paths.list_claimants(path).iter())
+                .chain(former_files)
+                .copied()
+        }));
+        files.sort_by_cached_key(|&file| {
+            let claim = self.tree.find_claim(file);
+            (
+                claim.is_none_or(|claim| claim.entry.path != *path),
+                claim.is_none(),
+                file,
+            )
+        });
+        let copies = files.into_iter().filter(|file| *file != record.id);
         copies
             .filter_map(|file| self.tree.find_last_state(file, index))
             .find_map(|copy| {
@@ -234,9 +241,13 @@ impl<S: Source> Document<S> {
                 && self
                     .find_remaining_copy(clock, state, former_paths)
                     .is_some();
+            // A merge copies the edits of the removed file after the removal, and before its record.
+            let merges = (self.index.files.find_record(copy.entry.file).into_iter())
+                .flat_map(|record| record.list_writing_merges(&self.index.graph, clock, delta));
+            let merge = merges.min_by_key(|&id| self.index.get_order_key(id));
             return Ok(is_valid.then(|| Replacement {
                 copy,
-                delta,
+                delta: merge.unwrap_or(delta),
                 old_version: delta.into(),
             }));
         }

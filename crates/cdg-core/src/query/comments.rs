@@ -220,7 +220,7 @@ impl<S: Source> Document<S> {
         is_selected: impl Fn(&FileState) -> bool,
     ) -> Result<bool> {
         let (clock, mut has_renamed_copy) = (self.get_clock(version)?, false);
-        let former_paths = self.list_former_paths(states.iter());
+        let former_paths = self.list_former_paths(clock, states.iter());
         states.retain(|state| {
             let Some(copy) = self.find_remaining_copy(clock, state, &former_paths) else {
                 return is_selected(state);
@@ -271,7 +271,7 @@ impl<S: Source> Document<S> {
         }
         files.retain(|(_, ids)| !ids.is_empty());
 
-        let former_paths = self.list_former_paths(files.iter().map(|(state, _)| state));
+        let former_paths = self.list_former_paths(clock, files.iter().map(|(state, _)| state));
         let mut comments = Vec::new();
         for ((state, ids), mut locations) in files
             .iter()

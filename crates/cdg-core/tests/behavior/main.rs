@@ -9,6 +9,7 @@ mod ingestion;
 mod merges;
 mod paged_index;
 mod provenance;
+mod random_merges;
 mod redaction;
 mod snapshots;
 mod transcript;

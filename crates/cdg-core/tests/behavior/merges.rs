@@ -22,7 +22,7 @@ impl Fixture {
         }
     }
 
-    fn merge_into(&mut self, target: &str, source: &str) -> Vec<Conflict> {
+    pub fn merge_into(&mut self, target: &str, source: &str) -> Vec<Conflict> {
         self.writer.set_branch(target);
         let result = self.write(|writes| {
             writes.merge_branch(source)?;
@@ -31,7 +31,7 @@ impl Fixture {
         result.unwrap()
     }
 
-    fn list_conflicts(&mut self) -> Vec<Conflict> {
+    pub fn list_conflicts(&mut self) -> Vec<Conflict> {
         let head = self.get_head();
         (self
             .document

@@ -43,6 +43,8 @@ struct Region<'a> {
     version: &'a Version<'a>,
     file: &'a File,
     sides: &'a [DeltaId],
+    /// Whether every side shows the text that a merge has copied.
+    shows_copies: bool,
 }
 
 impl Region<'_> {
@@ -73,9 +75,25 @@ impl Region<'_> {
         (character.origin.iter().chain(&character.deleters)).any(|&id| self.is_correction(id))
     }
 
+    fn is_copied_by_merge(&self, character: &Character) -> bool {
+        character.deleters.is_empty()
+            && character.origin.is_some_and(|id| {
+                !self.is_correction(id)
+                    && !(self.sides.iter()).any(|&side| self.belongs_to_side(id, side))
+            })
+    }
+
+    fn is_shown(&self, character: &Character, side: DeltaId) -> bool {
+        is_visible(character, |id| self.belongs_to_side(id, side))
+            || (self.shows_copies && self.is_copied_by_merge(character))
+    }
+
     /// Returns the text of each side without the corrections.
     fn read_own_texts(&self, characters: &[Character]) -> Vec<String> {
-        let read_side = |&side| read_text(characters, |id| self.belongs_to_side(id, side));
+        let read_side = |&side| {
+            let shown = (characters.iter()).filter(|character| self.is_shown(character, side));
+            String::from_iter(shown.map(|character| character.value))
+        };
         self.sides.iter().map(read_side).collect()
     }
 
@@ -116,7 +134,7 @@ impl Region<'_> {
 
     /// `side` gets each correction, unless that replaces only text of other sides.
     fn correct_mixed_lines(&self, lines: &[Character], side: DeltaId) -> String {
-        let is_own = |character| is_visible(character, |id| self.belongs_to_side(id, side));
+        let is_own = |character| self.is_shown(character, side);
         let is_changed = |character: &Character| {
             self.has_correction(character) || !character.deleters.is_empty()
         };
@@ -153,11 +171,18 @@ impl Version<'_> {
         let (prefix, characters) =
             file.characters[..visible_indexes[start + length]].split_at(first_index);
         let count_lines = |text: String| text.split('\n').count();
-        let region = Region {
+        let mut region = Region {
             version: self,
             file,
             sides,
+            shows_copies: false,
         };
+        let texts =
+            Vec::from_iter((0..sides.len()).map(|index| region.read_side(characters, index)));
+        let copies = (characters.iter()).filter(|character| region.is_copied_by_merge(character));
+        region.shows_copies = String::from_iter(copies.map(|character| character.value))
+            .lines()
+            .any(|line| !(texts.iter().flat_map(|text| text.lines())).any(|shown| shown == line));
         let side_excerpts = sides.iter().enumerate().map(|(index, &side)| {
             let line = count_lines(read_text(prefix, |id| self.model.is_ancestor(id, side)));
             (side, line, region.read_side(characters, index))

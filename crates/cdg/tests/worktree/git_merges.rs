@@ -374,6 +374,60 @@ fn deleting_the_markers_resolves_a_conflict_only_if_the_merged_text_has_both_sid
 }
 
 #[test]
+fn edits_stay_at_a_path_that_the_other_side_renamed_and_restored() {
+    for is_parent_restoring in [false, true] {
+        let checkout = create_repository();
+        checkout.init_thread();
+        let nested = run_subagent(&checkout, "HEAD", &["true"]);
+        let mut sides = [&nested, &checkout];
+        sides.rotate_left(usize::from(is_parent_restoring));
+        run_calls(
+            sides[0],
+            &[
+                "mv numbers copy",
+                "git restore .",
+                "sed -i 3s/$/x/ numbers; sed -i 9s/$/x/ copy",
+            ],
+        );
+        let mut expected = "copy:9x\nnumbers:3x\n".to_owned();
+        for line in [9, 20] {
+            run_calls(sides[1], &[&format!("sed -i {line}s/$/y/ numbers")]);
+            expected += &format!("numbers:{line}y\n");
+            assert_eq!(merge_task(&checkout), [""; 0]);
+            assert_eq!(
+                checkout.run_git("grep --untracked [xy] -- copy numbers"),
+                expected
+            );
+        }
+    }
+}
+
+#[test]
+fn a_restored_path_gets_a_binary_write_or_lists_a_conflict() {
+    let checkout = create_repository();
+    checkout.init_thread();
+    let commands = [
+        "mv numbers copy; mv logo icon",
+        "git restore .",
+        "sed -i 3s/$/x/ numbers",
+    ];
+    run_subagent(&checkout, "HEAD", &commands);
+    run_calls(
+        &checkout,
+        &["sed -i 3s/$/y/ numbers; printf '\\377z' > logo"],
+    );
+    assert_eq!(merge_task(&checkout), ["edit_remove numbers"]);
+    for (text, path) in [("3x", "numbers\n"), ("3y", "copy\n"), ("z", "logo\n")] {
+        assert_eq!(
+            checkout.run_git(&format!(
+                "grep --untracked -l {text} -- copy icon logo numbers"
+            )),
+            path
+        );
+    }
+}
+
+#[test]
 fn a_path_that_git_restored_after_a_rename_is_merged() {
     for commands in [&[][..], &["git stash -uq", "git stash pop -q"]] {
         let checkout = create_feature(false);

@@ -5,9 +5,10 @@
 //! - Where git only returned the source to a commit that a side already had, the base changes likewise.
 //!   A stash or an older commit is thus not merged as a deletion, nor a shared commit as new work.
 //! - Once git has brought the changes of the source into the target, they are part of the base.
+//!   So are the changes of the target that git has brought into the source.
 
 use cdg_delta::{BlobId, FileId};
-use cdg_graph::DeltaId;
+use cdg_graph::{Clock, DeltaId};
 use rustc_hash::FxHashMap;
 
 use super::file_version::{Content, FileVersion, contains_changes, move_base, revert_changes};
@@ -75,16 +76,22 @@ impl<S: Source> BaseFinder<'_, S> {
         let mut steps = Vec::new();
         for write in source_writes {
             let delta = self.source_changes[write.change_index].delta;
-            // The merge that brought a change from another branch has already corrected it.
             let branch = self.document.get_run_structure(delta)?.branch;
             if self.ancestry.iter().any(|(name, _)| *name == branch) {
                 steps.push((delta, Step::Git(write)));
+            } else if let Some(merge) = self.find_accepting_merge(group, write)? {
+                steps.push((merge, Step::MergedGit(write)));
             }
         }
         if steps.is_empty() && target_writes.is_empty() {
             return Ok(base);
         }
-        steps.extend((self.list_edits(group).into_iter()).map(|(id, file)| (id, Step::Edit(file))));
+        steps.extend(
+            (self
+                .list_edits(group, self.sides.source, self.sides.target)
+                .into_iter())
+            .map(|(id, file)| (id, Step::Edit(file))),
+        );
         steps.sort_by_cached_key(|(id, _)| self.document.index.get_order_key(*id));
         if target_writes.is_empty() {
             while steps
@@ -108,6 +115,15 @@ impl<S: Source> BaseFinder<'_, S> {
                         history.push((versions.remove(0), base.clone(), Some(id)));
                     }
                     (self.document.read_file_versions(&[id], [Some(file)])?).remove(0)
+                }
+                Step::MergedGit(write) => {
+                    if !group.is_copy
+                        && let Some(commit) = self.read_shared_commit(write)?
+                    {
+                        let reverted = revert_changes([&commit, &write.old, &write.new]);
+                        base = move_base([&base, &write.old, &reverted]);
+                    }
+                    continue;
                 }
                 Step::Git(write) => {
                     history.push((write.old.clone(), base.clone(), Some(id)));
@@ -139,6 +155,10 @@ impl<S: Source> BaseFinder<'_, S> {
                         if !restores_edit {
                             base = move_base([&base, &write.old, &reverted]);
                         }
+                        // If git has written the target, it may have discarded those changes there.
+                        if target_writes.is_empty() && self.has_git_base(write) {
+                            base = self.add_target_changes(group, write, base)?;
+                        }
                     }
                     write.new.clone()
                 }
@@ -151,15 +171,87 @@ impl<S: Source> BaseFinder<'_, S> {
         Ok(base)
     }
 
-    /// Lists the last deltas of the latest runs, other than git's, by which only the source changed `group`.
-    fn list_edits(&self, group: &FileGroup) -> Vec<(DeltaId, FileId)> {
+    fn has_git_base(&self, write: &GitWrite) -> bool {
+        (self.git_bases).contains_key(&self.source_changes[write.change_index].delta)
+    }
+
+    /// Returns the record of the merge that brought `write` from another branch into the source, unless
+    /// that merge left it out.
+    fn find_accepting_merge(
+        &mut self,
+        group: &FileGroup,
+        write: &GitWrite,
+    ) -> Result<Option<DeltaId>> {
+        if !self.has_git_base(write) {
+            return Ok(None);
+        }
+        let (index, delta) = (
+            &self.document.index,
+            self.source_changes[write.change_index].delta,
+        );
+        let has_write =
+            |side: &[DeltaId]| side.iter().any(|&tip| index.graph.is_ancestor(delta, tip));
+        let mut merges = Vec::new();
+        for file in (group.files.iter()).filter_map(|&file| index.files.find_record(file)) {
+            for (id, record) in &file.conflict_records {
+                let [target, source] = &record.sides;
+                if index.graph.includes(self.sides.source, *id)
+                    && !target.is_empty()
+                    && !has_write(target)
+                    && has_write(source)
+                {
+                    merges.push((*id, file.id, target.clone()));
+                }
+            }
+        }
+        merges.sort_by_cached_key(|(id, ..)| index.get_order_key(*id));
+        for (id, file, previous) in merges {
+            let branch = self.document.get_run_structure(id)?.branch;
+            if self.ancestry.iter().any(|(name, _)| *name == branch) {
+                let [had_change, has_change] = [&previous[..], &[id]].map(|version| -> Result<_> {
+                    let files = self.document.read_file_versions(version, [Some(file)])?;
+                    Ok(contains_changes([&write.old, &write.new, &files[0]]))
+                });
+                return Ok((has_change? && !had_change?).then_some(id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the last version of the target whose changes from `base` were made by `write`, or else `base`.
+    fn add_target_changes(
+        &mut self,
+        group: &FileGroup,
+        write: &GitWrite,
+        mut base: Option<FileVersion>,
+    ) -> Result<Option<FileVersion>> {
+        if write.new == base {
+            return Ok(base);
+        }
+        for (id, file) in self.list_edits(group, self.sides.target, self.sides.source) {
+            let version = (self.document.read_file_versions(&[id], [Some(file)])?).remove(0);
+            if is_merged_by_git(std::slice::from_ref(write), &base, &version) {
+                base = version;
+            }
+        }
+        Ok(base)
+    }
+
+    /// Lists the last deltas of the latest runs that change `group` in `side` and not in `other_side`,
+    /// apart from git's writes to the source.
+    fn list_edits(
+        &self,
+        group: &FileGroup,
+        side: Clock,
+        other_side: Clock,
+    ) -> Vec<(DeltaId, FileId)> {
         let index = &self.document.index;
         let is_by_git = |id: DeltaId| {
             (self.source_changes.iter())
                 .any(|change| (change.delta..=change.last_delta).contains(&id))
         };
-        let mut edits = self.document.list_group_changes(group, self.sides.source);
-        edits.retain(|&(id, _)| !index.graph.includes(self.sides.target, id) && !is_by_git(id));
+        let mut edits = self.document.list_group_changes(group, side);
+        edits.retain(|&(id, _)| !index.graph.includes(other_side, id) && !is_by_git(id));
         edits.sort_by_cached_key(|&(id, _)| index.get_order_key(id));
         edits.split_off(edits.len().saturating_sub(MAX_COMPARED_VERSION_COUNT))
     }
@@ -222,6 +314,8 @@ impl<S: Source> BaseFinder<'_, S> {
 enum Step<'a> {
     Edit(FileId),
     Git(&'a GitWrite),
+    /// A write to another branch, which the source has merged.
+    MergedGit(&'a GitWrite),
 }
 
 impl<S: Source> Document<S> {
@@ -229,7 +323,7 @@ impl<S: Source> Document<S> {
     pub(super) fn list_group_changes(
         &self,
         group: &FileGroup,
-        clock: cdg_graph::Clock,
+        clock: Clock,
     ) -> Vec<(DeltaId, FileId)> {
         let index = &self.index;
         let records = (group.files.iter()).filter_map(|&file| index.files.find_record(file));

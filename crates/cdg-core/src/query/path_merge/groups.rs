@@ -109,6 +109,9 @@ impl<S: Source> Document<S> {
         let (mut groups, mut groups_by_path) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let mut single_groups = self.create_single_groups(&files, versions, git_paths)?;
         follow_renamed_bases(&mut single_groups, git_paths);
+        for (side, version) in versions[..2].iter().enumerate() {
+            self.follow_removed_renames(&mut single_groups, git_paths, side, version)?;
+        }
         separate_renamed_files(&mut single_groups);
         for group in single_groups {
             match group.has_both_sides() {
@@ -139,6 +142,37 @@ impl<S: Source> Document<S> {
             });
         }
         Ok(groups)
+    }
+
+    /// Gives a file that git created in `side` the group of a file that this side renamed to its path and
+    /// then removed, as `git stash -u` and `git stash pop` do. `version` is that side.
+    fn follow_removed_renames(
+        &mut self,
+        groups: &mut [FileGroup],
+        git_paths: &FxHashMap<FileId, Arc<str>>,
+        side: usize,
+        version: &[DeltaId],
+    ) -> Result<()> {
+        self.check_out(version)?;
+        let originals = groups.iter().filter(|group| {
+            group.states[side].is_none()
+                && group.states[2].is_some()
+                && self.tree.paths.list_claimants(&group.path).is_empty()
+        });
+        let base_paths = FxHashMap::from_iter(originals.filter_map(|group| {
+            let last_state = self.tree.compute_state(group.files[0], &self.index)?;
+            Some((last_state.entry.path, group.path.clone()))
+        }));
+        for group in groups {
+            if group.states[side].is_some()
+                && group.states.iter().flatten().count() == 1
+                && git_paths.get(&group.files[0]) == Some(&group.path)
+                && let Some(path) = base_paths.get(&group.path)
+            {
+                group.path = path.clone();
+            }
+        }
+        Ok(())
     }
 
     /// Returns the files that have had a path at which one of `changes` created a file, with that path.

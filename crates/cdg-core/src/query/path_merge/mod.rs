@@ -8,6 +8,7 @@ mod bases;
 mod file_version;
 mod git_changes;
 mod groups;
+mod restorations;
 mod writes;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use self::bases::{BaseFinder, GitWrite};
 use self::file_version::FileVersion;
 pub use self::git_changes::{GitBases, GitChange};
 use self::groups::FileGroup;
+use self::restorations::{list_restorations, redirect_edits};
 pub(crate) use self::writes::{FileWrites, decode_tree_conflict};
 use super::merge_sides::{MergeSides, intersect_clocks};
 use crate::index::{FileRecord, Index, RunKind};
@@ -32,6 +34,8 @@ pub(super) struct PathMerge {
     base: Option<FileVersion>,
     /// The target and the source.
     sides: [Option<FileVersion>; 2],
+    /// The side in which git has restored the file, if the other side's file stays at another path.
+    restoring_side: Option<usize>,
 }
 
 /// Returns whether only one of `sides` has a merge that edited `file`, whose old text the other has.
@@ -114,9 +118,12 @@ impl<S: Source> Document<S> {
             .zip(self.list_git_writes(&groups, &source_changes)?);
         let mut groups = Vec::from_iter(groups.into_iter().zip(writes));
         mark_restored_files(&mut groups);
+        let restorations = list_restorations(&groups);
         groups.retain(|(group, (target_writes, source_writes))| {
-            !(target_writes.is_empty() && source_writes.is_empty())
+            restorations.contains_key(&group.files[0])
+                || !(target_writes.is_empty() && source_writes.is_empty())
                 || group.is_replaced
+                || group.is_copy
                 || group
                     .files
                     .iter()
@@ -146,9 +153,12 @@ impl<S: Source> Document<S> {
                     group,
                     base,
                     sides: sides.into(),
+                    restoring_side: None,
                 })
             });
-        merges.collect()
+        let mut merges = merges.collect::<Result<Vec<_>>>()?;
+        redirect_edits(&mut merges, &restorations);
+        Ok(merges)
     }
 
     fn find_common_version(&mut self, sides: MergeSides) -> Result<cdg_graph::Frontier> {

@@ -67,7 +67,7 @@ impl PathMerge {
     }
 
     /// Returns the side and the index of each line of the three-way merge, unless it conflicts.
-    fn merge_lines(&self) -> Option<Vec<(usize, usize)>> {
+    pub(super) fn merge_lines(&self) -> Option<Vec<(usize, usize)>> {
         let [target, source] = &self.sides;
         let versions = [self.base.as_ref()?, target.as_ref()?, source.as_ref()?];
         let mut lines = Vec::new();
@@ -99,6 +99,16 @@ impl<S: Source> WritePlanner<'_, S> {
         };
         let content_side = merge.select_side(|version| &version.content);
         let lines = merge.merge_lines();
+        let mode_side = merge.select_side(|version| version.mode);
+        if let Some(side) = merge.restoring_side {
+            let file = [target, source][side];
+            let writes = self.keep_file(merge, file, [Some(side), mode_side, content_side], false);
+            self.writes.push(writes);
+            return Ok(Vec::from_iter(match lines {
+                Some(lines) => Some(self.replace_text(merge, file, &lines)?),
+                None => self.copy_text(merge, file, content_side.unwrap_or(side))?,
+            }));
+        }
         if target != source && content_side.is_none() && lines.is_none() {
             return self.keep_both_files(merge, [target, source]);
         }
@@ -115,7 +125,6 @@ impl<S: Source> WritePlanner<'_, S> {
             }
             self.remove_file(other);
         }
-        let mode_side = merge.select_side(|version| version.mode);
         let mut writes = self.keep_file(
             merge,
             kept,

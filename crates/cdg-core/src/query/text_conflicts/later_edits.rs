@@ -6,7 +6,7 @@ use std::ops::Range;
 use cdg_delta::split_at_scalar;
 use cdg_graph::{Clock, DeltaId, Graph};
 use cdg_text::{Fragment, Weave};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Result;
 
@@ -50,8 +50,10 @@ impl ConflictSides<'_> {
     fn has_later_edit(&self, fragment: &Fragment<'_>) -> bool {
         [0, fragment.span.length - 1].into_iter().any(|index| {
             let (insertion, deletions) = list_edits(fragment, index);
-            (deletions.chain(insertion))
-                .any(|id| !self.graph.includes(self.union_clock, id) && !(self.is_merge_edit)(id))
+            (deletions.chain(insertion)).any(|id| {
+                !self.graph.includes(self.union_clock, id)
+                    && (fragment.deleters.is_empty() || !(self.is_merge_edit)(id))
+            })
         })
     }
 
@@ -87,18 +89,35 @@ impl ConflictSides<'_> {
         if !has_later_edit {
             return Ok(None);
         }
-        let parts = self.list_parts(weave, clock, range)?;
+        let mut parts = self.list_parts(weave, clock, range)?;
         let content = weave.read_content(parts.iter().map(|part| part.content.clone()))?;
-        let mut builder = TextBuilder::new(self.deltas.len());
         let mut remaining_text = &content[..];
-        for part in &parts {
-            let (text, rest) = split_at_scalar(remaining_text, part.content.len())
+        let part_texts = Vec::from_iter(parts.iter().map(|part| {
+            let text;
+            (text, remaining_text) = split_at_scalar(remaining_text, part.content.len())
                 .expect("the content has every part");
-            (text.split_inclusive('\n')).for_each(|piece| builder.add_piece(part, piece));
-            remaining_text = rest;
+            text
+        }));
+        let build_texts = |parts: &[Part]| {
+            let mut builder = TextBuilder::new(self.deltas.len());
+            for (part, text) in parts.iter().zip(&part_texts) {
+                (text.split_inclusive('\n')).for_each(|piece| builder.add_piece(part, piece));
+            }
+            builder.finish_lines();
+            builder.texts
+        };
+        let texts = build_texts(&parts);
+        let copies = (parts.iter().zip(&part_texts)).filter(|(part, _)| part.is_copied_by_merge());
+        let copied_text = String::from_iter(copies.map(|(_, text)| *text));
+        let shown_lines = FxHashSet::from_iter(texts.iter().flat_map(|text| text.lines()));
+        if copied_text.lines().all(|line| shown_lines.contains(line)) {
+            return Ok(Some(texts));
         }
-        builder.finish_lines();
-        Ok(Some(builder.texts))
+        // No side shows the original of some copy, so choosing any side would delete it unseen.
+        for part in parts.iter_mut().filter(|part| part.is_copied_by_merge()) {
+            part.flags.fill(true);
+        }
+        Ok(Some(build_texts(&parts)))
     }
 
     fn list_parts(&self, weave: &mut Weave, clock: Clock, range: Range<u32>) -> Result<Vec<Part>> {
@@ -149,6 +168,12 @@ struct Part {
     was_visible: bool,
     /// Whether they have such an edit.
     is_corrected: bool,
+}
+
+impl Part {
+    fn is_copied_by_merge(&self) -> bool {
+        self.is_visible && !self.is_corrected && !self.flags.contains(&true)
+    }
 }
 
 /// Collects the texts of the sides, in groups of lines that are whole in every side and in the merged text.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use imara_diff::{Algorithm, Diff, InternedInput};
+use rustc_hash::FxHashSet;
 
 /// Histogram diff, which git merges with, is quadratic at worst. Myers diff bounds its cost.
 const MAX_HISTOGRAM_LINE_COUNT: usize = 20_000;
@@ -105,7 +106,8 @@ pub(super) struct SharedLine {
 /// Lines of a merged text at which the three-way merge conflicts or differs from it.
 pub(in crate::query) struct Mismatch {
     pub lines: Range<usize>,
-    /// The side and the index of each line of the three-way merge, or `None` if that conflicts.
+    /// The side and the index of each line of the three-way merge, or `None` if that conflicts, or
+    /// has no copy of a line that both sides and the merged text have.
     pub expected: Option<Vec<(usize, usize)>>,
 }
 
@@ -148,11 +150,21 @@ pub(super) fn find_mismatches(
         let (second, index) = matches[line.sides[0]]?;
         (second == line.sides[1]).then_some((index, line.merged))
     });
+    // A base that unites two versions has both copies of their equal change. If each side has kept
+    // another copy, the three-way merge deletes both.
+    let [first_lines, second_lines] = sides.each_ref().map(FxHashSet::from_iter);
+    let kept_lines = expected.iter().flatten();
+    let kept_lines = FxHashSet::from_iter(kept_lines.map(|&(side, line)| &sides[side][line]));
+    let lost_lines = &(&first_lines & &second_lines) - &kept_lines;
     let (mut mismatches, mut starts) = (Vec::new(), (0, 0));
     for ends in boundaries.chain([(expected.len(), merged.len())]) {
         let (expected, lines) = (&expected[starts.0..ends.0], starts.1..ends.1);
         if !is_equal(expected, &merged[lines.clone()]) {
-            let expected = expected.iter().copied().collect();
+            let expected = Option::from_iter(expected.iter().copied()).filter(|_| {
+                !merged[lines.clone()]
+                    .iter()
+                    .any(|line| lost_lines.contains(line))
+            });
             mismatches.push(Mismatch { lines, expected });
         }
         starts = (ends.0 + 1, ends.1 + 1);

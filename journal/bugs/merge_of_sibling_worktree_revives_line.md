@@ -1,0 +1,9 @@
+# Merging a second worktree brought back a deleted line
+- Status: fixed
+- Scripts: `merge_of_sibling_worktree_revives_line`
+- Finder: a model that tested the clients
+- Symptom: The parent merged a worktree's line and deleted it. Another worktree took that commit by `git merge`, and merging it added the line again.
+- Cause: The base gained what git brought from the source into the target, but not the reverse.
+- Fix: A version of the target whose changes git has made in the source becomes the base. This needs the repository, and applies only if git has not written that file in the target, where it may have discarded them. It reads up to 256 versions for each such write.
+- Test: the scenario
+- Scenario: keep
