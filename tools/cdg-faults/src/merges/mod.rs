@@ -174,17 +174,41 @@ impl MergeRun<'_> {
         let unit = choose_item(&mut self.random, &Unit::ALL);
         let params = json!({
             "path": PATHS[view.file],
-            "splices": encode_splices(view.text, &splices, unit),
+            "splices": encode_splices(view.text.clone(), &splices, unit),
             "unit": unit,
             "cause": message.to_string(),
             "version": [message.to_string()],
         });
-        let last_id = self.write_deltas(replica, "edit_file", params)?;
+        let last_id = match self.replicas[replica].call("edit_file", params.clone()) {
+            Err(error)
+                if error.get_rpc_kind() == Some("out_of_range")
+                    && self.has_ambiguous_offsets(&view, unit) =>
+            {
+                let read = json!({"path": params["path"], "version": params["version"]});
+                let text = self.replicas[replica].call("read_file", read)?["text"].take();
+                ensure!(
+                    text == String::from_iter(&view.text),
+                    "the text differs from the model after: {error}"
+                );
+                self.summary.add_count("ambiguous_writes", 1);
+                self.write_deltas(replica, "edit_file", params)?
+            }
+            result => self.graph.add_write(&params["version"], &result?)?,
+        };
         self.files[view.file].apply_splices(&view.clock, &splices, last_id, message);
         let inner_id = last_id.rewind_by(self.random.random_range(0..count));
         self.past_tips.extend([inner_id, last_id]);
         self.summary.add_count("splices", count);
         Ok(())
+    }
+
+    /// Returns whether `view` lacks a redaction that has shortened its file in `unit`. The replica then
+    /// cannot know whether a write counts the original characters or their placeholders.
+    fn has_ambiguous_offsets(&self, view: &View, unit: Unit) -> bool {
+        self.files[view.file].nodes.iter().any(|node| {
+            unit.measure_text(&[node.character]) > 1
+                && node.redactions.iter().any(|&id| !view.clock.includes(id))
+        })
     }
 
     fn add_comment(&mut self, replica: usize, view: View) -> Result<()> {

@@ -79,7 +79,7 @@ impl Graph {
 
 #[derive(Default)]
 pub struct Node {
-    character: char,
+    pub character: char,
     pub insertion: DeltaId,
     pub message: DeltaId,
     pub redactions: Vec<DeltaId>,
