@@ -21,10 +21,11 @@ pub use health::list_setup_warnings;
 
 use crate::capture::Capture;
 use crate::clock::get_time_ms;
+use crate::disk::handle::Metadata;
 use crate::error::{Error, IoContext, Result};
 use crate::hooks::{Agent, install_user_hooks, uninstall_hooks};
 use crate::json::{read_json_file, write_json_file};
-use crate::layout::{Layout, LockKind, get_repository_directory};
+use crate::layout::{Layout, get_repository_directory};
 use crate::setup::find_checkout;
 use crate::state_files::{create_private_directory, lock_file};
 use crate::worktree::parse_thread_name;
@@ -125,7 +126,7 @@ pub fn enable_repository(
     Ok(project)
 }
 
-/// If recording is disabled, makes the unrecorded untracked files count as older than the thread.
+/// If recording is disabled, makes the files that have appeared since count as older than the thread.
 pub(crate) fn exclude_unrecorded_files(repository_directory: &Path) -> Result<()> {
     if !matches!(
         Recording::load(repository_directory),
@@ -133,10 +134,12 @@ pub(crate) fn exclude_unrecorded_files(repository_directory: &Path) -> Result<()
     ) {
         return Ok(());
     }
+    let path = repository_directory.join(SETTINGS_FILE_NAME);
+    let time_ms = Metadata::read(&path)
+        .add_context("inspect", &path)?
+        .get_change_time_ms();
     for layout in Layout::list_active(repository_directory)? {
-        let capture = Capture::open(layout)?;
-        let _lock = capture.get_layout().acquire_lock(LockKind::Scan)?;
-        capture.note_preexisting_paths(Some(&capture))?;
+        Capture::open(layout)?.exclude_new_files(time_ms)?;
     }
     Ok(())
 }

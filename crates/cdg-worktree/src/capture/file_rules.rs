@@ -13,10 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use super::Capture;
 use super::index_editor::IndexEditor;
+use super::removed_files::get_creation_time_ms;
 use crate::disk::content::FileContent;
+use crate::disk::handle::Metadata;
 use crate::disk::ignore_rules::{
     IGNORE_FILE_NAME, IgnoreRules, is_ignored_by_default, update_ignore_texts,
 };
+use crate::disk::scan::Scope;
 use crate::disk::{is_recordable_path, list_ancestors, split_path};
 use crate::error::{IoContext, Result};
 use crate::git::{ATTRIBUTES_FILE_NAME, Conversion, ConversionReport, Settings};
@@ -25,8 +28,8 @@ use crate::layout::LockKind;
 const RULES_KEY: &str = "file_rules";
 const PREEXISTING_PATHS_KEY: &str = "preexisting_paths";
 const PREEXISTING_FILES_KEY: &str = "preexisting_files";
-/// The nested checkouts that predate the thread. Each path ends with `/`.
-const PREEXISTING_CHECKOUTS_KEY: &str = "preexisting_checkouts";
+/// The identities of the nested checkouts that predate the thread.
+const PREEXISTING_CHECKOUTS_KEY: &str = "preexisting_checkout_identities";
 /// For absent files that predate the thread, the key of the last call that began to write their paths.
 const CREATING_CALLS_KEY: &str = "creating_calls";
 pub(super) const ADMITTED_PATHS_KEY: &str = "admitted_paths";
@@ -178,6 +181,8 @@ impl Capture {
         let mut paths = BTreeSet::new();
         let (checkouts, untracked_paths): (Vec<_>, Vec<_>) =
             (repository.list_untracked_paths()?.into_iter()).partition(|path| path.ends_with('/'));
+        let checkouts =
+            Vec::from_iter(checkouts.iter().filter_map(|path| self.identify_file(path)));
         self.database
             .set_value(PREEXISTING_CHECKOUTS_KEY, &checkouts)?;
         for path in untracked_paths {
@@ -197,6 +202,28 @@ impl Capture {
         self.database.set_value(PREEXISTING_PATHS_KEY, &paths)
     }
 
+    /// Adds the untracked, unrecorded files that have appeared since `time_ms` to those that predate the thread.
+    pub(crate) fn exclude_new_files(&self, time_ms: u64) -> Result<()> {
+        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let state = self.scan_disk(&Scope::All, None)?;
+        let has_removal = state.changes.iter().any(|change| change.content.is_none());
+        let (mut index, mut paths) = (IndexEditor::new(&self.database), BTreeSet::new());
+        for path in state.created_paths.iter().chain(&state.unsettled_paths) {
+            let absolute = self.layout.get_root().join(path);
+            // A recorded file that has moved keeps its creation time.
+            let is_older = (has_removal && get_creation_time_ms(&absolute) <= time_ms)
+                || Metadata::read(&absolute)
+                    .is_ok_and(|metadata| metadata.get_change_time_ms() <= time_ms);
+            if !is_older && index.get_entry(path)?.is_none() {
+                paths.insert(path.clone());
+            }
+        }
+        if let Some(repository) = self.get_checkout() {
+            paths = &paths & &repository.list_untracked_paths()?;
+        }
+        self.add_preexisting_paths(paths)
+    }
+
     pub(super) fn identify_file(&self, path: &str) -> Option<FileIdentity> {
         let metadata = self.layout.get_root().join(path).symlink_metadata().ok()?;
         Some((metadata.ino(), metadata.created().ok()?))
@@ -209,25 +236,11 @@ impl Capture {
             .unwrap_or_default())
     }
 
-    /// Notes those of `created_paths` that a file which predates the thread has moved to, or that
-    /// were in a nested checkout which predates it. Returns whether there are any.
+    /// Notes those of `created_paths` that a file which predates the thread has moved to. Returns
+    /// whether there are any.
     pub(super) fn follow_preexisting_files(&self, mut created_paths: Vec<&String>) -> Result<bool> {
         if created_paths.is_empty() {
             return Ok(false);
-        }
-        let (former, remaining): (Vec<_>, Vec<_>) =
-            (self.load_paths(PREEXISTING_CHECKOUTS_KEY)?.into_iter())
-                .partition(|checkout| created_paths.iter().any(|path| path.starts_with(checkout)));
-        if let Some(repository) = self.get_checkout().filter(|_| !former.is_empty()) {
-            let mut paths = repository.list_untracked_paths()?;
-            paths.extend(created_paths.into_iter().cloned());
-            paths.retain(|path| former.iter().any(|checkout| path.starts_with(checkout)));
-            self.database.run_transaction(|| {
-                self.add_preexisting_paths(paths)?;
-                self.database
-                    .set_value(PREEXISTING_CHECKOUTS_KEY, &remaining)
-            })?;
-            return Ok(true);
         }
         let files = self.list_preexisting_files()?;
         created_paths.retain(|path| {
@@ -240,6 +253,43 @@ impl Capture {
             return Ok(false);
         }
         self.add_preexisting_paths(created_paths.into_iter().cloned())?;
+        Ok(true)
+    }
+
+    /// If one of `created_paths` is in a former nested checkout that predates the thread, notes that
+    /// checkout's files, apart from `written_paths`, and returns `true`.
+    pub(super) fn follow_preexisting_checkouts(
+        &self,
+        created_paths: &[&str],
+        written_paths: &[String],
+    ) -> Result<bool> {
+        let mut checkouts: BTreeSet<FileIdentity> = self
+            .database
+            .get_value(PREEXISTING_CHECKOUTS_KEY)?
+            .unwrap_or_default();
+        let Some(repository) = self.get_checkout().filter(|_| !checkouts.is_empty()) else {
+            return Ok(false);
+        };
+        let mut directories =
+            BTreeSet::from_iter(created_paths.iter().flat_map(|path| list_ancestors(path)));
+        directories.retain(|path| {
+            self.identify_file(path)
+                .is_some_and(|identity| checkouts.remove(&identity))
+        });
+        if directories.is_empty() {
+            return Ok(false);
+        }
+        let mut paths = repository.list_untracked_paths()?;
+        paths.extend(created_paths.iter().map(|path| (*path).to_owned()));
+        paths.retain(|path| {
+            !written_paths.contains(path)
+                && list_ancestors(path).any(|path| directories.contains(path))
+        });
+        self.database.run_transaction(|| {
+            self.add_preexisting_paths(paths)?;
+            self.database
+                .set_value(PREEXISTING_CHECKOUTS_KEY, &checkouts)
+        })?;
         Ok(true)
     }
 

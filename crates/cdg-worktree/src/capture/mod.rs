@@ -20,7 +20,7 @@ mod migration;
 mod private_files;
 mod private_moves;
 mod removed_files;
-mod running_commands;
+pub(crate) mod running_commands;
 pub mod scanning;
 pub mod spool;
 mod temporary_copies;

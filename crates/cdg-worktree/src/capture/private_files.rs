@@ -230,6 +230,13 @@ impl Capture {
         if new_entries.is_empty() {
             return Ok(false);
         }
+        let new_files = new_entries.iter().filter(|(_, is_directory)| !is_directory);
+        if self.follow_preexisting_checkouts(
+            &Vec::from_iter(new_files.map(|(path, _)| *path)),
+            written_paths,
+        )? {
+            return Ok(true);
+        }
         let entries = self.load_excluded_entries()?;
         let (mut by_name, mut by_identity) = (HashMap::new(), HashMap::new());
         for (path, entry) in &entries {

@@ -4,6 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::File;
 use std::io::Read;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
@@ -18,8 +20,12 @@ use crate::disk::split_path;
 use crate::error::Result;
 
 const SAMPLES_KEY: &str = "private_text_samples";
+/// Every scan that finds a change loads all samples.
+const MAX_SAMPLE_COUNT: usize = 1000;
 const MAX_SAMPLED_BYTES: usize = 8 << 10;
 const MAX_SAMPLE_HASH_COUNT: usize = 16;
+/// A much longer file may share only a header with the sampled one.
+const MAX_GROWTH_FACTOR: usize = 3;
 /// How many entries of ignored directories a scan inspects, in the most recently changed ones first.
 const MAX_SEARCHED_ENTRY_COUNT: usize = 20_000;
 /// A program that stages its output in an ignored directory moves it sooner after the last write.
@@ -32,6 +38,8 @@ struct TextSample {
     fingerprint: u64,
     /// The smallest results of [`hash_trigrams`], as in MinHash.
     hashes: Vec<u32>,
+    #[serde(default)]
+    trigram_count: usize,
 }
 
 /// Hashes every three consecutive words at the start of `bytes`, unless they are binary.
@@ -45,6 +53,15 @@ fn hash_trigrams(bytes: &[u8], max_byte_count: usize) -> BTreeSet<u32> {
     (words.windows(3))
         .map(|trigram| hash_line(&trigram.join("-")) as u32)
         .collect()
+}
+
+/// Returns whether the last change of `path` can be the removal of an entry, and not its own rename.
+fn has_lost_entry(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|metadata| {
+        metadata.is_dir()
+            && (metadata.mtime(), metadata.mtime_nsec())
+                == (metadata.ctime(), metadata.ctime_nsec())
+    })
 }
 
 impl Capture {
@@ -61,6 +78,9 @@ impl Capture {
             samples.remove(&change.path);
         }
         for path in (state.ignored_paths.iter()).filter(|path| !is_staging_path(path)) {
+            if samples.len() >= MAX_SAMPLE_COUNT && !samples.contains_key(path) {
+                continue;
+            }
             let absolute = self.layout.get_root().join(path);
             let Ok(metadata) = Metadata::read(&absolute) else {
                 continue;
@@ -72,12 +92,14 @@ impl Capture {
                 && (file.take(MAX_SAMPLED_BYTES as u64).read_to_end(&mut bytes)).is_ok()
             {
                 let hashes = hash_trigrams(&bytes, MAX_SAMPLED_BYTES).into_iter();
+                let trigram_count = hashes.len();
                 let hashes = hashes.take(MAX_SAMPLE_HASH_COUNT).collect();
                 samples.insert(
                     path.clone(),
                     TextSample {
                         fingerprint,
                         hashes,
+                        trigram_count,
                     },
                 );
             }
@@ -107,6 +129,7 @@ impl Capture {
             let (source, _) = samples.iter().find(|(_, sample)| {
                 let shared = sample.hashes.iter().filter(|hash| hashes.contains(hash));
                 2 * shared.count() > sample.hashes.len()
+                    && hashes.len() <= MAX_GROWTH_FACTOR * sample.trigram_count
             })?;
             Some((change.path.as_str(), source.clone()))
         });
@@ -136,7 +159,7 @@ impl Capture {
                     if !sources.contains_key(path)
                         && source != split_path(path).0
                         && source != *path
-                        && self.layout.get_root().join(&source).is_dir()
+                        && has_lost_entry(&self.layout.get_root().join(&source))
                     {
                         sources.insert(*path, source.clone());
                     }

@@ -29,11 +29,26 @@ const EDITING_SUBCOMMANDS: [&str; 17] = [
     "tag",
 ];
 
+/// The programs that write no file without a redirection, whatever their options.
+const READING_PROGRAMS: [&str; 11] = [
+    "cat", "cd", "diff", "echo", "grep", "head", "ls", "pwd", "sleep", "tail", "wc",
+];
+
 #[derive(Default)]
 pub struct RunningCommands(pub(super) Vec<String>);
 
 fn split_commands(input: &str) -> impl Iterator<Item = &str> {
     input.split(['\n', ';', '&', '|', '(', ')', '`'])
+}
+
+/// Returns whether `input` is a shell call of one line that cannot write a file.
+pub(crate) fn is_reading_call(input: &str) -> bool {
+    let Some(line) = (input.strip_prefix("Bash\ncommand: ")).and_then(|rest| rest.lines().next())
+    else {
+        return false;
+    };
+    let mut programs = split_commands(line).filter_map(|command| command.split_whitespace().next());
+    !line.contains('>') && programs.all(|program| READING_PROGRAMS.contains(&program))
 }
 
 fn find_git_subcommand(command: &str) -> Option<&str> {

@@ -56,7 +56,7 @@ fn each_line_of_one_save_links_to_the_call_that_states_it() {
     let checkout = Checkout::create_thread();
     let start_session = |id: &str| checkout.start_agent("claude").with_field("session_id", id);
     let calls = [
-        start_session("s1").with_shell("t1", "ls"),
+        start_session("s1").with_shell("t1", "make"),
         start_session("s2").with_edit("t1", "tax.py", "/ 100\n", "/ 100\nfirst = {\n}\n"),
         start_session("s3").with_edit("t1", "tax.py", "/ 100\n", "/ 100\nsecond = {\n}\n"),
         start_session("s4").with_edit("t1", "tax.py", "RATE = 7\n", ""),
@@ -68,7 +68,7 @@ fn each_line_of_one_save_links_to_the_call_that_states_it() {
     for (line, marker) in [(4, "first"), (5, "first"), (6, "second"), (7, "second")] {
         checkout.assert_cause(&format!("tax.py:{line}:1"), "exact", marker);
     }
-    checkout.assert_cause("tax.py:8:1", "inferred", "ls");
+    checkout.assert_cause("tax.py:8:1", "inferred", "make");
     assert!(
         checkout
             .run_cdg("blame tax.py")

@@ -3,6 +3,7 @@
 use cdg_delta::Certainty;
 use cdg_graph::DeltaId;
 
+use crate::capture::running_commands::is_reading_call;
 use crate::capture::spool::{CallInput, SpoolEntry};
 use crate::error::Result;
 use crate::hooks::Agent;
@@ -21,7 +22,7 @@ pub enum Execution {
     /// It is running, or waiting for the user's permission.
     Open,
     /// It has no closing hook: it was denied, interrupted or left running. Or it is a
-    /// shell call, and the scan covers time before or after it.
+    /// shell call that only reads, or the scan covers time before or after it.
     Doubtful,
     /// An edit call that had ended. The agent's other hooks may have been running.
     Finished,
@@ -107,7 +108,11 @@ impl Recorder<'_> {
                     .unsettled_paths
                     .iter()
                     .any(|path| changed_paths.binary_search(path).is_ok());
-            if is_shell && (has_earlier_change || matches!(open.phase, CallPhase::Unscanned { .. }))
+            let input = self.capture.get_database().read_call_input(open.nonce)?;
+            if is_shell
+                && (has_earlier_change
+                    || is_reading_call(&input.text)
+                    || matches!(open.phase, CallPhase::Unscanned { .. }))
             {
                 execution = Execution::Doubtful;
             }
@@ -118,7 +123,7 @@ impl Recorder<'_> {
                 execution,
                 is_shell,
                 paths: paths.to_vec(),
-                input: self.capture.get_database().read_call_input(open.nonce)?,
+                input,
             });
         }
         Ok(candidates)

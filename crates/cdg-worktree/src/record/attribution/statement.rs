@@ -133,25 +133,30 @@ fn reproduces_change(edits: &[&StatedEdit], old: &str, new: &str) -> bool {
     }
 }
 
-/// Returns whether `new` lacks the result of `edit`, and still has its target between the same lines.
-fn is_unapplied(edit: &StatedEdit, old: &str, new: &str) -> bool {
-    let target = edit
-        .old_text
-        .as_deref()
-        .filter(|text| !text.trim().is_empty());
-    let Some((before, after)) = target.and_then(|text| old.split_once(text)) else {
+/// Returns whether `new` lacks the result of `edit`, and has the same lines around its target as `old`.
+fn is_unapplied(edit: &StatedEdit, old: &IndexedText<'_>, new: &IndexedText<'_>) -> bool {
+    let targets = locate_targets(&[edit], old.text).filter(|_| !new.text.contains(&edit.new_text));
+    let Some([target]) = targets.as_deref() else {
         return false;
     };
-    let start = before.rmatch_indices('\n').nth(1).map(|(offset, _)| offset);
-    let end = after
-        .match_indices('\n')
-        .nth(1)
-        .map(|(offset, _)| old.len() - after.len() + offset);
-    target.is_some_and(|text| !after.contains(text))
-        && !new.contains(&edit.new_text)
-        && start
-            .zip(end)
-            .is_some_and(|(start, end)| new.contains(&old[start..=end]))
+    // An insertion may repeat the adjacent lines, but not more of them than it has.
+    let margin = edit.new_text.lines().count() + 1;
+    let start = old
+        .lines
+        .partition_point(|(range, _)| range.end <= target.start);
+    let end = old
+        .lines
+        .partition_point(|(range, _)| range.start < target.end);
+    let get_offset = |index: usize| old.lines.get(index).map(|(range, _)| range.start);
+    match (
+        start.checked_sub(margin).and_then(get_offset),
+        get_offset(end + margin),
+    ) {
+        (Some(start), Some(end)) => new.text.contains(&old.text[start..end]),
+        (Some(start), None) => new.text.ends_with(&old.text[start..]),
+        (None, Some(end)) => new.text.starts_with(&old.text[..end]),
+        (None, None) => false,
+    }
 }
 
 /// Returns whether the texts differ by the removal of `stated[0]` and the addition of `stated[1]`,
@@ -254,10 +259,7 @@ impl Statement {
                 is_applicable: true,
             });
         }
-        if edits
-            .iter()
-            .all(|edit| is_unapplied(edit, old.text, new.text))
-        {
+        if edits.iter().all(|edit| is_unapplied(edit, old, new)) {
             return None;
         }
         let added_lines = Vec::from_iter(new_lines.iter().filter(|line| !old.contains_line(line)));
