@@ -32,6 +32,9 @@ impl Worktree {
                 (Some(entry), None) => (untracked_files.iter())
                     .find(|(file, path, _)| *file == entry.file || **path == *entry.path)
                     .map(|(.., content)| (entry.path.to_string(), content.clone())),
+                (_, Some(entry)) => (untracked_files.iter())
+                    .find(|(file, ..)| *file == entry.file)
+                    .map(|(.., content)| (entry.path.to_string(), content.clone())),
                 _ => None,
             };
             let was_blob = diff.old.as_ref().is_some_and(|entry| entry.blob.is_some());
@@ -42,7 +45,7 @@ impl Worktree {
             };
             let (old, new) = (
                 read_side(&head, diff.old)?,
-                read_side(source, diff.new)?.or(untracked_content),
+                untracked_content.or(read_side(source, diff.new)?),
             );
             if old != new {
                 updates.push(FileUpdate {

@@ -19,6 +19,8 @@ pub struct DiskState {
     pub ignored_paths: Vec<String>,
     /// Those of them that the scan left out by name.
     pub(super) excluded_paths: Vec<String>,
+    /// The changed files that git hides, by `skip-worktree` or `assume-unchanged`.
+    pub(super) hidden_paths: Vec<String>,
     /// The files that were read or found absent.
     pub(super) inspected_paths: Vec<String>,
     pub(super) created_paths: HashSet<String>,

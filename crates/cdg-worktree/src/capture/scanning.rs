@@ -28,6 +28,10 @@ const UNSETTLED_GIT_KEY: &str = "unsettled_git";
 const SKIPPED_PATHS_KEY: &str = "skipped_paths";
 /// The paths that the next complete scan inspects, although no notification may name them.
 const REQUESTED_PATHS_KEY: &str = "requested_paths";
+/// The files that have changed while git hid them, and that no scan has found visible since.
+const HIDDEN_EDITS_KEY: &str = "hidden_edits";
+/// Those that a scan has then spooled, until they are recorded.
+const REVEALED_PATHS_KEY: &str = "revealed_paths";
 /// For each unsettled path, the number of consecutive scans that have left it out.
 const DELAY_COUNTS_KEY: &str = "delay_counts";
 /// A file that stays open, such as a log, delays other changes by at most this many scans.
@@ -499,6 +503,7 @@ impl Capture {
         for (change, disk_content) in changes.into_iter().zip(disk_contents) {
             let path = change.path.clone();
             if rules.hidden_paths.contains(&path) {
+                state.hidden_paths.push(path.clone());
                 state.ignored_paths.push(path);
             } else if !change.is_loaded
                 || state.unsettled_paths.contains(&path)
@@ -736,6 +741,7 @@ impl Capture {
     /// Call this inside the database transaction that spools the changes of `state`.
     pub(super) fn save_index(&self, mut state: DiskState) -> Result<()> {
         self.save_excluded_entries(&state)?;
+        self.save_hidden_edits(&state)?;
         if state.is_complete {
             self.database.set_value(GIT_STATE_KEY, &state.new_git)?;
             self.save_command_time(&state)?;
@@ -766,6 +772,39 @@ impl Capture {
             self.database.set_value(SKIPPED_PATHS_KEY, &state.skipped)?;
         }
         IndexEditor::with_records(&self.database, state.records).save()
+    }
+
+    fn save_hidden_edits(&self, state: &DiskState) -> Result<()> {
+        self.add_paths(HIDDEN_EDITS_KEY, state.hidden_paths.iter().cloned())?;
+        let mut paths = self.load_paths(HIDDEN_EDITS_KEY)?;
+        let visible_paths = BTreeSet::from_iter(
+            state
+                .inspected_paths
+                .iter()
+                .filter(|path| paths.remove(*path)),
+        );
+        if visible_paths.is_empty() {
+            return Ok(());
+        }
+        let edits = (state.changes.iter())
+            .filter(|change| change.content.is_some() && visible_paths.contains(&change.path));
+        self.add_paths(REVEALED_PATHS_KEY, edits.map(|change| change.path.clone()))?;
+        self.database.set_value(HIDDEN_EDITS_KEY, &paths)
+    }
+
+    /// Lists the spooled files whose changes git had hidden.
+    pub fn list_revealed_paths(&self) -> Result<BTreeSet<String>> {
+        self.load_paths(REVEALED_PATHS_KEY)
+    }
+
+    pub fn remove_revealed_paths(&self, recorded_paths: &[String]) -> Result<()> {
+        self.database.run_transaction(|| {
+            let mut paths = self.list_revealed_paths()?;
+            for path in recorded_paths {
+                paths.remove(path);
+            }
+            self.database.set_value(REVEALED_PATHS_KEY, &paths)
+        })
     }
 
     fn load_delay_counts(&self) -> Result<BTreeMap<String, u8>> {

@@ -1,5 +1,7 @@
 //! Records the text that an untracked file had before an agent, git or `cdg add` admitted it to the
-//! thread. No tool call caused that text, and no restore removes it.
+//! thread, and the changes that git had hidden in a tracked file. No tool call caused that text, and no restore removes it.
+
+use std::collections::HashSet;
 
 use cdg_client::Document;
 use cdg_core::HistoryFilter;
@@ -14,7 +16,7 @@ use crate::error::Result;
 const UNTRACKED_AUTHOR: &str = "untracked";
 
 impl Recorder<'_> {
-    /// Creates those files of `changes` that predate the thread, without the edits that calls state.
+    /// Records those files of `changes` that predate the thread or were hidden, without the edits that calls state.
     pub(super) fn record_untracked_files(
         &mut self,
         changes: &[FileChange],
@@ -22,11 +24,15 @@ impl Recorder<'_> {
         time_ms: u64,
     ) -> Result<()> {
         let (admitted_paths, mut creations) = (self.capture.list_admitted_paths()?, Vec::new());
+        let revealed_paths = self.capture.list_revealed_paths()?;
         for FileChange { path, content } in changes {
-            if let Some(mut content) = content.clone().filter(|_| admitted_paths.contains(path))
+            let is_admitted = admitted_paths.contains(path)
                 && (self.replica.get_document())
                     .find_file(self.state.get_base(path), path)?
-                    .is_none()
+                    .is_none();
+            if let Some(mut content) = content
+                .clone()
+                .filter(|_| is_admitted || revealed_paths.contains(path))
             {
                 if let Some(text) = content
                     .as_text()
@@ -45,7 +51,7 @@ impl Recorder<'_> {
         }
         let paths = Vec::from_iter(creations.iter().map(|change| change.path.clone()));
         let text = format!(
-            "Changed on disk in the working directory of {}, in an untracked file that predates the thread.",
+            "Changed on disk in the working directory of {}, in an untracked file that predates the thread, or while git hid the file.",
             self.author
         );
         let external_id = format!("untracked:{}", self.get_source_name());
@@ -57,28 +63,34 @@ impl Recorder<'_> {
             time_ms,
         )?;
         self.replica.get_store().flush()?;
+        self.capture.remove_revealed_paths(&paths)?;
         self.capture.remove_admitted_paths(&paths)
     }
 }
 
-/// Lists the untracked files that predate the thread, and that `version` has admitted since `start`,
-/// oldest first. Each has its first path and content.
+/// Lists the files that predate the thread or had hidden changes, and that `version` has admitted since `start`,
+/// oldest first. Each has its path and content at that time.
 pub fn read_untracked_content(
     document: &mut Document,
     start: &Frontier,
     version: &Frontier,
 ) -> Result<Vec<(FileId, String, FileContent)>> {
-    let mut files = Vec::new();
+    let (mut files, mut seen_files) = (Vec::new(), HashSet::new());
     for message in document.list_message_ids(version)? {
         if *document.get_run_structure(message)?.author != *UNTRACKED_AUTHOR {
             continue;
         }
         for delta in document.list_history(version, HistoryFilter::Cause(message))? {
             let header = document.get_run_structure(delta)?;
-            if matches!(header.operation, Operation::CreateFile { .. })
+            let file = match &header.operation {
+                Operation::CreateFile { .. } => Some(FileId::Created(header.id)),
+                operation => operation.get_file(),
+            };
+            if let Some(file) = file
                 && !document.contains_version(start, &[delta])?
+                && seen_files.insert(file)
             {
-                files.extend(read_first_content(document, version, header.id)?);
+                files.extend(read_first_content(document, version, file, header.id)?);
             }
         }
     }
@@ -88,10 +100,17 @@ pub fn read_untracked_content(
 fn read_first_content(
     document: &mut Document,
     version: &Frontier,
-    creation: DeltaId,
+    file: FileId,
+    first: DeltaId,
 ) -> Result<Option<(FileId, String, FileContent)>> {
-    let (file, mut last) = (FileId::Created(creation), creation);
-    for delta in document.list_history(version, HistoryFilter::File(file))? {
+    let (deltas, mut last) = (
+        document.list_history(version, HistoryFilter::File(file))?,
+        first,
+    );
+    for delta in deltas {
+        if !document.contains_version(&[delta], &[first])? {
+            continue;
+        }
         if *document.get_run_structure(delta)?.author != *UNTRACKED_AUTHOR {
             break;
         }
