@@ -134,6 +134,25 @@ pub fn read_machine_id() -> Option<String> {
     read_line("/etc/machine-id")
 }
 
+/// Lists the permanent addresses of the network adapters, which a hypervisor changes when it clones a
+/// machine. Containers have none, and WSL chooses new ones at each start.
+pub fn list_hardware_addresses() -> Vec<String> {
+    if read_line("/proc/sys/kernel/osrelease").is_some_and(|name| name.contains("microsoft")) {
+        return Vec::new();
+    }
+    let interfaces = std::fs::read_dir("/sys/class/net")
+        .into_iter()
+        .flatten()
+        .flatten();
+    let read_address = |interface: std::fs::DirEntry| {
+        let read_attribute = |name| read_line(interface.path().join(name).to_str()?);
+        let is_permanent =
+            interface.path().join("device").exists() && read_attribute("addr_assign_type")? == "0";
+        read_attribute("address").filter(|_| is_permanent)
+    };
+    interfaces.filter_map(read_address).collect()
+}
+
 /// Returns the start of the system, rounded up.
 pub fn read_boot_time_ms() -> Option<u64> {
     let text = std::fs::read_to_string("/proc/stat").ok()?;

@@ -2,20 +2,37 @@
 
 The owner's disk image is copied and mounted at the same path in another mount namespace, as on a
 machine that is cloned with its machine ID. `git stash -u` then runs in the copy.
+With `new_adapter`, the copy also sees another boot ID and network adapter.
 With --control, the checkout is copied with `cp -a` instead.
 """
 
 import shlex
 import shutil
 import subprocess
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, Directory, create_repository, start_cluster
 from support.disks import Disk
 
 
+def create_machine(name):
+    """Return a command that gives its mount namespace a new boot ID and network adapter."""
+    if "new_adapter" not in sys.argv:
+        return "true"
+    machine = Directory(name)
+    for path in ["boot_id", "net/eth0/address", "net/eth0/device"]:
+        machine.write_file(path, name)
+    machine.write_file("net/eth0/addr_assign_type", "0")
+    return (
+        f"mount --bind {machine.root}/net /sys/class/net; "
+        f"mount --bind {machine.root}/boot_id /proc/sys/kernel/random/boot_id"
+    )
+
+
 def compute_results():
     start_cluster()
+    Directory(".").run_shell(create_machine("original"))
     disk, snapshot = Disk(), Disk("snapshot")
     owner, follower = create_repository("disk/checkout"), Directory("follower")
     owner.run_shell(f"cdg init --thread {THREAD}; cdg sync")
@@ -29,6 +46,7 @@ def compute_results():
 
     def run_in_copy(command):
         script = f"mount --bind {snapshot.root} {disk.root}; cd {owner.root}; {command}"
+        script = f"{create_machine('clone')}; {script}"
         Directory(".").run_shell(f"unshare --mount bash -ec {shlex.quote(script)}")
 
     owner.write_file("report.py", "total = 0\n")

@@ -7,7 +7,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{IoContext, Result};
-use crate::platform::{read_boot_id, read_machine_id};
+use crate::platform::{list_hardware_addresses, read_boot_id, read_machine_id};
 
 /// Where a directory's state was last used.
 #[derive(Serialize, Deserialize)]
@@ -17,6 +17,9 @@ pub struct Location {
     boot_id: Option<String>,
     /// Those of a machine and its containers.
     machine_ids: BTreeSet<String>,
+    /// Those of all network adapters that the machine has had.
+    #[serde(default)]
+    hardware_addresses: BTreeSet<String>,
 }
 
 impl Location {
@@ -26,6 +29,7 @@ impl Location {
             device: path.metadata().add_context("inspect", path)?.dev(),
             boot_id: read_boot_id(),
             machine_ids: read_machine_id().into_iter().collect(),
+            hardware_addresses: list_hardware_addresses().into_iter().collect(),
         })
     }
 
@@ -34,16 +38,20 @@ impl Location {
     pub fn is_snapshot_of(&self, old: &Self) -> bool {
         // Device numbers are reused, so the disk at the old path may have another one by now.
         let old_device = (Path::new(&old.path).metadata()).map_or(old.device, |state| state.dev());
+        let has_other_hardware = !self.hardware_addresses.is_empty()
+            && !old.hardware_addresses.is_empty()
+            && self.hardware_addresses.is_disjoint(&old.hardware_addresses);
+        let has_other_id =
+            !old.machine_ids.is_empty() && !self.machine_ids.is_subset(&old.machine_ids);
         (self.path != old.path && (self.device != old.device || self.device != old_device))
-            || (self.boot_id != old.boot_id
-                && !old.machine_ids.is_empty()
-                && !self.machine_ids.is_subset(&old.machine_ids))
+            || (self.boot_id != old.boot_id && (has_other_id || has_other_hardware))
     }
 
-    /// Adds the machine IDs of `old`, unless this is a snapshot of it.
+    /// Adds the machine IDs and hardware addresses of `old`, unless this is a snapshot of it.
     pub fn inherit_machine_ids(&mut self, old: Self) {
         if !self.is_snapshot_of(&old) {
             self.machine_ids.extend(old.machine_ids);
+            self.hardware_addresses.extend(old.hardware_addresses);
         }
     }
 }
@@ -58,6 +66,7 @@ mod tests {
             device,
             boot_id: Some(boot_id.to_owned()),
             machine_ids: machine_id.split_whitespace().map(str::to_owned).collect(),
+            hardware_addresses: BTreeSet::new(),
         }
     }
 
@@ -66,6 +75,28 @@ mod tests {
         let device = Path::new("/").metadata().unwrap().dev() + 1;
         let [old, new] = ["/", "/b"].map(|path| create_location(path, device, "first", "host"));
         assert!(new.is_snapshot_of(&old));
+    }
+
+    #[test]
+    fn a_machine_is_cloned_if_a_restart_has_replaced_all_network_adapters() {
+        let create_machine = |boot_id, addresses: &str| Location {
+            hardware_addresses: addresses.split_whitespace().map(str::to_owned).collect(),
+            ..create_location("/a", 1, boot_id, "host")
+        };
+        for (old_addresses, boot_id, addresses, expected) in [
+            ("a b", "second", "c", true),
+            ("a b", "second", "b c", false),
+            ("a b", "second", "", false),
+            ("a b", "first", "c", false),
+            ("", "second", "c", false),
+        ] {
+            let old = create_machine("first", old_addresses);
+            assert_eq!(
+                create_machine(boot_id, addresses).is_snapshot_of(&old),
+                expected,
+                "{addresses}"
+            );
+        }
     }
 
     #[test]
