@@ -57,6 +57,12 @@ fn is_partial_revert(contents @ [recorded, committed, saved]: [&FileContent; 3])
         && measure_distance(Some(committed), saved) < measure_distance(Some(committed), recorded)
 }
 
+/// Returns whether `saved` only inserts lines into `recorded`, and restores no whole hunk of the commit.
+fn is_plain_insertion(contents @ [recorded, _, saved]: [&FileContent; 3]) -> bool {
+    !undoes_change([None, Some(recorded), Some(saved)])
+        && revert_hunks(contents).as_ref() == Some(recorded)
+}
+
 impl Recorder<'_> {
     /// Notes that a checkout writes another directory's change to `path`.
     pub(super) fn note_received_change(&self, path: &str) -> Result<()> {
@@ -146,7 +152,7 @@ impl Recorder<'_> {
                         bytes: Default::default(),
                     });
                     let contents = [&recorded, &committed, &saved];
-                    if is_partial_revert(contents) {
+                    if is_partial_revert(contents) && (is_known || !is_plain_insertion(contents)) {
                         files.entry(path).or_insert(Some(saved));
                     } else if let Some(reverted) = revert_hunks(contents)
                         && (is_known

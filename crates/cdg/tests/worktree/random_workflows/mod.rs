@@ -301,3 +301,9 @@ fn a_copy_with_a_pending_rename_does_not_receive_the_owners_git_change() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
     run_seed(&cluster.get_endpoint(), 1201850).unwrap_or_else(|steps| panic!("{steps}"));
 }
+
+#[test]
+fn a_line_that_moves_back_to_its_committed_path_is_no_partial_restore() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    run_seed(&cluster.get_endpoint(), 6091).unwrap_or_else(|steps| panic!("{steps}"));
+}
