@@ -8,6 +8,7 @@
 mod commits;
 mod file_history;
 mod files;
+mod ignored_files;
 mod redacted_lines;
 mod target_hunks;
 
@@ -25,6 +26,7 @@ use crate::git::{CommitBuilder, Conversion, Repository, Settings};
 use crate::worktree::Worktree;
 use commits::{SharedHistory, check_no_later_export};
 use files::{FileSides, read_file_sides};
+use ignored_files::{IGNORED_COUNT_TRAILER, list_ignored_paths};
 
 const VERSION_TRAILER: &str = "Cdg-Version";
 /// The version that earlier exports had brought to the commit's parent.
@@ -69,6 +71,9 @@ pub fn export_commit(
     if history.is_exported {
         message += &format!("{BRANCH_TRAILER}: {branch}\n");
         message += &format_trailer(PREVIOUS_VERSION_TRAILER, &history.start);
+    }
+    if !ignored_paths.is_empty() {
+        message += &format!("{IGNORED_COUNT_TRAILER}: {}\n", ignored_paths.len());
     }
     message += &format_trailer(VERSION_TRAILER, version);
     let mut builder = CommitBuilder::start(&repository, branch, parent.as_deref(), &message)?;
@@ -139,7 +144,7 @@ fn merge_changes(
             paths: conflicted_paths,
         });
     }
-    let ignored_paths = repository.list_ignored_untracked_paths(&created_paths)?;
+    let ignored_paths = list_ignored_paths(document, version, repository, &created_paths)?;
     files.retain(|path, _| !ignored_paths.contains(path));
     let contents = files
         .iter_mut()

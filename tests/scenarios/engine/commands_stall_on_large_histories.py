@@ -33,7 +33,7 @@ def compute_results():
             start, end = generator.randrange(100, 135), generator.randrange(136, 171)
             splice = [start, end - start, generator.randbytes(40).hex()[: end - start]]
             if "conflicts" in sys.argv:
-                splice = [100, 70, ""]
+                splice = [100, 70, "x" * 70 if IS_CONTROL else ""]
             parameters = {
                 "path": "a.txt",
                 "splices": [splice],

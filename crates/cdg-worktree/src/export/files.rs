@@ -7,6 +7,7 @@ use cdg_graph::DeltaId;
 
 use super::commits::{Base, SharedHistory};
 use super::file_history::{FileHistory, map_git_causes};
+use super::ignored_files::list_omitted_paths;
 use super::redacted_lines::RedactedLines;
 use super::target_hunks::TargetHunks;
 use super::{Files, merge_file};
@@ -51,7 +52,9 @@ pub fn read_file_sides(
             local_base = repository.query_merge_base(head, target)?;
         }
     }
-    let changed_paths = list_changed_paths(document, version, repository, history)?;
+    let omitted_paths = list_omitted_paths(document, history, repository)?;
+    let changed_paths =
+        &list_changed_paths(document, version, repository, history)? | &omitted_paths;
     let paths = BTreeSet::from_iter(changed_paths.iter().chain(deltas_by_path.keys()).cloned());
 
     // Alternating between the two versions would move the file tree for each path.
@@ -97,6 +100,7 @@ pub fn read_file_sides(
             .is_some_and(|paths| !paths.contains(path))
             || amended_paths.contains(path);
         let mut bases = match (&history.base, base_files.get(path)) {
+            _ if omitted_paths.contains(path) => vec![base_files.get(path).cloned().flatten()],
             _ if is_unchanged_by_git => vec![start_file.clone()],
             (Base::Start, _) => vec![start_file.clone()],
             (_, None) => Vec::new(),

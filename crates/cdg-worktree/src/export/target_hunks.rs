@@ -3,10 +3,13 @@
 //! A partial commit or a squash equals no version of the thread. A merge against the older base would
 //! take its lines for someone else's, and keep those that the thread has deleted since.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use crate::diff::{Replacement, diff_lines};
 use crate::disk::content::FileContent;
+
+/// The most lines of the base between the positions that two diffs give to one change.
+const MAX_SHIFT: usize = 3;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Presence {
@@ -18,8 +21,8 @@ enum Presence {
 
 struct Hunk<'a> {
     replacement: Replacement,
-    /// The inserted lines that have a letter or digit, and are not in the base. They identify the hunk.
-    /// Without any, its position and its whole text do.
+    /// The inserted lines that have a letter or digit, and are not in the base. They identify the hunk
+    /// near its position. Without any, its exact position and its whole text do.
     distinctive_lines: Vec<&'a str>,
     /// One for each of `distinctive_lines`, and at least one.
     presences: Vec<Presence>,
@@ -118,18 +121,24 @@ impl<'a> TargetHunks<'a> {
 
     /// Returns whether `content` has each item of [`Hunk::presences`], for each hunk.
     fn compare_content(&self, content: Option<&FileContent>) -> Vec<Vec<bool>> {
-        let (lines, mut replacements) = (split_lines(content), FxHashMap::default());
-        if (self.hunks.iter()).any(|hunk| hunk.distinctive_lines.is_empty()) {
-            let hunks = diff_lines(&self.base_lines, &lines).into_iter();
-            replacements.extend(hunks.map(|hunk| (hunk.old, &lines[hunk.new])));
-        }
-        let known_lines = FxHashSet::from_iter(&lines);
+        let lines = split_lines(content);
+        let changes = diff_lines(&self.base_lines, &lines);
         let flags = self.hunks.iter().map(|hunk| {
-            let Replacement { old, new } = hunk.replacement.clone();
-            match &hunk.distinctive_lines[..] {
-                [] => vec![replacements.get(&old) == Some(&&self.target_lines[new])],
-                lines => Vec::from_iter(lines.iter().map(|line| known_lines.contains(line))),
+            let Replacement { old, new } = &hunk.replacement;
+            let start = changes.partition_point(|change| change.old.end + MAX_SHIFT < old.start);
+            let mut nearby_changes = (changes[start..].iter())
+                .take_while(|change| change.old.start <= old.end + MAX_SHIFT);
+            if hunk.distinctive_lines.is_empty() {
+                return vec![nearby_changes.any(|change| {
+                    change.old == *old
+                        && lines[change.new.clone()] == self.target_lines[new.clone()]
+                })];
             }
+            let inserted_lines =
+                FxHashSet::from_iter(nearby_changes.flat_map(|change| &lines[change.new.clone()]));
+            Vec::from_iter(
+                (hunk.distinctive_lines.iter()).map(|line| inserted_lines.contains(line)),
+            )
         });
         flags.collect()
     }

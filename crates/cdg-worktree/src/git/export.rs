@@ -157,11 +157,17 @@ impl Repository {
         Ok(commits)
     }
 
-    /// Lists those of `paths` that `git add` refuses without `--force`.
-    pub(crate) fn list_ignored_untracked_paths(
-        &self,
-        paths: &BTreeSet<String>,
-    ) -> Result<BTreeSet<String>> {
+    /// Lists the paths that the commits of `range` remove.
+    pub(crate) fn list_removed_paths(&self, range: &[String]) -> Result<BTreeSet<String>> {
+        let mut arguments = vec!["log", "-z", "--format=", "--name-only", "--no-renames"];
+        arguments.extend(["--no-show-signature", "--diff-filter=D"]);
+        arguments.extend(range.iter().map(String::as_str).chain(["--"]));
+        self.list_paths(&arguments)
+    }
+
+    /// Lists those of `paths` that `git add` refuses without `--force`, each with the file and the pattern
+    /// of its rule.
+    pub(crate) fn list_ignore_matches(&self, paths: &BTreeSet<String>) -> Result<Vec<[String; 3]>> {
         // Git fails on a path below a symlink or in a submodule. The prefix disables pathspec magic.
         let is_boundary = |directory| {
             let directory = self.root.join(directory);
@@ -169,15 +175,29 @@ impl Repository {
         };
         let paths = (paths.iter()).filter(|path| !list_ancestors(path).skip(1).any(is_boundary));
         let paths = Vec::from_iter(paths.map(|path| format!("./{path}")));
-        let arguments = ["--no-literal-pathspecs", "check-ignore", "--stdin", "-z"];
+        let arguments = [
+            "--no-literal-pathspecs",
+            "check-ignore",
+            "--verbose",
+            "--stdin",
+            "-z",
+        ];
         let output =
             self.capture_output(&arguments, &join_fields(paths.iter().map(String::as_str)))?;
         if output.status.code() == Some(1) {
-            return Ok(BTreeSet::new());
+            return Ok(Vec::new());
         }
         let output = check_status(&arguments[1..], output)?;
-        let paths = split_fields(&output).into_iter();
-        Ok((paths.filter_map(|path| Some(path?.strip_prefix("./")?.to_owned()))).collect())
+        let fields = split_fields(&output);
+        let matches = fields
+            .as_chunks()
+            .0
+            .iter()
+            .filter_map(|&[source, _, pattern, path]| {
+                let pattern = pattern.filter(|pattern| !pattern.starts_with('!'))?;
+                Some([path?.strip_prefix("./")?, source?, pattern].map(str::to_owned))
+            });
+        Ok(matches.collect())
     }
 
     /// Lists the paths that differ between two commits.

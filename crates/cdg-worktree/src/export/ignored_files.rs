@@ -1,0 +1,75 @@
+//! An export leaves out a new file that the thread recorded before it added an ignore rule for it.
+//! A file that was recorded in spite of its rule has been added deliberately.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cdg_client::Document;
+use cdg_delta::FileId;
+use cdg_graph::DeltaId;
+
+use super::commits::{SharedHistory, resolve_recorded_commit};
+use crate::disk::content::FileContent;
+use crate::error::Result;
+use crate::git::Repository;
+use crate::record::{find_first_import, read_content};
+
+/// The number of files that the export has left out.
+pub const IGNORED_COUNT_TRAILER: &str = "Cdg-Ignored-Files";
+
+/// Lists those of `created_paths` that the export of `version` leaves out.
+pub fn list_ignored_paths(
+    document: &mut Document,
+    version: &[DeltaId],
+    repository: &Repository,
+    created_paths: &BTreeSet<String>,
+) -> Result<BTreeSet<String>> {
+    let (mut creations, mut paths) = (BTreeMap::new(), BTreeSet::new());
+    for [path, source, pattern] in repository.list_ignore_matches(created_paths)? {
+        if has_pattern(read_content(document, version, &source)?, &pattern)
+            && let Some(entry) = document.find_file(version, &path)?
+            && let FileId::Created(delta) = entry.file
+        {
+            creations.insert(delta, [path, source, pattern]);
+        }
+    }
+    for (delta, [path, source, pattern]) in creations {
+        if !has_pattern(read_content(document, &[delta], &source)?, &pattern) {
+            paths.insert(path);
+        }
+    }
+    Ok(paths)
+}
+
+fn has_pattern(rules: Option<FileContent>, pattern: &str) -> bool {
+    rules.is_some_and(|rules| {
+        let text = String::from_utf8_lossy(&rules.bytes);
+        (text.trim_start_matches('\u{feff}').lines()).any(|line| line.trim() == pattern.trim())
+    })
+}
+
+/// Lists the files of [`SharedHistory::start`] that the earlier exports have left out.
+pub fn list_omitted_paths(
+    document: &mut Document,
+    history: &SharedHistory,
+    repository: &Repository,
+) -> Result<BTreeSet<String>> {
+    let Some(commit) = (history.start_commit.as_ref()).filter(|_| history.is_exported) else {
+        return Ok(BTreeSet::new());
+    };
+    let trailers = repository.list_trailers(commit, IGNORED_COUNT_TRAILER)?;
+    if trailers.first().is_none_or(|(latest, _)| latest != commit) {
+        return Ok(BTreeSet::new());
+    }
+    let import_commit = match find_first_import(document, &history.start)? {
+        Some((_, name)) => resolve_recorded_commit(repository, &name)?,
+        None => None,
+    };
+    let mut committed_paths = repository.list_tree_paths(commit)?;
+    let range = repository.format_range(commit, import_commit.iter())?;
+    committed_paths.extend(repository.list_removed_paths(&range)?);
+    let entries = document.list_files(&history.start)?.into_iter();
+    let entries = entries.filter(|entry| {
+        matches!(entry.file, FileId::Created(_)) && !committed_paths.contains(&*entry.path)
+    });
+    Ok(entries.map(|entry| entry.path.to_string()).collect())
+}
