@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::http::StatusCode;
 use axum::routing::get;
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +100,7 @@ pub fn run_site_node(
         .iter()
         .map(|address| address.to_string().into());
     let upstream = Upstream::new(links.clone(), config.shard_count.get(), members.collect());
+    runtime.spawn(upstream.track_membership());
     let context = ClientContext::new(
         Backend::Site(upstream),
         fit_descriptor_limit(config.limits),
@@ -107,16 +109,30 @@ pub fn run_site_node(
         Arc::default(),
         runtime.metrics().num_workers(),
     );
+    let (validity_sender, validity) = tokio::sync::watch::channel(true);
+    let report_readiness = move || {
+        std::future::ready(match *validity.borrow() {
+            true => (StatusCode::OK, "ready\n"),
+            false => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                "the certificate is invalid\n",
+            ),
+        })
+    };
     let router = Router::new()
         .route("/healthz", get("ok\n"))
-        .route("/readyz", get("ready\n"));
+        .route("/readyz", get(report_readiness));
     runtime.spawn(serve_clients(
         bind_service(Service::Client)?,
         context.clone(),
     ));
     runtime.spawn(serve_http(bind_service(Service::Http)?, router, context));
     if let Some((tls, files)) = tls.zip(config.tls.clone()) {
-        runtime.spawn(tls.monitor_certificate(files, config.address.clone(), |_| {}));
+        runtime.spawn(
+            tls.monitor_certificate(files, config.address.clone(), move |is_valid| {
+                validity_sender.send_replace(is_valid);
+            }),
+        );
     }
     tracing::info!(address = %config.address, version = env!("CARGO_PKG_VERSION"), "site node started");
     runtime.block_on(stop_signal);

@@ -6,6 +6,7 @@ import urllib.error
 import urllib.request
 
 from support.case import ROOT
+from support.local_cluster import allocate_address
 
 GIT_IDENTITY = ["-c", "user.name=alice", "-c", "user.email=alice@example.test"]
 
@@ -70,3 +71,13 @@ def read_metrics(cluster, node_id):
         for line in lines
         if not line.startswith("#")
     }
+
+
+def add_node(cluster, *options):
+    node_id = max(cluster.addresses) + 1
+    address = cluster.addresses[node_id] = allocate_address()
+    cluster.run_command(
+        "cluster", "add-node", address, "--cluster-dir", cluster.directory, *options
+    )
+    cluster.start_nodes(node_id)
+    return node_id

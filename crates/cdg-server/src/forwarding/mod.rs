@@ -6,6 +6,7 @@
 mod activity;
 mod input_meter;
 mod links;
+mod members;
 mod outages;
 mod payloads;
 mod probes;

@@ -247,6 +247,15 @@ impl PayloadReceiver {
         receiver
     }
 
+    pub async fn wait_until_closed(self: Arc<Self>) {
+        drop(
+            self.received
+                .subscribe()
+                .wait_for(|received| received.is_closed)
+                .await,
+        );
+    }
+
     pub fn is_closed(&self) -> bool {
         self.received.borrow().is_closed
     }

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
+use super::members::Members;
 use super::{Hop, Lane, LinkConnection, Links, RequestForwarder, encode_frame};
 use crate::TokenHash;
 use crate::admin::AdminRequest;
@@ -31,10 +32,8 @@ const MIN_REPORTED_WAIT: Duration = Duration::from_secs(5);
 const MAX_REDIRECT_COUNT: usize = 3;
 
 pub(crate) struct Upstream {
-    links: Arc<Links>,
     shard_count: u32,
-    /// The first one answered last, and receives the requests.
-    members: Mutex<Vec<Arc<str>>>,
+    members: Arc<Members>,
     /// The last known host of each shard.
     hosts: Mutex<FxHashMap<u32, Arc<str>>>,
     /// When a member last accepted each token. Members verify it again for all that is forwarded.
@@ -44,12 +43,16 @@ pub(crate) struct Upstream {
 impl Upstream {
     pub fn new(links: Arc<Links>, shard_count: u32, members: Vec<Arc<str>>) -> Self {
         Self {
-            links,
             shard_count,
-            members: members.into(),
+            members: Members::new(links, members).into(),
             hosts: Mutex::default(),
             accepted_tokens: Mutex::default(),
         }
+    }
+
+    /// See [`Members::track_membership`].
+    pub fn track_membership(&self) -> impl Future<Output = ()> + use<> {
+        self.members.clone().track_membership()
     }
 
     /// Keeps the client of `outbox` connected while `request` waits behind the transfers of others. The
@@ -59,7 +62,7 @@ impl Upstream {
         outbox: &Outbox,
         request: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<T, Refusal> {
-        let (activity, start_time) = (&self.links.activity, Instant::now());
+        let (activity, start_time) = (&self.members.links.activity, Instant::now());
         let result = (activity.report_during(request, || outbox.send_keepalive())).await;
         if start_time.elapsed() >= MIN_REPORTED_WAIT
             && activity.has_transfer_within(MIN_REPORTED_WAIT)
@@ -76,7 +79,11 @@ impl Upstream {
         });
         if !self.accepted_tokens.lock().get(&hash).is_some_and(is_fresh) {
             let (address, _) = self.ask_members(None, token, &ClientFrame::Ping).await?;
-            self.members.lock().sort_by_key(|member| *member != address);
+            self.members
+                .addresses
+                .lock()
+                .sort_by_key(|member| *member != address);
+            self.members.token.send_replace(Some(token.into()));
             let mut accepted_tokens = self.accepted_tokens.lock();
             accepted_tokens.retain(|_, time| is_fresh(time));
             accepted_tokens.insert(hash, Instant::now());
@@ -87,9 +94,7 @@ impl Upstream {
     /// Returns whether a member lets `token` send a request that needs the admin role on all projects.
     pub async fn has_admin_role(&self, token: &str) -> Result<bool, Refusal> {
         let (_, mut stream) = self.ask_members(None, token, &ClientFrame::Ping).await?;
-        let payload = serde_json::to_vec(&AdminRequest::ReadMembership);
-        let request = Request::Admin(payload.expect("the request is serializable").into());
-        let frame = ClientFrame::Request { id: 0, request };
+        let frame = create_admin_frame(&AdminRequest::ReadMembership);
         // A member checks the role before it redirects.
         Ok(matches!(
             timeout(ANSWER_TIMEOUT, exchange_frames(&mut stream, &frame)).await,
@@ -112,10 +117,7 @@ impl Upstream {
             .ask_members(last_host, token, &ClientFrame::Route { thread })
             .await?;
         self.hosts.lock().insert(shard, address.clone());
-        let mut members = self.members.lock();
-        if !members.contains(&address) {
-            members.push(address.clone());
-        }
+        self.members.add_address(&address);
         Ok((address, stream))
     }
 
@@ -124,10 +126,22 @@ impl Upstream {
         forwarder: &RequestForwarder,
         request: Request,
     ) -> Result<Response, Refusal> {
-        let address = self.members.lock()[0].clone();
-        let result = forwarder.send_request(&address, request).await;
+        let address = self
+            .members
+            .addresses
+            .lock()
+            .first()
+            .cloned()
+            .ok_or_else(create_silence_refusal)?;
+        let result = match Box::pin(self.members.verify_member(&address, &forwarder.token)).await {
+            Ok(_) => forwarder.send_request(&address, request).await,
+            Err(refusal) => Err(refusal),
+        };
         if let Err(Refusal::Retry { .. }) = result {
-            self.members.lock().sort_by_key(|member| *member == address);
+            self.members
+                .addresses
+                .lock()
+                .sort_by_key(|member| *member == address);
         }
         result
     }
@@ -139,7 +153,7 @@ impl Upstream {
         token: &str,
         frame: &ClientFrame,
     ) -> Result<(Arc<str>, LinkConnection), Refusal> {
-        let mut addresses = self.members.lock().clone();
+        let mut addresses = self.members.addresses.lock().clone();
         addresses.sort_by_key(|address| Some(address) != first.as_ref());
         let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
         let mut last_refusal = create_silence_refusal();
@@ -165,7 +179,7 @@ impl Upstream {
     ) -> Result<(Arc<str>, LinkConnection), Refusal> {
         let ask = |address, hop| {
             ask_member(
-                self.links.clone(),
+                self.members.clone(),
                 address,
                 hop,
                 token.to_owned(),
@@ -202,20 +216,30 @@ fn create_silence_refusal() -> Refusal {
     create_retry_refusal("no member of the cluster responds to the site node")
 }
 
-fn create_route_refusal(address: &str) -> Refusal {
+pub(super) fn create_admin_frame(request: &AdminRequest) -> ClientFrame {
+    let payload = serde_json::to_vec(request).expect("the request is serializable");
+    ClientFrame::Request {
+        id: 0,
+        request: Request::Admin(payload.into()),
+    }
+}
+
+pub(super) fn create_route_refusal(address: &str) -> Refusal {
     create_retry_refusal(format!(
         "the site node cannot reach the host through {address}"
     ))
 }
 
 async fn ask_member(
-    links: Arc<Links>,
+    members: Arc<Members>,
     address: Arc<str>,
     hop: Hop,
     token: String,
     frame: ClientFrame,
 ) -> Result<(Arc<str>, LinkConnection), Refusal> {
-    let mut stream = links
+    Box::pin(members.verify_member(&address, &token)).await?;
+    let mut stream = members
+        .links
         .open_connection(&address, Lane::Sessions, hop, &token)
         .await?;
     match exchange_frames(&mut stream, &frame).await {
@@ -226,7 +250,10 @@ async fn ask_member(
 }
 
 /// Sends `frame`, which has exactly one answer, and reads that.
-async fn exchange_frames(stream: &mut LinkConnection, frame: &ClientFrame) -> Option<ServerFrame> {
+pub(super) async fn exchange_frames(
+    stream: &mut LinkConnection,
+    frame: &ClientFrame,
+) -> Option<ServerFrame> {
     stream.writer.write_all(&encode_frame(frame)).await.ok()?;
     let mut input = BytesMut::new();
     while stream.reader.read_buf(&mut input).await.ok()? > 0 {
