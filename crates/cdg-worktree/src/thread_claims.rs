@@ -167,8 +167,17 @@ impl LocalThread {
             self.identify_cluster(&download)?;
             remote_store = open_probe()?;
         }
-        let is_deleted = match download(&remote_store) {
-            Err(Error::Sync(SyncError::NotFound(_))) => true,
+        let is_other_thread_deleted = match download(&remote_store) {
+            // The refusal names the first actors of the deleted thread, which a copy of it shares.
+            Err(Error::Sync(SyncError::NotFound(cause))) => {
+                let (message, actors) = (
+                    cause.to_string(),
+                    self.open_store()?.list_unacknowledged_actors()?,
+                );
+                !actors
+                    .iter()
+                    .any(|(actor, _)| message.contains(&actor.to_string()))
+            }
             result => result.map(|()| false)?,
         };
         let _lock = lock_file(&directory.join(CLAIM_LOCK_FILE_NAME))?;
@@ -178,7 +187,7 @@ impl LocalThread {
         }
         let counts = thread.open_store()?.get_counts()?;
         // A store that another program has uploaded is the deleted thread itself, and stays deleted.
-        if is_deleted && counts.unacknowledged_count == counts.delta_count {
+        if is_other_thread_deleted && counts.unacknowledged_count == counts.delta_count {
             thread.select_free_name();
             thread.save_description()?;
             thread.open_store()?;

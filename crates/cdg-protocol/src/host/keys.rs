@@ -1,6 +1,7 @@
 //! The storage keys of a shard. Names contain no zero byte, so a thread's keys are contiguous.
 //!
 //! ```text
+//! 'd' thread                        the first actors of a deleted thread
 //! 'f' project (1 thread)? 0 hash    fingerprint of a secret
 //! 'n' thread                        catalog record
 //! 't' thread 0 kind number          see ThreadKey; numbers are big-endian
@@ -79,6 +80,10 @@ impl ThreadKey {
 
 pub fn build_catalog_key(name: &str) -> Vec<u8> {
     [b"n", name.as_bytes()].concat()
+}
+
+pub fn build_deleted_actors_key(thread: &ThreadName) -> Vec<u8> {
+    [b"d", thread.as_str().as_bytes()].concat()
 }
 
 pub fn build_thread_key(thread: &ThreadName, kind: u8, suffix: &[u8]) -> Vec<u8> {

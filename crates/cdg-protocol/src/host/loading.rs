@@ -6,6 +6,7 @@ use cdg_delta::binary::Reader;
 use cdg_delta::{Chunk, DecodeError};
 
 use super::catalog::{self, ThreadStatus};
+use super::deletion::{create_deletion_refusal, read_first_actors};
 use super::entry::{Content, ItemNumber};
 use super::index::LogIndex;
 use super::items::ItemState;
@@ -93,7 +94,10 @@ fn read_thread(
     is_leader: bool,
 ) -> Result<(Option<LogIndex>, Records), Refusal> {
     let summary = match catalog::read_status(log.reader, log.shard, &log.name)? {
-        ThreadStatus::Deleted => return Err(create_deletion_refusal(&log.name)),
+        ThreadStatus::Deleted => {
+            let actors = read_first_actors(log)?;
+            return Err(create_deletion_refusal(&log.name, &actors));
+        }
         ThreadStatus::Present(summary) => Some(summary),
         ThreadStatus::Absent => None,
     };
@@ -270,10 +274,6 @@ impl Host {
             }
         });
     }
-}
-
-pub(super) fn create_deletion_refusal(name: &ThreadName) -> Refusal {
-    Refusal::NotFound(format!("thread {name} was deleted"))
 }
 
 /// Reads the chunks of the committed log of `thread` in order, as a download would receive them.

@@ -12,6 +12,7 @@ mod commit;
 mod completion;
 mod config;
 mod delegation;
+mod deletion;
 mod download_state;
 mod downloads;
 mod duplicates;

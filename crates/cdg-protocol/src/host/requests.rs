@@ -3,8 +3,9 @@
 use super::blobs::check_stored_erasures;
 use super::catalog::{self, ThreadStatus};
 use super::completion::{Completion, ConfirmedRead};
+use super::deletion::{create_deletion_refusal, read_first_actors, write_first_actors};
 use super::jobs::JobClass;
-use super::loading::create_deletion_refusal;
+use super::log_reader::LogReader;
 use super::pieces::list_staging_threads;
 use super::uploads::OVERLOAD_RETRY_DELAY_MS;
 use super::{ConnectionId, Host};
@@ -185,17 +186,21 @@ impl Host {
                 return Err(Refusal::NotFound(format!("thread {name} does not exist")));
             }
             check_stored_erasures(reader, shard, &name)?;
-            Ok(name)
+            Ok((
+                read_first_actors(&mut LogReader::new(reader, shard, &name))?,
+                name,
+            ))
         };
-        self.spawn_request_job(connection, shard, id, run, move |host, name| {
+        self.spawn_request_job(connection, shard, id, run, move |host, (actors, name)| {
             if let Err(refusal) = host.check_running_erasures(&name) {
                 return host.answer_request(connection, id, Err(refusal));
             }
             if let Some(thread) = host.threads.find_id(shard, &name) {
-                host.unload_thread(thread, &create_deletion_refusal(&name));
+                host.unload_thread(thread, &create_deletion_refusal(&name, &actors));
             }
             let mut batch = WriteBatch::default();
             catalog::write_deletion(&mut batch, &name);
+            write_first_actors(&mut batch, &name, &actors);
             host.shards[shard as usize].deleted_threads.push(name);
             host.propose_batch(shard, batch, Completion::Erasure { connection, id });
         });
