@@ -4,5 +4,5 @@
 - Finder: the model that fixed the wider bug; a model that listed the known issues reproduced it
 - Symptom: A quorum of old nodes returned after a restore at new addresses. A new store whose `CDG_SERVER` listed both clusters got an acknowledgement from them, and the restored cluster lacked its message.
 - Cause: Old nodes learn of a restore only from a restored node at the address of one of their members, and a new store has no timeline to compare. The fix of [the wider bug](new_store_accepts_abandoned_cluster.md) left this trigger.
-- Fix: none yet. Such nodes have the same evidence as a cluster beside a drill, which must keep running. Asking every configured server was rejected, because it delays each sync while one is down.
+- Fix: None is possible. Take two executions: in one, all nodes are paused and resume; in the other, the operator also restores a backup at other addresses meanwhile, and those nodes are down or unreachable. A restore reads only the backup and the operator's directory, so the old nodes and a new store have the same disks and receive the same packets in both. In the first they must acknowledge, because a cluster recovers from a pause without an operator. So they do in the second. Asking every configured server changes nothing while the restored ones are down. Only a witness outside the cluster could tell them apart, and the fault model instead requires that old nodes are stopped.
 - Test: `tests/scenarios/operations/isolated_old_cluster_accepts_new_store.py`, an expected failure

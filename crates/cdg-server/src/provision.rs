@@ -208,6 +208,13 @@ impl ClusterDirectory {
         // Like a node, the builder keeps every segment open.
         raise_descriptor_limit();
         self.create_credentials(previous)?;
+        let token_path = previous.unwrap_or(self).get_admin_token_path();
+        let replacement_ms = (token_path
+            .metadata()
+            .and_then(|metadata| metadata.modified()))
+        .map_err(ServerError::wrap_file("read", &token_path))?
+        .duration_since(std::time::UNIX_EPOCH)
+        .map_or(0, |time| time.as_millis() as u64);
         for member in self.list_members() {
             self.write_node_files(member)?;
             let config = Config::load(&self.get_config_path(member.id))?;
@@ -219,7 +226,11 @@ impl ClusterDirectory {
             for page in backup.into_iter().flat_map(Backup::read_pages) {
                 let (shard, mut batch) = page?;
                 if shard == TOKEN_SHARD {
-                    remove_replaced_admin_tokens(&mut batch, config.admin_token_hash);
+                    remove_replaced_admin_tokens(
+                        &mut batch,
+                        config.admin_token_hash,
+                        replacement_ms,
+                    );
                 }
                 builder.write_batch(shard, &batch)?;
             }

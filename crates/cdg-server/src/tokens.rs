@@ -78,8 +78,19 @@ pub(crate) fn create_delete_batch(hash: TokenHash) -> WriteBatch {
 
 /// Removes the records of configured administrator tokens other than `current_hash` from `page`, which
 /// is being restored to the token shard. They never expire, and only their successor revokes them.
-pub(crate) fn remove_replaced_admin_tokens(page: &mut WriteBatch, current_hash: TokenHash) {
-    let is_replaced = |record: TokenRecord| record.is_configured && record.hash != current_hash;
+///
+/// A token may have been configured after the backup. That is assumed for each token of the
+/// administrator that was created before `replacement_ms`, when the current one was installed.
+pub(crate) fn remove_replaced_admin_tokens(
+    page: &mut WriteBatch,
+    current_hash: TokenHash,
+    replacement_ms: u64,
+) {
+    let is_replaced = |record: TokenRecord| {
+        let is_candidate =
+            record.identity == Identity::new_admin("admin") && record.created_ms < replacement_ms;
+        (record.is_configured || is_candidate) && record.hash != current_hash
+    };
     page.operations.retain(|operation| match operation {
         WriteOperation::Put { key, value } if key.starts_with(RECORD_KEYS.start) => {
             !serde_json::from_slice(value).is_ok_and(is_replaced)

@@ -1,6 +1,6 @@
 """A command that replays a long history leaves its snapshot, so that the next one need not.
 
---control runs `cdg sync`, which saves all snapshots.
+--control runs `cdg blame` instead of `cdg show`.
 """
 
 from support.case import IS_CONTROL, run_comparison
@@ -19,7 +19,7 @@ def compute_results():
     snapshots = list(directory.glob("*-0000000?"))
     for path in directory.iterdir():
         path.unlink()
-    checkout.run_shell("cdg sync" if IS_CONTROL else "cdg show HEAD:a.txt")
+    checkout.run_shell("cdg blame a.txt:1:1" if IS_CONTROL else "cdg show HEAD:a.txt")
     return [True], [path.exists() for path in snapshots]
 
 

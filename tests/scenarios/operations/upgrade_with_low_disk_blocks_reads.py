@@ -2,10 +2,14 @@
 
 Release 0.1 has no disk reserve, and serves the thread. The upgraded nodes have less free space than
 their reserve, but many times the size of their data. --control frees more than the reserve.
+
+full: the thread is so large that less than half of the reserve is free.
 """
 
+import os
 import shutil
 import subprocess
+import sys
 import time
 
 from support.case import IS_CONTROL, ROOT, run_comparison
@@ -29,7 +33,10 @@ def compute_results():
         shutil.copytree(initial_data, disk, dirs_exist_ok=True)
         (disk / "other-data").write_bytes(bytes(shutil.disk_usage(disk).free - (FREE_MIB << 20)))
     cluster.start_nodes(*cluster.addresses)
-    checkout = create_repository("owner", {"a.txt": "one\n"})
+    files = {
+        f"{index}.txt": os.urandom(400_000).hex() for index in range(18 * ("full" in sys.argv))
+    }
+    checkout = create_repository("owner", {"a.txt": "one\n"} | files)
     cluster.run_command("init", "--thread", "web/task", cwd=checkout)
     cluster.run_command("sync", cwd=checkout)
     cluster.run_command("clone", "web/task", ROOT / "before")

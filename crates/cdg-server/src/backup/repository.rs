@@ -28,7 +28,8 @@ pub(super) struct Manifest {
     pub source: Option<BackupSource>,
     /// The pages of each shard in key order. They cover the whole key space.
     pub shards: Vec<Vec<PageReference>>,
-    /// Covers `source` and `shards`. Releases up to 0.3 neither write nor read it.
+    /// Covers `source` and `shards`. Releases up to 0.3 neither write nor read it. A later format
+    /// must also cover its version, or this release takes that for damage.
     checksum: Option<PageDigest>,
 }
 
@@ -114,18 +115,22 @@ impl Repository {
             format_version: u32,
         }
         let content = self.read_manifest_file(generation)?;
+        let manifest = serde_json::from_slice(&content)
+            .ok()
+            .filter(Manifest::is_intact);
         if let Ok(Header { format_version }) = serde_json::from_slice(&content)
             && format_version > FORMAT_VERSION
         {
+            if manifest.is_some_and(|manifest| manifest.checksum.is_some()) {
+                return Ok(None);
+            }
             return Err(ServerError::wrap_content(
                 &self.get_manifest_path(generation),
             )(format!(
                 "format_version is {format_version}, expected at most {FORMAT_VERSION}"
             )));
         }
-        Ok(serde_json::from_slice(&content)
-            .ok()
-            .filter(Manifest::is_intact))
+        Ok(manifest)
     }
 
     pub fn read_manifest_file(&self, generation: u64) -> Result<Vec<u8>, ServerError> {

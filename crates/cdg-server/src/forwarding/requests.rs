@@ -23,6 +23,8 @@ use crate::transport::Stream;
 /// After this long without a new request, a connection is closed if it is idle, and pinged if not.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for a leader that is also silent on its peer port. It leaves time to answer one ping.
+const SUSPECTED_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const READ_BYTES: usize = 64 << 10;
 
 type Reply = oneshot::Sender<Result<Response, Refusal>>;
@@ -153,7 +155,7 @@ impl RequestConnection {
                 .await?;
             tokio::select! {
                 biased;
-                result = self.read_responses(stream.reader, &stream.payloads.activity) => result,
+                result = self.read_responses(stream.reader, &routes, &stream.payloads.activity) => result,
                 result = self.write_requests(stream.writer, &mut requests) => result,
             }
         };
@@ -166,6 +168,17 @@ impl RequestConnection {
             let unsent = std::iter::from_fn(|| Some(requests.try_recv().ok()?.1));
             for reply in self.replies.into_inner().into_values().chain(unsent) {
                 drop(reply.send(Err(refusal.clone())));
+            }
+        }
+    }
+
+    /// A connection that opens after its node has failed sees no departure.
+    async fn wait_for_suspicion(&self, routes: &Routes, activity: &LinkActivity) {
+        loop {
+            tokio::time::sleep(SUSPECTED_SILENCE_TIMEOUT).await;
+            routes.wait_for_silence(&self.address).await;
+            if !activity.has_transfer_within(SUSPECTED_SILENCE_TIMEOUT) {
+                return;
             }
         }
     }
@@ -209,6 +222,7 @@ impl RequestConnection {
     async fn read_responses(
         &self,
         mut stream: BlockReader,
+        routes: &Routes,
         activity: &LinkActivity,
     ) -> Result<(), Refusal> {
         let (mut decoder, mut input) = (ClientDecoder::default(), BytesMut::new());
@@ -232,10 +246,12 @@ impl RequestConnection {
                 None => {
                     input.reserve(READ_BYTES.min(1024 + 2 * input.len()));
                     let read = timeout(SILENCE_TIMEOUT, stream.read_buf(&mut input));
-                    match activity
-                        .report_during(read, || self.report_progress())
-                        .await
-                    {
+                    let result = tokio::select! {
+                        biased;
+                        result = activity.report_during(read, || self.report_progress()) => result,
+                        () = self.wait_for_suspicion(routes, activity) => return Err(self.create_failure("it is silent")),
+                    };
+                    match result {
                         Ok(Ok(1..)) => {}
                         Ok(_) => return Err(self.create_failure("it closed the connection")),
                         Err(_) if activity.has_transfer_within(SILENCE_TIMEOUT) => {}

@@ -32,6 +32,8 @@ pub(crate) struct Routes {
     shards: Arc<[watch::Sender<Option<Route>>]>,
     /// The addresses of the other nodes that lead a shard.
     leaders: watch::Sender<BTreeSet<Arc<str>>>,
+    /// The addresses of the leaders that have fallen silent, until they return.
+    silent_leaders: watch::Sender<BTreeSet<Arc<str>>>,
     detour: Arc<Mutex<Option<Detour>>>,
 }
 
@@ -40,6 +42,7 @@ impl Routes {
         Self {
             shards: (0..shard_count).map(|_| watch::Sender::default()).collect(),
             leaders: watch::Sender::default(),
+            silent_leaders: watch::Sender::default(),
             detour: Arc::default(),
         }
     }
@@ -98,6 +101,12 @@ impl Routes {
         }
     }
 
+    /// Completes while the node at `address` is silent on its peer port, if it led a shard when that began.
+    pub async fn wait_for_silence(&self, address: &Arc<str>) {
+        let mut updates = self.silent_leaders.subscribe();
+        drop(updates.wait_for(|silent| silent.contains(address)).await);
+    }
+
     /// Completes when the node at `address` has led a shard and then leads none, as when it fails.
     pub async fn wait_for_departure(&self, address: &Arc<str>) {
         let mut updates = self.leaders.subscribe();
@@ -119,6 +128,7 @@ pub(crate) struct RoutePublisher {
     routes: Routes,
     node_id: NodeId,
     leaders: Vec<Option<NodeId>>,
+    silent_leaders: BTreeSet<NodeId>,
     check_time: Instant,
     publication_time: Instant,
 }
@@ -133,6 +143,7 @@ impl RoutePublisher {
             routes,
             node_id,
             leaders,
+            silent_leaders: BTreeSet::new(),
             check_time: Instant::now(),
             publication_time: Instant::now(),
         }
@@ -146,6 +157,9 @@ impl RoutePublisher {
         let mut is_stale = now - self.publication_time >= Self::MAX_TABLE_AGE;
         for (shard, published) in (0..).zip(&mut self.leaders) {
             let leader = (node.get_leader(shard)).filter(|&leader| !node.is_suspected(leader));
+            if leader.is_none() {
+                self.silent_leaders.extend(node.get_leader(shard));
+            }
             is_stale |= std::mem::replace(published, leader) != leader;
         }
         if !is_stale {
@@ -164,5 +178,8 @@ impl RoutePublisher {
             publish_value(channel, route);
         }
         publish_value(&self.routes.leaders, addresses);
+        self.silent_leaders.retain(|&id| node.is_suspected(id));
+        let silent = (self.silent_leaders.iter()).filter_map(|&id| node.get_address(id));
+        publish_value(&self.routes.silent_leaders, silent.map(Arc::from).collect());
     }
 }

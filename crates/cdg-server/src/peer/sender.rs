@@ -159,13 +159,17 @@ impl LinkTask {
     }
 
     /// Stops the node if the link's address is that of an active member. Clients that list that address
-    /// reach both clusters. The address of a former member may serve a restore drill.
+    /// reach both clusters. A former member, or one that has yet to join, may run a restore drill.
     async fn report_successor(&self) {
-        let members = self.context.inbox.call_node(|node| node.get_status().nodes);
-        let is_member =
-            members.await.unwrap_or_default().iter().any(|member| {
-                member.state == MemberState::Active && member.address == self.address
-            });
+        let status = self.context.inbox.call_node(|node| node.get_status()).await;
+        let is_member = status.is_ok_and(|status| {
+            let has_joined = |id| status.shards.iter().any(|shard| shard.voters.contains(id));
+            (status.nodes.iter()).any(|member| {
+                member.state == MemberState::Active
+                    && member.address == self.address
+                    && has_joined(&member.id)
+            })
+        });
         if is_member {
             // A full channel already stops the node.
             drop(self.context.successor_sender.try_send(self.address.clone()));
