@@ -346,6 +346,10 @@ impl History {
                 id,
                 parents: parent.into(),
                 cause,
+                // Only a splice can be encoded with an origin.
+                attribution: header.attribution.clone().filter(|attribution| {
+                    attribution.origin.is_none() || crate::model::is_splice(&operation)
+                }),
                 operation,
                 ..header.clone()
             },

@@ -5,7 +5,7 @@
 //! - Where git only returned the source to a commit that a side already had, the base changes likewise.
 //!   A stash or an older commit is thus not merged as a deletion, nor a shared commit as new work.
 //! - Once git has brought the changes of the source into the target, they are part of the base.
-//!   So are the changes of the target that git has brought into the source.
+//!   So are those of a branch that the target has merged, and git has brought into the source.
 
 use cdg_delta::{BlobId, FileId};
 use cdg_graph::{Clock, DeltaId};
@@ -15,7 +15,7 @@ use super::file_version::{Content, FileVersion, contains_changes, move_base, rev
 use super::git_changes::{GitBases, GitChange};
 use super::groups::FileGroup;
 use crate::query::merge_sides::{MergeSides, intersect_clocks};
-use crate::{Document, Result, Source};
+use crate::{Document, Error, Result, Source};
 
 /// How many of the latest versions of a file in the source are compared with what git wrote.
 const MAX_COMPARED_VERSION_COUNT: usize = 256;
@@ -43,6 +43,8 @@ pub(super) struct BaseFinder<'a, S> {
     pub git_bases: &'a GitBases,
     /// The result of [`Document::list_branch_ancestry`] for the source.
     pub ancestry: Vec<(std::sync::Arc<str>, Option<DeltaId>)>,
+    /// The same for the target.
+    pub target_ancestry: Vec<(std::sync::Arc<str>, Option<DeltaId>)>,
 }
 
 /// Returns whether one of `writes` made the change from `base` to `changed`, and no later one undid it.
@@ -157,7 +159,11 @@ impl<S: Source> BaseFinder<'_, S> {
                         }
                         // If git has written the target, it may have discarded those changes there.
                         if target_writes.is_empty() && self.has_git_base(write) {
-                            base = self.add_target_changes(group, write, base)?;
+                            match self.add_target_changes(group, write, base.clone()) {
+                                // Without the times of the edits, what git brought is kept.
+                                Err(Error::MissingTranscript(_)) => {}
+                                result => base = result?,
+                            }
                         }
                     }
                     write.new.clone()
@@ -218,23 +224,38 @@ impl<S: Source> BaseFinder<'_, S> {
         Ok(None)
     }
 
-    /// Returns the last version of the target whose changes from `base` were made by `write`, or else `base`.
+    /// Returns the last version of a branch that the target has merged whose changes from `base` were made
+    /// by `write`, or else `base`.
     fn add_target_changes(
         &mut self,
         group: &FileGroup,
         write: &GitWrite,
-        mut base: Option<FileVersion>,
+        base: Option<FileVersion>,
     ) -> Result<Option<FileVersion>> {
         if write.new == base {
             return Ok(base);
         }
+        let delta = self.source_changes[write.change_index].delta;
+        let time_ms = self.document.get_run_header(delta)?.time_ms;
+        let (mut new_base, mut last_version) = (base.clone(), base.clone());
         for (id, file) in self.list_edits(group, self.sides.target, self.sides.source) {
-            let version = (self.document.read_file_versions(&[id], [Some(file)])?).remove(0);
-            if is_merged_by_git(std::slice::from_ref(write), &base, &version) {
-                base = version;
+            let header = self.document.get_run_header(id)?;
+            if header.time_ms > time_ms {
+                continue;
+            }
+            last_version = (self.document.read_file_versions(&[id], [Some(file)])?).remove(0);
+            if self
+                .target_ancestry
+                .iter()
+                .all(|(name, _)| *name != header.branch)
+                && is_merged_by_git(std::slice::from_ref(write), &new_base, &last_version)
+            {
+                new_base = last_version.clone();
             }
         }
-        Ok(base)
+        // A change that the target had undone before `write` is applied again.
+        let is_kept = contains_changes([&base, &new_base, &last_version]);
+        Ok(if is_kept { new_base } else { base })
     }
 
     /// Lists the last deltas of the latest runs that change `group` in `side` and not in `other_side`,
