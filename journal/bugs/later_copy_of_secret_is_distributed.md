@@ -4,5 +4,5 @@
 - Finder: a model that read the project's documents and test records
 - Symptom: A later copy of a redacted secret reaches other replicas before it is erased, and stays after `--path` or `--thread-only`.
 - Cause: The cluster searches uploads only after it has acknowledged them, and only a project-wide `--text` redaction set a fingerprint.
-- Fix: Partial. `--thread-only` sets a fingerprint in the thread's shard, under a key with the thread's name. A scope inside the project's record would be unsafe, because 0.3 would apply it to every thread. `--allow` from any thread removes it, with a removal ID against a restore. Cost: two request tags and a key form, which 0.3 refuses and ignores. `--path` gets none: it names a range, and a fingerprint would also erase the equal text outside it. Remaining: the copy is delivered before the scan. No complete fix exists. Each keystroke of a typed copy is delivered before the next one exists, and a node can recognize only the whole text, because fingerprints of prefixes [reveal it](../redaction-scan.md). A replica also completes a copy by merging a download with its own unsynced edit, before any node has both. The search on the upload path that the scan replaced missed blobs and assembled text. Delaying every delivery until a scan would add up to 10 minutes to each save of the project for 90 days.
+- Fix: Partial. `--thread-only` sets a fingerprint in the thread's shard, under a key with the thread's name. A scope inside the project's record would be unsafe, because 0.3 would apply it to every thread. `--allow` from any thread removes it, with a removal ID against a restore. Cost: two request tags and a key form, which 0.3 refuses and ignores. Its scan leaves blobs as they are, so a later binary file keeps the text. Erasing those put asterisks into another thread's committed file, as a model that checked the fix found. `--path` gets none: it names a range, and a fingerprint would also erase the equal text outside it. Remaining: the copy is delivered before the scan. No complete fix exists. Each keystroke of a typed copy is delivered before the next one exists, and a node can recognize only the whole text, because fingerprints of prefixes [reveal it](../redaction-scan.md). A replica also completes a copy by merging a download with its own unsynced edit, before any node has both. The search on the upload path that the scan replaced missed blobs and assembled text. Delaying every delivery until a scan would add up to 10 minutes to each save of the project for 90 days.
 - Test: `crates/cdg/tests/rpc/redaction.rs::thread_only_erases_later_copies_in_its_thread_until_any_thread_allows_them`, `crates/cdg-protocol/tests/protocol/erasure.rs::a_removal_ends_the_fingerprint_of_a_thread_despite_a_delayed_request_or_a_backup`, and the scenario, whose case `immediate` is an expected failure

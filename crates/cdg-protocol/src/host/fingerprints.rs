@@ -253,6 +253,7 @@ fn compute_digest(fingerprints: &[Fingerprint]) -> TextHash {
     let mut hasher = blake3::Hasher::new_derive_key("cdg searched fingerprints");
     for fingerprint in fingerprints {
         hasher.update(&fingerprint.hash);
+        hasher.update(fingerprint.thread.as_deref().unwrap_or_default().as_bytes());
     }
     hasher.finalize().as_bytes().as_chunks().0[0]
 }
@@ -306,11 +307,17 @@ impl FingerprintSet {
         Ok(projects)
     }
 
-    /// Returns whether the set had a fingerprint of `text`.
+    /// Returns whether the set had a fingerprint of `text` for the whole project.
     pub fn remove_text(&mut self, cluster: &ClusterId, text: &str) -> bool {
         let hash = compute_text_hash(cluster, text.as_bytes());
         let removed = (self.fingerprints).extract_if(.., |fingerprint| fingerprint.hash == hash);
-        removed.count() > 0
+        removed.filter(|stored| stored.thread.is_none()).count() > 0
+    }
+
+    /// Returns whether `text` has a fingerprint for the whole project, and so for its shared blobs.
+    pub fn covers_project(&self, cluster: &ClusterId, text: &str) -> bool {
+        let hash = compute_text_hash(cluster, text.as_bytes());
+        (self.fingerprints.iter()).any(|stored| stored.hash == hash && stored.thread.is_none())
     }
 
     /// Returns `None` if the set is empty.

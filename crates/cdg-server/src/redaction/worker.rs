@@ -173,13 +173,12 @@ impl Worker {
             report = ThreadReport::new(&task.thread, &reported);
             matches.add_occurrences(requested.user.clone(), tag, found);
         }
-        let mut texts = BTreeMap::new();
+        let (mut texts, cluster) = (BTreeMap::new(), self.settings.config.get_cluster_id().0);
         if let Some(max_scalar_count) = task.fingerprints.get_max_text_bytes() {
             let bounds = TextBounds {
                 max_scalar_count,
                 is_ascii: task.fingerprints.is_ascii(),
             };
-            let cluster = self.settings.config.get_cluster_id().0;
             let mut matcher = task.fingerprints.create_matcher(&cluster, &mut texts);
             let found = document.visit_searchable_texts(bounds, clean_blobs, &mut matcher)?;
             matches.add_occurrences(Arc::default(), 0, found);
@@ -187,7 +186,10 @@ impl Worker {
         // Placeholders would be found again by every scan.
         texts.retain(|text, _| !text.trim_matches(REDACTION_PLACEHOLDER).is_empty());
         for (text, user) in texts {
-            let found = document.search_text_except(&text, clean_blobs)?;
+            let mut found = document.search_text_except(&text, clean_blobs)?;
+            if !task.fingerprints.covers_project(&cluster, &text) {
+                found.redaction.blob_ranges.clear();
+            }
             matches.add_occurrences(user, self.compute_tag(&task.thread, &text), found);
         }
         Ok((report, matches))

@@ -734,8 +734,16 @@ fn thread_only_erases_later_copies_in_its_thread_until_any_thread_allows_them() 
         });
         read_text(replica, &message).contains(TEXT)
     };
+    let content = [b"\xff", TEXT.as_bytes()].concat();
+    let mut library = Replica::open(directory.path(), THREAD, "joelle").unwrap();
+    let result = library.write(|transaction| {
+        transaction.create_binary_file("shared.bin", content.clone().into(), FileMode::Regular)
+    });
+    result.unwrap();
     assert!(!is_copy_kept(&mut replica));
     assert!(is_copy_kept(&mut other));
+    let shared_blob = library.get_store().read_blob(BlobId::compute(&content));
+    assert_eq!(shared_blob.unwrap().unwrap(), content);
     let mut allow = create_command("redact", other_store.path());
     endpoint.apply_to(allow.args(["--allow", "--text", TEXT]));
     cdg_testkit::run_command(&mut allow).unwrap();
