@@ -2,14 +2,13 @@
 
 use cdg_graph::ActorId;
 
-use super::keys::build_deleted_actors_key;
+use super::keys::{ThreadKey, build_deleted_actors_key};
 use super::log_reader::LogReader;
 use crate::store::{ReadError, WriteBatch};
 use crate::{Refusal, ThreadName};
 
-/// Redactions can precede the thread's first delta in the log.
 const MAX_ACTOR_COUNT: usize = 4;
-const MAX_READ_BYTES: usize = 64 << 10;
+const MAX_ENTRY_COUNT: usize = 16;
 
 /// Reads the first actors of a thread's log, or those that its deletion has recorded.
 pub(super) fn read_first_actors(log: &mut LogReader<'_>) -> Result<Vec<ActorId>, ReadError> {
@@ -22,10 +21,21 @@ pub(super) fn read_first_actors(log: &mut LogReader<'_>) -> Result<Vec<ActorId>,
             .map(|&bytes| ActorId(u64::from_le_bytes(bytes)))
             .collect());
     }
-    let (entries, mut actors) = (log.read_entries(0, MAX_READ_BYTES)?, Vec::new());
-    for range in entries.iter().flat_map(|entry| entry.ranges.iter()) {
-        if actors.len() < MAX_ACTOR_COUNT && !actors.contains(&range.actor) {
-            actors.push(range.actor);
+    let (mut offset, mut entry_count, mut actors) = (0, 0, Vec::new());
+    while entry_count < MAX_ENTRY_COUNT
+        && let Some(entry) = log.read_entries(offset, 0)?.pop()
+    {
+        // Redactions are uploaded ahead of older deltas, so an earlier copy may lack them.
+        let redaction_key = ThreadKey::Redaction.build(&log.name, offset);
+        offset = entry.end.offset;
+        if log.reader.get(log.shard, &redaction_key)?.is_some() {
+            continue;
+        }
+        entry_count += 1;
+        for range in entry.ranges.iter() {
+            if actors.len() < MAX_ACTOR_COUNT && !actors.contains(&range.actor) {
+                actors.push(range.actor);
+            }
         }
     }
     Ok(actors)
