@@ -34,21 +34,24 @@ impl ProbeDirectory {
 
 impl LocalThread {
     /// Returns a handle whose sync claims the name by itself, if `store` belongs to a working directory.
-    /// Any other store is identified by its name alone, and is returned as it is.
+    /// Any other store is identified by its name alone, and is returned as it is. `download` calls its second
+    /// argument whenever it has advanced.
     pub fn add_name_claims(
         store: Store,
-        download: impl Fn(&Store) -> Result<()> + Send + Sync + 'static,
+        download: impl Fn(&Store, &dyn Fn()) -> Result<()> + Send + Sync + 'static,
     ) -> Result<Store> {
         let Some(thread) = Self::find_by_store_directory(store.get_directory())? else {
             return Ok(store);
         };
-        Ok(store.with_name_resolver(!thread.is_claimed(), move || {
-            match thread.claim_store(&download) {
-                Ok((_, store)) => Ok(store),
-                Err(Error::Sync(error)) => Err(error),
-                Err(error) => Err(SyncError::Storage(error.to_string().into())),
-            }
-        }))
+        Ok(
+            store.with_name_resolver(!thread.is_claimed(), move |report_progress| {
+                match thread.claim_store(|probe| download(probe, report_progress)) {
+                    Ok((_, store)) => Ok(store),
+                    Err(Error::Sync(error)) => Err(error),
+                    Err(error) => Err(SyncError::Storage(error.to_string().into())),
+                }
+            }),
+        )
     }
 
     /// Call this before uploading. The first time, and after the cluster has lost deltas of the thread,

@@ -16,9 +16,10 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use cdg_client::sync::{SyncError, SyncReport};
-use cdg_client::{Replica, Store};
+use cdg_client::{Document, Replica, Store};
 use cdg_core::{HistoryFilter, MAIN_BRANCH};
-use cdg_delta::BlobId;
+use cdg_delta::{BlobId, Operation};
+use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, IoContext, Result};
@@ -32,6 +33,8 @@ const DESCRIPTION_FILE_NAME: &str = "thread.json";
 const HOST_FILE_NAME: &str = "host.json";
 const TIMELINE_FILE_NAME: &str = "timeline.json";
 const UNKNOWN_TIMELINE: u64 = u64::MAX;
+/// The prefixes of the external IDs of the messages that cause a working directory's first edits.
+const RECORDER_SOURCES: [&str; 5] = ["claude", "codex", "disk", "editor", "untracked"];
 pub(crate) const UNCLAIMED_FILE_NAME: &str = "unclaimed";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -379,22 +382,18 @@ impl LocalThread {
             (local.get_head(MAIN_BRANCH)?, remote.get_head(MAIN_BRANCH)?);
         let is_related = (local.get_graph().list_actors())
             .any(|(actor, _)| remote.get_graph().get_actor_length(actor) > 0);
-        // A program with a new store may have added messages to the lost thread.
-        let has_content = !remote.list_imports(&remote_head)?.is_empty()
-            || !remote.list_files(&remote_head)?.is_empty();
-        if is_related || !has_content {
+        // A program with a new store may have written to the lost thread.
+        if is_related || !has_checkout_content(remote, &remote_head)? {
             return Ok(());
         }
-        let history = local.list_history(&local_head, HistoryFilter::All)?;
-        let Some(root) = history.first() else {
-            return Ok(());
+        let suffix = match find_first_import(local, &local_head)? {
+            Some((_, commit)) => Some(commit),
+            None => find_first_content(local, &local_head)?.map(|delta| delta.actor.to_string()),
         };
-        // Another replica may lack an import that came later.
-        self.set_name_suffix(&match find_first_import(local, &local_head)? {
-            Some((import, commit)) if import.actor == root.actor => commit,
-            _ => root.actor.to_string(),
-        });
-        self.save_description()
+        suffix.map_or(Ok(()), |suffix| {
+            self.set_name_suffix(&suffix);
+            self.save_description()
+        })
     }
 
     pub(crate) fn resolve_collision(&mut self, remote_store: Store) -> Result<()> {
@@ -425,4 +424,32 @@ impl LocalThread {
         }
         self.save_description()
     }
+}
+
+/// Returns whether a working directory has recorded any delta of `version`.
+fn has_checkout_content(document: &mut Document, version: &[DeltaId]) -> Result<bool> {
+    if !document.list_imports(version)?.is_empty() {
+        return Ok(true);
+    }
+    for message in document.list_message_ids(version)? {
+        let header = document.get_run_header(message)?;
+        if let Some((source, _)) = header.get_external_id().and_then(|id| id.split_once(':'))
+            && RECORDER_SOURCES.contains(&source)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns the first creation of a file, or else the first delta. A later redaction or message can be
+/// that first delta, so replicas agree on it less often.
+fn find_first_content(document: &mut Document, version: &[DeltaId]) -> Result<Option<DeltaId>> {
+    let history = document.list_history(version, HistoryFilter::All)?;
+    for &delta in &history {
+        if let Operation::CreateFile { .. } = document.get_run_structure(delta)?.operation {
+            return Ok(Some(delta));
+        }
+    }
+    Ok(history.first().copied())
 }

@@ -5,37 +5,13 @@ The proxy's rate limit makes that download exceed 2 s on any machine. --control 
 
 import base64
 import os
-import socket
-import threading
 import time
 
 from support.case import IS_CONTROL, require_trigger, run_check
 from support.local_cluster import Cluster
+from support.slow_proxy import start_proxy
 
 BYTES_PER_SECOND = 250_000
-
-
-def copy_stream(source, target):
-    try:
-        while data := source.recv(16384):
-            target.sendall(data)
-            time.sleep(len(data) / BYTES_PER_SECOND)
-    except OSError:
-        pass
-
-
-def start_proxy(address):
-    listener = socket.create_server(("127.0.0.1", 0))
-    host, port = address.split(":")
-
-    def accept_connections():
-        while True:
-            client, server = listener.accept()[0], socket.create_connection((host, int(port)))
-            for pair in ((client, server), (server, client)):
-                threading.Thread(target=copy_stream, args=pair, daemon=True).start()
-
-    threading.Thread(target=accept_connections, daemon=True).start()
-    return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
 def check_write_latency():
@@ -47,7 +23,7 @@ def check_write_latency():
                 text = base64.b64encode(os.urandom(50_000)).decode()
                 writer.call_method("append_message", role="user", text=text)
             writer.call_method("sync")
-        proxy = start_proxy(cluster.addresses[1])
+        proxy = start_proxy(cluster.addresses[1], BYTES_PER_SECOND)
         replica = cluster.open_replica("p/t", variables={"CDG_SERVER": proxy})
         replica.call_method("connect", until="files")
         replica.call_method("sync", until="files")

@@ -176,13 +176,12 @@ impl Store {
         let is_unchecked = |check| self.checks_name && Some(check) != self.free_name_check;
         let is_due =
             self.get_pending_name_check()?.is_some_and(is_unchecked) || self.is_name_check_due;
-        let result = match (self.find_new_name()?, self.name_resolver.clone()) {
+        match (self.find_new_name()?, self.name_resolver.clone()) {
             (None, _) if !is_due => Ok(()),
-            (_, None) => return Err(client::StoreError::UnconfirmedName),
+            (_, None) => Err(client::StoreError::UnconfirmedName),
             (Some(new_name), _) => Err(self.create_rename_error(&new_name)),
             (None, Some(resolver)) => self.poll_name_check(resolver),
-        };
-        result.map_err(client::StoreError::NameCheck)
+        }
     }
 
     fn set_metadata_unsynced(&self, key: &str, value: Option<Vec<u8>>) -> super::error::Result<()> {

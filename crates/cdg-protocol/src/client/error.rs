@@ -162,7 +162,7 @@ impl From<StoreError> for SyncError {
         match error {
             StoreError::Stale => Self::Unavailable(error.to_string().into()),
             StoreError::UnconfirmedName => Self::Invalid(Cause::UnconfirmedName),
-            StoreError::NameCheck(error) => error,
+            StoreError::NameCheck { error, .. } => error,
             StoreError::Corrupt(message) => Self::Corrupt(message.into()),
             StoreError::Storage(message) => Self::Storage(message.into()),
         }

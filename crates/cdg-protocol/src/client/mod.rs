@@ -474,7 +474,14 @@ impl SyncClient {
             && self.needs_session()
             && self.dialer.retry_ms <= self.transport.now_ms
         {
-            let state = store.get_sync_state()?;
+            let state = store.get_sync_state().inspect_err(|error| {
+                if let StoreError::NameCheck {
+                    has_progress: true, ..
+                } = error
+                {
+                    self.transport.progress_ms = self.transport.now_ms;
+                }
+            })?;
             let socket = self.dialer.open_socket(&mut self.transport)?;
             if let Some(pieces) = self.resumption.load_pieces(store) {
                 (self.reassembly, self.blob_download) = pieces;

@@ -75,8 +75,11 @@ pub enum StoreError {
     #[error("{}", super::Cause::UnconfirmedName)]
     UnconfirmedName,
     /// The store's own check of its thread name is running or has failed.
-    #[error("{0}")]
-    NameCheck(super::SyncError),
+    #[error("{error}")]
+    NameCheck {
+        error: super::SyncError,
+        has_progress: bool,
+    },
     #[error("{0}")]
     Corrupt(String),
     #[error("{0}")]

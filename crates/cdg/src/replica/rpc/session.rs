@@ -1,6 +1,8 @@
 //! The state of one `cdg rpc` process, and the methods that concern more than its replica.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
@@ -32,6 +34,7 @@ pub struct Session {
     pub server: Option<String>,
     /// Started by the first `sync` or `connect`.
     pub driver: Option<SyncDriver>,
+    pub may_adopt_cluster: Arc<AtomicBool>,
     pub is_live: bool,
     pub has_unflushed_write: bool,
     subscription: Option<Subscription>,
@@ -57,6 +60,7 @@ impl Session {
             thread,
             server,
             driver: None,
+            may_adopt_cluster: Arc::default(),
             is_live: false,
             has_unflushed_write: false,
             subscription: None,

@@ -1,5 +1,8 @@
 //! The parts of a session that use the network.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until};
@@ -22,6 +25,7 @@ const LARGE_DOWNLOAD_DELTA_COUNT: u64 = 1_000_000;
 /// The upload at the end of input may make no progress for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Less traffic than this may be only pings and handshakes.
 const MIN_PROGRESS_BYTES: u64 = 8 << 10;
 
@@ -31,12 +35,34 @@ pub fn get_timeout(parameters: &Parameters) -> Result<Option<Duration>> {
 }
 
 /// Makes the store of a working directory check its thread name as `cdg sync` does.
-fn add_name_claims(store: &Store, config: ServerConfig) -> Result<Store> {
-    let download = move |probe: &Store| {
+fn add_name_claims(
+    store: &Store,
+    config: ServerConfig,
+    may_adopt_cluster: Arc<AtomicBool>,
+) -> Result<Store> {
+    let download = move |probe: &Store, report_progress: &dyn Fn()| {
         let thread = (probe.get_thread().parse::<ThreadName>())
             .map_err(|error| SyncError::Invalid(error.to_string().into()))?;
-        SyncDriver::start(config.clone(), thread, probe.clone())?.sync(DEFAULT_SYNC_TIMEOUT)?;
-        Ok(())
+        let driver = SyncDriver::start(config.clone(), thread, probe.clone())?;
+        if may_adopt_cluster.load(Ordering::Relaxed) {
+            driver.adopt_cluster();
+        }
+        let (sender, receiver) = mpsc::channel();
+        driver.start_sync(DEFAULT_SYNC_TIMEOUT, move |result| {
+            drop(sender.send(result))
+        });
+        let mut reported_bytes = 0;
+        loop {
+            match receiver.recv_timeout(CLAIM_POLL_INTERVAL) {
+                Err(RecvTimeoutError::Timeout) => {}
+                result => return Ok(result.expect("the driver ends each sync").map(drop)?),
+            }
+            let status = driver.get_status();
+            if status.bytes_received >= reported_bytes + MIN_PROGRESS_BYTES {
+                reported_bytes = status.bytes_received;
+                report_progress();
+            }
+        }
     };
     LocalThread::add_name_claims(store.clone(), download)
         .map_err(|error| RpcError::new(ErrorKind::Storage, error))
@@ -48,7 +74,11 @@ impl Session {
             Some(driver) => driver,
             None => {
                 let config = ServerConfig::from_environment(self.server.as_deref())?;
-                let store = add_name_claims(self.replica.get_store(), config.clone())?;
+                let store = add_name_claims(
+                    self.replica.get_store(),
+                    config.clone(),
+                    self.may_adopt_cluster.clone(),
+                )?;
                 SyncDriver::start(config, self.thread.clone(), store)?
             }
         };
@@ -64,10 +94,11 @@ impl Session {
         let (id, events) = (id.map(ToOwned::to_owned), self.events.clone());
         let store = self.replica.get_store().clone();
         let large_delta_count = store.get_delta_count()? + LARGE_DOWNLOAD_DELTA_COUNT;
-        let driver = self.get_driver()?;
         if parameters.get_optional("adopt_cluster")?.unwrap_or(false) {
-            driver.adopt_cluster();
+            self.may_adopt_cluster.store(true, Ordering::Relaxed);
+            self.get_driver()?.adopt_cluster();
         }
+        let driver = self.get_driver()?;
         let has_uploaded = driver.get_status().uploaded_count > 0;
         let should_wait = move |report: &SyncReport| {
             // A process that rejoins has prepared the merges of its own download, and reads next.

@@ -1,0 +1,8 @@
+# After a restore, a file from a new RPC store makes the thread's checkout leave
+- Status: fixed
+- Scripts: `restored_thread_splits_after_rpc_file`
+- Finder: a model that checked recent fixes
+- Symptom: A program created a file in a lost thread before its checkout returned, and the checkout took another name.
+- Cause: The first fix of [restore_merges_unchecked_threads](restore_merges_unchecked_threads.md) took any file for evidence of another checkout.
+- Fix: Only an import, or a message with an external ID of the recorder, is such evidence.
+- Test: the scenario `restored_thread_splits_after_rpc_file`
