@@ -226,6 +226,46 @@ impl<S: Source> Document<S> {
             .find(|copy| self.tree.find_claim(copy.entry.file).is_some())
     }
 
+    /// Lists the merges that have moved edits from the renamed file `state` to a file at its former path,
+    /// each as its record in `state`, its record in that file, and that file.
+    pub(super) fn list_redirections(
+        &self,
+        clock: Clock,
+        state: &FileState,
+    ) -> Vec<(DeltaId, DeltaId, FileState)> {
+        let (files, graph) = (&self.index.files, &self.index.graph);
+        let Some(file) = files.find_record(state.entry.file) else {
+            return Vec::new();
+        };
+        let paths = file.path.list_past_values(graph, clock).cloned();
+        let imported_path = (self.tree.list_imported_files())
+            .take_while(|_| !file.path.is_empty() && !file.conflict_records.is_empty())
+            .find_map(|(id, entry)| (id == file.id).then(|| entry.path.clone()));
+        let mut redirections = Vec::new();
+        for path in paths.chain(imported_path) {
+            if let Some(other) = self.tree.paths.find_file(&path)
+                && !self.tree.paths.list_claimants(&path).contains(&file.id)
+                && let Some((copy, other)) =
+                    self.tree.find_state(other).zip(files.find_record(other))
+                && copy.entry.blob.is_none()
+            {
+                redirections.extend(file.conflict_records.iter().filter_map(|(id, record)| {
+                    let (delta, _) = other.conflict_records.iter().find(|(other_id, other)| {
+                        other_id.actor == id.actor
+                            && other.sides == record.sides
+                            && graph.includes(clock, *other_id)
+                    })?;
+                    let (rename, _) = file.path.get_winner(graph, graph.get_delta_clock(*id)?)?;
+                    let lacks_rename =
+                        |side: &Frontier| side.iter().all(|&tip| !graph.is_ancestor(*rename, tip));
+                    (record.sides.iter().any(lacks_rename)).then(|| (*id, *delta, copy.clone()))
+                }));
+            }
+        }
+        redirections.sort_by_key(|(id, delta, _)| (*id, *delta));
+        redirections
+    }
+
     /// Finds the first merge after `previous` that removed `state`, or deleted its text at `offset`.
     fn find_replacement(
         &mut self,
@@ -258,6 +298,7 @@ impl<S: Source> Document<S> {
         {
             return Ok(None);
         }
+        let redirections = self.list_redirections(clock, state);
         self.map_weave(state, &[clock], |index, weave, _| {
             let (graph, mut merges) = (&index.graph, Vec::new());
             let record = index
@@ -281,8 +322,10 @@ impl<S: Source> Document<S> {
             Ok(merge.map(|(delta, merge)| {
                 let has_previous =
                     |side: &&Frontier| side.iter().any(|&tip| graph.is_ancestor(previous, tip));
+                let redirection = redirections.iter().find(|(id, ..)| id == delta);
+                let (delta, copy) = redirection.map_or((delta, state), |(_, id, copy)| (id, copy));
                 Replacement {
-                    copy: state.clone(),
+                    copy: copy.clone(),
                     delta: *delta,
                     old_version: merge
                         .sides

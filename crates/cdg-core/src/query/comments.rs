@@ -222,11 +222,14 @@ impl<S: Source> Document<S> {
         let (clock, mut has_renamed_copy) = (self.get_clock(version)?, false);
         let former_paths = self.list_former_paths(clock, states.iter());
         states.retain(|state| {
-            let Some(copy) = self.find_remaining_copy(clock, state, &former_paths) else {
-                return is_selected(state);
-            };
-            let is_kept = is_selected(state) || is_selected(&copy);
-            has_renamed_copy |= is_kept && copy.entry.path != state.entry.path;
+            let mut copies = Vec::from_iter(self.find_remaining_copy(clock, state, &former_paths));
+            copies
+                .extend((self.list_redirections(clock, state).into_iter()).map(|(.., copy)| copy));
+            let is_kept = is_selected(state) || copies.iter().any(&is_selected);
+            has_renamed_copy |= is_kept
+                && copies
+                    .iter()
+                    .any(|copy| copy.entry.path != state.entry.path);
             is_kept
         });
         Ok(has_renamed_copy)

@@ -5,7 +5,6 @@
 //! - Where git only returned the source to a commit that a side already had, the base changes likewise.
 //!   A stash or an older commit is thus not merged as a deletion, nor a shared commit as new work.
 //! - Once git has brought the changes of the source into the target, they are part of the base.
-//!   So are those of a branch that the target has merged, and git has brought into the source.
 
 use cdg_delta::{BlobId, FileId};
 use cdg_graph::{Clock, DeltaId};
@@ -15,7 +14,7 @@ use super::file_version::{Content, FileVersion, contains_changes, move_base, rev
 use super::git_changes::{GitBases, GitChange};
 use super::groups::FileGroup;
 use crate::query::merge_sides::{MergeSides, intersect_clocks};
-use crate::{Document, Error, Result, Source};
+use crate::{Document, Result, Source};
 
 /// How many of the latest versions of a file in the source are compared with what git wrote.
 const MAX_COMPARED_VERSION_COUNT: usize = 256;
@@ -43,8 +42,6 @@ pub(super) struct BaseFinder<'a, S> {
     pub git_bases: &'a GitBases,
     /// The result of [`Document::list_branch_ancestry`] for the source.
     pub ancestry: Vec<(std::sync::Arc<str>, Option<DeltaId>)>,
-    /// The same for the target.
-    pub target_ancestry: Vec<(std::sync::Arc<str>, Option<DeltaId>)>,
 }
 
 /// Returns whether one of `writes` made the change from `base` to `changed`, and no later one undid it.
@@ -88,12 +85,7 @@ impl<S: Source> BaseFinder<'_, S> {
         if steps.is_empty() && target_writes.is_empty() {
             return Ok(base);
         }
-        steps.extend(
-            (self
-                .list_edits(group, self.sides.source, self.sides.target)
-                .into_iter())
-            .map(|(id, file)| (id, Step::Edit(file))),
-        );
+        steps.extend((self.list_edits(group).into_iter()).map(|(id, file)| (id, Step::Edit(file))));
         steps.sort_by_cached_key(|(id, _)| self.document.index.get_order_key(*id));
         if target_writes.is_empty() {
             while steps
@@ -157,14 +149,6 @@ impl<S: Source> BaseFinder<'_, S> {
                         if !restores_edit {
                             base = move_base([&base, &write.old, &reverted]);
                         }
-                        // If git has written the target, it may have discarded those changes there.
-                        if target_writes.is_empty() && self.has_git_base(write) {
-                            match self.add_target_changes(group, write, base.clone()) {
-                                // Without the times of the edits, what git brought is kept.
-                                Err(Error::MissingTranscript(_)) => {}
-                                result => base = result?,
-                            }
-                        }
                     }
                     write.new.clone()
                 }
@@ -177,10 +161,6 @@ impl<S: Source> BaseFinder<'_, S> {
         Ok(base)
     }
 
-    fn has_git_base(&self, write: &GitWrite) -> bool {
-        (self.git_bases).contains_key(&self.source_changes[write.change_index].delta)
-    }
-
     /// Returns the record of the merge that brought `write` from another branch into the source, unless
     /// that merge left it out.
     fn find_accepting_merge(
@@ -188,7 +168,7 @@ impl<S: Source> BaseFinder<'_, S> {
         group: &FileGroup,
         write: &GitWrite,
     ) -> Result<Option<DeltaId>> {
-        if !self.has_git_base(write) {
+        if !(self.git_bases).contains_key(&self.source_changes[write.change_index].delta) {
             return Ok(None);
         }
         let (index, delta) = (
@@ -206,73 +186,63 @@ impl<S: Source> BaseFinder<'_, S> {
                     && !has_write(target)
                     && has_write(source)
                 {
-                    merges.push((*id, file.id, target.clone()));
+                    merges.push((*id, file.id, record.clone()));
                 }
             }
         }
         merges.sort_by_cached_key(|(id, ..)| index.get_order_key(*id));
-        for (id, file, previous) in merges {
+        for (id, file, record) in merges {
             let branch = self.document.get_run_structure(id)?.branch;
             if self.ancestry.iter().any(|(name, _)| *name == branch) {
-                let [had_change, has_change] = [&previous[..], &[id]].map(|version| -> Result<_> {
-                    let files = self.document.read_file_versions(version, [Some(file)])?;
-                    Ok(contains_changes([&write.old, &write.new, &files[0]]))
-                });
-                return Ok((has_change? && !had_change?).then_some(id));
+                let [had_change, has_change] =
+                    [&record.sides[0][..], &[id]].map(|version| -> Result<_> {
+                        let files = self.document.read_file_versions(version, [Some(file)])?;
+                        Ok(contains_changes([&write.old, &write.new, &files[0]]))
+                    });
+                return Ok((has_change?
+                    && !had_change?
+                    && self.is_never_undone(group, write, &record.sides[1])?)
+                .then_some(id));
             }
         }
         Ok(None)
     }
 
-    /// Returns the last version of a branch that the target has merged whose changes from `base` were made
-    /// by `write`, or else `base`.
-    fn add_target_changes(
+    /// Returns whether each version of `group` from `write` to `version` has the change of `write`.
+    fn is_never_undone(
         &mut self,
         group: &FileGroup,
         write: &GitWrite,
-        base: Option<FileVersion>,
-    ) -> Result<Option<FileVersion>> {
-        if write.new == base {
-            return Ok(base);
+        version: &[DeltaId],
+    ) -> Result<bool> {
+        let (document, last_delta) = (
+            &mut *self.document,
+            self.source_changes[write.change_index].last_delta,
+        );
+        let clock = document.get_clock(version)?;
+        let mut changes = document.list_group_changes(group, clock);
+        changes.retain(|&(id, _)| document.index.graph.is_ancestor(last_delta, id));
+        if changes.len() > MAX_COMPARED_VERSION_COUNT {
+            return Ok(false);
         }
-        let delta = self.source_changes[write.change_index].delta;
-        let time_ms = self.document.get_run_header(delta)?.time_ms;
-        let (mut new_base, mut last_version) = (base.clone(), base.clone());
-        for (id, file) in self.list_edits(group, self.sides.target, self.sides.source) {
-            let header = self.document.get_run_header(id)?;
-            if header.time_ms > time_ms {
-                continue;
-            }
-            last_version = (self.document.read_file_versions(&[id], [Some(file)])?).remove(0);
-            if self
-                .target_ancestry
-                .iter()
-                .all(|(name, _)| *name != header.branch)
-                && is_merged_by_git(std::slice::from_ref(write), &new_base, &last_version)
-            {
-                new_base = last_version.clone();
+        for (id, file) in changes {
+            let files = document.read_file_versions(&[id], [Some(file)])?;
+            if !contains_changes([&write.old, &write.new, &files[0]]) {
+                return Ok(false);
             }
         }
-        // A change that the target had undone before `write` is applied again.
-        let is_kept = contains_changes([&base, &new_base, &last_version]);
-        Ok(if is_kept { new_base } else { base })
+        Ok(true)
     }
 
-    /// Lists the last deltas of the latest runs that change `group` in `side` and not in `other_side`,
-    /// apart from git's writes to the source.
-    fn list_edits(
-        &self,
-        group: &FileGroup,
-        side: Clock,
-        other_side: Clock,
-    ) -> Vec<(DeltaId, FileId)> {
+    /// Lists the last deltas of the latest runs, other than git's, by which only the source changed `group`.
+    fn list_edits(&self, group: &FileGroup) -> Vec<(DeltaId, FileId)> {
         let index = &self.document.index;
         let is_by_git = |id: DeltaId| {
             (self.source_changes.iter())
                 .any(|change| (change.delta..=change.last_delta).contains(&id))
         };
-        let mut edits = self.document.list_group_changes(group, side);
-        edits.retain(|&(id, _)| !index.graph.includes(other_side, id) && !is_by_git(id));
+        let mut edits = self.document.list_group_changes(group, self.sides.source);
+        edits.retain(|&(id, _)| !index.graph.includes(self.sides.target, id) && !is_by_git(id));
         edits.sort_by_cached_key(|&(id, _)| index.get_order_key(id));
         edits.split_off(edits.len().saturating_sub(MAX_COMPARED_VERSION_COUNT))
     }

@@ -139,7 +139,6 @@ impl<S: Source> Document<S> {
         let contents = targets?.into_iter().zip(sources?).zip(bases?);
         let mut finder = BaseFinder {
             ancestry: self.list_branch_ancestry(source, target)?,
-            target_ancestry: self.list_branch_ancestry(target, source)?,
             document: self,
             sides,
             source_changes: &source_changes,
