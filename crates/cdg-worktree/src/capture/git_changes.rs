@@ -194,15 +194,13 @@ pub fn extract_git_change(
             }
     });
     let edited_paths = BTreeSet::from_iter(edits.map(|change| change.path.clone()));
-    let mut unindexed_paths = BTreeSet::new();
-    for path in &edited_paths {
-        if contents[path].is_some()
-            && !commands.has_checkout_of(path)
-            && repository.is_unwritten_since(path, old, old_blobs.get(path))?
-        {
-            unindexed_paths.insert(path.clone());
-        }
-    }
+    let replaced_paths = (edited_paths.iter())
+        .filter(|path| contents[path].is_some() && !commands.has_checkout_of(path));
+    let unindexed_paths = repository.select_unwritten_paths(
+        replaced_paths.map(String::as_str).collect(),
+        old,
+        old_blobs,
+    )?;
     let change = GitChange {
         unindexed_paths,
         matches_commit,
@@ -225,7 +223,8 @@ pub fn list_overwritten_files(
         return Ok(Vec::new());
     };
     let mut entries = repository.list_index_entries(paths)?;
-    entries.retain(|entry| repository.is_indexed_since(&entry.path, old));
+    let indexed_paths = repository.select_indexed_paths(paths, old)?;
+    entries.retain(|entry| indexed_paths.contains(entry.path.as_str()));
     let mut entries = index_entries(entries);
     // `git stash pop` resets the index after its merge.
     if entries.len() < paths.len()
@@ -365,9 +364,10 @@ impl<'a> Evidence<'a> {
                     .is_some_and(|object| object != self.checked_out_entries[&change.path].object)
         });
         let paths = BTreeSet::from_iter(edits.map(|change| change.path.as_str()));
+        let indexed_paths = self.repository.select_indexed_paths(&paths, self.old)?;
         for entry in self.repository.list_index_entries(&paths)? {
             if self.checked_out_entries[&entry.path].object != entry.object
-                || !self.repository.is_indexed_since(&entry.path, self.old)
+                || !indexed_paths.contains(entry.path.as_str())
             {
                 self.checked_out_entries.remove(&entry.path);
             }

@@ -1,7 +1,7 @@
 //! What git has done since the last scan: the movements of `HEAD`, and the content that it could
 //! have written.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -215,43 +215,77 @@ impl Repository {
 
     /// Returns whether git's index has the metadata of a write to `path` that followed `state`.
     pub(crate) fn is_indexed_since(&self, path: &str, state: &GitState) -> bool {
-        state.time_ms > 0 && self.read_indexed_time_ms(path) >= Some(state.time_ms)
+        (self.select_indexed_paths(&[path].into(), state)).is_ok_and(|paths| !paths.is_empty())
     }
 
-    /// Returns whether git's index shows that no command which updates it has written `path` since `state`:
-    /// the first such command followed the last write, or the entry of `path` is older or has the
-    /// `recorded` content.
-    pub(crate) fn is_unwritten_since(
+    /// Selects those of `paths` for which [`Self::is_indexed_since`] holds.
+    pub(crate) fn select_indexed_paths<'p>(
         &self,
-        path: &str,
+        paths: &BTreeSet<&'p str>,
         state: &GitState,
-        recorded: Option<&BlobId>,
-    ) -> Result<bool> {
-        if (state.index_inode).is_some_and(|inode| self.is_index_replaced_after_write(inode, path))
-        {
-            return Ok(true);
-        }
-        Ok(match self.read_indexed_time_ms(path) {
-            None | Some(0) => false,
-            Some(time_ms) if time_ms + (TIMESTAMP_LAG.as_millis() as u64) < state.time_ms => true,
-            Some(_) => (self
-                .read_files(&self.list_index_entries(&[path].into())?)?
-                .iter()
-                .flatten())
-            .any(|content| Some(&BlobId::compute(&content.bytes)) == recorded),
-        })
+    ) -> Result<BTreeSet<&'p str>> {
+        let mut times = self.read_indexed_times(paths)?;
+        times.retain(|_, time_ms| state.time_ms > 0 && *time_ms >= state.time_ms);
+        Ok(times.into_keys().collect())
     }
 
-    /// Returns the change time that git's index has for `path`. It is 0 after a reset of the entry.
-    fn read_indexed_time_ms(&self, path: &str) -> Option<u64> {
-        let output = self.query(&["ls-files", "--debug", "--", path]).ok()??;
-        let (seconds, nanoseconds) = output
-            .split_once("\n  ctime: ")?
-            .1
-            .lines()
-            .next()?
-            .split_once(':')?;
-        Some(seconds.parse::<u64>().ok()? * 1000 + nanoseconds.parse::<u64>().ok()? / 1_000_000)
+    /// Selects those of `paths` that no command which updates git's index has written since `state`: the
+    /// first such command followed the last write, or the file's entry is older or has its recorded content.
+    pub(crate) fn select_unwritten_paths(
+        &self,
+        mut paths: BTreeSet<&str>,
+        state: &GitState,
+        recorded_blobs: &BTreeMap<String, BlobId>,
+    ) -> Result<BTreeSet<String>> {
+        let saved_paths = paths.extract_if(.., |path| {
+            (state.index_inode).is_some_and(|inode| self.is_index_replaced_after_write(inode, path))
+        });
+        let mut unwritten_paths = BTreeSet::from_iter(saved_paths.map(str::to_owned));
+        let mut times = self.read_indexed_times(&paths)?;
+        let older = times
+            .extract_if(|_, time_ms| *time_ms + (TIMESTAMP_LAG.as_millis() as u64) < state.time_ms);
+        unwritten_paths.extend(older.map(|(path, _)| path.to_owned()));
+        let entries = self.list_index_entries(&times.into_keys().collect())?;
+        for (content, entry) in self.read_files(&entries)?.into_iter().zip(entries) {
+            if content.is_some_and(|content| {
+                recorded_blobs.get(&entry.path) == Some(&BlobId::compute(&content.bytes))
+            }) {
+                unwritten_paths.insert(entry.path);
+            }
+        }
+        Ok(unwritten_paths)
+    }
+
+    /// Reads the change time in milliseconds that git's index has for each of `paths`. An entry that
+    /// was reset has none.
+    fn read_indexed_times<'p>(&self, paths: &BTreeSet<&'p str>) -> Result<HashMap<&'p str, u64>> {
+        if paths.is_empty() {
+            return Ok(HashMap::new());
+        }
+        let mut arguments = vec!["ls-files", "--debug", "-z", "--"];
+        if paths.len() <= MAX_PATH_ARGUMENT_COUNT {
+            arguments.extend(paths);
+        }
+        let output = self.run(&arguments, b"")?;
+        let output = String::from_utf8_lossy(&output);
+        // Each entry is "PATH\0  ctime: SECONDS:NANOSECONDS\n", and further lines.
+        let parse_entry = |(previous, lines): (&str, &str)| {
+            let path = paths.get(previous.rsplit('\n').next()?)?;
+            let (seconds, nanoseconds) = lines
+                .strip_prefix("  ctime: ")?
+                .lines()
+                .next()?
+                .split_once(':')?;
+            let time_ms =
+                seconds.parse::<u64>().ok()? * 1000 + nanoseconds.parse::<u64>().ok()? / 1_000_000;
+            (time_ms > 0).then_some((*path, time_ms))
+        };
+        let fields = output.split('\0');
+        Ok(fields
+            .clone()
+            .zip(fields.skip(1))
+            .filter_map(parse_entry)
+            .collect())
     }
 
     /// Returns the object that git's index has for `path`.

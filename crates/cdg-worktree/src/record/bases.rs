@@ -378,6 +378,7 @@ impl Recorder<'_> {
             }
         }
         // Both halves of a move must have one base.
+        let mut shelved_moves = Vec::new();
         for [from, to] in moves {
             let index = changes.binary_search_by_key(&to, |change| &change.path);
             let content = index.ok().and_then(|index| changes[index].content.as_ref());
@@ -388,7 +389,6 @@ impl Recorder<'_> {
                 Some(content) => self.find_copied_base(from, to, Some(content))?,
                 None => None,
             };
-            self.saved_paths.insert(to.clone());
             // An editor keeps its buffer across a move.
             if base.is_none()
                 && (self.replica.get_document())
@@ -397,10 +397,13 @@ impl Recorder<'_> {
                 && let Ok(index) = index
                 && let Some(saved) = self.mask_for_comparison(&changes[index])?
             {
-                base = self.find_stale_base(from, &saved, attribution)?;
-                self.shelve_moved_bases([from, to], None)?;
+                let recorded =
+                    read_content(self.replica.get_document(), self.state.get_base(from), from)?;
+                if recorded.as_ref() != Some(&saved) {
+                    base = self.find_stale_base(from, &saved, attribution)?;
+                }
+                shelved_moves.push([from.clone(), to.clone()]);
             }
-            self.saved_paths.insert(from.clone());
             if let Some(base) = base {
                 self.state.path_bases.insert(from.clone(), base);
                 paths.push(from);
@@ -413,6 +416,12 @@ impl Recorder<'_> {
                 self.state.path_bases.entry(to.clone()).or_insert(base);
             }
         }
+        // The shelves replace what the new paths had. All other bases of moved paths are obsolete.
+        let new_paths = HashSet::<_>::from_iter(shelved_moves.iter().map(|[_, to]| to));
+        self.saved_paths.extend(new_paths.iter().copied().cloned());
+        self.shelve_moved_bases(&shelved_moves, None)?;
+        self.saved_paths
+            .extend(moved_paths.difference(&new_paths).copied().cloned());
         Ok(paths)
     }
 

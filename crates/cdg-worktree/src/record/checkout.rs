@@ -337,13 +337,10 @@ impl Recorder<'_> {
                 {
                     moved_permissions.insert(new.path.clone(), metadata.get_permissions());
                 }
-                moves.push((old.path, new.path));
+                moves.push([old.path.to_string(), new.path.to_string()]);
             }
         }
-        self.capture.get_database().run_transaction(|| {
-            (moves.iter())
-                .try_for_each(|(from, to)| self.shelve_moved_bases([from, to], Some(target)))
-        })?;
+        self.shelve_moved_bases(&moves, Some(target))?;
         // Removals come first, because a file can replace a directory, and the reverse.
         let mut removals = Vec::new();
         for path in paths {

@@ -24,6 +24,8 @@ use crate::worktree::Worktree;
 
 /// Bounds the work of starting a thread, for which a hook waits.
 const MAX_INHERITED_PATH_COUNT: u32 = 1000;
+/// Bounds the shelves of the files that move together. Reading each takes time for all of those moves.
+const MAX_MOVED_PATH_COUNT: usize = 200;
 
 #[derive(Serialize, Deserialize)]
 struct ShelvedBases {
@@ -110,7 +112,9 @@ fn read_moved_content(
     later: &Frontier,
     path: &str,
 ) -> Result<Option<FileContent>> {
-    if let Some(entry) = document.find_file(later, path)? {
+    if let Some(entry) = document.find_file(later, path)?
+        && (document.find_file(version, path)?).is_none_or(|old| old.file != entry.file)
+    {
         for old_path in document.list_file_paths(later, path)? {
             if (document.find_file(version, &old_path)?).is_some_and(|old| old.file == entry.file) {
                 return read_content(document, version, &old_path);
@@ -269,25 +273,50 @@ impl Recorder<'_> {
         (self.capture.get_database()).set_value(&stale_saves::format_key(path), &[base])
     }
 
-    /// Gives `to` the older bases of the file that moves there from `from`. `target` is the version of the
-    /// checkout that moves it, or `None` if the move is about to be recorded.
+    /// Gives the new path of each of `moves` the older bases of its old path. `target` is the version of the
+    /// checkout that moves the files, or `None` if the moves are about to be recorded.
     pub(super) fn shelve_moved_bases(
         &mut self,
-        [from, to]: [&str; 2],
+        moves: &[[String; 2]],
         target: Option<&Frontier>,
     ) -> Result<()> {
+        let mut shelves = BTreeMap::new();
+        for [from, to] in moves {
+            if shelves.len() == MAX_MOVED_PATH_COUNT {
+                break;
+            }
+            shelves.extend(
+                self.create_moved_shelf(from, target)?
+                    .map(|shelved| (to, shelved)),
+            );
+        }
+        let saved_paths = Vec::from_iter(
+            self.saved_paths
+                .extract_if(.., |path| shelves.contains_key(path)),
+        );
+        self.remove_older_bases(&saved_paths)?;
+        self.save_shelves(&shelves)
+    }
+
+    fn create_moved_shelf(
+        &self,
+        from: &str,
+        target: Option<&Frontier>,
+    ) -> Result<Option<ShelvedBases>> {
         let (mut bases, base) = (
             self.load_older_bases(from)?,
             self.state.get_base(from).clone(),
         );
         let earlier = self.load_shelved_bases(from)?.filter(|_| bases.is_empty());
-        bases.extend(target.map(|_| base.clone()));
+        if target.is_some() && !bases.is_empty() {
+            bases.push(base.clone());
+        }
         let shelved = match earlier {
             Some(earlier) => ShelvedBases {
                 path: earlier.path.or(Some(from.to_owned())),
                 ..earlier
             },
-            None if bases.is_empty() => return Ok(()),
+            None if bases.is_empty() => return Ok(None),
             None => ShelvedBases {
                 bases,
                 version: target.cloned().unwrap_or(base),
@@ -295,10 +324,7 @@ impl Recorder<'_> {
                 path: target.is_none().then(|| from.to_owned()),
             },
         };
-        if self.saved_paths.remove(to) {
-            self.remove_older_bases([&to.to_owned()])?;
-        }
-        (self.capture.get_database()).set_value(&format_key(to), &shelved)
+        Ok(Some(shelved))
     }
 
     /// Call this before recording git's `changes`.
@@ -322,6 +348,13 @@ impl Recorder<'_> {
             }
         }
         self.remove_older_bases(shelves.keys().copied())?;
+        self.save_shelves(&shelves)
+    }
+
+    fn save_shelves(&self, shelves: &BTreeMap<&String, ShelvedBases>) -> Result<()> {
+        if shelves.is_empty() {
+            return Ok(());
+        }
         let database = self.capture.get_database();
         database.run_transaction(|| {
             (shelves.iter())
