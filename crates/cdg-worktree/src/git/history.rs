@@ -237,10 +237,17 @@ impl Repository {
         state: &GitState,
         recorded_blobs: &BTreeMap<String, BlobId>,
     ) -> Result<BTreeSet<String>> {
-        let saved_paths = paths.extract_if(.., |path| {
-            (state.index_inode).is_some_and(|inode| self.is_index_replaced_after_write(inode, path))
-        });
-        let mut unwritten_paths = BTreeSet::from_iter(saved_paths.map(str::to_owned));
+        let mut unwritten_paths = BTreeSet::new();
+        for TreeEntry { path, object, .. } in self.list_index_entries(&paths)? {
+            // The first command may itself have written the file, from an older object.
+            if (state.index_inode)
+                .is_some_and(|inode| self.is_index_replaced_after_write(inode, &path))
+                && (self.compare_storage_time(&object, &path)).is_some_and(|order| order.is_ge())
+            {
+                paths.remove(path.as_str());
+                unwritten_paths.insert(path);
+            }
+        }
         let mut times = self.read_indexed_times(&paths)?;
         let older = times
             .extract_if(|_, time_ms| *time_ms + (TIMESTAMP_LAG.as_millis() as u64) < state.time_ms);

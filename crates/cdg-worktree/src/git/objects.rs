@@ -1,5 +1,6 @@
 //! Reads trees and blobs.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -111,13 +112,18 @@ impl Repository {
     /// Returns whether `object` was created after the last write to `path`, as by `git add`, or `None`
     /// if it is packed. A merge stores its result first. Equal timestamps give `false`.
     pub(crate) fn is_stored_after_write(&self, object: &str, path: &str) -> Option<bool> {
+        self.compare_storage_time(object, path).map(Ordering::is_gt)
+    }
+
+    /// Compares the creation of the loose `object` with the last write to `path`.
+    pub(super) fn compare_storage_time(&self, object: &str, path: &str) -> Option<Ordering> {
         let (prefix, rest) = object.split_at(2);
         let object_path = (self.get_common_directory()).join(format!("objects/{prefix}/{rest}"));
         // Storing an object again changes its modification time.
         let object_time = (object_path.metadata())
             .and_then(|metadata| metadata.created().or(metadata.modified()));
         let file_time = (self.root.join(path).symlink_metadata()).and_then(|file| file.modified());
-        Some(object_time.ok()? > file_time.ok()?)
+        Some(object_time.ok()?.cmp(&file_time.ok()?))
     }
 
     /// Reads the content that each of `paths` has in `commit`. A file that cannot be read is left out.
