@@ -3,6 +3,8 @@
 //! A version shows the chunks that it contains. If several writers have extended a message
 //! concurrently, other chunks are adjacent in each of their versions.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use cdg_delta::{Run, TextRange};
 use cdg_graph::{Clock, DeltaId};
 
@@ -44,7 +46,18 @@ fn visit_concurrent_chunks(
     let mut chunks = Vec::from_iter(runs.iter().flat_map(list_chunks));
     let get_key = |id| (id != runs[0].header.id, index.get_order_key(id));
     chunks.sort_by_cached_key(|chunk| get_key(chunk.delta));
+    let end_sequences = BTreeMap::from_iter(
+        runs.iter()
+            .map(|run| (run.header.id.actor, run.header.get_end_sequence())),
+    );
+    let mut visited_counts = BTreeSet::new();
     for &clock in clocks {
+        let counts = end_sequences
+            .iter()
+            .map(|(&actor, &end)| index.graph.get_included_count(clock, actor).min(end));
+        if !visited_counts.insert(Vec::from_iter(counts)) {
+            continue;
+        }
         let is_included = |chunk: &MessageChunk| index.graph.includes(clock, chunk.delta);
         visit(&Vec::from_iter(chunks.iter().copied().filter(is_included)));
     }
@@ -95,7 +108,7 @@ impl<S: Source> Document<S> {
     }
 
     /// Calls `visit` with the ID of each message and comment, adjacent chunks of it, and their text.
-    /// A text of up to `max_text_bytes` that its writer or a branch head shows is whole in some call.
+    /// A text of up to `max_text_bytes` that its writer, a marker or a head shows is whole in some call.
     pub(super) fn visit_messages(
         &mut self,
         max_text_bytes: usize,
@@ -122,6 +135,12 @@ impl<S: Source> Document<S> {
                 continue;
             }
             if clocks.is_empty() {
+                let markers = self
+                    .index
+                    .markers
+                    .iter()
+                    .map(|&run| self.index.runs[run].get_id());
+                clocks.extend(markers.filter_map(|id| self.index.graph.get_delta_clock(id)));
                 clocks.push(self.get_clock(&self.index.graph.get_frontier())?);
                 clocks.extend(self.list_head_clocks()?.into_iter().map(|(_, clock)| clock));
             }

@@ -78,7 +78,7 @@ impl<'a> SecretForms<'a> {
     }
 
     /// Lists those of the sorted `ranges` of `text` that form a whole value with all the letters and
-    /// digits of the secret.
+    /// digits of the secret. Any other new separator than a space or a hyphen may make it code.
     fn list_reformatted_ranges(&self, text: &[char], ranges: &[Range<u32>]) -> Vec<Range<u32>> {
         let is_alphanumeric = |character: &char| character.is_alphanumeric();
         let is_in_name =
@@ -86,7 +86,7 @@ impl<'a> SecretForms<'a> {
         let secret = Vec::from_iter(self.text.chars().filter(is_alphanumeric));
         let values = ranges.chunk_by(|left, right| {
             let gap = &text[left.end as usize..right.start as usize];
-            !gap.iter().any(is_alphanumeric) && !gap.contains(&'\n')
+            gap.iter().all(|character| matches!(character, ' ' | '-'))
         });
         let is_secret = |value: &&[Range<u32>]| {
             let (start, end) = (value[0].start as usize, value[value.len() - 1].end as usize);

@@ -303,6 +303,7 @@ fn a_removed_file_loses_a_reformatted_secret_but_keeps_a_replacement() {
             "config.postgres.admin",
             "config.postgres.admin",
         ),
+        ("postgres-admin", "postgres.admin", "postgres.admin"),
         (OLD_KEY, NEW_KEY, NEW_KEY),
     ] {
         let checkout = Checkout::create_thread();
