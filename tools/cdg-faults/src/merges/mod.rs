@@ -182,7 +182,7 @@ impl MergeRun<'_> {
         let last_id = match self.replicas[replica].call("edit_file", params.clone()) {
             Err(error)
                 if error.get_rpc_kind() == Some("out_of_range")
-                    && self.has_ambiguous_offsets(&view, unit) =>
+                    && self.has_ambiguous_offsets(replica, &view, unit)? =>
             {
                 let read = json!({"path": params["path"], "version": params["version"]});
                 let text = self.replicas[replica].call("read_file", read)?["text"].take();
@@ -204,11 +204,18 @@ impl MergeRun<'_> {
 
     /// Returns whether `view` lacks a redaction that has shortened its file in `unit`. The replica then
     /// cannot know whether a write counts the original characters or their placeholders.
-    fn has_ambiguous_offsets(&self, view: &View, unit: Unit) -> bool {
-        self.files[view.file].nodes.iter().any(|node| {
-            unit.measure_text(&[node.character]) > 1
-                && node.redactions.iter().any(|&id| !view.clock.includes(id))
-        })
+    fn has_ambiguous_offsets(&mut self, replica: usize, view: &View, unit: Unit) -> Result<bool> {
+        let head = self.get_head(replica)?;
+        let (head, nodes) = (self.graph.get_clock(&head)?, &self.files[view.file].nodes);
+        let wide_nodes = nodes
+            .iter()
+            .filter(|node| unit.measure_text(&[node.character]) > 1);
+        let mut redactions = Vec::from_iter(wide_nodes.flat_map(|node| &node.redactions));
+        redactions.retain(|&&id| head.includes(id) && !view.clock.includes(id));
+        Ok(nodes.iter().any(|node| {
+            view.clock.includes(node.insertion)
+                && node.redactions.iter().any(|id| redactions.contains(&id))
+        }))
     }
 
     fn add_comment(&mut self, replica: usize, view: View) -> Result<()> {
