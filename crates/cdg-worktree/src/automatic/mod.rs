@@ -19,16 +19,15 @@ use serde::{Deserialize, Serialize};
 pub(crate) use conversations::{HookContext, prepare_hook};
 pub use health::list_setup_warnings;
 
-use crate::capture::Capture;
 use crate::clock::get_time_ms;
-use crate::disk::handle::Metadata;
 use crate::error::{Error, IoContext, Result};
 use crate::hooks::{Agent, install_user_hooks, uninstall_hooks};
 use crate::json::{read_json_file, write_json_file};
 use crate::layout::{Layout, get_repository_directory};
+use crate::record::read_content;
 use crate::setup::find_checkout;
 use crate::state_files::{create_private_directory, lock_file};
-use crate::worktree::parse_thread_name;
+use crate::worktree::{Worktree, parse_thread_name};
 
 const SETTINGS_FILE_NAME: &str = "automatic.json";
 const AGENTS: [Agent; 2] = [Agent::Claude, Agent::Codex];
@@ -126,7 +125,7 @@ pub fn enable_repository(
     Ok(project)
 }
 
-/// If recording is disabled, makes the files that have appeared since count as older than the thread.
+/// If recording is disabled, makes the unrecorded new files count as older than the thread.
 pub(crate) fn exclude_unrecorded_files(repository_directory: &Path) -> Result<()> {
     if !matches!(
         Recording::load(repository_directory),
@@ -134,12 +133,12 @@ pub(crate) fn exclude_unrecorded_files(repository_directory: &Path) -> Result<()
     ) {
         return Ok(());
     }
-    let path = repository_directory.join(SETTINGS_FILE_NAME);
-    let time_ms = Metadata::read(&path)
-        .add_context("inspect", &path)?
-        .get_change_time_ms();
     for layout in Layout::list_active(repository_directory)? {
-        Capture::open(layout)?.exclude_new_files(time_ms)?;
+        let mut worktree = Worktree::open(layout)?;
+        let state = worktree.load_state()?;
+        let document = worktree.replica.get_document();
+        (worktree.capture)
+            .exclude_new_files(|path| read_content(document, state.get_base(path), path))?;
     }
     Ok(())
 }

@@ -13,9 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Capture;
 use super::index_editor::IndexEditor;
-use super::removed_files::get_creation_time_ms;
-use crate::disk::content::FileContent;
-use crate::disk::handle::Metadata;
+use crate::disk::content::{FileChange, FileContent};
 use crate::disk::ignore_rules::{
     IGNORE_FILE_NAME, IgnoreRules, is_ignored_by_default, update_ignore_texts,
 };
@@ -24,6 +22,7 @@ use crate::disk::{is_recordable_path, list_ancestors, split_path};
 use crate::error::{IoContext, Result};
 use crate::git::{ATTRIBUTES_FILE_NAME, Conversion, ConversionReport, Settings};
 use crate::layout::LockKind;
+use crate::renames::match_renames;
 
 const RULES_KEY: &str = "file_rules";
 const PREEXISTING_PATHS_KEY: &str = "preexisting_paths";
@@ -202,21 +201,30 @@ impl Capture {
         self.database.set_value(PREEXISTING_PATHS_KEY, &paths)
     }
 
-    /// Adds the untracked, unrecorded files that have appeared since `time_ms` to those that predate the thread.
-    pub(crate) fn exclude_new_files(&self, time_ms: u64) -> Result<()> {
+    /// Adds the untracked, unrecorded files to those that predate the thread, unless they are recorded
+    /// files that have moved. `read_recorded` returns the recorded content at a path.
+    pub(crate) fn exclude_new_files(
+        &self,
+        mut read_recorded: impl FnMut(&str) -> Result<Option<FileContent>>,
+    ) -> Result<()> {
         let _lock = self.layout.acquire_lock(LockKind::Scan)?;
         let state = self.scan_disk(&Scope::All, None)?;
-        let has_removal = state.changes.iter().any(|change| change.content.is_none());
         let (mut index, mut paths) = (IndexEditor::new(&self.database), BTreeSet::new());
         for path in state.created_paths.iter().chain(&state.unsettled_paths) {
-            let absolute = self.layout.get_root().join(path);
-            // A recorded file that has moved keeps its creation time.
-            let is_older = (has_removal && get_creation_time_ms(&absolute) <= time_ms)
-                || Metadata::read(&absolute)
-                    .is_ok_and(|metadata| metadata.get_change_time_ms() <= time_ms);
-            if !is_older && index.get_entry(path)?.is_none() {
+            if index.get_entry(path)?.is_none() {
                 paths.insert(path.clone());
             }
+        }
+        let (mut removed, mut created) = (Vec::new(), Vec::new());
+        for FileChange { path, content } in state.changes {
+            match content {
+                None => removed.extend(read_recorded(&path)?.map(|content| (path, content))),
+                Some(content) if paths.contains(&path) => created.push((path, content)),
+                Some(_) => {}
+            }
+        }
+        for (_, index) in match_renames(&Vec::from_iter(&removed), &Vec::from_iter(&created)) {
+            paths.remove(&created[index].0);
         }
         if let Some(repository) = self.get_checkout() {
             paths = &paths & &repository.list_untracked_paths()?;

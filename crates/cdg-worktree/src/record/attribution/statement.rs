@@ -84,18 +84,11 @@ fn merge_ranges(mut ranges: Vec<Range<usize>>) -> Vec<Range<usize>> {
 }
 
 fn locate_targets(edits: &[&StatedEdit], old: &str) -> Option<Vec<Range<usize>>> {
-    locate_texts(edits.iter().map(|edit| edit.old_text.as_deref()), old)
-}
-
-/// Returns `None` unless `content` has all `texts` verbatim.
-fn locate_texts<'a>(
-    texts: impl Iterator<Item = Option<&'a str>>,
-    content: &str,
-) -> Option<Vec<Range<usize>>> {
     let mut ranges = Vec::new();
-    for text in texts {
-        let text = text.filter(|text| !text.trim().is_empty() && content.contains(text))?;
-        let offsets = content.match_indices(text);
+    for edit in edits {
+        let text = edit.old_text.as_deref();
+        let text = text.filter(|text| !text.trim().is_empty() && old.contains(text))?;
+        let offsets = old.match_indices(text);
         ranges.extend(offsets.map(|(offset, _)| offset..offset + text.len()));
     }
     Some(merge_ranges(ranges))
@@ -130,32 +123,6 @@ fn reproduces_change(edits: &[&StatedEdit], old: &str, new: &str) -> bool {
     match apply_edits(str::to_owned) {
         Some(text) => text == new,
         None => apply_edits(fold_quotes).is_some_and(|text| text == fold_quotes(new)),
-    }
-}
-
-/// Returns whether `new` lacks the result of `edit`, and has the same lines around its target as `old`.
-fn is_unapplied(edit: &StatedEdit, old: &IndexedText<'_>, new: &IndexedText<'_>) -> bool {
-    let targets = locate_targets(&[edit], old.text).filter(|_| !new.text.contains(&edit.new_text));
-    let Some([target]) = targets.as_deref() else {
-        return false;
-    };
-    // An insertion may repeat the adjacent lines, but not more of them than it has.
-    let margin = edit.new_text.lines().count() + 1;
-    let start = old
-        .lines
-        .partition_point(|(range, _)| range.end <= target.start);
-    let end = old
-        .lines
-        .partition_point(|(range, _)| range.start < target.end);
-    let get_offset = |index: usize| old.lines.get(index).map(|(range, _)| range.start);
-    match (
-        start.checked_sub(margin).and_then(get_offset),
-        get_offset(end + margin),
-    ) {
-        (Some(start), Some(end)) => new.text.contains(&old.text[start..end]),
-        (Some(start), None) => new.text.ends_with(&old.text[start..]),
-        (None, Some(end)) => new.text.starts_with(&old.text[..end]),
-        (None, None) => false,
     }
 }
 
@@ -259,9 +226,6 @@ impl Statement {
                 is_applicable: true,
             });
         }
-        if edits.iter().all(|edit| is_unapplied(edit, old, new)) {
-            return None;
-        }
         let added_lines = Vec::from_iter(new_lines.iter().filter(|line| !old.contains_line(line)));
         // A formatter or a later call may have replaced some of the lines before the scan.
         let is_included = match (added_lines.is_empty(), is_whole_file) {
@@ -274,8 +238,7 @@ impl Statement {
         };
         is_included.then(|| Self {
             old_ranges: (!is_whole_file).then(|| old.locate_lines(&old_lines)),
-            new_ranges: locate_texts(edits.iter().map(|edit| Some(&*edit.new_text)), new.text)
-                .unwrap_or_else(|| new.locate_lines(&new_lines)),
+            new_ranges: new.locate_lines(&new_lines),
             target_ranges: locate_targets(edits, old.text),
             is_applicable: old.contains_half(&Vec::from_iter(&old_lines)),
         })
