@@ -24,8 +24,16 @@ pub fn list_ignored_paths(
     created_paths: &BTreeSet<String>,
 ) -> Result<BTreeSet<String>> {
     let (mut creations, mut paths) = (BTreeMap::new(), BTreeSet::new());
-    for [path, source, pattern] in repository.list_ignore_matches(created_paths)? {
-        if has_pattern(read_content(document, version, &source)?, &pattern)
+    let matches = repository.list_ignore_matches(created_paths, false)?;
+    let committed_paths = match repository.resolve_commit("HEAD")? {
+        Some(head) if !matches.is_empty() => repository.list_tree_paths(&head)?,
+        _ => BTreeSet::new(),
+    };
+    for [path, source, pattern] in matches {
+        let rules = read_content(document, version, &source)?;
+        // The age of a local rule, as in `.git/info/exclude`, is unknown.
+        let is_local = rules.is_none() && !committed_paths.contains(&source);
+        if (is_local || has_pattern(rules, &pattern))
             && let Some(entry) = document.find_file(version, &path)?
             && let FileId::Created(delta) = entry.file
         {
@@ -71,5 +79,11 @@ pub fn list_omitted_paths(
     let entries = entries.filter(|entry| {
         matches!(entry.file, FileId::Created(_)) && !committed_paths.contains(&*entry.path)
     });
-    Ok(entries.map(|entry| entry.path.to_string()).collect())
+    let paths = BTreeSet::from_iter(entries.map(|entry| entry.path.to_string()));
+    if trailers[0].1 == paths.len().to_string() {
+        return Ok(paths);
+    }
+    // Someone has removed other files from the commit.
+    let matches = repository.list_ignore_matches(&paths, true)?;
+    Ok(matches.into_iter().map(|[path, ..]| path).collect())
 }

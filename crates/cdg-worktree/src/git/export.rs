@@ -166,8 +166,12 @@ impl Repository {
     }
 
     /// Lists those of `paths` that `git add` refuses without `--force`, each with the file and the pattern
-    /// of its rule.
-    pub(crate) fn list_ignore_matches(&self, paths: &BTreeSet<String>) -> Result<Vec<[String; 3]>> {
+    /// of its rule. With `includes_tracked`, the index is not read.
+    pub(crate) fn list_ignore_matches(
+        &self,
+        paths: &BTreeSet<String>,
+        includes_tracked: bool,
+    ) -> Result<Vec<[String; 3]>> {
         // Git fails on a path below a symlink or in a submodule. The prefix disables pathspec magic.
         let is_boundary = |directory| {
             let directory = self.root.join(directory);
@@ -179,6 +183,11 @@ impl Repository {
             "--no-literal-pathspecs",
             "check-ignore",
             "--verbose",
+            if includes_tracked {
+                "--no-index"
+            } else {
+                "--index"
+            },
             "--stdin",
             "-z",
         ];

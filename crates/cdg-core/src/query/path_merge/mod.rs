@@ -66,8 +66,18 @@ fn mark_restored_files(groups: &mut [(FileGroup, SideWrites)]) {
             && group.get_path(0) != path
             && source_writes.iter().find_map(GitWrite::get_new_path) != path
     });
-    let old_paths =
+    let mut old_paths =
         FxHashSet::from_iter(renamed_groups.filter_map(|(group, _)| group.get_path(0).cloned()));
+    // A file that the source itself has created is grouped at its old path.
+    let new_groups = groups.iter().filter(|(group, (_, source_writes))| {
+        matches!(group.states, [None, Some(_), None])
+            && group.get_path(1) != Some(&group.path)
+            && source_writes
+                .iter()
+                .find_map(GitWrite::get_new_path)
+                .is_none()
+    });
+    old_paths.extend(new_groups.map(|(group, _)| group.path.clone()));
     for (group, _) in groups {
         group.is_copy |=
             matches!(group.states, [None, Some(_), None]) && old_paths.contains(&group.path);
@@ -119,15 +129,14 @@ impl<S: Source> Document<S> {
         let mut groups = Vec::from_iter(groups.into_iter().zip(writes));
         mark_restored_files(&mut groups);
         let restorations = list_restorations(&groups);
+        let mut unneeded_files = FxHashSet::default();
         groups.retain(|(group, (target_writes, source_writes))| {
-            restorations.contains_key(&group.files[0])
-                || !(target_writes.is_empty() && source_writes.is_empty())
+            !(target_writes.is_empty() && source_writes.is_empty())
                 || group.is_replaced
                 || group.is_copy
-                || group
-                    .files
-                    .iter()
-                    .any(|file| rewritten_files.contains(file))
+                || (group.files.iter()).any(|file| rewritten_files.contains(file))
+                || (restorations.contains_key(&group.files[0])
+                    && unneeded_files.insert(group.files[0]))
         });
         if groups.is_empty() {
             return Ok(Vec::new());
@@ -157,7 +166,10 @@ impl<S: Source> Document<S> {
                 })
             });
         let mut merges = merges.collect::<Result<Vec<_>>>()?;
-        redirect_edits(&mut merges, &restorations);
+        for file in redirect_edits(&mut merges, &restorations) {
+            unneeded_files.remove(&file);
+        }
+        merges.retain(|merge| !unneeded_files.contains(&merge.group.files[0]));
         Ok(merges)
     }
 

@@ -29,14 +29,16 @@ pub(super) fn list_restorations(groups: &[(FileGroup, SideWrites)]) -> Restorati
 }
 
 /// Merges the other side's edits into each restored file instead, unless they conflict there.
-pub(super) fn redirect_edits(merges: &mut [PathMerge], restorations: &Restorations) {
+/// Returns the renamed files whose edits it has moved.
+pub(super) fn redirect_edits(merges: &mut [PathMerge], restorations: &Restorations) -> Vec<FileId> {
     let indexes = FxHashMap::from_iter(
         (merges.iter().enumerate())
             .flat_map(|(index, merge)| merge.group.files.iter().map(move |&file| (file, index))),
     );
-    for (renamed, &(restored, side)) in restorations {
+    let mut files = Vec::new();
+    for (file, &(restored, side)) in restorations {
         let [renamed, restored] = merges
-            .get_disjoint_mut([indexes[renamed], indexes[&restored]])
+            .get_disjoint_mut([indexes[file], indexes[&restored]])
             .expect("the files are in different groups");
         let edited = &renamed.sides[1 - side];
         if *edited == renamed.base || restored.base.is_some() {
@@ -55,5 +57,7 @@ pub(super) fn redirect_edits(merges: &mut [PathMerge], restorations: &Restoratio
         if let (Some(base), Some(edited)) = (&mut renamed.base, edited) {
             (base.mode, base.content) = (edited.mode, edited.content.clone());
         }
+        files.push(*file);
     }
+    files
 }

@@ -63,6 +63,8 @@ struct FileChecker<'a> {
     length: u32,
     /// Replaces the whole text at `base`. A mismatch that is no conflict is then repaired.
     base_text: Option<&'a str>,
+    /// As for [`find_mismatches`].
+    is_criss_cross: bool,
 }
 
 /// Converts an offset in a text without `deletions` to one in the text that still has them.
@@ -206,17 +208,18 @@ impl FileChecker<'_> {
             text: String::new(),
         }));
         let text = apply_replacements(lines, &window, &deletions);
-        let mismatches = find_mismatches(base, [&target, &source], &text, || {
-            let [target_replacements, source_replacements] = side_replacements;
-            list_shared_lines(
-                lines,
-                [
-                    (&text, &deletions),
-                    (&target, target_replacements),
-                    (&source, source_replacements),
-                ],
-            )
-        });
+        let mismatches =
+            find_mismatches(base, [&target, &source], &text, self.is_criss_cross, || {
+                let [target_replacements, source_replacements] = side_replacements;
+                list_shared_lines(
+                    lines,
+                    [
+                        (&text, &deletions),
+                        (&target, target_replacements),
+                        (&source, source_replacements),
+                    ],
+                )
+            });
         if !mismatches.is_empty() {
             let edits = EditMap::build(self.weave, graph, self.clock, lines)?;
             let result_lines = Lines::with_start(&text, window.start);
@@ -342,6 +345,11 @@ impl<S: Source> Document<S> {
                 std::slice::from_ref(&range),
                 &ancestors,
             )?;
+            let has_own_merge = |side, other_side| {
+                (index.files.find_record(state.entry.file).into_iter())
+                    .flat_map(|file| &file.conflict_records)
+                    .any(|(id, _)| graph.includes(side, *id) && !graph.includes(other_side, *id))
+            };
             let mut checker = FileChecker {
                 weave,
                 graph,
@@ -351,6 +359,8 @@ impl<S: Source> Document<S> {
                 clock,
                 length: range.end,
                 base_text: Some(base_text),
+                is_criss_cross: has_own_merge(sides.target, sides.source)
+                    && has_own_merge(sides.source, sides.target),
             };
             let mut check = FileCheck::new(state.clone());
             checker.check_window(
@@ -413,6 +423,7 @@ impl<S: Source> Document<S> {
                 base,
                 clock,
                 base_text: None,
+                is_criss_cross: false,
             };
             checker.check_file(state, sorted_sides)
         })

@@ -113,10 +113,12 @@ pub(in crate::query) struct Mismatch {
 
 /// Compares `merged` with the three-way merge. Each mismatch extends to the nearest `shared_lines` that
 /// the three-way merge matches too, so it holds all of each side's text between them.
+/// `is_criss_cross` says that each side has a merge of the file that the other lacks.
 pub(super) fn find_mismatches(
     base: &str,
     sides: [&str; 2],
     merged: &str,
+    is_criss_cross: bool,
     list_shared_lines: impl FnOnce() -> Vec<SharedLine>,
 ) -> Vec<Mismatch> {
     let (base, sides, merged) = (
@@ -163,7 +165,7 @@ pub(super) fn find_mismatches(
             let expected = Option::from_iter(expected.iter().copied()).filter(|_| {
                 !merged[lines.clone()]
                     .iter()
-                    .any(|line| lost_lines.contains(line))
+                    .any(|line| is_criss_cross && lost_lines.contains(line))
             });
             mismatches.push(Mismatch { lines, expected });
         }

@@ -277,6 +277,14 @@ fn match_lines(texts: [&(DeltaId, String); 2], rotations: &Rotations) -> Vec<[Li
         }],
         false => diff_lines(&left, &right),
     };
+    // The first copy stays, so a line inside the second one would move behind it.
+    let is_first = |side: usize| rotations.contains_key(&[texts[side].0, texts[1 - side].0]);
+    if gaps.iter().any(|Replacement { old, new }| {
+        (is_first(0) && !new.is_empty() && new.end < right.len())
+            || (is_first(1) && !old.is_empty() && old.end < left.len())
+    }) {
+        return Vec::new();
+    }
     let (mut pairs, mut left_start, mut right_start) = (Vec::new(), 0, 0);
     for gap in gaps.into_iter().chain([end]) {
         let indexes = left_start..gap.old.start;
