@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) use conversations::{HookContext, prepare_hook};
 pub use health::list_setup_warnings;
 
+use crate::capture::Capture;
 use crate::clock::get_time_ms;
+use crate::disk::handle::Metadata;
 use crate::error::{Error, IoContext, Result};
 use crate::hooks::{Agent, install_user_hooks, uninstall_hooks};
 use crate::json::{read_json_file, write_json_file};
@@ -69,7 +71,14 @@ impl Recording {
             Ok(Some(Self::Enabled(settings))) => settings.registered_path.clone(),
             _ => None,
         };
-        if let Some(mut recording) = replacement.map_or(current, |new| Ok(Some(new)))? {
+        // The time of the file is that of the first `cdg disable`.
+        let is_repeated = matches!(
+            (&current, &replacement),
+            (Ok(Some(Self::Disabled)), None | Some(Self::Disabled))
+        );
+        if !is_repeated
+            && let Some(mut recording) = replacement.map_or(current, |new| Ok(Some(new)))?
+        {
             if let Self::Enabled(settings) = &mut recording {
                 settings.registered_path = Some(repository_directory.to_owned());
             }
@@ -133,12 +142,21 @@ pub(crate) fn exclude_unrecorded_files(repository_directory: &Path) -> Result<()
     ) {
         return Ok(());
     }
+    let path = repository_directory.join(SETTINGS_FILE_NAME);
+    let time_ms = Metadata::read(&path)
+        .add_context("inspect", &path)?
+        .get_change_time_ms();
     for layout in Layout::list_active(repository_directory)? {
-        let mut worktree = Worktree::open(layout)?;
-        let state = worktree.load_state()?;
-        let document = worktree.replica.get_document();
-        (worktree.capture)
-            .exclude_new_files(|path| read_content(document, state.get_base(path), path))?;
+        // If its store is damaged, every new file of the directory is excluded.
+        let mut recorded = Worktree::open(layout.clone())
+            .and_then(|worktree| Ok((worktree.load_state()?, worktree)))
+            .ok();
+        Capture::open(layout)?.exclude_new_files(time_ms, |path| match &mut recorded {
+            Some((state, worktree)) => {
+                read_content(worktree.get_document(), state.get_base(path), path)
+            }
+            None => Ok(None),
+        })?;
     }
     Ok(())
 }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Capture;
 use super::index_editor::IndexEditor;
 use crate::disk::content::{FileChange, FileContent};
+use crate::disk::handle::Metadata;
 use crate::disk::ignore_rules::{
     IGNORE_FILE_NAME, IgnoreRules, is_ignored_by_default, update_ignore_texts,
 };
@@ -201,17 +202,31 @@ impl Capture {
         self.database.set_value(PREEXISTING_PATHS_KEY, &paths)
     }
 
-    /// Adds the untracked, unrecorded files to those that predate the thread, unless they are recorded
-    /// files that have moved. `read_recorded` returns the recorded content at a path.
+    /// Adds the untracked files that appeared after `time_ms` to those that predate the thread, unless they
+    /// are recorded files that have moved. `read_recorded` returns the recorded content at a path.
     pub(crate) fn exclude_new_files(
         &self,
+        time_ms: u64,
         mut read_recorded: impl FnMut(&str) -> Result<Option<FileContent>>,
     ) -> Result<()> {
         let _lock = self.layout.acquire_lock(LockKind::Scan)?;
         let state = self.scan_disk(&Scope::All, None)?;
         let (mut index, mut paths) = (IndexEditor::new(&self.database), BTreeSet::new());
         for path in state.created_paths.iter().chain(&state.unsettled_paths) {
-            if index.get_entry(path)?.is_none() {
+            let has_changed = |path: &str| {
+                !Metadata::read(&self.layout.get_root().join(path))
+                    .is_ok_and(|metadata| metadata.get_change_time_ms() < time_ms)
+            };
+            // The files of a moved directory keep their times.
+            let mut is_new = has_changed(path);
+            for directory in list_ancestors(path)
+                .skip(1)
+                .filter(|path| has_changed(path))
+            {
+                let (parent, name) = split_path(directory);
+                is_new |= !index.get_directory(parent)?.subdirectories.contains(name);
+            }
+            if is_new && index.get_entry(path)?.is_none() {
                 paths.insert(path.clone());
             }
         }

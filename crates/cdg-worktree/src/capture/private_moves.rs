@@ -21,7 +21,7 @@ use crate::error::Result;
 
 const SAMPLES_KEY: &str = "private_text_samples";
 /// Every scan that finds a change loads all samples.
-const MAX_SAMPLE_COUNT: usize = 1000;
+const MAX_SAMPLE_COUNT: usize = 2000;
 const MAX_SAMPLED_BYTES: usize = 8 << 10;
 const MAX_SAMPLE_HASH_COUNT: usize = 16;
 /// A much longer file may share only a header with the sampled one.

@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 
 use regex::bytes::{Regex, RegexBuilder};
 
-const PLACEHOLDER: &str = "[masked]";
+pub(crate) const PLACEHOLDER: &str = "[masked]";
 /// From this length, compiling one search for many literals is faster than searching for each.
 const MIN_COMBINED_SEARCH_BYTES: usize = 1 << 20;
 /// Replaces the word `VALUE` in a pattern: one shell argument that is not a variable.

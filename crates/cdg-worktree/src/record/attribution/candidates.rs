@@ -8,6 +8,7 @@ use crate::capture::spool::{CallInput, SpoolEntry};
 use crate::error::Result;
 use crate::hooks::Agent;
 use crate::hooks::event::{EventKind, ToolEffect};
+use crate::hooks::masking::PLACEHOLDER;
 use crate::record::sessions::{CallPhase, OpenCall};
 use crate::record::{Cause, Recorder};
 
@@ -109,9 +110,11 @@ impl Recorder<'_> {
                     .iter()
                     .any(|path| changed_paths.binary_search(path).is_ok());
             let input = self.capture.get_database().read_call_input(open.nonce)?;
+            // A mask may hide a redirection.
+            let is_reading = is_reading_call(&input.text) && !input.text.contains(PLACEHOLDER);
             if is_shell
                 && (has_earlier_change
-                    || is_reading_call(&input.text)
+                    || is_reading
                     || matches!(open.phase, CallPhase::Unscanned { .. }))
             {
                 execution = Execution::Doubtful;
