@@ -6,15 +6,13 @@ speed or load of the machine. With --control, the earlier forks edit another fil
 
 import json
 import random
-import re
 import shutil
-import subprocess
 
-from support.case import CDG, IS_CONTROL, ROOT, run_check
+from support.case import IS_CONTROL, ROOT, run_check
 from support.directories import THREAD
+from support.engine import count_instructions
 from support.local_cluster import Replica
 
-COUNTER_PREFIX = ["valgrind", "--tool=cachegrind", "--cache-sim=no"]
 FORK_COUNTS, MAX_RATIO = (10, 80), 2.5
 LINE_COUNT, REPLACEMENTS_PER_FORK, LATE_FORK_COUNT = 500, 300, 5
 
@@ -40,21 +38,18 @@ def create_store(store, fork_count):
             create_fork(f"late-{index}", "a.txt", [[len(text) // 2 + index, 1, "z"]])
 
 
-def count_instructions(store, branches):
+def count_merge_instructions(store, branches):
     """Return the instructions of a `cdg rpc` process that merges `branches`."""
     requests = [
         {"jsonrpc": "2.0", "id": 1, "method": "merge_branch", "params": {"branch": branch}}
         for branch in branches
     ]
-    result = subprocess.run(
-        [*COUNTER_PREFIX, CDG, "rpc", "--store", store, "--thread", THREAD],
-        input="".join(json.dumps(request) + "\n" for request in requests),
-        capture_output=True,
-        text=True,
-        check=True,
+    input_text = "".join(json.dumps(request) + "\n" for request in requests)
+    count, output = count_instructions(
+        "rpc", "--store", store, "--thread", THREAD, input_text=input_text
     )
-    assert result.stdout.count('"result"') == len(branches), result.stdout
-    return int(re.search(r"I +refs: +([\d,]+)", result.stderr)[1].replace(",", ""))
+    assert output.count('"result"') == len(branches), output
+    return count
 
 
 def measure_merge(fork_count):
@@ -63,7 +58,9 @@ def measure_merge(fork_count):
     create_store(store, fork_count)
     shutil.copytree(store, copy)
     branches = [f"late-{index}" for index in range(LATE_FORK_COUNT)]
-    difference = count_instructions(store, branches) - count_instructions(copy, branches[:1])
+    difference = count_merge_instructions(store, branches) - count_merge_instructions(
+        copy, branches[:1]
+    )
     return difference // (LATE_FORK_COUNT - 1)
 
 

@@ -1,8 +1,9 @@
 """After `cdg redact --text` exits with 0, the cluster erases a later upload of that text.
 
-The text has 7 bytes. --control uses 8 bytes.
+The text has 7 bytes. --control uses 8 bytes. `any_status` requires that after exit status 1 too.
 """
 
+import sys
 import time
 
 from support.case import IS_CONTROL, run_comparison, wait_until
@@ -28,7 +29,7 @@ def compute_results():
     def list_leaks():
         return [path for path, text in read_cluster_files(cluster).items() if secret in text]
 
-    if not IS_CONTROL and result.returncode:
+    if not IS_CONTROL and result.returncode and "any_status" not in sys.argv:
         return [], []
     wait_until(lambda: not list_leaks() or time.sleep(1), 25)
     return [], list_leaks()

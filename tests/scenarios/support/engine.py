@@ -1,10 +1,11 @@
-"""Pipelined RPC requests, and a checkout that uses the variables of a cluster."""
+"""Pipelined RPC requests, instruction counts, and a checkout that uses a cluster's variables."""
 
 import json
+import re
 import subprocess
 import threading
 
-from support.case import ROOT
+from support.case import CDG, ROOT
 
 
 def send_pipelined(replica, requests):
@@ -22,6 +23,18 @@ def send_pipelined(replica, requests):
 
     threading.Thread(target=write_requests, daemon=True).start()
     return [json.loads(replica.process.stdout.readline()) for _ in requests]
+
+
+def count_instructions(*arguments, input_text=""):
+    """Run `cdg` with `arguments` under valgrind. Return its instruction count and its output."""
+    result = subprocess.run(
+        ["valgrind", "--tool=cachegrind", "--cache-sim=no", CDG, *arguments],
+        input=input_text,
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 0, result.stderr
+    return int(re.search(r"I +refs: +([\d,]+)", result.stderr)[1].replace(",", "")), result.stdout
 
 
 def create_checkout(cluster, files, thread="project/thread", name="checkout"):

@@ -1,0 +1,8 @@
+# After a restore, a checkout merges with a program's unrelated thread
+- Status: open
+- Scripts: `restore_merges_thread_of_program`
+- Finder: a model that checked fixes
+- Symptom: If a restore loses a checkout's thread, and an unrelated one that only a program writes takes its name, the two are merged.
+- Cause: The fix of [restore_merges_unchecked_threads](restore_merges_unchecked_threads.md) counts the host's thread as unrelated only if a checkout recorded it. A program may also have meant to write to the lost thread.
+- Fix: none attempted.
+- Test: `tests/scenarios/operations/restore_merges_thread_of_program.py`, an expected failure
