@@ -1,8 +1,8 @@
 # A guest's committed revert reached the owner if its object was packed
-- Status: fixed
-- Scripts: none
+- Status: open
+- Scripts: `packed_revert_reaches_owner`
 - Finder: a model that tested checkouts
 - Symptom: `git revert -n`, `git commit` and `git gc`, without hooks or a scan between them, deleted lines in the owner's checkout.
 - Cause: A packed object has no time of its own, and an unknown time ruled a merge out.
-- Fix: Only an object that is known to be stored after the file's write, or a call that commits and merges nothing, rules it out. The lines decide otherwise.
-- Test: `owners::a_merge_that_is_committed_before_a_scan_leaves_the_other_checkout_unchanged`
+- Fix: One attempt was undone. Letting the lines decide also took the deletion of a committed debug line for a revert, which moved guests off the branch (`packed_edit_detaches_guest`). After `git gc`, both leave the same objects and reflog.
+- Test: the scenario of the same name, an expected failure

@@ -72,14 +72,22 @@ fn is_formatted_intermediate(contents @ [recorded, source, saved]: [&FileContent
     measure_distance(Some(source), saved) <= measure_distance(Some(recorded), saved)
         && is_intermediate(contents.map(remove_formatting).each_ref())
         && {
-            let [recorded, source, saved] = contents.map(decode_text);
-            !LineDiff::new(&source, &saved).contains_insertion(&LineDiff::new(&source, &recorded))
+            let texts = contents.map(decode_text);
+            !(count_lines(texts.each_ref().map(|text| &**text)).into_iter()).any(
+                |(line, counts)| {
+                    matches!(counts, [(1..), 0, (1..)]) && line.contains(char::is_alphanumeric)
+                },
+            )
         }
 }
 
 /// As [`is_intermediate`], but also where both changes are in the same lines: by token, `saved` is
 /// closer to `source`, and has its own changes only apart from those to `recorded`.
-pub fn is_stale_save(contents: [&FileContent; 3]) -> bool {
+pub fn is_stale_save(contents @ [recorded, source, saved]: [&FileContent; 3]) -> bool {
+    // A conflict of blobs may hide the whole save, so the replacement of a remote line is no evidence.
+    if saved.as_text().is_none() && !lacks_whole_change([source, recorded, saved]) {
+        return false;
+    }
     let [recorded, source, saved] = contents.map(decode_text);
     is_intermediate(contents) || is_formatted_intermediate(contents) || {
         let (missing, own) = (diff_text(&source, &recorded), diff_text(&source, &saved));
@@ -152,9 +160,23 @@ pub fn lacks_changes_outside(contents: [&FileContent; 3], ranges: &[Range<usize>
             .all(|hunk| own.find_adjacent_hunks(&hunk.old).is_empty())
 }
 
+/// Returns whether `later` has changed a position of `source` at or beside which `saved` has no change.
+fn lacks_whole_change(contents: [&FileContent; 3]) -> bool {
+    let [source, later, saved] = contents.map(decode_text);
+    let own = LineDiff::new(&source, &saved);
+    (LineDiff::new(&source, &later).hunks.iter())
+        .any(|hunk| own.find_adjacent_hunks(&hunk.old_range).is_empty())
+}
+
 /// Returns whether `saved` may be an edit of `later`, because it keeps or revises the changes from
-/// `source` to `later`, or there are none.
-pub fn may_continue_change([source, later, saved]: [&FileContent; 3]) -> bool {
+/// `source` to `later`. If there are none, it must lack a change to `recorded` and have no edit beside it.
+pub fn may_continue_change(
+    [source, later, saved]: [&FileContent; 3],
+    recorded: &FileContent,
+) -> bool {
+    if source == later {
+        return lacks_whole_change([source, recorded, saved]);
+    }
     measure_distance(Some(later), saved) <= measure_distance(Some(source), saved)
         || revises_insertion([source, later], source, saved)
 }

@@ -15,6 +15,7 @@ impl Worktree {
     /// Returns the number of changed files.
     pub fn restore_files(&mut self, source: &Frontier, prefixes: &[String]) -> Result<usize> {
         let head = self.get_head()?;
+        let repository = self.get_layout().open_repository();
         let document = self.get_document();
         let untracked_files = read_untracked_content(document, source, &head)?;
         let mut updates = Vec::new();
@@ -30,10 +31,7 @@ impl Worktree {
             let untracked_content = match (&diff.old, &diff.new) {
                 // Git creates a new file at the path of one that it restores, as from a stash.
                 (Some(entry), None) => (untracked_files.iter())
-                    .find(|(file, path, _)| *file == entry.file || **path == *entry.path)
-                    .map(|(.., content)| (entry.path.to_string(), content.clone())),
-                (_, Some(entry)) => (untracked_files.iter())
-                    .find(|(file, ..)| *file == entry.file)
+                    .find(|(file, path, ..)| *file == entry.file || **path == *entry.path)
                     .map(|(.., content)| (entry.path.to_string(), content.clone())),
                 _ => None,
             };
@@ -43,10 +41,26 @@ impl Worktree {
                 Ok(read_content(document, version, &entry.path)?
                     .map(|content| (entry.path.to_string(), content)))
             };
-            let (old, new) = (
+            let hidden_change = diff.new.as_ref().and_then(|entry| {
+                untracked_files
+                    .iter()
+                    .find(|(file, ..)| *file == entry.file)
+            });
+            let (old, mut new) = (
                 read_side(&head, diff.old)?,
-                untracked_content.or(read_side(source, diff.new)?),
+                read_side(source, diff.new)?.or(untracked_content),
             );
+            if let (Some((_, restored)), Some((.., previous, revealed))) = (&mut new, hidden_change)
+            {
+                let merged =
+                    (previous.as_ref().zip(repository.as_ref())).map(|(previous, repository)| {
+                        repository.merge_contents(&previous.bytes, &restored.bytes, &revealed.bytes)
+                    });
+                restored.bytes = merged
+                    .transpose()?
+                    .flatten()
+                    .unwrap_or(revealed.bytes.clone());
+            }
             if old != new {
                 updates.push(FileUpdate {
                     old,

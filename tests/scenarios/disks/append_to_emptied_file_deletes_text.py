@@ -1,7 +1,10 @@
 """An append to a file that a power loss has emptied must not delete its text elsewhere.
 
 The hooks before the call have recognized the loss. --control syncs before the call.
+With `no_hook`, a person appends before any scan.
 """
+
+import sys
 
 from support.case import IS_CONTROL, require_trigger, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
@@ -17,8 +20,12 @@ def compute_results():
     require_trigger(owner.read_file("app.py") == "", "the power loss did not empty app.py")
     if IS_CONTROL:
         sync_directories(owner)
-    owner.send_hook("UserPromptSubmit", prompt="Append a line")
-    owner.run_shell_call("echo 'appended = 1' >> app.py")
+    command = "echo 'appended = 1' >> app.py"
+    if "no_hook" in sys.argv:
+        owner.run_shell(command)
+    else:
+        owner.send_hook("UserPromptSubmit", prompt="Append a line")
+        owner.run_shell_call(command)
     sync_directories(owner, guest)
     return {"guest_has_text": True}, {"guest_has_text": "value_3 " in guest.read_file("app.py")}
 

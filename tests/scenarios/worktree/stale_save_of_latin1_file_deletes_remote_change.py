@@ -2,7 +2,10 @@
 
 A source file has one Latin-1 byte. A stale save with its own edit deletes the teammate's line
 in every checkout, with no warning and no conflict. --control uses UTF-8.
+With `adjacent`, the save's edit is at the position of the teammate's line.
 """
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SOURCE_TEXT, create_shared_checkouts, sync_directories
@@ -13,7 +16,8 @@ def compute_results():
     owner, guest = create_shared_checkouts({"app.py": content})
     guest.write_file("app.py", content + b"teammate = 1\n")
     sync_directories(guest, owner)
-    owner.write_file("app.py", b"typed = 1\n" + content)
+    line = b"typed = 1\n"
+    owner.write_file("app.py", content + line if "adjacent" in sys.argv else line + content)
     sync_directories(owner, guest)
     has_conflict = bool(guest.read_json("cdg conflicts")["conflicts"])
     return True, has_conflict or "teammate" in guest.read_file("app.py")

@@ -120,10 +120,9 @@ impl Capture {
             }
         }
         // Git restores hunks only in a file of its index.
-        for entry in repository.list_index_entries(&replaced_paths)? {
-            replaced_paths.remove(entry.path.as_str());
+        for path in repository.select_untracked_paths(replaced_paths, old)? {
+            discards.remove(path);
         }
-        discards.retain(|path, _| !replaced_paths.contains(path.as_str()));
         // The removal of a committed file is no return to a commit, unless a call says otherwise.
         let heads = HashSet::<_>::from_iter(old.head.iter().chain(&new.head));
         for head in heads.into_iter().filter(|_| !removed_paths.is_empty()) {

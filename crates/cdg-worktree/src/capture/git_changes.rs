@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use cdg_delta::{FileMode, GitRecord};
+use cdg_delta::{BlobId, FileMode, GitRecord};
 use serde::{Deserialize, Serialize};
 
 use super::discards::DiscardEvidence;
@@ -148,7 +148,7 @@ pub fn extract_git_change(
                 &created,
                 &mut change.moved_paths,
             )?;
-            evidence.drop_unwritten_resets(&candidates)?;
+            evidence.drop_unwritten_resets(&candidates, commands, old_blobs)?;
             (has_reset, checked_out_entries) = (evidence.has_reset, evidence.checked_out_entries);
             selection
         }
@@ -355,9 +355,14 @@ impl<'a> Evidence<'a> {
         Ok(evidence)
     }
 
-    /// Forgets that a reset checked out an edited one of `candidates`, unless git's index has that write.
+    /// Forgets that a reset checked out an edited one of `candidates`, unless git's index has a later write.
     /// The edit's lines then decide whether the reset was a hard one.
-    fn drop_unwritten_resets(&mut self, candidates: &[&FileChange]) -> Result<()> {
+    fn drop_unwritten_resets(
+        &mut self,
+        candidates: &[&FileChange],
+        commands: &RunningCommands,
+        old_blobs: &BTreeMap<String, BlobId>,
+    ) -> Result<()> {
         let edits = candidates.iter().filter(|change| {
             self.reset_paths.contains(&change.path)
                 && (self.compute_object(change))
@@ -365,11 +370,13 @@ impl<'a> Evidence<'a> {
         });
         let paths = BTreeSet::from_iter(edits.map(|change| change.path.as_str()));
         let indexed_paths = self.repository.select_indexed_paths(&paths, self.old)?;
-        for entry in self.repository.list_index_entries(&paths)? {
-            if self.checked_out_entries[&entry.path].object != entry.object
-                || !indexed_paths.contains(entry.path.as_str())
-            {
-                self.checked_out_entries.remove(&entry.path);
+        let unwritten_paths =
+            self.repository
+                .select_unwritten_paths(indexed_paths.clone(), self.old, old_blobs)?;
+        let is_soft = commands.has_only_soft_resets();
+        for path in paths {
+            if is_soft || !indexed_paths.contains(path) || unwritten_paths.contains(path) {
+                self.checked_out_entries.remove(path);
             }
         }
         Ok(())
@@ -386,13 +393,28 @@ impl<'a> Evidence<'a> {
             .filter_map(|edit| Some((*edit, self.stashed_entries.get(&edit.path)?.clone())))
             .unzip();
         let contents = edits.into_iter().zip(self.repository.read_files(&entries)?);
-        let paths = BTreeSet::from_iter(contents.filter_map(|(edit, stashed)| {
+        let mut paths = BTreeSet::from_iter(contents.filter_map(|(edit, stashed)| {
             let (stashed, saved) = (stashed?, edit.content.as_ref()?);
             let others = new_files.iter().filter_map(|file| file.content.as_ref());
             (others.chain([saved]))
                 .all(|content| stashed.bytes != content.bytes && is_unrelated(&stashed, content))
                 .then(|| edit.path.clone())
         }));
+        // `git stash --keep-index` leaves the staged content, and `git stash apply` merges it again.
+        for entry in self
+            .repository
+            .list_index_entries(&paths.iter().map(String::as_str).collect())?
+        {
+            if entry.object == self.stashed_entries[&entry.path].object {
+                paths.remove(&entry.path);
+            }
+        }
+        if self.repository.has_merged_since(self.old) {
+            paths.retain(|path| {
+                self.merged_entries.get(path).and_then(get_object)
+                    != get_object(&self.stashed_entries[path])
+            });
+        }
         if paths.is_empty() {
             return Ok(Vec::new());
         }
@@ -721,7 +743,7 @@ impl<'a> Evidence<'a> {
         let committed = BTreeMap::from_iter(changes.iter().filter_map(|(change, object)| {
             let (path, object) = (change.path.as_str(), object.as_ref()?);
             (self.committed_entries.get(path).and_then(get_object) == Some(object)
-                && self.repository.is_stored_after_write(object, path) != Some(true)
+                && !(self.repository.is_stored_after_write(object, path)).unwrap_or(!has_merge)
                 && !commands.has_file_argument(path))
             .then_some((path, object))
         }));

@@ -77,6 +77,17 @@ impl RunningCommands {
             .any(|name| DISCARDING_SUBCOMMANDS.contains(&name))
     }
 
+    /// Returns whether a call runs `git reset`, and none runs one that writes files.
+    pub(super) fn has_only_soft_resets(&self) -> bool {
+        let resets = Vec::from_iter(
+            self.list_commands()
+                .filter(|command| find_git_subcommand(command) == Some("reset")),
+        );
+        !resets.is_empty()
+            && (resets.iter())
+                .all(|command| command.split_whitespace().any(|word| word == "--soft"))
+    }
+
     pub(super) fn has_restore_of(&self, path: &str) -> bool {
         self.list_commands().any(|command| {
             find_git_subcommand(command) == Some("restore")

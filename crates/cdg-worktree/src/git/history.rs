@@ -218,6 +218,25 @@ impl Repository {
         (self.select_indexed_paths(&[path].into(), state)).is_ok_and(|paths| !paths.is_empty())
     }
 
+    /// Selects those of `paths` that git's index lacks, and is known to have lacked in `state`.
+    pub(crate) fn select_untracked_paths<'p>(
+        &self,
+        mut paths: BTreeSet<&'p str>,
+        state: &GitState,
+    ) -> Result<BTreeSet<&'p str>> {
+        let mut entries = self.list_index_entries(&paths)?;
+        if entries.len() < paths.len() && !self.is_in_state(state) {
+            match (state.index_inode).and_then(|inode| self.list_linked_entries(inode, &paths)) {
+                Some(mut old_entries) => entries.append(&mut old_entries),
+                None => paths.clear(),
+            }
+        }
+        for entry in entries {
+            paths.remove(entry.path.as_str());
+        }
+        Ok(paths)
+    }
+
     /// Selects those of `paths` for which [`Self::is_indexed_since`] holds.
     pub(crate) fn select_indexed_paths<'p>(
         &self,

@@ -3,11 +3,12 @@
 //! Git renames a new index over the old one, which sets the change time of the old inode. A hard link
 //! keeps that inode, so that later commands do not hide the time.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
-use super::Repository;
+use super::{Repository, TreeEntry};
 use crate::layout::GIT_STATE_DIRECTORY_NAME;
 
 impl Repository {
@@ -34,6 +35,25 @@ impl Repository {
         }
         (is_linked || fs::hard_link(index_path, directory.join(inode.to_string())).is_ok())
             .then_some(inode)
+    }
+
+    /// Lists the entries at `paths` of the linked index with `inode`, if it can still be read.
+    pub(super) fn list_linked_entries(
+        &self,
+        inode: u64,
+        paths: &BTreeSet<&str>,
+    ) -> Option<Vec<TreeEntry>> {
+        let path = self
+            .get_link_directory()
+            .join(inode.to_string())
+            .canonicalize()
+            .ok()?;
+        Self {
+            index_path: Some(path),
+            ..self.clone()
+        }
+        .list_index_entries(paths)
+        .ok()
     }
 
     /// Returns whether the index with `inode` is known to have been replaced after the last write to `path`.

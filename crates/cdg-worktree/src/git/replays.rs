@@ -13,7 +13,7 @@ const MAX_COMPARED_COMMIT_COUNT: usize = 8;
 impl Repository {
     /// Lists those of `paths` that `commit` removes by reverting one of its recent ancestors, or by
     /// repeating a recent commit of another branch, which is not in `new_commits`.
-    /// It must change every file that the other commit does.
+    /// It must change every file that the other commit does, and have no edit of another file.
     pub(crate) fn list_replayed_removals(
         &self,
         commit: &str,
@@ -27,6 +27,12 @@ impl Repository {
         if removed_paths.is_empty() {
             return Ok(replayed_paths);
         }
+        let entries = self
+            .diff_commits(Some(&format!("{commit}^")), commit)?
+            .into_iter();
+        let edits = entries
+            .filter(|entry| self.is_stored_after_write(&entry.object, &entry.path) == Some(true));
+        let edited_paths = Vec::from_iter(edits.map(|entry| entry.path));
         let ancestors = self.list_recent_commits(&[commit])?;
         let mut revisions = vec!["--exclude=refs/stash", "--all", "--not", "HEAD"];
         revisions.extend(new_commits.iter().map(String::as_str));
@@ -53,6 +59,7 @@ impl Repository {
                     result => result?,
                 };
                 if (expected.iter()).all(|(path, is_removed)| changes.get(path) == Some(is_removed))
+                    && edited_paths.iter().all(|path| expected.contains_key(path))
                 {
                     let paths = removed_paths
                         .iter()

@@ -13,11 +13,8 @@ use crate::capture::git_changes::GitChange;
 use crate::capture::spool::SpoolEntry;
 use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
-use crate::editor::find_source_digest;
 use crate::error::Result;
-use crate::lineage::{
-    decode_text, has_own_line_count, is_stale_save, measure_distance, undoes_change,
-};
+use crate::lineage::{has_own_line_count, is_replaced, measure_distance, undoes_change};
 use crate::renames::match_renames;
 
 fn format_key(path: &str) -> String {
@@ -57,9 +54,11 @@ fn is_partial_revert(contents @ [recorded, committed, saved]: [&FileContent; 3])
         && measure_distance(Some(committed), saved) < measure_distance(Some(committed), recorded)
 }
 
-/// Returns whether `saved` only inserts lines into `recorded`, and restores no whole hunk of the commit.
-fn is_plain_insertion(contents @ [recorded, _, saved]: [&FileContent; 3]) -> bool {
-    !undoes_change([None, Some(recorded), Some(saved)])
+/// Returns whether `saved` only inserts lines into `recorded`, which has replaced `committed`, and
+/// restores no whole hunk of that.
+fn is_plain_insertion(contents @ [recorded, committed, saved]: [&FileContent; 3]) -> bool {
+    is_replaced(committed, recorded)
+        && !undoes_change([None, Some(recorded), Some(saved)])
         && revert_hunks(contents).as_ref() == Some(recorded)
 }
 
@@ -67,27 +66,6 @@ impl Recorder<'_> {
     /// Notes that a checkout writes another directory's change to `path`.
     pub(super) fn note_received_change(&self, path: &str) -> Result<()> {
         (self.capture.get_database()).set_value(&format_key(path), &true)
-    }
-
-    /// Returns whether `reverted` undoes a remote change that has arrived since the last save of `path`,
-    /// and `saved` is no stale save.
-    fn discards_received_hunk(
-        &mut self,
-        path: &str,
-        [recorded, reverted, saved]: [&FileContent; 3],
-    ) -> Result<bool> {
-        if reverted == recorded
-            || find_source_digest(self.capture.get_layout(), path, &decode_text(saved)).is_some()
-        {
-            return Ok(false);
-        }
-        let contents = self.read_outdated_contents(path)?;
-        Ok(contents
-            .first()
-            .is_some_and(|older| undoes_change([older, recorded, reverted].map(Some)))
-            && !contents
-                .iter()
-                .any(|older| is_stale_save([recorded, older, saved])))
     }
 
     /// Adds to `files`, which git wrote, the discards among the changes of the entry after `entry`.
@@ -154,11 +132,7 @@ impl Recorder<'_> {
                     let contents = [&recorded, &committed, &saved];
                     if is_partial_revert(contents) && (is_known || !is_plain_insertion(contents)) {
                         files.entry(path).or_insert(Some(saved));
-                    } else if let Some(reverted) = revert_hunks(contents)
-                        && (is_known
-                            || self
-                                .discards_received_hunk(&path, [&recorded, &reverted, &saved])?)
-                    {
+                    } else if is_known && let Some(reverted) = revert_hunks(contents) {
                         files.entry(path).or_insert(Some(reverted));
                     }
                 }

@@ -11,9 +11,11 @@ use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
 use super::attribution::Attribution;
-use super::{Cause, Origin, Recorder, read_content, stale_saves};
+use super::{BaseKind, Cause, Origin, Recorder, read_content, stale_saves};
+use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
+use crate::disk::index::IndexEntry;
 use crate::editor::{compute_buffer_digest, find_source_digest, has_other_buffer};
 use crate::error::Result;
 use crate::lineage::{
@@ -37,6 +39,9 @@ struct ShelvedBases {
     /// The file's path in `version`, if it has moved since.
     #[serde(default)]
     path: Option<String>,
+    /// Whether a move has shelved them, and so the file still has its characters.
+    #[serde(default)]
+    is_moved: bool,
 }
 
 struct ShelvedTexts {
@@ -86,6 +91,7 @@ impl Worktree {
                         version,
                         thread: None,
                         path: None,
+                        is_moved: false,
                     },
                 );
             }
@@ -105,23 +111,23 @@ pub(super) fn format_key(path: &str) -> String {
     format!("shelved_bases/{path}")
 }
 
-/// Reads in `version` the file that is at `path` in `later`, or else the one at `path`.
-fn read_moved_content(
+/// Returns the path in `version` of the file that is at `path` in `later`, if it has moved.
+fn find_old_path(
     document: &mut Document,
     version: &Frontier,
     later: &Frontier,
     path: &str,
-) -> Result<Option<FileContent>> {
+) -> Result<Option<String>> {
     if let Some(entry) = document.find_file(later, path)?
         && (document.find_file(version, path)?).is_none_or(|old| old.file != entry.file)
     {
         for old_path in document.list_file_paths(later, path)? {
             if (document.find_file(version, &old_path)?).is_some_and(|old| old.file == entry.file) {
-                return read_content(document, version, &old_path);
+                return Ok(Some(old_path.to_string()));
             }
         }
     }
-    read_content(document, version, path)
+    Ok(None)
 }
 
 impl Recorder<'_> {
@@ -170,7 +176,9 @@ impl Recorder<'_> {
                 return Ok(None);
             }
             contents.push(
-                match read_moved_content(document, version, &shelved.version, path) {
+                match find_old_path(document, version, &shelved.version, path).and_then(
+                    |old_path| read_content(document, version, old_path.as_deref().unwrap_or(path)),
+                ) {
                     Err(_) if shelved.thread.is_some() => return Ok(None),
                     result => result?.filter(has_lines),
                 },
@@ -205,19 +213,20 @@ impl Recorder<'_> {
 
     /// If `saved` is a stale save of a shelved text, and of no later base, records that text and then the
     /// current one again, so that the file has an older base for it.
+    /// After a move, it returns a version with that text instead.
     pub(super) fn restore_shelved_base(
         &mut self,
         path: &str,
         saved: &FileContent,
         attribution: &Attribution,
-    ) -> Result<()> {
+    ) -> Result<Option<Frontier>> {
         let Some(shelved) = self.load_shelved_bases(path)? else {
-            return Ok(());
+            return Ok(None);
         };
         let current = read_content(self.replica.get_document(), self.state.get_base(path), path)?;
         let (Some(texts), Some(current)) = (self.read_shelved_texts(path, &shelved)?, current)
         else {
-            return self.drop_shelved_bases(path);
+            return self.drop_shelved_bases(path).map(|()| None);
         };
         let continued = texts.list_continued(Some(&current));
         let Some(older) = continued
@@ -228,7 +237,7 @@ impl Recorder<'_> {
             if texts.list_continued(Some(saved)).is_empty() {
                 self.drop_shelved_bases(path)?;
             }
-            return Ok(());
+            return Ok(None);
         };
         let (strings, distance) = (
             [older, &current, saved].map(decode_text),
@@ -240,7 +249,7 @@ impl Recorder<'_> {
             || (self.read_older_contents(path)?.iter())
                 .any(|later| *later != current && measure_distance(Some(later), saved) <= distance)
         {
-            return Ok(());
+            return Ok(None);
         }
         if !has_lines(saved)
             || !undoes_change([Some(older), Some(&texts.replaced), Some(saved)])
@@ -251,8 +260,8 @@ impl Recorder<'_> {
         {
             let layout = self.capture.get_layout();
             return match has_other_buffer(layout, path, &strings[2]) {
-                true => Ok(()),
-                false => self.drop_shelved_bases(path),
+                true => Ok(None),
+                false => self.drop_shelved_bases(path).map(|()| None),
             };
         }
         let text = "Recorded again, to keep a change that a stale save lacks.";
@@ -266,11 +275,55 @@ impl Recorder<'_> {
                 content: Some(content.clone()),
             }]
         };
+        if let Some((base, old_path)) = self.find_unmoved_base(path, &shelved, older)? {
+            // The move is repeated at that base, so the later changes keep their characters.
+            let mut changes = create_changes(older);
+            changes.push(FileChange {
+                path: old_path.clone(),
+                content: None,
+            });
+            let old_base = self.state.path_bases.get(&old_path).cloned();
+            self.record_group(BaseKind::Paths, base, &changes, &origin, time_ms)?;
+            self.state.path_bases.remove(&old_path);
+            self.state
+                .path_bases
+                .extend(old_base.map(|base| (old_path, base)));
+            return Ok(Some(self.state.get_base(path).clone()));
+        }
         self.record_changes(create_changes(older), &origin, time_ms)?;
         let base = self.state.get_base(path).clone();
         self.record_changes(create_changes(&current), &origin, time_ms)?;
         self.replica.get_store().flush()?;
-        (self.capture.get_database()).set_value(&stale_saves::format_key(path), &[base])
+        (self.capture.get_database()).set_value(&stale_saves::format_key(path), &[base])?;
+        Ok(None)
+    }
+
+    /// Returns the base in `shelved` that has the file at `path` with the content `older` at another path,
+    /// and that path, if only moves have shelved it.
+    fn find_unmoved_base(
+        &mut self,
+        path: &str,
+        shelved: &ShelvedBases,
+        older: &FileContent,
+    ) -> Result<Option<(Frontier, String)>> {
+        let (document, current_base) = (self.replica.get_document(), self.state.get_base(path));
+        let bases = shelved
+            .bases
+            .last()
+            .into_iter()
+            .chain(shelved.bases.first());
+        for base in bases
+            .filter(|_| shelved.is_moved && shelved.thread.is_none() && !older.bytes.is_empty())
+        {
+            if document.contains_version(current_base, base)?
+                && document.find_file(base, path)?.is_none()
+                && let Some(old_path) = find_old_path(document, base, current_base, path)?
+                && read_content(document, base, &old_path)?.as_ref() == Some(older)
+            {
+                return Ok(Some((base.clone(), old_path)));
+            }
+        }
+        Ok(None)
     }
 
     /// Gives the new path of each of `moves` the older bases of its old path. `target` is the version of the
@@ -280,13 +333,20 @@ impl Recorder<'_> {
         moves: &[[String; 2]],
         target: Option<&Frontier>,
     ) -> Result<()> {
-        let mut shelves = BTreeMap::new();
+        let (mut shelves, mut index) = (
+            BTreeMap::new(),
+            IndexEditor::new(self.capture.get_database()),
+        );
         for [from, to] in moves {
             if shelves.len() == MAX_MOVED_PATH_COUNT {
                 break;
             }
+            let content =
+                target.map(|target| read_content(self.replica.get_document(), target, to));
+            let has_edit = (content.transpose()?.flatten().zip(index.get_entry(from)?))
+                .is_some_and(|(content, entry)| IndexEntry::new(&content).blob != entry.blob);
             shelves.extend(
-                self.create_moved_shelf(from, target)?
+                self.create_moved_shelf(from, target, has_edit)?
                     .map(|shelved| (to, shelved)),
             );
         }
@@ -302,13 +362,19 @@ impl Recorder<'_> {
         &self,
         from: &str,
         target: Option<&Frontier>,
+        has_edit: bool,
     ) -> Result<Option<ShelvedBases>> {
         let (mut bases, base) = (
             self.load_older_bases(from)?,
             self.state.get_base(from).clone(),
         );
-        let earlier = self.load_shelved_bases(from)?.filter(|_| bases.is_empty());
-        if target.is_some() && !bases.is_empty() {
+        let mut earlier = self.load_shelved_bases(from)?;
+        if let Some(moved) = earlier.take_if(|earlier| earlier.is_moved && earlier.thread.is_none())
+        {
+            bases = [moved.bases, bases].concat();
+        }
+        let earlier = earlier.filter(|_| bases.is_empty() && !has_edit);
+        if has_edit {
             bases.push(base.clone());
         }
         let shelved = match earlier {
@@ -322,6 +388,7 @@ impl Recorder<'_> {
                 version: target.cloned().unwrap_or(base),
                 thread: None,
                 path: target.is_none().then(|| from.to_owned()),
+                is_moved: true,
             },
         };
         Ok(Some(shelved))
@@ -343,6 +410,7 @@ impl Recorder<'_> {
                         version,
                         thread: None,
                         path: None,
+                        is_moved: false,
                     },
                 );
             }

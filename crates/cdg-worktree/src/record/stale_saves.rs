@@ -165,7 +165,10 @@ impl Recorder<'_> {
             // This creates a second file at the path, which loses nothing.
             return Ok(Some(Frontier::default()));
         }
-        self.restore_shelved_base(path, saved, attribution)?;
+        if let Some(base) = self.restore_shelved_base(path, saved, attribution)? {
+            self.saved_paths.insert(path.to_owned());
+            return self.report_stale_save(path).map(|()| Some(base));
+        }
         let bases = self.load_older_bases(path)?;
         if bases.is_empty() || !has_lines(saved) {
             return Ok(None);
@@ -224,11 +227,14 @@ impl Recorder<'_> {
         let Some((base, _)) = stale_base else {
             return Ok(None);
         };
+        self.report_stale_save(path).map(|()| Some(base))
+    }
+
+    fn report_stale_save(&self, path: &str) -> Result<()> {
         let message = format!(
             "{path} was saved without a remote change, which is kept; delete it again if that was intended"
         );
-        self.capture.get_database().add_warning(&message, 1)?;
-        Ok(Some(base))
+        self.capture.get_database().add_warning(&message, 1)
     }
 
     /// Reads the file at `path` in its first and its latest older bases, oldest first.
@@ -317,7 +323,7 @@ impl Recorder<'_> {
                         shared == current
                             || (has_returned
                                 && !is_source(&older)
-                                && !may_continue_change([shared, &older, saved]))
+                                && !may_continue_change([shared, &older, saved], current))
                     })
                 {
                     continue;
@@ -330,7 +336,7 @@ impl Recorder<'_> {
                     .filter(|shared| {
                         measure_distance(Some(shared), saved)
                             < measure_distance(Some(&older), saved)
-                            && may_continue_change([shared, &older, saved])
+                            && revises_insertion([shared, &older], shared, saved)
                     })
                     .unwrap_or(older);
                 let distance = measure_distance(Some(&older), saved);

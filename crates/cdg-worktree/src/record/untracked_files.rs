@@ -15,6 +15,9 @@ use crate::error::Result;
 
 const UNTRACKED_AUTHOR: &str = "untracked";
 
+/// A file with its path, and its content before and after its admission.
+type AdmittedFile = (FileId, String, Option<FileContent>, FileContent);
+
 impl Recorder<'_> {
     /// Records those files of `changes` that predate the thread or were hidden, without the edits that calls state.
     pub(super) fn record_untracked_files(
@@ -69,12 +72,12 @@ impl Recorder<'_> {
 }
 
 /// Lists the files that predate the thread or had hidden changes, and that `version` has admitted since `start`,
-/// oldest first. Each has its path and content at that time.
+/// oldest first.
 pub fn read_untracked_content(
     document: &mut Document,
     start: &Frontier,
     version: &Frontier,
-) -> Result<Vec<(FileId, String, FileContent)>> {
+) -> Result<Vec<AdmittedFile>> {
     let (mut files, mut seen_files) = (Vec::new(), HashSet::new());
     for message in document.list_message_ids(version)? {
         if *document.get_run_structure(message)?.author != *UNTRACKED_AUTHOR {
@@ -102,7 +105,7 @@ fn read_first_content(
     version: &Frontier,
     file: FileId,
     first: DeltaId,
-) -> Result<Option<(FileId, String, FileContent)>> {
+) -> Result<Option<AdmittedFile>> {
     let (deltas, mut last) = (
         document.list_history(version, HistoryFilter::File(file))?,
         first,
@@ -121,5 +124,7 @@ fn read_first_content(
         return Ok(None);
     };
     let content = read_content(document, &[last], &entry.path)?;
-    Ok(content.map(|content| (file, entry.path.to_string(), content)))
+    let parents = document.get_run_structure(first)?.parents;
+    let previous = read_content(document, &parents, &entry.path)?;
+    Ok(content.map(|content| (file, entry.path.to_string(), previous, content)))
 }

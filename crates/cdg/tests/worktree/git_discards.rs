@@ -159,3 +159,20 @@ fn a_deletion_in_an_untracked_file_after_a_git_command_reaches_the_owner() {
     sync_all(&checkouts);
     assert_eq!(checkouts[0].read_file("list.txt"), "1\n3\n");
 }
+
+#[test]
+fn a_staged_file_that_git_restores_after_a_remote_rename_leaves_the_owner_unchanged() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[1].run_git("add -u");
+    checkouts[0].rename_file("tax.py", "moved.py");
+    sync_all(&checkouts);
+    let expected = read_files(&checkouts[0]);
+    // The filter of the later file delays git's index until after the write of `tax.py`.
+    checkouts[1].run_shell("echo x > z; git add z; echo 'z filter=delay' >> .git/info/attributes");
+    checkouts[1].run_cdg("status");
+    checkouts[1].run_shell("rm z; git -c filter.delay.smudge='sleep 0.05; cat' checkout -q .");
+    sync_all(&checkouts);
+    assert!(checkouts[1].root.join("tax.py").exists());
+    assert_eq!(read_files(&checkouts[0]), expected);
+}

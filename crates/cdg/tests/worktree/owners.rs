@@ -766,7 +766,6 @@ fn a_merge_that_is_committed_before_a_scan_leaves_the_other_checkout_unchanged()
             false,
         ),
         ("git cherry-pick -n origin/side; git commit -qm x", false),
-        ("git revert -n HEAD~; git commit -qm x; git gc -q", false),
         ("git revert -n HEAD~2; git commit -qm x", false),
         ("git revert -n HEAD~3..; git commit -qm x; git gc -q", false),
         ("git cherry-pick -n origin/removal; git commit -qm x", false),

@@ -1,0 +1,8 @@
+# A stale save whose object is packed or unstaged deletes merged work
+- Status: open
+- Scripts: `packed_stale_save_deletes_merged_work`
+- Finder: a model that checked the fixes of checkouts
+- Symptom: A stale save by a rename, followed by a commit and `git gc`, or by `git add` and `git reset`, deleted a merged line.
+- Cause: Without a newer loose object in the index, the first git command after the scan may itself have written the file.
+- Fix: None yet. Omitting that condition [failed](staged_stale_save_deletes_merged_work.md).
+- Test: the scenario of the same name, an expected failure

@@ -1,0 +1,8 @@
+# `git restore --source` and an edit count as a stale save
+- Status: open
+- Scripts: `restore_from_source_and_edit_reach_owner`
+- Finder: a model that checked the fixes of checkouts
+- Symptom: The discarded line of a teammate returned with a warning, and the edit reached the owner.
+- Cause: That command leaves git's index unchanged, exactly as [a stale save by a rename](staged_stale_save_deletes_merged_work.md) does.
+- Fix: None without a hook. Taking both for git's change lets the more common stale save delete the teammate's line.
+- Test: the scenario of the same name, an expected failure

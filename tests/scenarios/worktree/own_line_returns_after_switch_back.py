@@ -1,0 +1,19 @@
+"""Replacing one's own line after a switch away and back is not a stale save.
+
+--control omits the switches.
+"""
+
+from support.case import IS_CONTROL, run_comparison
+from support.directories import THREAD, create_repository
+
+
+def compute_results():
+    owner = create_repository("owner")
+    owner.run_shell(f"cdg init --thread {THREAD}; cdg fork ../fork")
+    owner.replace_text("app.py", "value_4 ", "raise NotImplementedError\nvalue_4 ")
+    owner.run_shell("cdg status" if IS_CONTROL else "cdg switch fork; cdg switch main")
+    owner.replace_text("app.py", "raise NotImplementedError", "limit = 5")
+    return 0, owner.run_shell("cdg show HEAD:app.py").stdout.count("raise")
+
+
+run_comparison(compute_results)
