@@ -141,6 +141,13 @@ impl Worktree {
         RecorderState::load(self.get_store(), self.get_layout())
     }
 
+    /// Also refreshes the document, because the state may name deltas that another process stored.
+    fn load_state_and_deltas(&mut self) -> Result<RecorderState> {
+        let state = self.load_state()?;
+        self.replica.refresh()?;
+        Ok(state)
+    }
+
     /// Returns the head of the directory's branch. On a git branch whose files the thread does not
     /// have yet, this first creates its branch.
     pub fn get_head(&mut self) -> Result<Frontier> {
@@ -181,7 +188,7 @@ impl Worktree {
         self.record_changes()?;
         let head = self.get_document().get_head(branch)?;
         // A file that stayed on the old branch would bring all of its text to the new one.
-        let state = self.load_state()?;
+        let state = self.load_state_and_deltas()?;
         let mut paths = Vec::new();
         let outdated_paths = self.open_recorder()?.list_outdated_paths(&head)?;
         for path in outdated_paths {
@@ -249,7 +256,7 @@ impl Worktree {
     /// Returns the version in which the recorded file at `path` has the content that is on disk.
     pub fn get_disk_version(&mut self, path: &str) -> Result<Frontier> {
         self.record_deferred_files(|deferred_path| deferred_path == path)?;
-        let version = self.load_state()?.get_base(path).clone();
+        let version = self.load_state_and_deltas()?.get_base(path).clone();
         let mut skipped = self.capture.list_skipped_paths()?.into_iter();
         if let Some((path, reason)) = skipped.find(|(skipped_path, _)| skipped_path == path) {
             return Err(Error::NotRecorded { path, reason });

@@ -327,3 +327,15 @@ fn a_sync_restores_the_blobs_that_the_shared_blob_store_has_lost() {
         assert_eq!(std::fs::read(path).unwrap(), b"\xffimage");
     }
 }
+
+#[test]
+fn a_command_reads_a_disk_version_that_another_process_has_just_recorded() {
+    let checkout = Checkout::create_thread();
+    let layout = cdg_worktree::Layout::discover(&checkout.root).unwrap();
+    let mut worktree = cdg_worktree::Worktree::open(layout).unwrap();
+    checkout.write_file("tax.py", "RATE = 9\n");
+    checkout.run_cdg("status");
+    let version = worktree.get_disk_version("tax.py").unwrap();
+    let text = worktree.get_document().read_file(&version, "tax.py");
+    assert_eq!(text.unwrap(), "RATE = 9\n");
+}
