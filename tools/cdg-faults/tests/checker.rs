@@ -710,6 +710,22 @@ fn a_sync_command_may_fail_only_by_its_timeout() {
 }
 
 #[test]
+fn a_clone_may_miss_a_thread_only_if_the_restored_backup_may_lack_it() {
+    let create_restored = |label| {
+        create_edit_history()
+            .truncate_after("reader")
+            .insert_before(label, json!("back_up"))
+            .insert_before("reader", json!("restore"))
+            .insert_before(
+                "reader",
+                json!({"fail_sync_command": "does not exist or has no deltas"}),
+            )
+    };
+    create_restored("upload").assert_accepted();
+    create_restored("reader").assert_violates(Promise::Availability);
+}
+
+#[test]
 fn rejects_syncs_without_the_required_role() {
     for (label, access) in [("writer", "read"), ("reader", "revoked")] {
         create_history()

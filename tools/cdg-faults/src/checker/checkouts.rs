@@ -5,8 +5,6 @@ use std::collections::{BTreeSet, HashMap};
 use super::{CheckResult, require};
 use crate::history::{Action, CheckoutAction, Event, StoreId};
 
-const TIMEOUT_ERRORS: [&str; 2] = ["sync did not finish within", "no server responded within"];
-const NO_THREAD_ERROR: &str = "does not exist or has no deltas";
 const PENDING_TEXT_ERROR: &str = "the transcript of delta";
 
 type Lines<'a> = BTreeSet<&'a str>;
@@ -72,11 +70,6 @@ impl<'a> CheckoutChecker<'a> {
                     may_lack_text && error.contains(PENDING_TEXT_ERROR),
                     "{error}"
                 );
-            }
-            Action::FailSyncCommand(error) => {
-                let is_timeout = TIMEOUT_ERRORS.iter().any(|text| error.contains(text));
-                let is_lost_thread = self.restore_time_us > 0 && error.contains(NO_THREAD_ERROR);
-                require!(Availability, is_timeout || is_lost_thread, "{error}");
             }
             Action::Checkout(checkout, CheckoutAction::WriteLine { line, .. }) => {
                 self.expected.entry(*checkout).or_default().insert(line);

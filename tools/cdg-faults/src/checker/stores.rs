@@ -12,6 +12,9 @@ use crate::history::{
     Access, Action, Call, Event, Outcome, ProcessId, StoreId, get_string, list_elements,
 };
 
+const TIMEOUT_ERRORS: [&str; 2] = ["sync did not finish within", "no server responded within"];
+const NO_THREAD_ERROR: &str = "does not exist or has no deltas";
+
 #[derive(Clone, Default)]
 struct Store {
     /// Written to this store, or to the store that it is a copy of.
@@ -81,6 +84,8 @@ pub(super) struct StoreChecker<'a> {
     /// Maps a message ID to the write that redacts it.
     redactions: HashMap<&'a str, usize>,
     restore_time_us: u64,
+    /// Whether the thread was written to before a restore whose backup may lack it.
+    may_be_lost: bool,
     inventory_count: usize,
 }
 
@@ -151,11 +156,17 @@ impl<'a> StoreChecker<'a> {
             }
             Action::Restore => {
                 self.restore_time_us = event.end_us;
+                self.may_be_lost |= !self.graph.writes.is_empty() && self.backed_up.is_clear();
                 self.texts.restore_backup(self.graph.writes.len());
                 self.acknowledged = self.backed_up.clone();
                 self.required
                     .values_mut()
                     .for_each(|writes| writes.intersect_with(&self.backed_up));
+            }
+            Action::FailSyncCommand(error) => {
+                let is_timeout = TIMEOUT_ERRORS.iter().any(|text| error.contains(text));
+                let is_lost_thread = self.may_be_lost && error.contains(NO_THREAD_ERROR);
+                require!(Availability, is_timeout || is_lost_thread, "{error}");
             }
             Action::SearchNodes(texts) => {
                 require!(Erasure, texts.is_empty(), "the nodes still store {texts:?}")

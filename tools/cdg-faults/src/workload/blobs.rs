@@ -95,7 +95,7 @@ pub(super) fn sync_blobs(
     let recorder = workload.recorder;
     let start_us = recorder.create_timestamp();
     let mut command = create_command(workload, endpoint, directory);
-    workload.run_sync_command(command.arg("sync"), timeout)?;
+    workload.run_sync_command(&thread.name, command.arg("sync"), timeout)?;
     for path in paths {
         recorder.record_interval(start_us, Some(&thread.name), Action::SyncBlob { path });
     }
@@ -113,7 +113,11 @@ pub(super) fn clone_thread(
     fs::create_dir(&directory)?;
     let start_us = workload.recorder.create_timestamp();
     let mut command = create_command(workload, endpoint, &directory);
-    workload.run_sync_command(command.args(["clone", &thread.name, "."]), timeout)?;
+    workload.run_sync_command(
+        &thread.name,
+        command.args(["clone", &thread.name, "."]),
+        timeout,
+    )?;
     let mut hashes = BTreeMap::new();
     for entry in fs::read_dir(&directory)? {
         let entry = entry?;

@@ -84,7 +84,7 @@ pub(super) fn read_new_clone(
     let clone = Checkout::open(workload, thread, &format!("clone-{}", workload.create_id()))?;
     let start_us = workload.recorder.create_timestamp();
     let mut command = clone.create_cdg_command(&format!("clone {} .", thread.name));
-    workload.run_sync_command(&mut command, timeout)?;
+    workload.run_sync_command(&thread.name, &mut command, timeout)?;
     clone.record_action(start_us, CheckoutAction::Sync);
     clone.read_files(&PATHS)?;
     let action = Action::SearchReplicas(search_files(&clone.directory, &[IGNORED_TEXT]));
@@ -207,13 +207,14 @@ impl<'a> Checkout<'a> {
     fn sync_thread(&self) {
         let start_us = self.workload.recorder.create_timestamp();
         let mut command = self.create_cdg_command("sync");
-        let action = match self
-            .workload
-            .run_sync_command(&mut command, COMMAND_TIMEOUT)
-        {
-            Ok(()) => CheckoutAction::Sync,
-            Err(_) => CheckoutAction::InterruptSync,
-        };
+        let action =
+            match self
+                .workload
+                .run_sync_command(&self.thread.name, &mut command, COMMAND_TIMEOUT)
+            {
+                Ok(()) => CheckoutAction::Sync,
+                Err(_) => CheckoutAction::InterruptSync,
+            };
         self.record_action(start_us, action);
     }
 

@@ -61,7 +61,7 @@ impl<'a> Secret<'a> {
             let thread = Thread::new(name.clone(), ThreadKind::Blobs);
             workload.create_thread(&thread, timeout)?;
             fs::create_dir_all(directory)?;
-            secret.run_cdg(directory, &["clone", name, "."])?;
+            secret.run_cdg(name, directory, &["clone", name, "."])?;
             fs::write(
                 directory.join("secret"),
                 [prefix, secret.text.as_bytes()].concat(),
@@ -74,7 +74,7 @@ impl<'a> Secret<'a> {
     fn sync_threads(&self) -> Result<()> {
         self.threads
             .iter()
-            .try_for_each(|(_, directory)| self.run_cdg(directory, &["sync"]))
+            .try_for_each(|(name, directory)| self.run_cdg(name, directory, &["sync"]))
     }
 
     /// Redacts the secret in the first thread, and syncs all threads. Then searches their stores
@@ -92,17 +92,17 @@ impl<'a> Secret<'a> {
         for (name, directory) in &self.threads {
             // A working directory keeps a file that only another thread has redacted.
             fs::remove_file(directory.join("secret"))?;
-            self.run_cdg(&self.directory, &["clone", name])?;
+            self.run_cdg(name, &self.directory, &["clone", name])?;
         }
         let action = Action::SearchReplicas(search_files(&self.directory, &[&self.text]));
         recorder.record_interval(start_us, Some(self.workload.get_shared_thread()), action);
         Ok(())
     }
 
-    fn run_cdg(&self, directory: &Path, arguments: &[&str]) -> Result<()> {
+    fn run_cdg(&self, thread_name: &str, directory: &Path, arguments: &[&str]) -> Result<()> {
         let mut command = self.create_command(directory);
         self.workload
-            .run_sync_command(command.args(arguments), self.timeout)
+            .run_sync_command(thread_name, command.args(arguments), self.timeout)
     }
 
     fn create_command(&self, directory: &Path) -> Command {

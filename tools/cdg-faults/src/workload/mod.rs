@@ -263,12 +263,16 @@ impl<'a> Workload<'a> {
     }
 
     /// Runs `cdg sync` or `cdg clone` with `timeout`, and records a failure for the checker.
-    fn run_sync_command(&self, command: &mut Command, timeout: Duration) -> Result<()> {
+    fn run_sync_command(
+        &self,
+        thread_name: &str,
+        command: &mut Command,
+        timeout: Duration,
+    ) -> Result<()> {
         let result = run_command(command.args(["--timeout", &timeout.as_secs().to_string()]));
         if let Err(error) = &result {
             let action = Action::FailSyncCommand(error.to_string());
-            self.recorder
-                .record_instant(Some(self.get_shared_thread()), action);
+            self.recorder.record_instant(Some(thread_name), action);
         }
         Ok(result.map(drop)?)
     }
