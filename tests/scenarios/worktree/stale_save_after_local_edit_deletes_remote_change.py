@@ -2,8 +2,10 @@
 
 After a teammate's line arrives, the user runs `sed -i` on another line (or a formatter, or a
 second editor), and then saves the outdated buffer with `cdg lsp`. The line is deleted in every
-checkout, without a warning. --control omits `sed`.
+checkout, without a warning. --control omits `sed`. With `no_lsp`, the editor reports nothing.
 """
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
@@ -12,13 +14,18 @@ from support.language_client import LanguageClient
 
 def compute_results():
     owner, guest = create_shared_checkouts()
-    editor = LanguageClient(owner, "app.py")
-    editor.replace_buffer("typed = 1\n" + editor.text)
+    text = "typed = 1\n" + owner.read_file("app.py")
+    editor = None if "no_lsp" in sys.argv else LanguageClient(owner, "app.py")
+    if editor:
+        editor.replace_buffer(text)
     guest.replace_text("app.py", "value_20 =", "teammate = 1\nvalue_20 =")
     sync_directories(guest, owner)
     if not IS_CONTROL:
         owner.run_shell("sed -i s/value_9/ninth/ app.py; cdg status")
-    editor.save_buffer()
+    if editor:
+        editor.save_buffer()
+    else:
+        owner.write_file("app.py", text)
     sync_directories(owner, guest)
     return 1, guest.read_file("app.py").count("teammate")
 
