@@ -20,7 +20,7 @@ cdg-bench storm --scale 0.1 --replicas 300 --deltas 5000
 | Storm, acknowledged p99 | 189 to 807 | 190 to 413 |
 
 All 300 state hashes were equal in every storm. A hook now fsyncs its event before any other work, and each file that it has read;
-their shares were not measured separately. The fleet and the opening of an old version were not timed.
+their shares were not measured separately.
 
 ## At c960363
 
@@ -41,3 +41,25 @@ The same method, on another day.
 | Storm, acknowledged p99 | 273 to 888 | 434 to 544 |
 
 All 300 state hashes were equal in every storm.
+
+## At b8795dd
+
+The same method, with the storm and these commands:
+
+```sh
+cdg-bench deep-thread --samples 10 --offline
+scripts/benchmark-fleet --node-cores 6 --workers 4 --connect-s 12 --warm-up-s 3 --duration-s 6
+```
+
+| Range of the three runs | 7acc18d | b8795dd |
+| --- | --- | --- |
+| Open a version 2M deltas back, median, ms | 34 to 36 | 34 to 47 |
+| The same without snapshots | 111 to 114 | 110 to 155 |
+| Fleet at 1.25M deltas/s, acknowledged p50, ms | 7.5 to 9.2 | 8.3 to 11.0 |
+| Fleet, acknowledged p99, ms | 16 to 21 | 27 to 35 |
+| Fleet, node CPU for each upload, µs | 93 to 103 | 93 to 100 |
+| Fleet, peak memory of a node, MiB | 565 to 603 | 604 to 636 |
+| Storm, rejoin p99, ms | 2,199 to 4,225 | 1,960 to 2,141 |
+| Storm, acknowledged p99, ms | 251 to 861 | 190 to 523 |
+
+All 300 state hashes were equal in every storm. The cause of the fleet's higher p99 was not investigated.
