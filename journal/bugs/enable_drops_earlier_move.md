@@ -1,0 +1,8 @@
+# A move around `cdg disable` reaches teammates as a removal
+- Status: open
+- Scripts: `enable_drops_earlier_move`
+- Finder: a model that checked fixes
+- Symptom: An unscanned move before `cdg disable` can reach teammates as only a removal, if the file or its new directory changes before `cdg enable`; the new file stays on disk.
+- Cause: A regression of the fix for `enable_uploads_files_of_disabled_period`. `exclude_new_files` in `capture/file_rules.rs` takes a new directory's change time for the time of its move, and does not match a move whose source path was reused.
+- Fix: none attempted.
+- Test: `tests/scenarios/worktree/enable_drops_earlier_move.py`, an expected failure
