@@ -1,0 +1,8 @@
+# A merge loses a file that git restored after a rename
+- Status: open
+- Scripts: `merge_after_second_rename_and_restore`
+- Finder: a model that checked fixes
+- Symptom: After `mv FILE COPY` and `git restore .`, a merge can omit `FILE` or its edits, if it is also renamed before or after, or was merged and stashed; `COPY` has the text.
+- Cause: The fix for `merge_after_rename_and_restore` left these triggers. By reading, `mark_restored_files` in `path_merge/mod.rs` knows only a file's path at the base.
+- Fix: none attempted.
+- Test: `tests/scenarios/worktree/merge_after_second_rename_and_restore.py`, an expected failure
