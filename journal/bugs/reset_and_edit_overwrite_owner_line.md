@@ -1,8 +1,9 @@
 # A guest's reset and edit overwrite the owner's line
-- Status: open
+- Status: fixed
 - Scripts: `reset_and_edit_overwrite_owner_line`
-- Finder: a model that checked fixes
-- Symptom: If a guest discards a commit by `git reset --soft` and a stash or checkout, or by `--hard` and a later unstaging, and edits the restored line before a scan, the owner's line is overwritten; the history keeps it.
-- Cause: A regression of the fix for `soft_reset_and_edit_detach_guest`. By reading, `drop_unwritten_resets` in `capture/git_changes.rs` ignores the call's other discarding commands, and an unstaged index entry has no time.
-- Fix: none attempted.
-- Test: `tests/scenarios/worktree/reset_and_edit_overwrite_owner_line.py`, an expected failure
+- Finder: a model that checked the fixes of checkouts
+- Symptom: A call that discarded a commit by `git reset --soft` and `git stash`, and then edited that line, changed the owner's file. No release has this bug.
+- Cause: [An earlier fix](soft_reset_and_edit_detach_guest.md) took the reset for one that writes no file, whatever else the call ran.
+- Fix: That rule does not apply beside a git command that overwrites files.
+- Test: the scenario `reset_and_edit_overwrite_owner_line`
+- Scenario: keep

@@ -77,6 +77,18 @@ impl RunningCommands {
             .any(|name| DISCARDING_SUBCOMMANDS.contains(&name))
     }
 
+    /// As [`Self::has_discarding_command`], without the commands that change only git's index.
+    pub(super) fn has_overwriting_command(&self) -> bool {
+        self.list_commands()
+            .any(|command| match find_git_subcommand(command) {
+                Some("reset") => mentions_name(command, "--hard"),
+                Some("restore") => {
+                    !mentions_name(command, "--staged") || mentions_name(command, "--worktree")
+                }
+                name => matches!(name, Some("checkout" | "stash")),
+            })
+    }
+
     /// Returns whether a call runs `git reset`, and none runs one that writes files.
     pub(super) fn has_only_soft_resets(&self) -> bool {
         let resets = Vec::from_iter(
