@@ -26,7 +26,7 @@ use crate::git::{CommitBuilder, Conversion, Repository, Settings};
 use crate::worktree::Worktree;
 use commits::{SharedHistory, check_no_later_export};
 use files::{FileSides, read_file_sides};
-use ignored_files::{IGNORED_COUNT_TRAILER, list_ignored_paths};
+use ignored_files::{IGNORED_FILES_TRAILER, list_creations, list_ignored_paths};
 
 const VERSION_TRAILER: &str = "Cdg-Version";
 /// The version that earlier exports had brought to the commit's parent.
@@ -65,6 +65,7 @@ pub fn export_commit(
         check_no_later_export(document, version, &repository, target)?;
     }
     let (files, ignored_paths) = merge_changes(document, version, &history, &repository, target)?;
+    let ignored_files = list_creations(document, version, &ignored_paths)?;
 
     let thread = worktree.get_layout().get_thread();
     let mut message = format!("{description}\n\nCdg-Thread: {thread}\n");
@@ -73,7 +74,7 @@ pub fn export_commit(
         message += &format_trailer(PREVIOUS_VERSION_TRAILER, &history.start);
     }
     if !ignored_paths.is_empty() {
-        message += &format!("{IGNORED_COUNT_TRAILER}: {}\n", ignored_paths.len());
+        message += &format_trailer(IGNORED_FILES_TRAILER, &ignored_files);
     }
     message += &format_trailer(VERSION_TRAILER, version);
     let mut builder = CommitBuilder::start(&repository, branch, parent.as_deref(), &message)?;

@@ -660,6 +660,8 @@ impl Capture {
         if let Some(old) = state.old_git.as_ref().filter(|_| !discards.is_empty()) {
             let (change, _) =
                 extracted.get_or_insert_with(|| (GitChange::new(old, &state.new_git), Vec::new()));
+            change.newly_staged_paths = repository
+                .select_newly_staged_paths(&discards.keys().map(String::as_str).collect(), old)?;
             change.possible_discards = discards;
         }
         Ok(extracted)

@@ -7,14 +7,14 @@ use cdg_client::Document;
 use cdg_delta::FileId;
 use cdg_graph::DeltaId;
 
-use super::commits::{SharedHistory, resolve_recorded_commit};
+use super::commits::SharedHistory;
 use crate::disk::content::FileContent;
 use crate::error::Result;
 use crate::git::Repository;
-use crate::record::{find_first_import, read_content};
+use crate::record::read_content;
 
-/// The number of files that the export has left out.
-pub const IGNORED_COUNT_TRAILER: &str = "Cdg-Ignored-Files";
+/// The deltas that created the files which the export has left out.
+pub const IGNORED_FILES_TRAILER: &str = "Cdg-Ignored-Files";
 
 /// Lists those of `created_paths` that the export of `version` leaves out.
 pub fn list_ignored_paths(
@@ -64,26 +64,34 @@ pub fn list_omitted_paths(
     let Some(commit) = (history.start_commit.as_ref()).filter(|_| history.is_exported) else {
         return Ok(BTreeSet::new());
     };
-    let trailers = repository.list_trailers(commit, IGNORED_COUNT_TRAILER)?;
-    if trailers.first().is_none_or(|(latest, _)| latest != commit) {
+    let trailers = repository.list_trailers(commit, IGNORED_FILES_TRAILER)?;
+    let Some((_, ids)) = trailers.first().filter(|(latest, _)| latest == commit) else {
         return Ok(BTreeSet::new());
-    }
-    let import_commit = match find_first_import(document, &history.start)? {
-        Some((_, name)) => resolve_recorded_commit(repository, &name)?,
-        None => None,
     };
-    let mut committed_paths = repository.list_tree_paths(commit)?;
-    let range = repository.format_range(commit, import_commit.iter())?;
-    committed_paths.extend(repository.list_removed_paths(&range)?);
+    let (ids, committed_paths) = (
+        BTreeSet::from_iter(ids.split(',')),
+        repository.list_tree_paths(commit)?,
+    );
     let entries = document.list_files(&history.start)?.into_iter();
     let entries = entries.filter(|entry| {
-        matches!(entry.file, FileId::Created(_)) && !committed_paths.contains(&*entry.path)
+        matches!(entry.file, FileId::Created(delta) if ids.contains(&*delta.to_string()))
+            && !committed_paths.contains(&*entry.path)
     });
-    let paths = BTreeSet::from_iter(entries.map(|entry| entry.path.to_string()));
-    if trailers[0].1 == paths.len().to_string() {
-        return Ok(paths);
+    Ok(entries.map(|entry| entry.path.to_string()).collect())
+}
+
+pub fn list_creations(
+    document: &mut Document,
+    version: &[DeltaId],
+    paths: &BTreeSet<String>,
+) -> Result<Vec<DeltaId>> {
+    let mut deltas = Vec::new();
+    for path in paths {
+        if let Some(FileId::Created(delta)) =
+            document.find_file(version, path)?.map(|entry| entry.file)
+        {
+            deltas.push(delta);
+        }
     }
-    // Someone has removed other files from the commit.
-    let matches = repository.list_ignore_matches(&paths, true)?;
-    Ok(matches.into_iter().map(|[path, ..]| path).collect())
+    Ok(deltas)
 }

@@ -157,14 +157,6 @@ impl Repository {
         Ok(commits)
     }
 
-    /// Lists the paths that the commits of `range` remove.
-    pub(crate) fn list_removed_paths(&self, range: &[String]) -> Result<BTreeSet<String>> {
-        let mut arguments = vec!["log", "-z", "--format=", "--name-only", "--no-renames"];
-        arguments.extend(["--no-show-signature", "--diff-filter=D"]);
-        arguments.extend(range.iter().map(String::as_str).chain(["--"]));
-        self.list_paths(&arguments)
-    }
-
     /// Lists those of `paths` that `git add` refuses without `--force`, each with the file and the pattern
     /// of its rule. With `includes_tracked`, the index is not read.
     pub(crate) fn list_ignore_matches(

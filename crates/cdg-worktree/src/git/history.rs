@@ -314,6 +314,18 @@ impl Repository {
             .collect())
     }
 
+    /// Selects those of `paths` whose content in git's index was first stored after `state`.
+    pub(crate) fn select_newly_staged_paths(
+        &self,
+        paths: &BTreeSet<&str>,
+        state: &GitState,
+    ) -> Result<BTreeSet<String>> {
+        let state_time = UNIX_EPOCH + Duration::from_millis(state.time_ms);
+        let mut entries = self.list_index_entries(paths)?;
+        entries.retain(|entry| self.read_storage_time(&entry.object) >= Some(state_time));
+        Ok(entries.into_iter().map(|entry| entry.path).collect())
+    }
+
     /// Returns the object that git's index has for `path`.
     pub(crate) fn find_indexed_object(&self, path: &str) -> Option<String> {
         self.query(&["rev-parse", "--quiet", "--verify", &format!(":0:{path}")])

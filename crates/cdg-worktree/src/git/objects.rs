@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use cdg_delta::{FileMode, limits};
@@ -117,13 +118,17 @@ impl Repository {
 
     /// Compares the creation of the loose `object` with the last write to `path`.
     pub(super) fn compare_storage_time(&self, object: &str, path: &str) -> Option<Ordering> {
+        let file_time = (self.root.join(path).symlink_metadata()).and_then(|file| file.modified());
+        Some(self.read_storage_time(object)?.cmp(&file_time.ok()?))
+    }
+
+    /// Returns when `object` was created, unless it is packed.
+    pub(crate) fn read_storage_time(&self, object: &str) -> Option<SystemTime> {
         let (prefix, rest) = object.split_at(2);
         let object_path = (self.get_common_directory()).join(format!("objects/{prefix}/{rest}"));
         // Storing an object again changes its modification time.
-        let object_time = (object_path.metadata())
-            .and_then(|metadata| metadata.created().or(metadata.modified()));
-        let file_time = (self.root.join(path).symlink_metadata()).and_then(|file| file.modified());
-        Some(object_time.ok()?.cmp(&file_time.ok()?))
+        let metadata = object_path.metadata().ok()?;
+        metadata.created().or(metadata.modified()).ok()
     }
 
     /// Reads the content that each of `paths` has in `commit`. A file that cannot be read is left out.

@@ -97,13 +97,14 @@ impl Recorder<'_> {
         };
         // `git restore -p` takes a file that the commit lacks from the index.
         let staged = (discards.iter()).filter(|(path, is_known)| {
-            !**is_known && !matches!(committed_files.get(*path), Some(Some(_)))
+            !**is_known
+                && !change.newly_staged_paths.contains(*path)
+                && !matches!(committed_files.get(*path), Some(Some(_)))
         });
         let entries =
             repository.list_index_entries(&staged.map(|(path, _)| path.as_str()).collect())?;
         let contents = repository.read_files(&entries)?;
-        let mut staged_files =
-            BTreeMap::from_iter(entries.into_iter().map(|entry| entry.path).zip(contents));
+        committed_files.extend(entries.into_iter().map(|entry| entry.path).zip(contents));
         let changes = database.read_changes(entry.sequence + 1)?;
         let document = self.replica.get_document();
         for update in plan_updates(document, &self.state.base, &changes)? {
@@ -125,12 +126,7 @@ impl Recorder<'_> {
                 (Some(recorded), None, Some(_)) => removed.push((path, recorded)),
                 (None, Some(saved), _) => created.push((path, saved)),
                 (Some(recorded), Some(saved), Some(&is_known)) => {
-                    // After `git add`, the index holds the edit itself.
-                    let staged = staged_files
-                        .remove(&path)
-                        .flatten()
-                        .filter(|staged| staged.bytes != saved.bytes);
-                    let committed = committed_files.remove(&path).flatten().or(staged);
+                    let committed = committed_files.remove(&path).flatten();
                     let committed = committed.unwrap_or(FileContent {
                         mode: saved.mode,
                         bytes: Default::default(),
