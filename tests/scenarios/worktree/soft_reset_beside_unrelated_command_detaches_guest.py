@@ -1,4 +1,4 @@
-"""An edit after `git reset --soft` must be shared if no other git command of the call writes its file.
+"""An edit after `git reset --soft` must be shared if no other git command writes its file.
 
 The argument selects the other command. --control omits it.
 """

@@ -296,6 +296,14 @@ fn a_staged_file_that_git_restores_after_a_remote_rename_keeps_its_prompts() {
     run_seed(&cluster.get_endpoint(), 901851).unwrap_or_else(|steps| panic!("{steps}"));
 }
 
+/// An expected failure: see journal/bugs/workflow_links_agent_line_to_git.md.
+#[test]
+fn the_seed_of_an_open_bug_still_fails() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let steps = run_seed(&cluster.get_endpoint(), 1500792).unwrap_err();
+    assert!(steps.starts_with("not linked to its prompt"), "{steps}");
+}
+
 #[test]
 fn a_copy_with_a_pending_rename_does_not_receive_the_owners_git_change() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
