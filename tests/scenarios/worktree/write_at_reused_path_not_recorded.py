@@ -1,7 +1,7 @@
 """A file that a completed `Write` creates must be recorded although its closing hook cannot scan.
 
 The path once had an older untracked file. Another process holds the scan lock for over 250 ms
-during the closing hook, so no scan ever admits the path. --control omits the lock.
+during the closing hook. --control omits the lock.
 """
 
 import fcntl

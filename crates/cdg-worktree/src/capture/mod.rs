@@ -26,6 +26,7 @@ pub mod spool;
 mod temporary_copies;
 mod unimported_files;
 mod unrecorded_writes;
+mod unscanned_calls;
 mod unscanned_edits;
 
 use std::cell::RefCell;
@@ -149,14 +150,8 @@ impl Capture {
                 .extend(state.unsettled_paths.iter().cloned());
             return self.save_disk_state(state, Some(|| database.append_event(id, event, text)));
         };
-        // A shell call also reports files that it has touched without naming them, as a formatter does.
-        let mut written_paths = call.paths.clone();
-        written_paths.retain(|path| {
-            call.effect != ToolEffect::WritesAnyPath
-                || call.edits.iter().any(|edit| edit.path == *path)
-        });
         let (state, call_key) = (
-            self.scan_disk(&scope, Some(&written_paths))?,
+            self.scan_disk(&scope, Some(&call.list_written_paths()))?,
             event.format_call_key(call),
         );
         self.confirm_created_files(&call_key, &call.paths)?;

@@ -152,6 +152,7 @@ impl Capture {
         // A later scan would lose the cause of a call's edits, and a command needs them at once.
         let is_urgent = written_paths.is_some() || matches!(scope, Scope::All);
         let written_paths = written_paths.unwrap_or_default();
+        self.admit_unscanned_writes()?;
         let preexisting_paths = self.list_preexisting_paths()?;
         if written_paths
             .iter()

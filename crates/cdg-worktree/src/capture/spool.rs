@@ -156,6 +156,7 @@ impl Database {
             match self.event_files.read_event(id) {
                 Ok((mut event, text)) => {
                     event.is_unscanned = true;
+                    self.add_unscanned_call(&event)?;
                     self.insert_entry(
                         id.nonce,
                         id.get_time_ms(),

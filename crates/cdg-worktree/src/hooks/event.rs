@@ -111,6 +111,18 @@ pub struct ToolCall {
     pub directory: String,
 }
 
+impl ToolCall {
+    /// Omits the files that a shell call reports without naming them, such as a formatter's.
+    pub fn list_written_paths(&self) -> Vec<String> {
+        let mut paths = self.paths.clone();
+        paths.retain(|path| {
+            self.effect != ToolEffect::WritesAnyPath
+                || self.edits.iter().any(|edit| edit.path == *path)
+        });
+        paths
+    }
+}
+
 /// A replacement that a call's input states.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StatedEdit {
