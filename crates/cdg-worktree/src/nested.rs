@@ -108,7 +108,8 @@ fn create_fork(
             return capture.inherit_preexisting_paths(&Capture::open(parent.clone())?);
         }
         let previous = previous.clone().map(Capture::open).transpose()?;
-        capture.note_preexisting_paths(previous.as_ref())
+        capture.note_preexisting_paths(previous.as_ref())?;
+        capture.inherit_preexisting_files(&Capture::open(parent.clone())?)
     };
     // Each step waits for its own git processes, and the agent waits for all of them.
     let steps: [SetupStep<'_>; 3] = [

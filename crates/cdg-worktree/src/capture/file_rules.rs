@@ -329,10 +329,15 @@ impl Capture {
 
     /// Keeps a fork from recording copies of the files that predate the thread in its `parent`.
     pub fn inherit_preexisting_paths(&self, parent: &Capture) -> Result<()> {
-        self.database
-            .set_value(PREEXISTING_FILES_KEY, &parent.list_preexisting_files()?)?;
+        self.inherit_preexisting_files(parent)?;
         self.database
             .set_value(PREEXISTING_PATHS_KEY, &parent.list_preexisting_paths()?)
+    }
+
+    /// Keeps the files that predate the thread in `parent` unrecorded if they move to this directory.
+    pub fn inherit_preexisting_files(&self, parent: &Capture) -> Result<()> {
+        let files = &self.list_preexisting_files()? | &parent.list_preexisting_files()?;
+        self.database.set_value(PREEXISTING_FILES_KEY, &files)
     }
 
     /// `git stash pop` may bring back an absent file.
