@@ -12,6 +12,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 
 use super::Capture;
+use super::fork_rules::{DROPPED_RULES_KEY, compute_rule_digest};
 use super::index_editor::IndexEditor;
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::handle::Metadata;
@@ -609,12 +610,15 @@ impl Capture {
     pub fn reset_ignore_rules(&mut self) -> Result<()> {
         let _lock = self.layout.acquire_lock(LockKind::Scan)?;
         let mut index = IndexEditor::new(&self.database);
+        let mut digests = Vec::new();
         for path in self.database.list_directories()? {
             let record = index.get_directory(&path)?;
-            record.ignore_texts.clear();
+            let texts = record.ignore_texts.drain(..);
+            digests.extend(texts.map(|text| compute_rule_digest(&path, &text)));
             record.fingerprint = Default::default();
         }
         self.database.run_transaction(|| {
+            self.add_paths(DROPPED_RULES_KEY, digests)?;
             self.clear_private_paths()?;
             self.invalidate_rules()?;
             index.save()

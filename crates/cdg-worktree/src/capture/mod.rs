@@ -12,6 +12,7 @@ pub mod event_files;
 mod file_rules;
 mod filter_migration;
 mod forced_files;
+mod fork_rules;
 pub mod git_changes;
 pub mod index_editor;
 mod large_values;

@@ -196,7 +196,9 @@ impl Capture {
                 .changes
                 .iter()
                 .filter(|change| change.old_entry.is_none() && change.file.is_some());
-            if self.follow_preexisting_files(creations.map(|change| &change.path).collect())?
+            let created_paths = Vec::from_iter(creations.map(|change| &change.path));
+            if self.follow_checkout_rules(&created_paths)?
+                || self.follow_preexisting_files(created_paths)?
                 || self.follow_excluded_entries(&scan, written_paths)?
                 || self.admit_moved_files(&scan, &exclusions.paths)?
             {
