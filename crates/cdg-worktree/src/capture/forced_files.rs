@@ -2,15 +2,17 @@
 //! those that `cdg add` has named. One that a built-in rule matches must also come from the import.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, UNIX_EPOCH};
 
 use super::Capture;
-use super::file_rules::FileRules;
+use super::file_rules::{ADMITTED_PATHS_KEY, FileRules};
 use super::index_editor::IndexEditor;
 use crate::disk::ignore_rules::is_ignored_by_default;
 use crate::disk::index::{DirectoryRecord, IndexEntry};
-use crate::disk::scan::Scope;
+use crate::disk::scan::{Scan, Scope};
 use crate::disk::{is_recordable_path, join_path, list_ancestors, split_path};
-use crate::error::Result;
+use crate::error::{IoContext, Result};
 
 const NAMED_PATHS_KEY: &str = "named_paths";
 /// The tracked paths that a built-in rule matches, and that are or were recorded.
@@ -45,6 +47,41 @@ impl Capture {
         self.request_scan(new_paths)?;
         self.admit_excluded_paths(unrecorded_paths)?;
         self.admit_preexisting_paths(index, paths)
+    }
+
+    /// Notes the newly forced files of `scan` that predate the thread, although no scan has seen them,
+    /// as in an ignored directory. A recorded file that may have moved there keeps its history.
+    pub(super) fn admit_older_forced_files(&self, scan: &Scan) -> Result<()> {
+        let is_unread = |entry: IndexEntry| entry.blob == IndexEntry::UNREAD.blob;
+        let changes =
+            (scan.changes.iter()).filter(|change| change.old_entry.is_some_and(is_unread));
+        let mut paths = Vec::from_iter(changes.map(|change| change.path.clone()));
+        if paths.is_empty() || scan.list_removals().next().is_some() {
+            return Ok(());
+        }
+        let directory = self.layout.get_thread_directory();
+        let Ok(start_time) = (directory.metadata().add_context("inspect", &directory)?).created()
+        else {
+            return Ok(());
+        };
+        // A rename sets the change time, but not the modification time.
+        let may_have_moved = |path: &str| {
+            let metadata = self.layout.get_root().join(path).symlink_metadata();
+            metadata.is_ok_and(|metadata| {
+                let time = UNIX_EPOCH
+                    + Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32);
+                time >= start_time && metadata.modified().ok() != Some(time)
+            })
+        };
+        paths.retain(|path| {
+            self.identify_file(path)
+                .is_some_and(|(_, time)| time < start_time)
+                && !list_ancestors(path)
+                    .skip(1)
+                    .chain([path.as_str()])
+                    .any(may_have_moved)
+        });
+        self.add_paths(ADMITTED_PATHS_KEY, paths)
     }
 
     pub(super) fn add_named_path(&self, index: &mut IndexEditor<'_>, path: &str) -> Result<()> {

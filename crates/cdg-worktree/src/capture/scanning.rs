@@ -231,6 +231,7 @@ impl Capture {
                     self.find_removal_time(&scan, times.listing_time_ms, written_paths)?,
                 ))
             });
+            self.admit_older_forced_files(&scan)?;
             let mut delayed_paths = self.list_unsettled_moves(&scan, is_urgent)?;
             if !is_urgent {
                 delayed_paths
