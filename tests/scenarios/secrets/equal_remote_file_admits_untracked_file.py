@@ -1,9 +1,11 @@
 """A teammate's change must not admit an untracked file that predates the thread.
 
 A guest has an older untracked copy of a template. The owner creates an equal file at that path.
-The guest's later password in its own file is then uploaded. --control gives the owner's file
-other content.
+The guest's later password in its own file must stay local. --control gives the owner's file
+other content. With `late_join`, the guest joins after the owner's change.
 """
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
@@ -23,8 +25,13 @@ def compute_results():
     guest = clone_repository(owner, "guest")
     guest.run_shell("cp settings.example settings.ini")
     owner.run_shell(f"cdg init --thread {THREAD}; cdg sync")
-    guest.run_shell(f"cdg clone {THREAD} .")
+    is_late_join = "late_join" in sys.argv
+    if not is_late_join:
+        guest.run_shell(f"cdg clone {THREAD} .")
     owner.write_file("settings.ini", "password =\n" + "port = 80\n" * IS_CONTROL)
+    if is_late_join:
+        sync_directories(owner)
+        guest.run_shell(f"cdg clone {THREAD} .")
     sync_directories(owner, guest)
     guest.write_file("settings.ini", f"password = {SECRET}\n")
     sync_directories(guest)

@@ -253,7 +253,7 @@ impl Capture {
         Some((metadata.ino(), metadata.created().ok()?))
     }
 
-    fn list_preexisting_files(&self) -> Result<BTreeSet<FileIdentity>> {
+    pub(super) fn list_preexisting_files(&self) -> Result<BTreeSet<FileIdentity>> {
         Ok(self
             .database
             .get_value(PREEXISTING_FILES_KEY)?

@@ -2,6 +2,7 @@
 //! admits it. A move does not, nor does a change of the ignore rules or attributes, which anyone can send.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
@@ -123,6 +124,27 @@ impl Capture {
             });
         }
         self.add_paths(ADMITTED_PATHS_KEY, paths)
+    }
+
+    /// Lists those of `paths` at which an unrecorded file predates the thread, with its creation time.
+    pub fn list_preexisting_times(
+        &self,
+        paths: &BTreeSet<String>,
+    ) -> Result<Vec<(String, SystemTime)>> {
+        let paths = paths & &self.list_preexisting_paths()?;
+        if paths.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut files = self.list_preexisting_files()?;
+        let entries = self.load_excluded_entries()?.into_values();
+        files.extend(entries.filter_map(|entry| entry.identity));
+        let times = paths.into_iter().filter_map(|path| {
+            let (_, time) = self
+                .identify_file(&path)
+                .filter(|file| files.contains(file))?;
+            Some((path, time))
+        });
+        Ok(times.collect())
     }
 
     pub(super) fn forget_excluded_entry(&self, path: &str) -> Result<()> {

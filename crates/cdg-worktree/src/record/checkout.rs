@@ -101,6 +101,8 @@ struct CheckoutProgress<'a> {
     index: IndexEditor<'a>,
     journal: Vec<JournalBatch>,
     markers: BTreeMap<String, MarkerAction>,
+    /// The unrecorded files that stay so, even if they equal the thread's files.
+    private_paths: BTreeSet<String>,
     report: CheckoutReport,
 }
 
@@ -179,6 +181,7 @@ impl Recorder<'_> {
         self.replica.get_store().flush()?;
 
         let mut progress = CheckoutProgress {
+            private_paths: self.list_private_paths(&checkout.target, &paths, is_requested)?,
             checkout: &checkout,
             root: &self.capture.open_root()?,
             is_bulk: paths.len() > MAX_FSYNC_COUNT,
@@ -448,6 +451,7 @@ impl Recorder<'_> {
                     .report
                     .block_file(write.path, &WriteError::Conversion(reason));
             } else if write.expected.is_none()
+                && !progress.private_paths.contains(write.path)
                 && let Some(entry) = write.find_equal_file(root)
             {
                 progress.index.insert_entry(write.path, entry)?;

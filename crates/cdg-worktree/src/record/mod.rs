@@ -11,6 +11,7 @@ mod bases;
 mod branches;
 mod cause;
 mod checkout;
+mod checkout_rules;
 mod copies;
 mod discards;
 mod duplicates;
