@@ -435,7 +435,7 @@ impl Capture {
         })
     }
 
-    pub(super) fn create_ignore_rules(&self, settings: &Settings) -> Result<Arc<IgnoreRules>> {
+    pub(crate) fn create_ignore_rules(&self, settings: &Settings) -> Result<Arc<IgnoreRules>> {
         let user_file = settings
             .excludes_file
             .iter()

@@ -8,11 +8,12 @@ use std::time::SystemTime;
 
 use cdg_client::Document;
 use cdg_core::{HistoryFilter, MAIN_BRANCH};
-use cdg_delta::{FileId, Operation};
+use cdg_delta::Operation;
 use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
 use super::attribution::Attribution;
+use super::checkout_rules::is_initially_forced;
 use super::location::Location;
 use super::{Recorder, Timeouts, find_first_import, read_content};
 use crate::capture::index_editor::IndexEditor;
@@ -244,6 +245,7 @@ impl Recorder<'_> {
                     .map(|name| join_path(&directory, name)),
             );
         }
+        let mut import_rules = self.load_import_rules(&self.state.base.clone())?;
         let unimported_files = self.capture.load_unimported_files()?;
         paths.extend(unimported_files.keys().cloned());
         // The entry of such a file is ahead of its base.
@@ -280,9 +282,15 @@ impl Recorder<'_> {
                 old => index.insert_entry(
                     path,
                     IndexEntry {
-                        is_forced: old.map_or(matches!(file.file, FileId::Imported(_)), |old| {
-                            old.is_forced
-                        }),
+                        is_forced: match old {
+                            Some(old) => old.is_forced,
+                            None => is_initially_forced(
+                                import_rules.as_mut(),
+                                document,
+                                Some(file.file),
+                                path,
+                            )?,
+                        },
                         ..entry
                     },
                 )?,

@@ -13,11 +13,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_client::Document;
-use cdg_delta::{FileId, FileMode};
+use cdg_delta::FileMode;
 use cdg_graph::Frontier;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::checkout_rules::{ImportRules, is_initially_forced};
 use super::journal::{BatchFilter, JournalBatch};
 use super::markers::MarkerAction;
 use super::state::PendingCheckout;
@@ -103,6 +104,7 @@ struct CheckoutProgress<'a> {
     markers: BTreeMap<String, MarkerAction>,
     /// The unrecorded files that stay so, even if they equal the thread's files.
     private_paths: BTreeSet<String>,
+    import_rules: Option<ImportRules>,
     report: CheckoutReport,
 }
 
@@ -182,6 +184,7 @@ impl Recorder<'_> {
 
         let mut progress = CheckoutProgress {
             private_paths: self.list_private_paths(&checkout.target, &paths, is_requested)?,
+            import_rules: self.load_import_rules(&checkout.target)?,
             checkout: &checkout,
             root: &self.capture.open_root()?,
             is_bulk: paths.len() > MAX_FSYNC_COUNT,
@@ -392,9 +395,9 @@ impl Recorder<'_> {
             for (path, content) in read_next_contents(document, target, paths)? {
                 let mut write = FileWrite::new(path, progress.index.get_entry(path)?, content);
                 if write.expected.is_none() {
-                    // The next refresh of the rules clears this, unless git tracks the file.
                     let file = document.find_file(target, path)?.map(|entry| entry.file);
-                    write.entry.is_forced = matches!(file, Some(FileId::Imported(_)));
+                    write.entry.is_forced =
+                        is_initially_forced(progress.import_rules.as_mut(), document, file, path)?;
                     progress.has_creations = true;
                     if let Some((claimed_path, id)) = path.rsplit_once('~')
                         && file.is_some_and(|file| file.to_string() == id)

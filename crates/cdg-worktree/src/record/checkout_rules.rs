@@ -1,15 +1,80 @@
 //! Invariant: writing a thread's files admits no private text to it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use cdg_client::Document;
+use cdg_delta::FileId;
 use cdg_graph::Frontier;
 
-use super::Recorder;
+use super::{Recorder, read_content};
+use crate::disk::ignore_rules::{IGNORE_FILE_NAME, IgnoreRules};
+use crate::disk::{join_path, list_ancestors};
 use crate::error::Result;
 use crate::git_records::find_first_import;
 
+/// The ignore rules of the thread's import. Without git, an imported file is exempt only from those,
+/// because a later rule may mean that git no longer tracks it.
+pub(super) struct ImportRules {
+    version: Frontier,
+    base: Arc<IgnoreRules>,
+    by_directory: HashMap<String, Arc<IgnoreRules>>,
+}
+
+impl ImportRules {
+    fn is_ignored(&mut self, document: &mut Document, path: &str) -> Result<bool> {
+        let mut rules = self.base.clone();
+        for directory in list_ancestors(path) {
+            if !self.by_directory.contains_key(directory) {
+                let content = read_content(
+                    document,
+                    &self.version,
+                    &join_path(directory, IGNORE_FILE_NAME),
+                )?;
+                let text =
+                    content.map(|content| String::from_utf8_lossy(&content.bytes).into_owned());
+                let inner = rules.enter_directory(directory, text.as_slice());
+                self.by_directory.insert(directory.to_owned(), inner);
+            }
+            rules = self.by_directory[directory].clone();
+        }
+        let is_ignored = rules.is_ignored(path, false);
+        self.base.check_reads()?;
+        Ok(is_ignored)
+    }
+}
+
+/// Returns the first value of a new index entry's `is_forced`. With a repository, the next refresh of the rules
+/// clears it unless git tracks the file.
+pub(super) fn is_initially_forced(
+    rules: Option<&mut ImportRules>,
+    document: &mut Document,
+    file: Option<FileId>,
+    path: &str,
+) -> Result<bool> {
+    Ok(matches!(file, Some(FileId::Imported(_)))
+        && rules.map_or(Ok(true), |rules| rules.is_ignored(document, path))?)
+}
+
 impl Recorder<'_> {
+    /// Returns `None` if git's index says which files are tracked, or if `target` has no import.
+    pub(super) fn load_import_rules(&mut self, target: &Frontier) -> Result<Option<ImportRules>> {
+        if self.capture.get_layout().open_repository().is_some() {
+            return Ok(None);
+        }
+        let Some((import, _)) = find_first_import(self.replica.get_document(), target)? else {
+            return Ok(None);
+        };
+        Ok(Some(ImportRules {
+            version: import.into(),
+            base: self
+                .capture
+                .create_ignore_rules(&self.capture.get_settings()?)?,
+            by_directory: HashMap::new(),
+        }))
+    }
+
     /// Lists the older untracked files among `paths`. If the user requested the checkout, it omits those that
     /// are newer than the import, which may be the thread's own from before this directory's state was deleted.
     pub(super) fn list_private_paths(
