@@ -164,10 +164,18 @@ pub(crate) fn exclude_unrecorded_files(repository_directory: &Path) -> Result<()
 /// Undoes [`enable_repository`]. The recorded threads stay.
 pub fn disable_repository(start: &Path) -> Result<()> {
     let (root, _) = find_checkout(start)?;
-    if !Recording::Disabled.save(&get_repository_directory(&root)?)? {
+    let directory = get_repository_directory(&root)?;
+    let was_disabled = matches!(Recording::load(&directory), Ok(Some(Recording::Disabled)));
+    if !Recording::Disabled.save(&directory)? {
         AGENTS
             .into_iter()
             .try_for_each(|agent| install_user_hooks(agent, None))?;
+    }
+    if !was_disabled {
+        // After a failure, `cdg enable` excludes more files.
+        for layout in Layout::list_active(&directory).unwrap_or_default() {
+            (Capture::open(layout).and_then(|capture| capture.note_unscanned_files())).ok();
+        }
     }
     Ok(())
 }

@@ -33,6 +33,8 @@ const PREEXISTING_FILES_KEY: &str = "preexisting_files";
 const PREEXISTING_CHECKOUTS_KEY: &str = "preexisting_checkout_identities";
 /// For absent files that predate the thread, the key of the last call that began to write their paths.
 const CREATING_CALLS_KEY: &str = "creating_calls";
+/// The new files that no scan had spooled when recording was disabled.
+const UNSCANNED_FILES_KEY: &str = "files_before_disable";
 pub(super) const ADMITTED_PATHS_KEY: &str = "admitted_paths";
 
 /// The inode number and the creation time, which a rename keeps.
@@ -203,6 +205,23 @@ impl Capture {
         self.database.set_value(PREEXISTING_PATHS_KEY, &paths)
     }
 
+    /// Call this when recording is disabled. It notes the new files, but not their content.
+    pub(crate) fn note_unscanned_files(&self) -> Result<()> {
+        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let paths = self.scan_disk(&Scope::All, None)?.created_paths.into_iter();
+        let files = paths.filter_map(|path| Some((self.identify_file(&path)?, path)));
+        self.database
+            .set_value(UNSCANNED_FILES_KEY, &Vec::from_iter(files))
+    }
+
+    /// Lists the files of [`Self::note_unscanned_files`] that are still at their paths.
+    fn list_unscanned_files(&self) -> Result<BTreeSet<String>> {
+        let mut files: Vec<(FileIdentity, String)> =
+            (self.database.get_value(UNSCANNED_FILES_KEY)?).unwrap_or_default();
+        files.retain(|(identity, path)| self.identify_file(path) == Some(*identity));
+        Ok(files.into_iter().map(|(_, path)| path).collect())
+    }
+
     /// Adds the untracked files that appeared after `time_ms` to those that predate the thread, unless they
     /// are recorded files that have moved. `read_recorded` returns the recorded content at a path.
     pub(crate) fn exclude_new_files(
@@ -213,6 +232,7 @@ impl Capture {
         let _lock = self.layout.acquire_lock(LockKind::Scan)?;
         let state = self.scan_disk(&Scope::All, None)?;
         let (mut index, mut paths) = (IndexEditor::new(&self.database), BTreeSet::new());
+        let earlier_paths = self.list_unscanned_files()?;
         for path in state.created_paths.iter().chain(&state.unsettled_paths) {
             let has_changed = |path: &str| {
                 !Metadata::read(&self.layout.get_root().join(path))
@@ -222,7 +242,7 @@ impl Capture {
             let mut is_new = has_changed(path);
             for directory in list_ancestors(path)
                 .skip(1)
-                .filter(|path| has_changed(path))
+                .filter(|directory| !earlier_paths.contains(path) && has_changed(directory))
             {
                 let (parent, name) = split_path(directory);
                 is_new |= !index.get_directory(parent)?.subdirectories.contains(name);
@@ -231,13 +251,26 @@ impl Capture {
                 paths.insert(path.clone());
             }
         }
-        let (mut removed, mut created) = (Vec::new(), Vec::new());
+        let (mut removed, mut replaced, mut created) = (Vec::new(), Vec::new(), Vec::new());
+        let has_earlier_file = !earlier_paths.is_disjoint(&paths);
         for FileChange { path, content } in state.changes {
             match content {
                 None => removed.extend(read_recorded(&path)?.map(|content| (path, content))),
                 Some(content) if paths.contains(&path) => created.push((path, content)),
+                Some(_) if has_earlier_file => {
+                    replaced.extend(read_recorded(&path)?.map(|content| (path, content)))
+                }
                 Some(_) => {}
             }
+        }
+        // A new file may have taken the old path. A later file with that text may be a private copy.
+        let earlier = Vec::from_iter(
+            created
+                .iter()
+                .filter(|(path, _)| earlier_paths.contains(path)),
+        );
+        for (_, index) in match_renames(&Vec::from_iter(&replaced), &earlier) {
+            paths.remove(&earlier[index].0);
         }
         for (_, index) in match_renames(&Vec::from_iter(&removed), &Vec::from_iter(&created)) {
             paths.remove(&created[index].0);
