@@ -1,13 +1,14 @@
 //! Which files are recorded although an ignore rule matches them: those that git tracks now, and
 //! those that `cdg add` has named. One that a built-in rule matches must also come from the import.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 
 use super::Capture;
 use super::file_rules::{ADMITTED_PATHS_KEY, FileRules};
 use super::index_editor::IndexEditor;
+use crate::disk::content::FileContent;
 use crate::disk::ignore_rules::is_ignored_by_default;
 use crate::disk::index::{DirectoryRecord, IndexEntry};
 use crate::disk::scan::{Scan, Scope};
@@ -84,6 +85,63 @@ impl Capture {
         self.add_paths(ADMITTED_PATHS_KEY, paths)
     }
 
+    /// Keeps recording each file that was recorded despite a rule, and has moved with its name and content
+    /// to or into one of `ignored_paths`. Returns whether there are any.
+    pub(super) fn follow_forced_files<'a>(
+        &self,
+        scan: &Scan,
+        ignored_paths: impl Iterator<Item = &'a String>,
+    ) -> Result<bool> {
+        let mut by_name = HashMap::<_, Vec<_>>::new();
+        for path in ignored_paths {
+            let (directory, name) = split_path(path);
+            by_name.entry(name).or_default().push(directory);
+        }
+        let (mut index, mut moves) = (IndexEditor::new(&self.database), Vec::new());
+        let mut digests = HashMap::new();
+        for change in scan.changes.iter().filter(|change| change.file.is_none()) {
+            let Some(old) = change.old_entry.filter(|entry| entry.is_forced) else {
+                continue;
+            };
+            for ancestor in list_ancestors(&change.path) {
+                let suffix = change.path[ancestor.len()..].trim_start_matches('/');
+                let name = suffix.split('/').next().unwrap_or_default();
+                for directory in by_name.get(name).into_iter().flatten() {
+                    let path = join_path(directory, suffix);
+                    let digest = digests.entry(path.clone()).or_insert_with(|| {
+                        self.read_disk_file(&path)
+                            .map(|content| IndexEntry::new(&content).disk_digest)
+                    });
+                    if *digest == Some(old.disk_digest)
+                        && index.get_entry(&path)?.is_none()
+                        && is_recordable_path(&path)
+                    {
+                        moves.push((change.path.clone(), path));
+                    }
+                }
+            }
+        }
+        if moves.is_empty() {
+            return Ok(false);
+        }
+        let sources = moves.iter().map(|(source, _)| (source.clone(), false));
+        let sources = BTreeSet::from_iter(self.select_ignored_paths(sources.collect())?);
+        moves.retain(|(source, _)| sources.contains(source));
+        let named_paths = self.load_paths(NAMED_PATHS_KEY)?;
+        let named_moves = moves
+            .iter()
+            .filter(|(source, _)| named_paths.contains(source));
+        self.database.run_transaction(|| {
+            self.add_paths(NAMED_PATHS_KEY, named_moves.map(|(_, path)| path.clone()))?;
+            let paths = BTreeSet::from_iter(moves.iter().map(|(_, path)| path.clone()));
+            let default_paths = paths.iter().filter(|path| is_ignored_by_default(path));
+            self.add_paths(TRACKED_DEFAULT_PATHS_KEY, default_paths.cloned())?;
+            self.force_paths(&mut index, &paths)?;
+            index.save()
+        })?;
+        Ok(!moves.is_empty())
+    }
+
     pub(super) fn add_named_path(&self, index: &mut IndexEditor<'_>, path: &str) -> Result<()> {
         self.add_paths(NAMED_PATHS_KEY, [path.to_owned()])?;
         self.force_paths(index, &[path.to_owned()].into())
@@ -143,9 +201,13 @@ impl Capture {
 
     /// Returns `None` for a file that is unreadable or empty, and so cannot be identified.
     pub(super) fn read_disk_digest(&self, path: &str) -> Option<u64> {
-        let (directory, metadata) = self.open_root().ok()?.find_file(path)?;
-        let content = directory.read_file(split_path(path).1, &metadata).ok()?;
+        let content = self.read_disk_file(path)?;
         (!content.bytes.is_empty()).then(|| IndexEntry::new(&content).disk_digest)
+    }
+
+    fn read_disk_file(&self, path: &str) -> Option<FileContent> {
+        let (directory, metadata) = self.open_root().ok()?.find_file(path)?;
+        directory.read_file(split_path(path).1, &metadata).ok()
     }
 
     /// Call this inside a database transaction. Without a repository, the import's flags stay.

@@ -333,11 +333,17 @@ impl Capture {
             return Ok(false);
         }
         let entries = self.load_excluded_entries()?;
+        let is_new = |path: &&String| {
+            entries
+                .get(*path)
+                .is_none_or(|entry| entry.identity != self.identify_file(path))
+        };
+        if self.follow_forced_files(scan, scan.ignored_paths.iter().filter(is_new))? {
+            return Ok(true);
+        }
         let is_moved = |path: &&String| {
             preexisting_paths.contains(*path)
-                && entries
-                    .get(*path)
-                    .is_none_or(|entry| entry.identity != self.identify_file(path))
+                && is_new(path)
                 && self
                     .read_disk_digest(path)
                     .is_some_and(|digest| removed_digests.contains(&digest))
