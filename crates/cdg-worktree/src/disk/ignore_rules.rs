@@ -114,6 +114,24 @@ impl IgnoreRules {
             || levels.find_map(|rules| rules.match_path(path, is_directory)) == Some(true)
     }
 
+    /// Returns whether a `!` rule of a current `.gitignore` admits `path` to git.
+    pub fn is_negated(&self, path: &str, is_directory: bool) -> bool {
+        let levels = std::iter::successors(Some(self), |rules| rules.parent.as_deref());
+        let result = levels
+            .filter(|rules| rules.parent.is_some())
+            .find_map(|rules| {
+                let relative = path[rules.directory.len()..].trim_start_matches('/');
+                let current = rules
+                    .matchers
+                    .get_or_init(|| rules.source.compile())
+                    .last()?;
+                match_patterns(current, relative, is_directory, rules.case)
+            });
+        result == Some(false)
+            && self.is_directory_ignored.get() != Some(&true)
+            && !self.private_paths.contains(path)
+    }
+
     /// Returns whether this level ignores `path`, or `None` if no rule mentions it.
     fn match_path(&self, path: &str, is_directory: bool) -> Option<bool> {
         let relative = path[self.directory.len()..].trim_start_matches('/');

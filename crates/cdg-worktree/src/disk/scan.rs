@@ -474,7 +474,12 @@ impl DirectoryScanner<'_> {
         };
         let is_excluded = !metadata.is_directory() && self.scanner.excluded_paths.contains(&path);
         if is_excluded || self.rules.is_ignored(&path, metadata.is_directory()) {
-            self.scanner.scan.lock().ignored_paths.push(path);
+            self.scanner.scan.lock().ignored_paths.push(path.clone());
+            if !is_excluded && self.rules.is_negated(&path, metadata.is_directory()) {
+                return Err(io::Error::other(
+                    "it was ignored before its `!` rule; `git add` or `cdg add` records it",
+                ));
+            }
             return Ok(());
         }
         cdg_delta::validate_path(&path).map_err(io::Error::other)?;
