@@ -1,12 +1,15 @@
 //! Makes files equal to an earlier version, by new deltas.
 
-use cdg_core::FileEntry;
+use std::collections::BTreeSet;
+
+use cdg_core::{ConflictKind, FileEntry, Unit};
 use cdg_graph::Frontier;
 
 use crate::disk::is_within_path;
 use crate::error::Result;
 use crate::record::{
-    Cause, FileUpdate, list_suffixed_paths, read_content, read_untracked_content, write_updates,
+    Cause, FileUpdate, find_claimed_path, list_suffixed_paths, read_content,
+    read_untracked_content, write_updates,
 };
 use crate::worktree::Worktree;
 
@@ -14,6 +17,52 @@ impl Worktree {
     /// Makes the files within `prefixes` equal to those of `source`, by new deltas at the head.
     /// Returns the number of changed files.
     pub fn restore_files(&mut self, source: &Frontier, prefixes: &[String]) -> Result<usize> {
+        self.restore_paths(source, prefixes, &BTreeSet::new())
+    }
+
+    /// Replaces the conflicting files at `paths` from `source`, with all files that claim those paths.
+    /// A file keeps its path if only its content conflicts.
+    pub fn restore_conflicted_files(
+        &mut self,
+        source: &Frontier,
+        paths: &[String],
+    ) -> Result<usize> {
+        let head = self.get_head()?;
+        let (document, selected) = (
+            self.get_document(),
+            BTreeSet::from_iter(paths.iter().map(String::as_str)),
+        );
+        let mut fixed_paths = selected.clone();
+        for conflict in document.select_conflicts(
+            &head,
+            |path| selected.contains(path),
+            0,
+            None,
+            Unit::Scalar,
+        )? {
+            if matches!(
+                conflict.kind,
+                ConflictKind::Rename | ConflictKind::PathCollision
+            ) {
+                fixed_paths.remove(&*conflict.path);
+            }
+        }
+        let mut paths = paths.to_vec();
+        for entry in document.list_files(&head)? {
+            if find_claimed_path(&entry).is_some_and(|path| selected.contains(path)) {
+                paths.push(entry.path.to_string());
+            }
+        }
+        self.restore_paths(source, &paths, &fixed_paths)
+    }
+
+    /// The files at `fixed_paths` do not return to their paths in `source`.
+    fn restore_paths(
+        &mut self,
+        source: &Frontier,
+        prefixes: &[String],
+        fixed_paths: &BTreeSet<&str>,
+    ) -> Result<usize> {
         let head = self.get_head()?;
         let repository = self.get_layout().open_repository();
         let document = self.get_document();
@@ -60,6 +109,11 @@ impl Worktree {
                     .transpose()?
                     .flatten()
                     .unwrap_or(revealed.bytes.clone());
+            }
+            if let (Some((path, _)), Some((new_path, _))) = (&old, &mut new)
+                && fixed_paths.contains(path.as_str())
+            {
+                new_path.clone_from(path);
             }
             if old != new {
                 updates.push(FileUpdate {

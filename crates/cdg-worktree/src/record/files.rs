@@ -198,15 +198,16 @@ pub fn list_suffixed_paths(
     }
     let mut entries = document.list_files(version)?;
     entries.retain(|entry| {
-        let claimed = entry
-            .path
-            .rsplit_once('~')
-            .filter(|(_, id)| *id == entry.file.to_string());
-        claimed.is_some_and(|(claimed, _)| {
-            freed_paths.iter().any(|path| is_within_path(path, claimed))
-        })
+        find_claimed_path(entry)
+            .is_some_and(|claimed| freed_paths.iter().any(|path| is_within_path(path, claimed)))
     });
     Ok(entries.into_iter().map(|entry| entry.path).collect())
+}
+
+/// Returns the path that `entry` claims, if a collision has given it a suffix.
+pub fn find_claimed_path(entry: &cdg_core::FileEntry) -> Option<&str> {
+    let (path, id) = entry.path.rsplit_once('~')?;
+    (id == entry.file.to_string()).then_some(path)
 }
 
 /// Writes `updates`. Returns the paths that the thread refused, for example for a size limit.

@@ -132,7 +132,7 @@ pub fn run_resolve(arguments: ResolveArguments) -> Result<()> {
     worktree.check_marker_edits(&paths)?;
     if let Some(revision) = &arguments.source {
         let source = resolve_revision(&mut worktree, revision)?;
-        worktree.restore_files(&source, &paths)?;
+        worktree.restore_conflicted_files(&source, &paths)?;
     }
     let (head, remaining) = list_conflicted_paths(&mut worktree, &arguments.paths)?;
     worktree.write_at(Some(&head), |transaction| {
