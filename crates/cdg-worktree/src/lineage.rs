@@ -84,8 +84,11 @@ fn is_formatted_intermediate(contents @ [recorded, source, saved]: [&FileContent
 /// As [`is_intermediate`], but also where both changes are in the same lines: by token, `saved` is
 /// closer to `source`, and has its own changes only apart from those to `recorded`.
 pub fn is_stale_save(contents @ [recorded, source, saved]: [&FileContent; 3]) -> bool {
-    // A conflict of blobs may hide the whole save, so the replacement of a remote line is no evidence.
-    if saved.as_text().is_none() && !lacks_whole_change([source, recorded, saved]) {
+    // A conversion of the encoding replaces remote lines, and a conflict of blobs may hide the whole save.
+    let is_converted = saved.as_text().is_some() != recorded.as_text().is_some();
+    if (is_converted || (saved.as_text().is_none() && !are_mergeable_blobs(contents)))
+        && !lacks_whole_change([source, recorded, saved])
+    {
         return false;
     }
     let [recorded, source, saved] = contents.map(decode_text);
@@ -238,8 +241,58 @@ pub fn has_lines(content: &FileContent) -> bool {
         || (content.bytes.len() <= MAX_TEXT_BYTES && !content.bytes.contains(&0))
 }
 
+/// Returns whether `contents` are texts with a common line, of which at least one is not UTF-8.
+pub fn are_mergeable_blobs(contents: [&FileContent; 3]) -> bool {
+    contents.iter().any(|content| content.as_text().is_none())
+        && (contents.iter())
+            .all(|content| has_lines(content) && content.as_text() == content.as_mergeable_text())
+        && count_lines(contents.map(decode_text).each_ref().map(|text| &**text))
+            .values()
+            .any(|counts| !counts.contains(&0))
+}
+
+/// Applies the changed lines of both `recorded` and `saved` to `source`. Where both have changed one
+/// position differently, the result has the lines of `recorded` and then those of `saved`.
+pub fn merge_lines(contents: [&FileContent; 3]) -> Vec<u8> {
+    let [recorded, source, saved] = contents.map(decode_text);
+    let [recorded_lines, source_lines, saved_lines] = contents
+        .map(|content| Vec::from_iter(content.bytes.split_inclusive(|byte| *byte == b'\n')));
+    let mut hunks = Vec::new();
+    for (text, lines) in [(&recorded, &recorded_lines), (&saved, &saved_lines)] {
+        let diff = diff_lines(&split_lines(&source), &split_lines(text));
+        hunks.extend(diff.into_iter().map(|hunk| (hunk.old, &lines[hunk.new])));
+    }
+    hunks.sort_by_key(|(range, _)| (range.start, !range.is_empty()));
+    hunks.dedup();
+    hunks.push((source_lines.len()..source_lines.len(), &[]));
+    let (mut merged, mut index) = (Vec::new(), 0);
+    for (range, inserted) in hunks {
+        let unchanged = &source_lines[index..index.max(range.start)];
+        for line in unchanged.iter().chain(inserted) {
+            // The last line of either side may have no line ending.
+            if merged.last().is_some_and(|byte| *byte != b'\n') {
+                merged.extend(source.contains("\r\n").then_some(b'\r'));
+                merged.push(b'\n');
+            }
+            merged.extend_from_slice(line);
+        }
+        index = index.max(range.end);
+    }
+    merged
+}
+
+/// Maps each byte that is not UTF-8 to its own private-use character, so that different lines stay different.
 pub fn decode_text(content: &FileContent) -> Cow<'_, str> {
-    String::from_utf8_lossy(&content.bytes)
+    if let Ok(text) = str::from_utf8(&content.bytes) {
+        return text.into();
+    }
+    let mut text = String::new();
+    for chunk in content.bytes.utf8_chunks() {
+        text += chunk.valid();
+        let bytes = chunk.invalid().iter();
+        text.extend(bytes.filter_map(|&byte| char::from_u32(0xe000 + u32::from(byte))));
+    }
+    text.into()
 }
 
 fn split_lines(text: &str) -> Vec<&str> {

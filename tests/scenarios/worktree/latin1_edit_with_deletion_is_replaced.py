@@ -14,7 +14,8 @@ def compute_results():
     sync_directories(owner, guest)
     guest.write_file("app.py", content + b"typed = 1\n")
     sync_directories(guest, owner)
-    return 1, guest.read_file("app.py").count("typed")
+    conflicts = guest.read_json("cdg conflicts")["conflicts"]
+    return (1, []), (guest.read_file("app.py").count("typed"), conflicts)
 
 
 run_comparison(compute_results)

@@ -25,6 +25,7 @@ mod outer_checkout;
 mod redactions;
 mod sessions;
 mod shelved_bases;
+mod stale_blobs;
 mod stale_saves;
 pub mod state;
 mod unscanned_edits;
@@ -225,11 +226,13 @@ impl<'a> Recorder<'a> {
                     old_blobs.remove(path);
                 }
                 self.record_untracked_files(&changes, &attribution, entry.time_ms)?;
+                let merge_candidates = self.list_merge_candidates(&changes);
                 self.record_changes(
                     changes,
                     &Origin::Disk(&attribution, &old_blobs),
                     entry.time_ms,
                 )?;
+                self.merge_stale_blobs(&merge_candidates)?;
                 self.update_state(|state| state.recorded_nonce = Some(entry.nonce))?;
             }
         }

@@ -11,7 +11,7 @@ use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
 use super::attribution::Attribution;
-use super::{BaseKind, Cause, Origin, Recorder, read_content, stale_saves};
+use super::{BaseKind, Origin, Recorder, read_content, stale_saves};
 use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
@@ -264,10 +264,7 @@ impl Recorder<'_> {
                 false => self.drop_shelved_bases(path).map(|()| None),
             };
         }
-        let text = "Recorded again, to keep a change that a stale save lacks.";
-        let external_id = format!("stale-save:{}", self.get_source_name());
-        let attribution =
-            Attribution::from_cause(Cause::create_unknown("unknown", text, &external_id));
+        let attribution = self.create_repetition_attribution();
         let (origin, time_ms) = (Origin::Disk(&attribution, &BTreeMap::new()), get_time_ms());
         let create_changes = |content: &FileContent| {
             vec![FileChange {

@@ -7,7 +7,7 @@ use cdg_core::Unit;
 use cdg_graph::Frontier;
 
 use super::attribution::Attribution;
-use super::{Recorder, read_content};
+use super::{Cause, Recorder, read_content};
 use crate::disk::content::FileContent;
 use crate::editor::{compute_buffer_digest, find_source_digest, has_other_buffer};
 use crate::error::Result;
@@ -17,6 +17,8 @@ use crate::lineage::{
 };
 use crate::renames::match_renames;
 
+/// Starts the external ID of the cause of the deltas that repeat a change for a stale save.
+pub(super) const REPETITION_ID_PREFIX: &str = "stale-save:";
 /// Bounds the tips of all older bases of one path.
 const MAX_TIP_COUNT: usize = 512;
 /// The search ends after this many consecutive versions that are farther from the saved text than a later one.
@@ -230,7 +232,13 @@ impl Recorder<'_> {
         self.report_stale_save(path).map(|()| Some(base))
     }
 
-    fn report_stale_save(&self, path: &str) -> Result<()> {
+    pub(super) fn create_repetition_attribution(&self) -> Attribution {
+        let text = "Recorded again, to keep a change that a stale save lacks.";
+        let external_id = format!("{REPETITION_ID_PREFIX}{}", self.get_source_name());
+        Attribution::from_cause(Cause::create_unknown("unknown", text, &external_id))
+    }
+
+    pub(super) fn report_stale_save(&self, path: &str) -> Result<()> {
         let message = format!(
             "{path} was saved without a remote change, which is kept; delete it again if that was intended"
         );

@@ -556,3 +556,35 @@ fn a_save_that_has_the_remote_change_is_not_stale_after_a_move_formatting_or_rec
         ));
     }
 }
+
+#[test]
+fn a_stale_save_that_is_not_utf8_is_merged_by_line() {
+    // The fork's edit, the steps after its merge, and the expected edit of `../base`.
+    for (remote_edit, steps, expected_edit) in [
+        ("9a remote", "save 2d", "2d; 9a remote"),
+        ("9a remote", "save '9a own'", r"9a remote\nown"),
+        ("9a remote", "save 2d; save 2,3d", "2,3d; 9a remote"),
+        (
+            "9a remote",
+            "save 2d; cdg merge fork; save 2,3d",
+            "2,3d; 9a remote",
+        ),
+        (r"s/\xe9/\xe8/", "save 2d", r"2d; s/\xe9/\xe8/"),
+        (r"s/\xe9/\xc3\xa9/", "save 2d", r"2d; s/\xe9/\xc3\xa9/"),
+        ("9a remote", r"save 's/\xe9/e/'", r"s/\xe9/e/; 9a remote"),
+        (
+            "s/^5$/remote/; 9d",
+            "save 's/^5$/own/'",
+            r"s/^5$/remote\nown/; 9d",
+        ),
+    ] {
+        let checkout = run_beside_fork(&format!(
+            r#"export LC_ALL=C; save() {{ sed "$1" ../base > list; cdg status; }}
+               cdg merge fork; printf 'caf\351\n' >> list; cp list ../base; cdg status
+               (cd ../fork; cdg merge main; sed -i '{remote_edit}' list); cdg merge fork; {steps}
+               sed '{expected_edit}' ../base > ../expected; cdg show HEAD:list | diff - ../expected"#
+        ));
+        let conflicts = checkout.run_cdg("conflicts --json");
+        assert!(!conflicts.contains("list"), "{steps}: {conflicts}");
+    }
+}

@@ -1,0 +1,84 @@
+//! Merges a stale save of text that is not UTF-8 with the change that it lacks.
+//!
+//! Such text is a blob, and of two concurrent blobs the engine shows only one. The recorder therefore
+//! writes a merge of their lines after both.
+
+use std::collections::BTreeMap;
+
+use cdg_delta::FileId;
+
+use super::{BaseKind, Origin, Recorder, read_content};
+use crate::clock::get_time_ms;
+use crate::disk::content::{FileChange, FileContent};
+use crate::error::Result;
+use crate::lineage::{are_mergeable_blobs, has_lines, merge_lines};
+
+impl Recorder<'_> {
+    /// Lists those of `changes` that have their own base, which may lack a change of the directory's base.
+    pub(super) fn list_merge_candidates(&self, changes: &[FileChange]) -> Vec<String> {
+        let candidates = changes.iter().filter(|FileChange { path, content }| {
+            self.state.path_bases.contains_key(path) && content.as_ref().is_some_and(has_lines)
+        });
+        candidates.map(|change| change.path.clone()).collect()
+    }
+
+    /// Call this after recording the changes of `paths`. The next checkout writes the merged contents.
+    pub(super) fn merge_stale_blobs(&mut self, paths: &[String]) -> Result<()> {
+        let mut merged_files = Vec::new();
+        for path in paths {
+            if let Some(merged) = self.compute_merged_blob(path)? {
+                merged_files.push(merged);
+                if !self.saved_paths.contains(path) {
+                    self.report_stale_save(path)?;
+                }
+            }
+        }
+        if merged_files.is_empty() {
+            return Ok(());
+        }
+        self.complete_base()?;
+        let (base, mut changes) = (self.state.base.clone(), Vec::new());
+        for (file, bytes) in merged_files {
+            if let Some(entry) = self.replica.get_document().find_entry(&base, file)? {
+                let (path, mode, bytes) = (entry.path.to_string(), entry.mode, bytes.into());
+                // The disk does not have the merged content yet.
+                (self.state.path_bases.entry(path.clone())).or_insert(base.clone());
+                let content = Some(FileContent { mode, bytes });
+                changes.push(FileChange { path, content });
+            }
+        }
+        changes.sort_by(|left, right| left.path.cmp(&right.path));
+        let attribution = self.create_repetition_attribution();
+        let origin = Origin::Disk(&attribution, &BTreeMap::new());
+        self.record_group(BaseKind::Directory, base, &changes, &origin, get_time_ms())
+    }
+
+    /// Returns `None` unless the base of `path` and that of the directory have changed its file concurrently.
+    fn compute_merged_blob(&mut self, path: &str) -> Result<Option<(FileId, Vec<u8>)>> {
+        let document = self.replica.get_document();
+        let (directory_base, path_base) = (&self.state.base, self.state.get_base(path));
+        let Some(entry) = document.find_file(path_base, path)? else {
+            return Ok(None);
+        };
+        let recorded_entry = document.find_entry(directory_base, entry.file)?;
+        if recorded_entry.is_none_or(|recorded| recorded.blob.or(entry.blob).is_none()) {
+            return Ok(None);
+        }
+        let common_version = document.intersect_versions(directory_base, path_base)?;
+        let mut contents = Vec::new();
+        for version in [directory_base, &common_version, path_base] {
+            if let Some(found) = document.find_entry(version, entry.file)? {
+                contents.extend(read_content(document, version, &found.path)?);
+            }
+        }
+        let [recorded, source, saved] = &contents[..] else {
+            return Ok(None);
+        };
+        let is_concurrent = recorded.bytes != source.bytes
+            && saved.bytes != source.bytes
+            && saved.bytes != recorded.bytes;
+        let contents = [recorded, source, saved];
+        Ok((is_concurrent && are_mergeable_blobs(contents))
+            .then(|| (entry.file, merge_lines(contents))))
+    }
+}
