@@ -34,8 +34,17 @@ impl<T> Register<T> {
         graph: &'a Graph,
         clock: Clock,
     ) -> impl Iterator<Item = &'a T> {
+        self.list_past_writes(graph, clock).map(|(_, value)| value)
+    }
+
+    /// Lists all writes of the version, in any order.
+    pub fn list_past_writes<'a>(
+        &'a self,
+        graph: &'a Graph,
+        clock: Clock,
+    ) -> impl Iterator<Item = &'a (DeltaId, T)> {
         let writes = self.chains.iter().flatten();
-        writes.filter_map(move |(id, value)| graph.includes(clock, *id).then_some(value))
+        writes.filter(move |(id, _)| graph.includes(clock, *id))
     }
 
     /// Adds the write `id`, which `graph` contains. Ancestors must be added first.

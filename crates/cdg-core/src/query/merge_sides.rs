@@ -8,6 +8,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{Document, Result, Source};
 
+/// The creation and the renames of one file, with the path that each has set.
+type PathWrites = Vec<(DeltaId, Arc<str>)>;
+
 #[derive(Clone, Copy)]
 pub(super) struct MergeSides {
     pub target: Clock,
@@ -111,6 +114,25 @@ impl<S: Source> Document<S> {
             .select_states(first.intersection(&second).copied());
         states.retain(|state| self.may_have_overlaps(state));
         Ok(states.into_iter().map(|state| state.entry.path).collect())
+    }
+
+    /// Lists the files to which concurrent renames in `merged` give different paths, if one of `sides`
+    /// has changed them concurrently with the other.
+    pub fn list_competing_renames(
+        &mut self,
+        merged: &[DeltaId],
+        sides: [&[DeltaId]; 2],
+    ) -> Result<Vec<(FileId, PathWrites)>> {
+        let [first, second] = self.list_side_files(sides)?;
+        let (clock, graph) = (self.get_clock(merged)?, &self.index.graph);
+        let files = first.union(&second).filter_map(|&file| {
+            let register = &self.index.files.find_record(file)?.path;
+            let latest = register.list_writes(graph, clock);
+            let writes = register.list_past_writes(graph, clock);
+            (latest.iter().any(|(_, path)| *path != latest[0].1))
+                .then(|| (file, writes.cloned().collect()))
+        });
+        Ok(files.collect())
     }
 
     /// Lists the groups of two or more creations in `sides` that have one path, if one of `sides`
