@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use super::evidence::write_evidence;
+use super::evidence::{compute_buffer_digest, write_evidence};
 use super::keystrokes::Change;
 use crate::diff::{Replacement, decode_disk_text, diff_text, map_line_index};
 use crate::error::{Error, Result};
@@ -40,6 +40,13 @@ pub struct EditorBuffer {
     last_sequence: u64,
     reload_time: Option<Instant>,
     evidence_path: Option<PathBuf>,
+    /// The digest of a text on disk, and those of the texts that the disk had between `saved_text` and it.
+    intermediate_digests: Option<(String, Vec<String>)>,
+}
+
+fn has_same_lines(disk_text: &str, buffer_text: &str) -> bool {
+    let disk_lines = disk_text.trim_start_matches('\u{feff}').lines();
+    disk_lines.eq(buffer_text.lines())
 }
 
 impl EditorBuffer {
@@ -58,6 +65,7 @@ impl EditorBuffer {
             last_sequence: 0,
             reload_time: None,
             evidence_path: None,
+            intermediate_digests: None,
         };
         buffer.mark_saved();
         buffer.replace_range(0..buffer.text.len(), text);
@@ -265,15 +273,35 @@ impl EditorBuffer {
 
     /// Call this after the changes of one notification.
     pub fn finish_changes(&mut self) -> Result<()> {
-        if fs::read_to_string(&self.path).is_ok_and(|text| {
-            text.trim_start_matches('\u{feff}')
-                .lines()
-                .eq(self.text.lines())
-        }) {
+        let disk_text = fs::read_to_string(&self.path).ok();
+        if (disk_text.as_ref()).is_some_and(|text| has_same_lines(text, &self.text)) {
             self.reload_time = Some(Instant::now());
             return Ok(());
         }
-        self.write_evidence(false).map(drop)
+        let Some((layout, disk_text)) = self.write_evidence(false)?.zip(disk_text) else {
+            return Ok(());
+        };
+        if !has_same_lines(&disk_text, &self.saved_text)
+            && self.is_late_reload(&layout, &disk_text)?
+        {
+            self.mark_saved();
+        }
+        Ok(())
+    }
+
+    /// Returns whether the buffer has a text that the disk had between `saved_text` and `disk_text`.
+    fn is_late_reload(&mut self, layout: &Layout, disk_text: &str) -> Result<bool> {
+        let disk_digest = compute_buffer_digest(disk_text);
+        let digests = match self.intermediate_digests.take() {
+            Some((digest, digests)) if digest == disk_digest => digests,
+            _ => layout.list_intermediate_digests(
+                &layout.get_thread_path(&self.path)?,
+                &compute_buffer_digest(&self.saved_text),
+            )?,
+        };
+        let is_reload = digests.contains(&compute_buffer_digest(&self.text));
+        self.intermediate_digests = Some((disk_digest, digests));
+        Ok(is_reload)
     }
 
     pub fn record_save(&mut self) -> Result<()> {
@@ -300,6 +328,7 @@ impl EditorBuffer {
             ..Piece::default()
         }];
         self.reload_time = None;
+        self.intermediate_digests = None;
         self.remove_evidence();
     }
 

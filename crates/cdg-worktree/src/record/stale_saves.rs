@@ -3,19 +3,23 @@
 //! For each path, the capture database lists the versions that checkouts have replaced since a
 //! person last saved it. A stale save is recorded at one of those, and so deletes no later change.
 
+use cdg_client::Document;
 use cdg_core::Unit;
 use cdg_graph::Frontier;
 
 use super::attribution::Attribution;
 use super::{Cause, Recorder, read_content};
+use crate::capture::Capture;
 use crate::disk::content::FileContent;
 use crate::editor::{compute_buffer_digest, find_source_digest, has_other_buffer};
 use crate::error::Result;
+use crate::layout::Layout;
 use crate::lineage::{
     decode_text, has_lines, is_replaced, is_stale_save, lacks_changes_outside, may_continue_change,
     measure_distance, revises_insertion,
 };
 use crate::renames::match_renames;
+use crate::worktree::Worktree;
 
 /// Starts the external ID of the cause of the deltas that repeat a change for a stale save.
 pub(super) const REPETITION_ID_PREFIX: &str = "stale-save:";
@@ -45,6 +49,46 @@ fn format_shell_key(path: &str) -> String {
 /// The version in which a merge by the user has left the file with conflicts.
 pub(super) fn format_conflict_key(path: &str) -> String {
     format!("conflicted_base/{path}")
+}
+
+/// Reads the file at `path` in the first and the latest of `bases`, oldest first.
+fn read_base_contents(
+    document: &mut Document,
+    bases: &[Frontier],
+    path: &str,
+) -> Result<Vec<FileContent>> {
+    let mut contents = Vec::new();
+    for (index, base) in bases.iter().enumerate() {
+        // A store that was rolled back lacks some of the older bases.
+        if (index == 0 || bases.len() - index <= MAX_FARTHER_COUNT)
+            && (base.iter()).all(|delta| document.get_graph().contains(*delta))
+        {
+            contents.extend(read_content(document, base, path)?);
+        }
+    }
+    Ok(contents)
+}
+
+impl Layout {
+    /// Lists the digests of the texts that checkouts have written to `path` and replaced again, since
+    /// one replaced the text with `source_digest`.
+    pub(crate) fn list_intermediate_digests(
+        &self,
+        path: &str,
+        source_digest: &str,
+    ) -> Result<Vec<String>> {
+        let bases: Option<Vec<Frontier>> =
+            (Capture::open(self.clone())?.get_database()).get_value(&format_key(path))?;
+        let Some(bases) = bases.filter(|bases| bases.len() > 1) else {
+            return Ok(Vec::new());
+        };
+        let mut worktree = Worktree::open(self.clone())?;
+        let contents = read_base_contents(worktree.get_document(), &bases, path)?;
+        let texts = contents.iter().filter_map(FileContent::as_text);
+        let mut digests = Vec::from_iter(texts.map(compute_buffer_digest));
+        let source_index = digests.iter().rposition(|digest| digest == source_digest);
+        Ok(source_index.map_or(Vec::new(), |index| digests.split_off(index + 1)))
+    }
 }
 
 impl Recorder<'_> {
@@ -247,17 +291,8 @@ impl Recorder<'_> {
 
     /// Reads the file at `path` in its first and its latest older bases, oldest first.
     pub(super) fn read_older_contents(&mut self, path: &str) -> Result<Vec<FileContent>> {
-        let (bases, document) = (self.load_older_bases(path)?, self.replica.get_document());
-        let mut contents = Vec::new();
-        for (index, base) in bases.iter().enumerate() {
-            // A store that was rolled back lacks some of the older bases.
-            if (index == 0 || bases.len() - index <= MAX_FARTHER_COUNT)
-                && (base.iter()).all(|delta| document.get_graph().contains(*delta))
-            {
-                contents.extend(read_content(document, base, path)?);
-            }
-        }
-        Ok(contents)
+        let bases = self.load_older_bases(path)?;
+        read_base_contents(self.replica.get_document(), &bases, path)
     }
 
     /// Reads the contents of `path` that an editor may still have, oldest first.
