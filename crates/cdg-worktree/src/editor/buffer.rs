@@ -7,7 +7,10 @@ use std::time::{Duration, Instant};
 
 use super::evidence::{compute_buffer_digest, write_evidence};
 use super::keystrokes::Change;
+use crate::capture::Capture;
+use crate::capture::index_editor::IndexEditor;
 use crate::diff::{Replacement, decode_disk_text, diff_text, map_line_index};
+use crate::disk::content::FileContent;
 use crate::error::{Error, Result};
 use crate::layout::Layout;
 use crate::worktree::Worktree;
@@ -35,6 +38,8 @@ pub struct EditorBuffer {
     path: PathBuf,
     editor: String,
     saved_text: String,
+    /// It is `false` after a load or a reload, until the first edit.
+    is_saved_text_scanned: bool,
     text: String,
     pieces: Vec<Piece>,
     last_sequence: u64,
@@ -60,6 +65,7 @@ impl EditorBuffer {
             .unwrap_or_else(|| path.to_owned()),
             editor: editor.to_owned(),
             saved_text: String::new(),
+            is_saved_text_scanned: false,
             text: if path.exists() { text } else { "" }.to_owned(),
             pieces: Vec::new(),
             last_sequence: 0,
@@ -281,10 +287,28 @@ impl EditorBuffer {
         let Some((layout, disk_text)) = self.write_evidence(false)?.zip(disk_text) else {
             return Ok(());
         };
-        if !has_same_lines(&disk_text, &self.saved_text)
-            && self.is_late_reload(&layout, &disk_text)?
-        {
+        if has_same_lines(&disk_text, &self.saved_text) {
+            if !std::mem::replace(&mut self.is_saved_text_scanned, true) {
+                self.record_loaded_text(layout, disk_text)?;
+            }
+        } else if self.is_late_reload(&layout, &disk_text)? {
             self.mark_saved();
+        }
+        Ok(())
+    }
+
+    /// Records `disk_text` if no scan has seen it, because evidence applies only to a recorded text.
+    fn record_loaded_text(&self, layout: Layout, disk_text: String) -> Result<()> {
+        let entry = IndexEditor::new(Capture::open(layout.clone())?.get_database())
+            .get_entry(&layout.get_thread_path(&self.path)?)?;
+        let is_scanned = entry.is_some_and(|entry| {
+            entry.matches_disk_content(&FileContent {
+                mode: entry.mode,
+                bytes: disk_text.into(),
+            })
+        });
+        if !is_scanned {
+            Worktree::open(layout)?.record_settled_changes()?;
         }
         Ok(())
     }
@@ -317,6 +341,7 @@ impl EditorBuffer {
             None => Ok(()),
         });
         self.mark_saved();
+        self.is_saved_text_scanned = result.is_ok();
         result
     }
 
@@ -329,6 +354,7 @@ impl EditorBuffer {
         }];
         self.reload_time = None;
         self.intermediate_digests = None;
+        self.is_saved_text_scanned = false;
         self.remove_evidence();
     }
 
