@@ -171,6 +171,16 @@ fn lacks_whole_change(contents: [&FileContent; 3]) -> bool {
         .any(|hunk| own.find_adjacent_hunks(&hunk.old_range).is_empty())
 }
 
+/// Returns whether `saved` lacks all changes from `source` to `recorded`, and has no edit beside them.
+/// Those must be the changes from `source` to `received`, and a later one at another position.
+pub fn lacks_change_and_later_edit([source, received, recorded, saved]: [&FileContent; 4]) -> bool {
+    source.bytes != received.bytes
+        && lacks_changes_outside([source, recorded, saved], &[])
+        && !undoes_change([source, received, recorded].map(Some))
+        && lacks_whole_change([source, recorded, received])
+        && is_stale_save([recorded, source, saved])
+}
+
 /// Returns whether `saved` may be an edit of `later`, because it keeps or revises the changes from
 /// `source` to `later`. If there are none, it must lack a change to `recorded` and have no edit beside it.
 pub fn may_continue_change(

@@ -3,6 +3,7 @@
 After a teammate's line arrives, the user runs `sed -i` on another line (or a formatter, or a
 second editor), and then saves the outdated buffer with `cdg lsp`. The line is deleted in every
 checkout, without a warning. --control omits `sed`. With `no_lsp`, the editor reports nothing.
+With `adjacent`, `sed` edits the line after the teammate's.
 """
 
 import sys
@@ -21,7 +22,8 @@ def compute_results():
     guest.replace_text("app.py", "value_20 =", "teammate = 1\nvalue_20 =")
     sync_directories(guest, owner)
     if not IS_CONTROL:
-        owner.run_shell("sed -i s/value_9/ninth/ app.py; cdg status")
+        line_number = 20 if "adjacent" in sys.argv else 9
+        owner.run_shell(f"sed -i s/value_{line_number}/renamed/ app.py; cdg status")
     if editor:
         editor.save_buffer()
     else:

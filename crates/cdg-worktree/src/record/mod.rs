@@ -15,6 +15,7 @@ mod checkout_rules;
 mod copies;
 mod discards;
 mod duplicates;
+mod edited_bases;
 mod files;
 mod journal;
 mod location;

@@ -395,6 +395,7 @@ impl Recorder<'_> {
     pub(super) fn shelve_older_bases(&self, changes: &[FileChange]) -> Result<()> {
         let mut shelves = BTreeMap::new();
         for FileChange { path, .. } in changes {
+            self.drop_edited_bases(path)?;
             let (bases, version) = (
                 self.load_older_bases(path)?,
                 self.state.get_base(path).clone(),

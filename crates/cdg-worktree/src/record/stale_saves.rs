@@ -211,10 +211,25 @@ impl Recorder<'_> {
             // This creates a second file at the path, which loses nothing.
             return Ok(Some(Frontier::default()));
         }
-        if let Some(base) = self.restore_shelved_base(path, saved, attribution)? {
-            self.saved_paths.insert(path.to_owned());
-            return self.report_stale_save(path).map(|()| Some(base));
+        let mut base = self.restore_shelved_base(path, saved, attribution)?;
+        if base.is_none() {
+            base = self.find_older_base(path, saved, attribution)?;
+            base = (self.find_edited_base(path, saved, base.as_ref(), attribution)?).or(base);
         }
+        if base.is_some() {
+            self.saved_paths.insert(path.to_owned());
+            self.report_stale_save(path)?;
+        }
+        Ok(base)
+    }
+
+    /// As [`Self::find_stale_base`], for the bases since a person last saved the file.
+    fn find_older_base(
+        &mut self,
+        path: &str,
+        saved: &FileContent,
+        attribution: &Attribution,
+    ) -> Result<Option<Frontier>> {
         let bases = self.load_older_bases(path)?;
         if bases.is_empty() || !has_lines(saved) {
             return Ok(None);
@@ -264,16 +279,16 @@ impl Recorder<'_> {
             || (saved_text != current_text
                 && !attribution.has_shell_call()
                 && !has_other_buffer(self.capture.get_layout(), path, saved_text));
+        if is_editor_save && source_digest.is_none() && stale_base.is_none() {
+            self.retain_edited_bases(path)?;
+        }
         if is_editor_save || stale_base.is_some() {
             self.saved_paths.insert(path.to_owned());
         } else if saved_text != current_text && shell_edit.is_none_or(|edit| !edit.is_latest) {
             (self.capture.get_database())
                 .set_value(&format_shell_key(path), self.state.get_base(path))?;
         }
-        let Some((base, _)) = stale_base else {
-            return Ok(None);
-        };
-        self.report_stale_save(path).map(|()| Some(base))
+        Ok(stale_base.map(|(base, _)| base))
     }
 
     pub(super) fn create_repetition_attribution(&self) -> Attribution {

@@ -588,3 +588,37 @@ fn a_stale_save_that_is_not_utf8_is_merged_by_line() {
         assert!(!conflicts.contains("list"), "{steps}: {conflicts}");
     }
 }
+
+#[test]
+fn a_save_after_a_persons_edit_is_stale_only_if_it_lacks_that_edit_too() {
+    // `true` says that the merged line is recorded at the end.
+    for (steps, is_kept) in [
+        ("edit 5d; save", true),
+        ("edit 5d; edit 7d; edit '9a own'; save", true),
+        (
+            "edit 5d; echo later >> ../fork/list; cdg merge fork; save",
+            true,
+        ),
+        ("edit 5d; edit '/merged/d; 1a typed'", false),
+        ("edit 5d; edit /merged/d; save", false),
+        ("edit '5a own'; edit /own/d; save", false),
+        ("edit '5a own'; edit '/merged/d; s/own/typed/'", false),
+        ("edit '/merged/a own'; save", false),
+        (
+            "edit 5d; save; cdg merge fork; edit /merged/d; edit 3d",
+            false,
+        ),
+        ("edit 5d; git restore list; cdg status; save", false),
+    ] {
+        let checkout = run_beside_fork(&format!(
+            r#"edit() {{ sed "$1" list > ../buffer; cp ../buffer list; cdg status; }}
+               save() {{ seq 20 | sed '1a typed' > list; }}; cdg merge fork; {steps}"#
+        ));
+        let text = checkout.run_cdg("show HEAD:list");
+        assert_eq!(text.contains("merged_line"), is_kept, "{steps}: {text}");
+        let own_text = text.replace("merged_line\n", "").replace("later\n", "");
+        if !steps.contains("later") {
+            assert_eq!(own_text, checkout.read_file("list"), "{steps}");
+        }
+    }
+}
