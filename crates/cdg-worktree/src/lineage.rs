@@ -11,6 +11,8 @@ use crate::disk::content::{FileContent, MAX_TEXT_BYTES};
 /// Bounds the lines of each hunk that [`Hunk::revises`] compares pairwise.
 const MAX_COMPARED_LINE_COUNT: usize = 1000;
 const FORMATTING_BYTES: &[u8] = b" \t\r\"',;";
+/// A formatter inserts these when it splits a line.
+const WRAPPING_CHARACTERS: [char; 6] = ['\n', '(', ')', '{', '}', '\\'];
 
 /// Returns the number of lines that a diff deletes and inserts to turn `old` into `new`.
 pub fn measure_distance(old: Option<&FileContent>, new: &FileContent) -> usize {
@@ -60,7 +62,7 @@ pub fn is_intermediate([recorded, source, saved]: [&FileContent; 3]) -> bool {
     has_absent_hunk || !has_revised_hunk
 }
 
-/// As [`is_intermediate`], without the characters that a formatter changes within a line.
+/// As [`is_intermediate`], without the characters and line breaks that a formatter changes.
 fn is_formatted_intermediate(contents @ [recorded, source, saved]: [&FileContent; 3]) -> bool {
     let remove_formatting = |content: &FileContent| FileContent {
         mode: content.mode,
@@ -70,7 +72,12 @@ fn is_formatted_intermediate(contents @ [recorded, source, saved]: [&FileContent
     };
     // A save that keeps a reformatting of `recorded` is closer to it, or has its lines.
     measure_distance(Some(source), saved) <= measure_distance(Some(recorded), saved)
-        && is_intermediate(contents.map(remove_formatting).each_ref())
+        && {
+            let [recorded, source, saved] = contents.map(remove_formatting);
+            is_intermediate([&recorded, &source, &saved])
+                || restore_line_breaks([&recorded, &source, &saved])
+                    .is_some_and(|saved| is_intermediate([&recorded, &source, &saved]))
+        }
         && {
             let texts = contents.map(decode_text);
             !(count_lines(texts.each_ref().map(|text| &**text)).into_iter()).any(
@@ -79,6 +86,87 @@ fn is_formatted_intermediate(contents @ [recorded, source, saved]: [&FileContent
                 },
             )
         }
+}
+
+/// Returns `saved` with the lines of `source` in place of those that it has only split or joined, unless
+/// `recorded` has done so too. Returns `None` if there are no such lines.
+fn restore_line_breaks(contents: [&FileContent; 3]) -> Option<FileContent> {
+    let [recorded, source, saved] = contents.map(|content| content.as_text().map(split_lines));
+    let (source, saved) = (source?, saved?);
+    let recorded_blocks = list_rewrapped_blocks(&source, &recorded?).into_iter();
+    let recorded_indexes = FxHashSet::from_iter(recorded_blocks.flat_map(|block| block.old));
+    let (mut text, mut index) = (String::new(), 0);
+    for Replacement { old, new } in list_rewrapped_blocks(&source, &saved) {
+        if old.len() != new.len() && !old.clone().any(|line| recorded_indexes.contains(&line)) {
+            text.extend(saved[index..new.start].iter().chain(&source[old]).copied());
+            index = new.end;
+        }
+    }
+    (index > 0).then(|| FileContent {
+        mode: contents[2].mode,
+        bytes: (text + &saved[index..].concat()).into(),
+    })
+}
+
+/// Lists the ranges of changed lines that differ only in `WRAPPING_CHARACTERS`, in ascending order.
+fn list_rewrapped_blocks(old: &[&str], new: &[&str]) -> Vec<Replacement> {
+    let mut blocks = Vec::new();
+    for hunk in diff_lines(old, new) {
+        let [old_lines, new_lines] =
+            [&old[hunk.old.clone()], &new[hunk.new.clone()]].map(|lines| {
+                let lines = lines.iter().take(MAX_COMPARED_LINE_COUNT);
+                Vec::from_iter(lines.map(|line| line.replace(WRAPPING_CHARACTERS, "")))
+            });
+        let (mut old_index, mut new_index) = (0, 0);
+        while old_index < old_lines.len() {
+            let found = (new_index..new_lines.len()).find_map(|index| {
+                Some(index).zip(count_equal_lines(
+                    &old_lines[old_index..],
+                    &new_lines[index..],
+                ))
+            });
+            let Some((index, [old_count, new_count])) = found else {
+                old_index += 1;
+                continue;
+            };
+            let (old_start, new_start) = (hunk.old.start + old_index, hunk.new.start + index);
+            blocks.push(Replacement {
+                old: old_start..old_start + old_count,
+                new: new_start..new_start + new_count,
+            });
+            (old_index, new_index) = (old_index + old_count, index + new_count);
+        }
+    }
+    blocks
+}
+
+/// Returns the lengths of the shortest prefixes of `old` and `new` that have equal concatenations,
+/// with the empty lines after them. The first lines must not be empty.
+fn count_equal_lines(old: &[String], new: &[String]) -> Option<[usize; 2]> {
+    let sides = [old, new];
+    if sides.iter().any(|lines| lines[0].is_empty()) {
+        return None;
+    }
+    // `remainder` is the text by which the side at `shorter_index` is behind the other.
+    let (mut counts, mut remainder, mut shorter_index) = ([1, 0], old[0].as_str(), 1);
+    while !remainder.is_empty() {
+        let line = sides[shorter_index].get(counts[shorter_index])?;
+        counts[shorter_index] += 1;
+        remainder = match remainder.strip_prefix(line.as_str()) {
+            Some(rest) => rest,
+            None => {
+                shorter_index = 1 - shorter_index;
+                line.strip_prefix(remainder)?
+            }
+        };
+    }
+    for (count, lines) in counts.iter_mut().zip(sides) {
+        *count += lines[*count..]
+            .iter()
+            .take_while(|line| line.is_empty())
+            .count();
+    }
+    Some(counts)
 }
 
 /// As [`is_intermediate`], but also where both changes are in the same lines: by token, `saved` is
@@ -489,6 +577,32 @@ mod tests {
         ] {
             assert_eq!(
                 is_stale("f(host,80)", "f(host,443)", saved),
+                expected,
+                "saved: {saved}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_save_that_splits_or_joins_a_changed_line_is_stale_only_with_its_old_tokens() {
+        for (source, recorded, saved, expected) in [
+            ("a f(x,y) b", "a f(x,z) b", "own a f( x, y, ) b", true),
+            ("a f(x,y) b", "a f(x,z) b", "own a f( x, z, ) b", false),
+            ("a f(x,y) b", "a f(x,z) b", "own a f( x, w, ) b", false),
+            ("a f(x,y) b", "a f(x,z) b", "a f( x, y, ) b", false),
+            ("a f( x, y ) b", "a f( x, z ) b", "own a f(x,y) b", true),
+            ("a f( x, y ) b", "a f( x, z ) b", "own a f(x,z) b", false),
+            (
+                "a g(x) v=x+y b",
+                "a g(x) v=x+z b",
+                "own a g( x ) v=( x +y ) b",
+                true,
+            ),
+            ("a v=x+y*z b", "a v=(x+y)*z b", "own a v=(x+y) *z b", false),
+            ("a f(x,y) b", "a f(x, y) b", "own a f( x, y ) b", false),
+        ] {
+            assert_eq!(
+                is_stale(source, recorded, saved),
                 expected,
                 "saved: {saved}"
             );
