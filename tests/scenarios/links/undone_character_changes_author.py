@@ -1,7 +1,9 @@
 """An undone deletion of one character must keep its author if the user then types beside it.
 
---control deletes two characters.
+The user types before it, or with `after`, after it. --control deletes two characters.
 """
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.conversations import Checkout, Session
@@ -15,10 +17,11 @@ def compute_results():
     session.run_write("rate.txt", "rate = 7\n")
     session.end_turn()
     undo_break = ":let &undolevels=&undolevels<CR>"
-    keys = ["A0<Esc>0", undo_break, "2x" if IS_CONTROL else "x", "u", "I#<Esc>", ":w<CR>"]
+    command, expected_start = ("0a", "r#") if "after" in sys.argv else ("I", "#r")
+    keys = ["A0<Esc>0", undo_break, "2x" if IS_CONTROL else "x", "u", f"{command}#<Esc>", ":w<CR>"]
     script = "\n".join(f'type_keys("{key}") get_hover(0, 0)' for key in keys)
     checkout.run_neovim("rate.txt", script)
-    assert checkout.read_file("rate.txt") == "#rate = 70\n"
+    assert checkout.read_file("rate.txt") == f"{expected_start}ate = 70\n"
     return "claude", checkout.run_cdg("blame", "rate.txt:1:2")["author"]
 
 

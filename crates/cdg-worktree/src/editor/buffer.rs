@@ -143,7 +143,7 @@ impl EditorBuffer {
     }
 
     /// Restores the latest deletions directly before the piece at `index`, if they deleted `inserted`.
-    /// A single character is a keystroke, not an undo.
+    /// A single character may be a keystroke, so [`Self::remove_undone_characters`] decides on it.
     fn undo_deletion(&mut self, index: usize, inserted: &str) -> bool {
         if inserted.chars().nth(1).is_none() {
             return false;
@@ -230,9 +230,39 @@ impl EditorBuffer {
             self.saved_text[first.old.start..last.old.end]
                 != self.text[first.new.start..last.new.end]
         };
-        let changes = self.remove_long_corrections(changes);
+        let changes = self.remove_undone_characters(self.remove_long_corrections(changes));
         let groups = changes.chunk_by(|left, right| left.new.end == right.new.start);
         groups.filter(is_edit).flatten().cloned().collect()
+    }
+
+    /// Removes each deletion that the next change has undone, together with that change, unless the
+    /// one after it continues there: retyping a word may begin with the character that was deleted last.
+    fn remove_undone_characters(&self, changes: Vec<Change>) -> Vec<Change> {
+        let mut kept = Vec::new();
+        // Each group is a change and the insertions directly after it.
+        for group in changes.chunk_by(|left, right| right.old == (left.old.end..left.old.end)) {
+            let (deletion, insertions) = (&group[0], &group[1..]);
+            let find_insertion = |distance: u64| {
+                (insertions.iter())
+                    .position(|change| change.sequence == deletion.sequence + distance)
+            };
+            let undo_index = find_insertion(1).filter(|&index| {
+                !deletion.old.is_empty()
+                    && self.saved_text[deletion.old.clone()]
+                        == self.text[insertions[index].new.clone()]
+                    && find_insertion(2) < Some(index)
+            });
+            let Some(index) = undo_index else {
+                kept.extend_from_slice(group);
+                continue;
+            };
+            kept.extend(insertions[..index].iter().map(|change| Change {
+                old: deletion.old.start..deletion.old.start,
+                ..change.clone()
+            }));
+            kept.extend_from_slice(&insertions[index + 1..]);
+        }
+        kept
     }
 
     /// Removes each run of adjacent corrections that exceeds `MAX_CORRECTION_LENGTH`.
