@@ -1,11 +1,12 @@
 """Pipelined RPC requests, instruction counts, and a checkout that uses a cluster's variables."""
 
 import json
+import random
 import re
 import subprocess
 import threading
 
-from support.case import CDG, ROOT
+from support.case import CDG, ROOT, run_checked
 
 
 def send_pipelined(replica, requests):
@@ -35,6 +36,38 @@ def count_instructions(*arguments, input_text=""):
     )
     assert result.returncode == 0, result.stderr
     return int(re.search(r"I +refs: +([\d,]+)", result.stderr)[1].replace(",", "")), result.stdout
+
+
+def write_line_edits(replica, file_count, edit_count):
+    """Create `file_count` files, and replace a random line of each `edit_count` times.
+
+    Return the version after the first half of the files.
+    """
+    generator, line_count, requests = random.Random(0), 10, []
+    lines = [generator.randbytes(10).hex() + "\n" for _ in range(1000)]
+    for index in range(file_count):
+        path = f"file-{index}"
+        splices = [
+            [generator.randrange(line_count) * len(line), len(line), line]
+            for line in generator.choices(lines, k=edit_count)
+        ]
+        requests.append(("create_file", {"path": path, "text": "".join(lines[:line_count])}))
+        requests.append(("edit_file", {"path": path, "splices": splices}))
+    return send_pipelined(replica, requests)[file_count - 1]["result"]["version"]
+
+
+def count_read_instructions(store, thread, version):
+    """Return the instructions of a new process that answers `read_files` at `version`.
+
+    `store` is mounted read-only, so that the process saves no snapshots.
+    """
+    run_checked("mount", "--bind", "-o", "ro", store, store)
+    request = {"jsonrpc": "2.0", "id": 1, "method": "read_files", "params": {"version": version}}
+    count, output = count_instructions(
+        "rpc", "--store", store, "--thread", thread, input_text=json.dumps(request) + "\n"
+    )
+    assert "result" in json.loads(output), output
+    return count
 
 
 def create_checkout(cluster, files, thread="project/thread", name="checkout"):
