@@ -264,7 +264,7 @@ impl Recorder<'_> {
                 false => self.drop_shelved_bases(path).map(|()| None),
             };
         }
-        let attribution = self.create_repetition_attribution();
+        let attribution = Attribution::from_cause(self.create_repetition_cause());
         let (origin, time_ms) = (Origin::Disk(&attribution, &BTreeMap::new()), get_time_ms());
         let create_changes = |content: &FileContent| {
             vec![FileChange {

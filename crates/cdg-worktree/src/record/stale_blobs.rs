@@ -3,11 +3,10 @@
 //! Such text is a blob, and of two concurrent blobs the engine shows only one. The recorder therefore
 //! writes a merge of their lines after both.
 
-use std::collections::BTreeMap;
-
+use bytes::Bytes;
 use cdg_delta::FileId;
 
-use super::{BaseKind, Origin, Recorder, read_content};
+use super::{FileUpdate, Recorder, read_content, write_updates};
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
@@ -37,20 +36,29 @@ impl Recorder<'_> {
             return Ok(());
         }
         self.complete_base()?;
-        let (base, mut changes) = (self.state.base.clone(), Vec::new());
+        let (base, mut updates) = (self.state.base.clone(), Vec::new());
         for (file, bytes) in merged_files {
-            if let Some(entry) = self.replica.get_document().find_entry(&base, file)? {
-                let (path, mode, bytes) = (entry.path.to_string(), entry.mode, bytes.into());
-                // The disk does not have the merged content yet.
-                (self.state.path_bases.entry(path.clone())).or_insert(base.clone());
-                let content = Some(FileContent { mode, bytes });
-                changes.push(FileChange { path, content });
-            }
+            let Some(entry) = self.replica.get_document().find_entry(&base, file)? else {
+                continue;
+            };
+            let (path, mode) = (entry.path.to_string(), entry.mode);
+            let [old, new] = [Bytes::new(), bytes.into()]
+                .map(|bytes| Some((path.clone(), FileContent { mode, bytes })));
+            // Only the replacement of a blob clears the conflict, whichever side `base` shows.
+            updates.push(FileUpdate {
+                old,
+                new,
+                was_blob: true,
+                cause: Some(self.create_repetition_cause()),
+                ..FileUpdate::default()
+            });
+            // The disk does not have the merged content yet.
+            self.state.path_bases.entry(path).or_insert(base.clone());
         }
-        changes.sort_by(|left, right| left.path.cmp(&right.path));
-        let attribution = self.create_repetition_attribution();
-        let origin = Origin::Disk(&attribution, &BTreeMap::new());
-        self.record_group(BaseKind::Directory, base, &changes, &origin, get_time_ms())
+        let refusals = self.write_at_base(get_time_ms(), |transaction, _| {
+            write_updates(transaction, &updates, &[])
+        })?;
+        self.report_refusals(&refusals)
     }
 
     /// Returns `None` unless the base of `path` and that of the directory have changed its file concurrently.

@@ -291,10 +291,10 @@ impl Recorder<'_> {
         Ok(stale_base.map(|(base, _)| base))
     }
 
-    pub(super) fn create_repetition_attribution(&self) -> Attribution {
+    pub(super) fn create_repetition_cause(&self) -> Cause {
         let text = "Recorded again, to keep a change that a stale save lacks.";
         let external_id = format!("{REPETITION_ID_PREFIX}{}", self.get_source_name());
-        Attribution::from_cause(Cause::create_unknown("unknown", text, &external_id))
+        Cause::create_unknown("unknown", text, &external_id)
     }
 
     pub(super) fn report_stale_save(&self, path: &str) -> Result<()> {
