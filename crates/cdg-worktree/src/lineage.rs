@@ -325,10 +325,12 @@ fn measure_shared_lines(old: &FileContent, new: &FileContent) -> usize {
         .sum()
 }
 
-pub fn list_content_lines(content: &FileContent) -> FxHashSet<&str> {
-    let text = content.as_text().unwrap_or_default();
-    text.lines()
-        .map(str::trim)
+pub fn list_content_lines(content: &FileContent) -> FxHashSet<&[u8]> {
+    if !has_lines(content) {
+        return FxHashSet::default();
+    }
+    (content.bytes.split(|byte| *byte == b'\n'))
+        .map(<[u8]>::trim_ascii)
         .filter(|line| !line.is_empty())
         .collect()
 }

@@ -72,7 +72,7 @@ impl<'a> Matcher<'a> {
     }
 
     fn match_similar_lines(&mut self) {
-        let mut files_by_line: FxHashMap<&str, Vec<usize>> = FxHashMap::default();
+        let mut files_by_line: FxHashMap<&[u8], Vec<usize>> = FxHashMap::default();
         for (index, file) in self.removed.iter().enumerate() {
             for line in list_distinct_lines(*file) {
                 files_by_line.entry(line).or_default().push(index);
@@ -113,7 +113,7 @@ impl<'a> Matcher<'a> {
     }
 }
 
-fn list_distinct_lines(file: Option<&NamedFile>) -> FxHashSet<&str> {
+fn list_distinct_lines(file: Option<&NamedFile>) -> FxHashSet<&[u8]> {
     file.map(|(_, content)| list_content_lines(content))
         .unwrap_or_default()
 }

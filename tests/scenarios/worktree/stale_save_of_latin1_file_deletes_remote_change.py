@@ -2,7 +2,8 @@
 
 A source file has one Latin-1 byte. A stale save with its own edit deletes the teammate's line
 in every checkout, with no warning and no conflict. --control uses UTF-8.
-With `adjacent`, the save's edit is at the position of the teammate's line.
+With `adjacent`, the save's edit is at the position of the teammate's line. With `moved`, the
+user moves the file before the save, with no scan between.
 """
 
 import sys
@@ -17,10 +18,12 @@ def compute_results():
     guest.write_file("app.py", content + b"teammate = 1\n")
     sync_directories(guest, owner)
     line = b"typed = 1\n"
-    owner.write_file("app.py", content + line if "adjacent" in sys.argv else line + content)
+    path = "moved.py" if "moved" in sys.argv else "app.py"
+    (owner.root / "app.py").rename(owner.root / path)
+    owner.write_file(path, content + line if "adjacent" in sys.argv else line + content)
     sync_directories(owner, guest)
     has_conflict = bool(guest.read_json("cdg conflicts")["conflicts"])
-    return True, has_conflict or "teammate" in guest.read_file("app.py")
+    return True, has_conflict or "teammate" in guest.read_file(path)
 
 
 run_comparison(compute_results)
