@@ -622,3 +622,12 @@ fn a_save_after_a_persons_edit_is_stale_only_if_it_lacks_that_edit_too() {
         }
     }
 }
+
+#[test]
+fn a_stale_save_of_a_moved_file_does_not_conflict_with_a_forks_next_move() {
+    let checkout = run_beside_fork(
+        "mv ../fork/list ../fork/moved; cdg merge fork; seq 20 | sed '1a typed' > moved
+         mv ../fork/moved ../fork/list; cdg merge fork",
+    );
+    assert_recorded_once(&checkout, ["merged_line", "typed"], "list");
+}

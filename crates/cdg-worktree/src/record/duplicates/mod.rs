@@ -28,6 +28,7 @@ use cdg_graph::{DeltaId, Frontier};
 
 use crate::error::{Error, Result};
 use merged_file::MergedFile;
+pub use renames::resolve_repetitions;
 pub use source_keys::SourceKeys;
 
 const MAX_SEPARATE_TIP_COUNT: usize = 8;
@@ -95,5 +96,5 @@ fn remove_duplicates(
     }
     let tips = files::remove_duplicates(replica, sides, merged, &mut keys)?;
     *merged = reconcile_changes(replica, merged, &tips)?;
-    renames::resolve_repetitions(replica, sides, merged)
+    resolve_repetitions(replica, sides, merged).map(drop)
 }

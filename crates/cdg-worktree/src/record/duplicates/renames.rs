@@ -2,6 +2,7 @@
 //!
 //! The repetition stands for its original: a later rename of either supersedes both.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cdg_client::{Document, ErrorKind, Replica};
@@ -14,11 +15,13 @@ use crate::record::stale_saves::REPETITION_ID_PREFIX;
 type PathWrite = (DeltaId, Arc<str>);
 
 /// Advances `merged`, which contains both `sides`, past each rename that resolves such a conflict.
+/// Returns the new path of each of those files, by its old path.
 pub fn resolve_repetitions(
     replica: &mut Replica,
     sides: [&[DeltaId]; 2],
     merged: &mut Frontier,
-) -> Result<()> {
+) -> Result<BTreeMap<Arc<str>, Arc<str>>> {
+    let mut new_paths = BTreeMap::new();
     for (file, writes) in (replica.get_document()).list_competing_renames(merged, sides)? {
         let document = replica.get_document();
         let (mut originals, mut repetitions, mut cause) = (Vec::new(), Vec::new(), None);
@@ -51,17 +54,28 @@ pub fn resolve_repetitions(
         match result {
             // Another file has taken `path`, so the conflict stays.
             Err(error) if error.get_kind() == ErrorKind::AlreadyExists => {}
-            result => (_, *merged) = result?,
+            result => {
+                (_, *merged) = result?;
+                new_paths.insert(entry.path, path.into());
+            }
         }
     }
-    Ok(())
+    Ok(new_paths)
 }
 
 /// Returns the cause of `delta`, if that has repeated a change for a stale save.
 fn find_repetition_cause(document: &mut Document, delta: DeltaId) -> Result<Option<DeltaId>> {
-    let (cause, ..) = document.get_cause(delta)?;
+    let result = document
+        .get_cause(delta)
+        .map(|(cause, ..)| cause)
+        .and_then(|cause| Ok((cause, document.get_run(cause)?)));
+    let (cause, run) = match result {
+        // During a bulk download, the conflict stays.
+        Err(cdg_core::Error::MissingTranscript(_)) => return Ok(None),
+        result => result?,
+    };
     let is_repetition = matches!(
-        document.get_run(cause)?.header.operation,
+        run.header.operation,
         Operation::Message { role: Role::System, external_id: Some(id) }
             if id.starts_with(REPETITION_ID_PREFIX)
     );
