@@ -81,8 +81,7 @@ impl Capture {
         let has_times = repository.has_command_times();
         let old_time_ms = self.load_command_time(state)?;
         let has_run = old != new || old_time_ms != Some(state.command_time_ms);
-        let (is_discarding, has_removal) =
-            (commands.has_discarding_command(), commands.has_removal());
+        let (has_git_clean, has_removal) = (commands.has_git_clean(), commands.has_removal());
         let removals = state.changes.iter().filter(|file| file.content.is_none());
         let is_later_removal = has_times
             && old_time_ms.is_some()
@@ -98,7 +97,9 @@ impl Capture {
                     false => {
                         state.created_paths.contains(path)
                             || !repository.is_created_since(path, old)
-                            || (!is_stashed && commands.has_file_argument(path))
+                            || (!is_stashed
+                                && commands.has_file_argument(path)
+                                && !commands.has_restoring_command(path))
                     }
                 };
             let may_have_run = || match is_removed {
@@ -108,8 +109,10 @@ impl Capture {
                     has_run && !repository.is_created_after_command(path, state.command_time_ms)
                 }
             };
+            let is_discarding =
+                || (is_removed && has_git_clean) || commands.has_overwriting_command(path);
             let evidence = match is_edit {
-                false if is_stashed || is_discarding => DiscardEvidence::KnownCommand,
+                false if is_stashed || is_discarding() => DiscardEvidence::KnownCommand,
                 false if may_have_run() => DiscardEvidence::UnknownCommand,
                 _ => continue,
             };

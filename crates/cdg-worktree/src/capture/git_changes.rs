@@ -365,11 +365,9 @@ impl<'a> Evidence<'a> {
         commands: &RunningCommands,
         old_blobs: &BTreeMap<String, BlobId>,
     ) -> Result<()> {
-        if commands.has_overwriting_command() {
-            return Ok(());
-        }
         let edits = candidates.iter().filter(|change| {
             self.reset_paths.contains(&change.path)
+                && !commands.has_overwriting_command(&change.path)
                 && (self.compute_object(change))
                     .is_some_and(|object| object != self.checked_out_entries[&change.path].object)
         });

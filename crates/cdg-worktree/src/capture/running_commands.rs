@@ -51,16 +51,85 @@ pub(crate) fn is_reading_call(input: &str) -> bool {
     !line.contains('>') && programs.all(|program| READING_PROGRAMS.contains(&program))
 }
 
-fn find_git_subcommand(command: &str) -> Option<&str> {
+/// Returns the subcommand of git that `command` runs, and its arguments without redirections.
+fn parse_git_command(command: &str) -> Option<(&str, Vec<&str>)> {
     let mut words = (command.split_whitespace()).map(|word| word.trim_matches(['"', '\'']));
     words.find(|word| *word == "git" || word.ends_with("/git"))?;
     loop {
         match words.next()? {
             "-c" | "-C" => drop(words.next()),
             word if word.starts_with('-') => {}
-            word => return Some(word),
+            name => return Some((name, words.filter(|word| !word.contains('>')).collect())),
         }
     }
+}
+
+fn find_git_subcommand(command: &str) -> Option<&str> {
+    Some(parse_git_command(command)?.0)
+}
+
+fn has_option(arguments: &[&str], short_name: char, long_name: &str) -> bool {
+    let mut options = arguments.iter().filter_map(|word| word.strip_prefix('-'));
+    options.any(|option| match option.strip_prefix('-') {
+        Some(name) => name == long_name,
+        None => {
+            option.contains(short_name) && option.chars().all(|letter| "SWfmpq".contains(letter))
+        }
+    })
+}
+
+/// Returns whether `pathspec` matches `path` in some current directory, or after some expansion.
+fn may_match_path(pathspec: &str, path: &str) -> bool {
+    let name = split_path(pathspec.trim_end_matches('/')).1;
+    pathspec.contains(['*', '?', '[', '{', '$', ':', '\\'])
+        || pathspec.starts_with(['/', '~'])
+        || pathspec.contains("..")
+        || name == "."
+        || path.split(['/', ' ']).any(|part| part == name)
+}
+
+/// Returns whether `command` may replace uncommitted work in `path`, other than by a stash.
+fn may_restore_path(command: &str, path: &str) -> bool {
+    let Some((name, arguments)) = parse_git_command(command) else {
+        return false;
+    };
+    let has_any = |options: &[&str]| arguments.iter().any(|word| options.contains(word));
+    let (is_forced, is_patch) = (
+        has_option(&arguments, 'f', "force"),
+        has_option(&arguments, 'p', "patch"),
+    );
+    let separator_index = arguments.iter().position(|word| *word == "--");
+    let operands = arguments[separator_index.unwrap_or(0)..].iter();
+    let operands = Vec::from_iter(operands.filter(|word| !word.starts_with('-')));
+    let is_selected = operands.is_empty()
+        || operands.iter().any(|operand| may_match_path(operand, path))
+        || mentions_name(command, "xargs")
+        || command.contains("--pathspec-from-file")
+        // The only operand may be a revision.
+        || (separator_index.is_none() && (is_forced || is_patch));
+    match name {
+        "checkout" if has_any(&["-b", "-B"]) => is_forced,
+        "checkout" | "checkout-index" => is_selected,
+        "reset" => has_any(&["--hard", "--keep", "--merge"]),
+        "restore" => {
+            is_selected
+                && (!has_option(&arguments, 'S', "staged")
+                    || has_option(&arguments, 'W', "worktree"))
+        }
+        "switch" => is_forced || has_any(&["--discard-changes"]),
+        _ => false,
+    }
+}
+
+/// Returns whether `command` is a `git stash` that changes files.
+fn is_writing_stash(command: &str) -> bool {
+    parse_git_command(command).is_some_and(|(name, arguments)| {
+        name == "stash"
+            && !matches!(
+                arguments[..],
+                ["clear" | "create" | "drop" | "list" | "show" | "store", ..]
+            )
+    })
 }
 
 impl RunningCommands {
@@ -77,16 +146,17 @@ impl RunningCommands {
             .any(|name| DISCARDING_SUBCOMMANDS.contains(&name))
     }
 
-    /// As [`Self::has_discarding_command`], without the commands that change only git's index.
-    pub(super) fn has_overwriting_command(&self) -> bool {
-        self.list_commands()
-            .any(|command| match find_git_subcommand(command) {
-                Some("reset") => mentions_name(command, "--hard"),
-                Some("restore") => {
-                    !mentions_name(command, "--staged") || mentions_name(command, "--worktree")
-                }
-                name => matches!(name, Some("checkout" | "stash")),
-            })
+    /// Returns whether a git command other than a stash may replace uncommitted work in `path`.
+    pub(super) fn has_restoring_command(&self, path: &str) -> bool {
+        self.0.iter().any(|input| {
+            // The `$` stands for the arguments that a command substitution adds.
+            split_commands(&input.replace('`', "$`")).any(|command| may_restore_path(command, path))
+        })
+    }
+
+    /// As [`Self::has_restoring_command`], with the stashes.
+    pub(super) fn has_overwriting_command(&self, path: &str) -> bool {
+        self.has_restoring_command(path) || self.list_commands().any(is_writing_stash)
     }
 
     /// Returns whether a call runs `git reset`, and none runs one that writes files.
