@@ -39,6 +39,8 @@ pub struct GitChange {
     pub git_branch: Option<String>,
     /// The git branch that `HEAD` has left, if any.
     pub left_git_branch: Option<String>,
+    /// If `git_branch` has changed, the names that it had before `git branch -m`, newest first.
+    pub former_git_branches: Vec<String>,
     /// Whether each of the files has the content that it has in `commit`.
     pub matches_commit: bool,
     /// The files that no movement of `HEAD` explains, and that have an edit in the next spool entry.
@@ -108,6 +110,11 @@ pub fn extract_git_change(
         return Ok(None);
     };
     let mut change = GitChange::new(old, new);
+    let has_new_branch = change.left_git_branch.is_some();
+    if let Some(branch) = new.branch.as_ref().filter(|_| has_new_branch) {
+        change.former_git_branches = repository.list_former_names(branch)?;
+        (change.left_git_branch).take_if(|name| change.former_git_branches.contains(name));
+    }
     let is_candidate = |change: &&FileChange| match change.content {
         Some(_) if reconverted_paths.contains(&change.path) => false,
         Some(_) => {
@@ -162,7 +169,7 @@ pub fn extract_git_change(
             (removals.cloned().collect(), false)
         }
     };
-    if files.is_empty() && change.left_git_branch.is_none() {
+    if files.is_empty() && !has_new_branch {
         return Ok(None);
     }
     let contents: HashMap<_, _> = files

@@ -44,6 +44,9 @@ const CHECKOUT_ACTIONS: [&str; 9] = [
     "revert",
 ];
 
+/// How the reflog entry of `git branch -m` begins. The old name follows.
+const RENAME_PREFIX: &str = "Branch: renamed refs/heads/";
+
 /// The name in [`GitState::branch`] while `HEAD` is detached.
 pub const DETACHED_HEAD: &str = "HEAD";
 
@@ -144,6 +147,35 @@ impl Repository {
             .as_deref()
             .and_then(|reference| reference.trim().strip_prefix("refs/heads/"));
         Ok(name.unwrap_or(DETACHED_HEAD).to_owned())
+    }
+
+    /// Lists the names that `branch` had before `git branch -m`, newest first, unless a branch has them now.
+    pub(crate) fn list_former_names(&self, branch: &str) -> Result<Vec<String>> {
+        let (reference, mut names) = (format!("refs/heads/{branch}"), Vec::new());
+        if self.resolve_commit(&reference)?.is_none() {
+            return Ok(names);
+        }
+        let reflog = self.query(&[
+            "log",
+            "-g",
+            MAX_REFLOG_ENTRIES_OPTION,
+            "--no-show-signature",
+            "--format=%gs",
+            &reference,
+            "--",
+        ])?;
+        let subjects = reflog.iter().flat_map(|reflog| reflog.lines());
+        for name in
+            subjects.filter_map(|subject| subject.strip_prefix(RENAME_PREFIX)?.split(' ').next())
+        {
+            if self
+                .resolve_commit(&format!("refs/heads/{name}"))?
+                .is_none()
+            {
+                names.push(name.to_owned());
+            }
+        }
+        Ok(names)
     }
 
     fn read_reflog(&self, count_option: &str) -> Result<String> {
@@ -541,6 +573,7 @@ fn parse_movements(reflog: &str, old: &GitState, new_head: &str) -> Vec<Movement
         None if old_head.is_none() && !entries.is_empty() => {}
         _ => entries = vec![(new_head, "")],
     }
+    entries.retain(|(_, subject)| !subject.starts_with(RENAME_PREFIX));
     let (mut movements, mut previous) = (Vec::<Movement>::new(), old_head);
     for (commit, subject) in entries.into_iter().rev() {
         let writes_files = !["commit:", "commit (amend)", "commit (initial)"]

@@ -346,6 +346,11 @@ impl Recorder<'_> {
         }
         let git_branch = change.git_branch.clone().unwrap_or_default();
         let branches = &mut self.state.branches;
+        for name in &change.former_git_branches {
+            if let Some(left) = branches.left.remove(name) {
+                branches.left.entry(git_branch.clone()).or_insert(left);
+            }
+        }
         match (
             &mut branches.deferred,
             branches.left.get(&git_branch).cloned(),
