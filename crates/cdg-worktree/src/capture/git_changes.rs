@@ -750,10 +750,20 @@ impl<'a> Evidence<'a> {
             return Ok(HashSet::new());
         }
         let has_merge = commands.has_uncommitted_merge();
+        // A packed object has no time that tells a merge from an edit.
+        let mut is_packed_merge = has_merge;
+        if (changes.iter().filter_map(|(_, object)| object.as_ref()))
+            .any(|object| self.repository.read_storage_time(object).is_none())
+        {
+            for commit in &self.new_commits {
+                is_packed_merge = is_packed_merge || self.repository.has_replay_message(commit)?;
+            }
+        }
         let committed = BTreeMap::from_iter(changes.iter().filter_map(|(change, object)| {
             let (path, object) = (change.path.as_str(), object.as_ref()?);
             (self.committed_entries.get(path).and_then(get_object) == Some(object)
-                && !(self.repository.is_stored_after_write(object, path)).unwrap_or(!has_merge)
+                && !(self.repository.is_stored_after_write(object, path))
+                    .unwrap_or(!is_packed_merge)
                 && !commands.has_file_argument(path))
             .then_some((path, object))
         }));
@@ -816,6 +826,7 @@ impl<'a> Evidence<'a> {
                 commit,
                 &self.new_commits,
                 &paths,
+                self.old,
             )?);
         }
         Ok(merged_paths)

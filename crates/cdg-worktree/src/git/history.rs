@@ -24,7 +24,7 @@ const MAX_LOCK_AGE: Duration = Duration::from_secs(30);
 /// A command that has changed files renames the complete `index.lock` within this time.
 const INDEX_COMMIT_DELAY: Duration = Duration::from_secs(2);
 /// File timestamps lag the system clock by up to one timer tick.
-const TIMESTAMP_LAG: Duration = Duration::from_millis(20);
+pub(super) const TIMESTAMP_LAG: Duration = Duration::from_millis(20);
 
 const MAX_REFLOG_ENTRIES_OPTION: &str = "-n200";
 const MAX_RECENT_COMMITS_OPTION: &str = "-n300";
@@ -63,10 +63,15 @@ pub struct GitState {
     pub stashes: Vec<String>,
     reflog_position: Vec<String>,
     /// That of git's index, if it has a hard link.
-    index_inode: Option<u64>,
+    pub(super) index_inode: Option<u64>,
 }
 
 impl GitState {
+    /// Returns when a scan first saw this state, if one has.
+    pub(super) fn get_time(&self) -> Option<SystemTime> {
+        (self.time_ms > 0).then(|| UNIX_EPOCH + Duration::from_millis(self.time_ms))
+    }
+
     /// The state of a checkout of `commit` that no scan has seen.
     pub fn from_commit(commit: Option<&str>) -> Self {
         Self {
@@ -373,12 +378,7 @@ impl Repository {
 
     /// Returns whether `object` was a loose object, as staged content is, before `path` was written.
     pub(crate) fn had_loose_object(&self, object: &str, path: &str) -> bool {
-        let (prefix, rest) = object.split_at(2);
-        let object_time = get_modification_time(
-            &self
-                .get_common_directory()
-                .join(format!("objects/{prefix}/{rest}")),
-        );
+        let object_time = self.read_last_storage_time(object);
         object_time.is_some() && object_time < get_modification_time(&self.root.join(path))
     }
 

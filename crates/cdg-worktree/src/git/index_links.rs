@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use super::{Repository, TreeEntry};
 use crate::layout::GIT_STATE_DIRECTORY_NAME;
@@ -58,11 +59,23 @@ impl Repository {
 
     /// Returns whether the index with `inode` is known to have been replaced after the last write to `path`.
     pub(super) fn is_index_replaced_after_write(&self, inode: u64, path: &str) -> bool {
-        let link = self.get_link_directory().join(inode.to_string()).metadata();
         let file = self.root.join(path).symlink_metadata();
-        link.ok().zip(file.ok()).is_some_and(|(link, file)| {
-            (link.ino(), link.nlink()) == (inode, 1)
-                && (link.ctime(), link.ctime_nsec()) > (file.ctime(), file.ctime_nsec())
+        file.is_ok_and(|file| {
+            self.read_index_replacement_time(inode) > Some(get_change_time(&file))
         })
     }
+
+    /// Returns when git replaced the index with `inode`, if it is known to have.
+    pub(super) fn read_index_replacement_time(&self, inode: u64) -> Option<SystemTime> {
+        let link = self
+            .get_link_directory()
+            .join(inode.to_string())
+            .metadata()
+            .ok()?;
+        ((link.ino(), link.nlink()) == (inode, 1)).then(|| get_change_time(&link))
+    }
+}
+
+fn get_change_time(metadata: &fs::Metadata) -> SystemTime {
+    UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32)
 }

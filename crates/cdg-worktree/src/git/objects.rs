@@ -124,11 +124,28 @@ impl Repository {
 
     /// Returns when `object` was created, unless it is packed.
     pub(crate) fn read_storage_time(&self, object: &str) -> Option<SystemTime> {
-        let (prefix, rest) = object.split_at(2);
-        let object_path = (self.get_common_directory()).join(format!("objects/{prefix}/{rest}"));
         // Storing an object again changes its modification time.
-        let metadata = object_path.metadata().ok()?;
+        let metadata = self.read_object_metadata(object)?;
         metadata.created().or(metadata.modified()).ok()
+    }
+
+    /// Returns when `object` was created or last stored again, unless it is packed.
+    pub(super) fn read_last_storage_time(&self, object: &str) -> Option<SystemTime> {
+        self.read_object_metadata(object)?.modified().ok()
+    }
+
+    fn read_object_metadata(&self, object: &str) -> Option<std::fs::Metadata> {
+        let (prefix, rest) = object.split_at(2);
+        let path = (self.get_common_directory()).join(format!("objects/{prefix}/{rest}"));
+        path.metadata().ok()
+    }
+
+    /// Lists when each pack was written, or one of its objects was last stored again.
+    pub(super) fn list_pack_times(&self) -> Vec<SystemTime> {
+        let files = self.get_common_directory().join("objects/pack").read_dir();
+        let packs = (files.into_iter().flatten().flatten())
+            .filter(|file| file.path().extension().is_some_and(|name| name == "pack"));
+        Vec::from_iter(packs.filter_map(|pack| pack.metadata().ok()?.modified().ok()))
     }
 
     /// Reads the content that each of `paths` has in `commit`. A file that cannot be read is left out.

@@ -9,7 +9,7 @@ use std::path::Path;
 use tempfile::TempDir;
 
 use super::conversion::NamedContent;
-use super::{ATTRIBUTES_FILE_NAME, Repository};
+use super::{ATTRIBUTES_FILE_NAME, Repository, TreeEntry};
 use crate::disk::content::encode_mode;
 use crate::disk::{join_path, list_ancestors};
 use crate::error::{IoContext, Result};
@@ -102,16 +102,32 @@ impl Repository {
         attribute_paths.retain(|path| !self.has_file(path));
         let file_paths = paths.iter().copied().filter(|_| includes_files);
         let selected_paths = attribute_paths.iter().map(String::as_str).chain(file_paths);
-        let mut input = String::new();
-        for entry in self.list_index_entries(&selected_paths.collect())? {
-            if let Some(mode) = entry.mode.map(encode_mode) {
-                input.push_str(&format!("{mode:o} {}\t{}\0", entry.object, entry.path));
-            }
-        }
+        let mut entries = self.list_index_entries(&selected_paths.collect())?;
+        entries.retain(|entry| entry.mode.is_some());
+        scratch.update_index(&entries)
+    }
+
+    /// An entry without a mode removes its path.
+    fn update_index(&self, entries: &[TreeEntry]) -> Result<()> {
+        let input = String::from_iter(entries.iter().map(|entry| {
+            let mode = entry.mode.map_or(0, encode_mode);
+            format!("{mode:o} {}\t{}\0", entry.object, entry.path)
+        }));
         if !input.is_empty() {
-            scratch.run(&["update-index", "-z", "--index-info"], input.as_bytes())?;
+            self.run(&["update-index", "-z", "--index-info"], input.as_bytes())?;
         }
         Ok(())
+    }
+
+    /// Returns the ID of the tree of `commit` with `entries` applied. It changes the time of no object.
+    pub(super) fn compute_tree_id(&self, commit: &str, entries: &[TreeEntry]) -> Result<String> {
+        let (scratch, directory) = self.create_scratch()?;
+        scratch.run(&["read-tree", commit], b"")?;
+        scratch.update_index(entries)?;
+        let path = directory.path().join("objects/info/alternates");
+        fs::remove_file(&path).add_context("remove", &path)?;
+        let output = scratch.run(&["write-tree", "--missing-ok"], b"")?;
+        Ok(String::from_utf8_lossy(&output).trim().to_owned())
     }
 
     /// Moves to a working tree in `directory` that has `files`, and links to everything else. A
