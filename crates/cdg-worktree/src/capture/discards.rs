@@ -21,7 +21,8 @@ const OVERLAP_TIMES_KEY: &str = "git_overlap_times";
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DiscardEvidence {
-    /// A new stash has the path, or a running call has a git command that discards work.
+    /// A new stash has the path, a running call has a git command that discards work, or the file
+    /// was created while the last git command ran.
     KnownCommand,
     /// Some git command has run, or the file system does not show whether one has.
     UnknownCommand,
@@ -111,8 +112,18 @@ impl Capture {
             };
             let is_discarding =
                 || (is_removed && has_git_clean) || commands.has_overwriting_command(path);
+            let is_patched = || {
+                has_run
+                    && has_times
+                    && old.head == new.head
+                    && repository.is_edited_after_command_write(path, state.command_time_ms)
+                    && !repository.has_merged_since(old)
+                    && !repository.is_indexed_since(path, old)
+            };
             let evidence = match is_edit {
-                false if is_stashed || is_discarding() => DiscardEvidence::KnownCommand,
+                false if is_stashed || is_discarding() || is_patched() => {
+                    DiscardEvidence::KnownCommand
+                }
                 false if may_have_run() => DiscardEvidence::UnknownCommand,
                 _ => continue,
             };

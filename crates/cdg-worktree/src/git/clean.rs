@@ -10,6 +10,7 @@ use std::collections::HashSet;
 use std::fs::{File, FileTimes};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use super::history::TIMESTAMP_LAG;
 use super::{Repository, split_fields};
 use crate::disk::handle::Metadata;
 use crate::error::Result;
@@ -104,6 +105,25 @@ impl Repository {
         let metadata = self.root.join(path).symlink_metadata();
         let time = metadata.and_then(|metadata| metadata.created()).ok();
         time.and_then(convert_to_ms) > Some(command_time_ms + MAX_REMOVAL_DELAY_MS)
+    }
+
+    /// Returns whether the file at `path` was created while the last git command ran, from
+    /// `command_time_ms` until it unlocked the index, and was written in place afterwards.
+    pub(crate) fn is_edited_after_command_write(&self, path: &str, command_time_ms: u64) -> bool {
+        let compare_times = || {
+            let metadata = self.root.join(path).symlink_metadata().ok()?;
+            let (creation_time, write_time) = (metadata.created().ok()?, metadata.modified().ok()?);
+            let (creation_time_ms, lock_time_ms) =
+                (convert_to_ms(creation_time)?, self.read_lock_time_ms());
+            let max_time_ms =
+                convert_to_ms(write_time)?.min(command_time_ms + MAX_REMOVAL_DELAY_MS);
+            // A save by a rename can start in the timer tick in which a command ends.
+            Some(
+                [command_time_ms, creation_time_ms, lock_time_ms, max_time_ms].is_sorted()
+                    && creation_time + TIMESTAMP_LAG < write_time,
+            )
+        };
+        compare_times() == Some(true)
     }
 
     /// Returns whether the last git command, which started at `command_time_ms`, had ended before
