@@ -57,8 +57,8 @@ pub struct GitChange {
     pub unscanned_edits: BTreeMap<String, Vec<String>>,
     /// The changes in the next spool entry by which git may have discarded uncommitted work.
     pub possible_discards: BTreeMap<String, DiscardEvidence>,
-    /// Those of them for which git's index holds an unscanned edit, and so nothing older to restore.
-    pub newly_staged_paths: BTreeSet<String>,
+    /// For those paths, the objects in git's index at the last scan. A later one may hold the change itself.
+    pub newly_staged_paths: BTreeMap<String, String>,
 }
 
 impl GitChange {

@@ -9,7 +9,7 @@ use cdg_delta::BlobId;
 use serde::{Deserialize, Serialize};
 
 use super::objects::MAX_PATH_ARGUMENT_COUNT;
-use super::{Repository, TreeEntry, compute_fingerprint, split_fields};
+use super::{Repository, TreeEntry, compute_fingerprint, compute_object_id, split_fields};
 use crate::clock::get_time_ms;
 use crate::digest::compute_digest;
 use crate::error::Result;
@@ -255,20 +255,31 @@ impl Repository {
         (self.select_indexed_paths(&[path].into(), state)).is_ok_and(|paths| !paths.is_empty())
     }
 
-    /// Selects those of `paths` that git's index lacks, and is known to have lacked in `state`.
+    /// Lists the entries that git's index had at `paths` in `state`, if they are known.
+    fn list_old_index_entries(
+        &self,
+        paths: &BTreeSet<&str>,
+        state: &GitState,
+    ) -> Option<Vec<TreeEntry>> {
+        match self.is_in_state(state) {
+            true => self.list_index_entries(paths).ok(),
+            false => self.list_linked_entries(state.index_inode?, paths),
+        }
+    }
+
+    /// Selects those of `paths` that git's index is known to have lacked in `state`. It omits those with
+    /// an empty entry now, as after `git add -N`, to which git can restore a file.
     pub(crate) fn select_untracked_paths<'p>(
         &self,
         mut paths: BTreeSet<&'p str>,
         state: &GitState,
     ) -> Result<BTreeSet<&'p str>> {
+        let Some(old_entries) = self.list_old_index_entries(&paths, state) else {
+            return Ok(BTreeSet::new());
+        };
         let mut entries = self.list_index_entries(&paths)?;
-        if entries.len() < paths.len() && !self.is_in_state(state) {
-            match (state.index_inode).and_then(|inode| self.list_linked_entries(inode, &paths)) {
-                Some(mut old_entries) => entries.append(&mut old_entries),
-                None => paths.clear(),
-            }
-        }
-        for entry in entries {
+        entries.retain(|entry| entry.object == compute_object_id(b"", entry.object.len()));
+        for entry in entries.into_iter().chain(old_entries) {
             paths.remove(entry.path.as_str());
         }
         Ok(paths)
@@ -351,16 +362,25 @@ impl Repository {
             .collect())
     }
 
-    /// Selects those of `paths` whose content in git's index was first stored after `state`.
+    /// Lists the object that git's index had for each of `paths` in `state`. If that index is gone, it
+    /// lists the current objects that were not first stored since.
     pub(crate) fn select_newly_staged_paths(
         &self,
         paths: &BTreeSet<&str>,
         state: &GitState,
-    ) -> Result<BTreeSet<String>> {
-        let state_time = UNIX_EPOCH + Duration::from_millis(state.time_ms);
-        let mut entries = self.list_index_entries(paths)?;
-        entries.retain(|entry| self.read_storage_time(&entry.object) >= Some(state_time));
-        Ok(entries.into_iter().map(|entry| entry.path).collect())
+    ) -> Result<BTreeMap<String, String>> {
+        let entries = match self.list_old_index_entries(paths, state) {
+            Some(entries) => entries,
+            None => {
+                let mut entries = self.list_index_entries(paths)?;
+                entries.retain(|entry| self.read_storage_time(&entry.object) < state.get_time());
+                entries
+            }
+        };
+        Ok(entries
+            .into_iter()
+            .map(|entry| (entry.path, entry.object))
+            .collect())
     }
 
     /// Returns the object that git's index has for `path`.

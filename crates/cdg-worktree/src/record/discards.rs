@@ -6,6 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cdg_delta::FileMode;
+
 use super::files::plan_updates;
 use super::{Recorder, read_content};
 use crate::capture::discards::DiscardEvidence;
@@ -14,6 +16,7 @@ use crate::capture::spool::SpoolEntry;
 use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
 use crate::error::Result;
+use crate::git::TreeEntry;
 use crate::lineage::{has_own_line_count, is_replaced, measure_distance, undoes_change};
 use crate::renames::match_renames;
 
@@ -62,6 +65,35 @@ fn is_plain_insertion(contents @ [recorded, committed, saved]: [&FileContent; 3]
         && revert_hunks(contents).as_ref() == Some(recorded)
 }
 
+/// Returns what git may have made of `recorded` on the way to `saved`, by restoring hunks of one of
+/// `sources`. Only if its command `is_known` may `saved` have an edit too.
+fn find_restored_content(
+    [recorded, saved]: [&FileContent; 2],
+    mut sources: [Option<FileContent>; 2],
+    is_known: bool,
+) -> Option<FileContent> {
+    if sources == [None, None] {
+        sources[0] = Some(FileContent {
+            mode: saved.mode,
+            bytes: Default::default(),
+        });
+    }
+    let triples = sources
+        .iter()
+        .flatten()
+        .map(|source| [recorded, source, saved]);
+    if triples
+        .clone()
+        .any(|contents| is_partial_revert(contents) && (is_known || !is_plain_insertion(contents)))
+    {
+        return Some(saved.clone());
+    }
+    triples
+        .filter(|_| is_known)
+        .filter_map(revert_hunks)
+        .find(|reverted| reverted != recorded)
+}
+
 impl Recorder<'_> {
     /// Notes that a checkout writes another directory's change to `path`.
     pub(super) fn note_received_change(&self, path: &str) -> Result<()> {
@@ -95,16 +127,16 @@ impl Recorder<'_> {
             Some(commit) => repository.read_paths(&commit, &discards.keys().cloned().collect())?,
             None => BTreeMap::new(),
         };
-        // `git restore -p` takes a file that the commit lacks from the index.
-        let staged = (discards.iter()).filter(|(path, is_known)| {
-            !**is_known
-                && !change.newly_staged_paths.contains(*path)
-                && !matches!(committed_files.get(*path), Some(Some(_)))
-        });
-        let entries =
-            repository.list_index_entries(&staged.map(|(path, _)| path.as_str()).collect())?;
+        let staged =
+            (change.newly_staged_paths.iter()).filter(|(path, _)| discards.contains_key(*path));
+        let entries = Vec::from_iter(staged.map(|(path, object)| TreeEntry {
+            path: path.clone(),
+            mode: Some(FileMode::Regular),
+            object: object.clone(),
+        }));
         let contents = repository.read_files(&entries)?;
-        committed_files.extend(entries.into_iter().map(|entry| entry.path).zip(contents));
+        let mut staged_files =
+            BTreeMap::from_iter(entries.into_iter().map(|entry| entry.path).zip(contents));
         let changes = database.read_changes(entry.sequence + 1)?;
         let document = self.replica.get_document();
         for update in plan_updates(document, &self.state.base, &changes)? {
@@ -126,16 +158,12 @@ impl Recorder<'_> {
                 (Some(recorded), None, Some(_)) => removed.push((path, recorded)),
                 (None, Some(saved), _) => created.push((path, saved)),
                 (Some(recorded), Some(saved), Some(&is_known)) => {
-                    let committed = committed_files.remove(&path).flatten();
-                    let committed = committed.unwrap_or(FileContent {
-                        mode: saved.mode,
-                        bytes: Default::default(),
-                    });
-                    let contents = [&recorded, &committed, &saved];
-                    if is_partial_revert(contents) && (is_known || !is_plain_insertion(contents)) {
-                        files.entry(path).or_insert(Some(saved));
-                    } else if is_known && let Some(reverted) = revert_hunks(contents) {
-                        files.entry(path).or_insert(Some(reverted));
+                    let sources = [&mut committed_files, &mut staged_files]
+                        .map(|files| files.remove(&path).flatten());
+                    if let Some(restored) =
+                        find_restored_content([&recorded, &saved], sources, is_known)
+                    {
+                        files.entry(path).or_insert(Some(restored));
                     }
                 }
                 _ => {}
