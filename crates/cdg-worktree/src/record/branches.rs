@@ -476,6 +476,7 @@ impl Recorder<'_> {
     /// Continues `left`, and adds to `files` where the disk may differ from it, such
     /// as in the uncommitted changes that git has carried along.
     fn return_to_branch(&mut self, mut left: LeftBranch, files: &mut Files) -> Result<()> {
+        let mut carried_paths = Vec::new();
         for path in self
             .list_outdated_paths(&left.base)?
             .into_iter()
@@ -484,9 +485,11 @@ impl Recorder<'_> {
             if let Entry::Vacant(file) = files.entry(path) {
                 let base = self.state.get_base(file.key());
                 let content = read_content(self.replica.get_document(), base, file.key())?;
+                carried_paths.push(file.key().clone());
                 file.insert(content);
             }
         }
+        self.index_files(&carried_paths)?;
         let head = self.replica.switch_branch(&left.branch)?;
         // A file that has merged later deltas of that branch must not insert their text again.
         let mut shared_versions = BTreeMap::new();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use cdg_core::FileEntry;
 use cdg_delta::split_at_scalar;
 use cdg_graph::Frontier;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -242,20 +243,43 @@ impl Recorder<'_> {
         Ok(())
     }
 
-    /// Indexes the edited files as the disk shows them, with the edits of other replicas.
-    pub(super) fn index_edited_files(&mut self) -> Result<()> {
-        let version = self.state.base.clone();
+    /// Indexes the files at `paths` as the disk shows them, with the edits of other replicas.
+    pub(super) fn index_files(&mut self, paths: &[String]) -> Result<()> {
+        let bases = Vec::from_iter(paths.iter().map(|path| self.state.get_base(path).clone()));
         self.use_origin_finder(|finder| {
-            for entry in finder.document.list_files(&version)? {
-                if entry.blob.is_none() && entry.imported_blob.is_none() {
-                    let text = finder.document.read_file(&version, &entry.path)?;
-                    let file = (&*entry.path, Vec::new(), Lines::new(&text));
-                    add_versions(finder, &version, get_time_ms(), LineEvent::Shelved, &[file])?;
+            for (path, version) in paths.iter().zip(&bases) {
+                if let Some(entry) = finder.document.find_file(version, path)? {
+                    add_edited_file(finder, version, &entry)?;
                 }
             }
             Ok(())
         })
     }
+
+    /// Indexes the edited files as the disk shows them, with the edits of other replicas.
+    pub(super) fn index_edited_files(&mut self) -> Result<()> {
+        let version = self.state.base.clone();
+        self.use_origin_finder(|finder| {
+            for entry in finder.document.list_files(&version)? {
+                add_edited_file(finder, &version, &entry)?;
+            }
+            Ok(())
+        })
+    }
+}
+
+/// Indexes the file of `entry`, unless its content is a blob.
+fn add_edited_file(
+    finder: &mut OriginFinder<'_>,
+    version: &Frontier,
+    entry: &FileEntry,
+) -> Result<()> {
+    if entry.blob.or(entry.imported_blob).is_some() {
+        return Ok(());
+    }
+    let text = finder.document.read_file(version, &entry.path)?;
+    let file = (&*entry.path, Vec::new(), Lines::new(&text));
+    add_versions(finder, version, get_time_ms(), LineEvent::Shelved, &[file])
 }
 
 /// A path, the indexes of the lines to index, and the file's text.

@@ -176,3 +176,63 @@ fn a_staged_file_that_git_restores_after_a_remote_rename_leaves_the_owner_unchan
     assert!(checkouts[1].root.join("tax.py").exists());
     assert_eq!(read_files(&checkouts[0]), expected);
 }
+
+/// Runs each command in a guest, as a person's or an agent's. The guest has staged two lines in each of
+/// `list.txt` and `staged.txt`, which the owner has then changed. Only the first file is committed.
+fn check_staged_files(commands: &[(&str, &str)], is_shared: bool) {
+    let (_cluster, origin) = create_origin();
+    origin.run_shell("seq 30 > list.txt; git add .; git commit -qm list");
+    for (index, (author, command)) in commands.iter().enumerate() {
+        let checkouts = create_pair(&origin, &index.to_string());
+        let [owner, guest] = &checkouts;
+        owner.run_shell(
+            "seq 41 70 > staged.txt; sed -i '3s/$/ old/; 23s/$/ old/' list.txt staged.txt",
+        );
+        sync_all(&checkouts);
+        guest.run_git("add -A");
+        owner.run_shell("sed -i s/old/new/ list.txt staged.txt; seq 81 99 > untracked.txt");
+        sync_all(&checkouts);
+        let (old_files, command) = (read_files(owner), format!("sleep 0.05; {command}"));
+        match *author {
+            "agent" => guest.start_agent("claude").run_shell("t1", &command),
+            _ => drop(guest.run_shell(&command)),
+        }
+        let new_files = read_files(guest);
+        sync_all(&checkouts);
+        assert_eq!(read_files(guest), new_files, "{command}");
+        let expected = if is_shared { new_files } else { old_files };
+        assert_eq!(read_files(owner), expected, "{command}");
+    }
+}
+
+#[test]
+fn a_restore_of_staged_lines_leaves_the_owner_unchanged() {
+    let commands = [
+        ("person", "git restore .; git commit -qam work"),
+        ("agent", "git restore .; git commit -qam work"),
+        ("person", "printf 'y\\nn\\n' | git restore -p list.txt"),
+        ("agent", "printf 'y\\nn\\n' | git restore -p staged.txt"),
+    ];
+    check_staged_files(&commands, false);
+}
+
+#[test]
+fn a_call_that_restores_and_edits_a_file_leaves_the_owner_unchanged() {
+    let commands = [
+        "printf 'y\\nn\\n' | git checkout -p list.txt; sed -i 12d list.txt",
+        "git checkout-index -f list.txt; echo guest >> list.txt",
+        "git restore staged.txt; echo guest >> staged.txt",
+    ];
+    check_staged_files(&commands.map(|command| ("agent", command)), false);
+}
+
+#[test]
+fn a_deletion_beside_a_git_command_that_does_not_write_its_file_reaches_the_owner() {
+    let commands = [
+        ("person", "sed -i 7d untracked.txt; git add -A"),
+        ("agent", "git stash list; sed -i 7d unt*"),
+        ("agent", "git reset -q; sed -i 7d sta*"),
+        ("agent", "git checkout -- notes.txt; sed -i 7d unt*"),
+    ];
+    check_staged_files(&commands, true);
+}

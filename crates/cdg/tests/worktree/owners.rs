@@ -852,3 +852,29 @@ fn a_committed_removal_or_move_that_reverts_no_commit_reaches_the_owner() {
         assert_eq!(read_files(&checkouts[0]), expected, "{command}");
     }
 }
+
+#[test]
+fn a_checkout_stays_on_its_branch_when_git_renames_the_git_branch() {
+    let (_cluster, origin) = create_origin();
+    let histories: [&[&str]; 3] = [
+        &["git branch -m trunk"],
+        &[
+            "git branch -m trunk; git switch -qc feature",
+            "git switch -q trunk",
+        ],
+        &[
+            "git switch -qc feature",
+            "git branch -m main trunk",
+            "git switch -q trunk",
+        ],
+    ];
+    for (index, commands) in histories.into_iter().enumerate() {
+        let checkouts = create_pair(&origin, &index.to_string());
+        for command in commands.iter().chain(&["echo later >> notes.txt"]) {
+            checkouts[0].run_shell(command);
+            sync_all(&checkouts);
+        }
+        assert_eq!(checkouts[0].get_branch(), "main", "{commands:?}");
+        assert_eq!(checkouts[1].read_file("notes.txt"), "first\nlater\n");
+    }
+}

@@ -296,12 +296,11 @@ fn a_staged_file_that_git_restores_after_a_remote_rename_keeps_its_prompts() {
     run_seed(&cluster.get_endpoint(), 901851).unwrap_or_else(|steps| panic!("{steps}"));
 }
 
-/// An expected failure: see journal/bugs/workflow_links_agent_line_to_git.md.
+/// `git switch` carries a received edit to a git branch that the checkout has left before.
 #[test]
-fn the_seed_of_an_open_bug_still_fails() {
+fn a_remote_edit_that_git_carries_to_another_branch_keeps_its_prompt() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
-    let steps = run_seed(&cluster.get_endpoint(), 1500792).unwrap_err();
-    assert!(steps.starts_with("not linked to its prompt"), "{steps}");
+    run_seed(&cluster.get_endpoint(), 1500792).unwrap_or_else(|steps| panic!("{steps}"));
 }
 
 #[test]
