@@ -58,7 +58,7 @@ pub struct GitChange {
     /// The changes in the next spool entry by which git may have discarded uncommitted work.
     pub possible_discards: BTreeMap<String, DiscardEvidence>,
     /// For those paths, the objects in git's index at the last scan. A later one may hold the change itself.
-    pub newly_staged_paths: BTreeMap<String, String>,
+    pub staged_objects: BTreeMap<String, String>,
 }
 
 impl GitChange {
@@ -670,6 +670,8 @@ impl<'a> Evidence<'a> {
                 && old_entries.get(&entry.path).and_then(get_object) == Some(&entry.object)
         };
         let mut recent_objects = self.list_recent_objects(&paths, &self.new_commits)?;
+        let mut restored_objects =
+            (self.repository).list_restored_objects(&paths.iter().copied().collect(), self.old)?;
         let mut sources = Vec::new();
         for batch in edits.chunks(SOURCE_BATCH_FILE_COUNT) {
             let (mut entries, mut saved_contents) = (Vec::new(), Vec::new());
@@ -692,6 +694,7 @@ impl<'a> Evidence<'a> {
                         .filter_map(|tree| get_object(tree.get(path)?).cloned()),
                 );
                 if !is_checked_out && saved.as_text().is_some() {
+                    objects.extend(restored_objects.remove(path));
                     objects.extend(recent_objects.remove(path).unwrap_or_default());
                 }
                 let mut seen = HashSet::new();

@@ -623,8 +623,10 @@ impl Capture {
         {
             // An earlier entry has the change of branch.
             earlier.left_git_branch = None;
+            earlier.former_git_branches.clear();
             if let Some((mut later, mut later_files)) = extracted {
                 earlier.left_git_branch = later.left_git_branch;
+                earlier.former_git_branches = later.former_git_branches;
                 earlier.matches_commit &= later.matches_commit;
                 earlier.has_reset |= later.has_reset;
                 earlier.edited_paths.append(&mut later.edited_paths);
@@ -664,8 +666,8 @@ impl Capture {
         if let Some(old) = state.old_git.as_ref().filter(|_| !discards.is_empty()) {
             let (change, _) =
                 extracted.get_or_insert_with(|| (GitChange::new(old, &state.new_git), Vec::new()));
-            change.newly_staged_paths = repository
-                .select_newly_staged_paths(&discards.keys().map(String::as_str).collect(), old)?;
+            change.staged_objects = repository
+                .list_staged_objects(&discards.keys().map(String::as_str).collect(), old)?;
             change.possible_discards = discards;
         }
         Ok(extracted)

@@ -364,7 +364,7 @@ impl Repository {
 
     /// Lists the object that git's index had for each of `paths` in `state`. If that index is gone, it
     /// lists the current objects that were not first stored since.
-    pub(crate) fn select_newly_staged_paths(
+    pub(crate) fn list_staged_objects(
         &self,
         paths: &BTreeSet<&str>,
         state: &GitState,
@@ -377,6 +377,23 @@ impl Repository {
                 entries
             }
         };
+        Ok(entries
+            .into_iter()
+            .map(|entry| (entry.path, entry.object))
+            .collect())
+    }
+
+    /// Lists those of [`Self::list_staged_objects`] that git's index still has, with the metadata of a
+    /// write that followed `state`, as after `git restore`.
+    pub(crate) fn list_restored_objects(
+        &self,
+        paths: &BTreeSet<&str>,
+        state: &GitState,
+    ) -> Result<BTreeMap<String, String>> {
+        let paths = self.select_indexed_paths(paths, state)?;
+        let old_objects = self.list_staged_objects(&paths, state)?;
+        let mut entries = self.list_index_entries(&paths)?;
+        entries.retain(|entry| old_objects.get(&entry.path) == Some(&entry.object));
         Ok(entries
             .into_iter()
             .map(|entry| (entry.path, entry.object))

@@ -128,7 +128,7 @@ impl Recorder<'_> {
             None => BTreeMap::new(),
         };
         let staged =
-            (change.newly_staged_paths.iter()).filter(|(path, _)| discards.contains_key(*path));
+            (change.staged_objects.iter()).filter(|(path, _)| discards.contains_key(*path));
         let entries = Vec::from_iter(staged.map(|(path, object)| TreeEntry {
             path: path.clone(),
             mode: Some(FileMode::Regular),

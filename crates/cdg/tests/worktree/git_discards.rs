@@ -210,6 +210,7 @@ fn a_restore_of_staged_lines_leaves_the_owner_unchanged() {
     let commands = [
         ("person", "git restore .; git commit -qam work"),
         ("agent", "git restore .; git commit -qam work"),
+        ("person", "git restore staged.txt; echo guest >> staged.txt"),
         ("person", "printf 'y\\nn\\n' | git restore -p list.txt"),
         ("agent", "printf 'y\\nn\\n' | git restore -p staged.txt"),
     ];
