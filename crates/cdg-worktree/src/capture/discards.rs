@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Capture;
 use super::disk_state::DiskState;
+use super::git_changes::list_renamed_paths;
 use super::running_commands::RunningCommands;
 use crate::error::Result;
 use crate::git::Repository;
@@ -88,13 +89,14 @@ impl Capture {
             && old_time_ms.is_some()
             && state.is_removal_after_git
             && removals.count() == 1;
+        let renamed_paths = list_renamed_paths(repository, &state.changes, &state.old_blobs);
         let (mut removed_paths, mut replaced_paths) = (Vec::new(), BTreeSet::new());
         for change in &state.changes {
             let (path, is_removed) = (&change.path, change.content.is_none());
             let is_stashed = old.branch.is_some() && stashed_paths.contains(path);
             let is_edit = state.written_paths.contains(path)
                 || match is_removed {
-                    true => has_removal,
+                    true => has_removal || renamed_paths.contains(path),
                     false => {
                         state.created_paths.contains(path)
                             || !repository.is_created_since(path, old)

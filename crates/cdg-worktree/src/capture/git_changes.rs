@@ -115,7 +115,9 @@ pub fn extract_git_change(
         change.former_git_branches = repository.list_former_names(branch)?;
         (change.left_git_branch).take_if(|name| change.former_git_branches.contains(name));
     }
+    let renamed_paths = list_renamed_paths(repository, changes, old_blobs);
     let is_candidate = |change: &&FileChange| match change.content {
+        _ if renamed_paths.contains(&change.path) => false,
         Some(_) if reconverted_paths.contains(&change.path) => false,
         Some(_) => {
             repository.is_created_since(&change.path, old)
@@ -179,9 +181,9 @@ pub fn extract_git_change(
     let may_be_moved = |change: &FileChange| {
         change.content.is_none() && !checked_out_entries.contains_key(&change.path)
     };
-    let has_creation = created_paths
-        .iter()
-        .any(|path| !contents.contains_key(path));
+    let has_creation = changes.iter().any(|change| {
+        created_paths.contains(&change.path) && contents.get(&change.path) != Some(&&change.content)
+    });
     changes.retain(|change| {
         contents.get(&change.path) != Some(&&change.content)
             || (has_creation && may_be_moved(change))
@@ -218,6 +220,32 @@ pub fn extract_git_change(
         ..change
     };
     Ok(Some((change, files)))
+}
+
+/// Lists the old and new paths of the recorded files that were renamed, or whose mode was changed in place.
+/// Git does neither, although such a file may be newer than git's last scanned state.
+pub(super) fn list_renamed_paths(
+    repository: &Repository,
+    changes: &[FileChange],
+    old_blobs: &BTreeMap<String, BlobId>,
+) -> HashSet<String> {
+    let (mut old_paths, mut paths) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
+    for (path, blob) in old_blobs {
+        old_paths.entry(blob).or_default().push(path);
+    }
+    for FileChange { path, content } in changes {
+        if let Some(content) = content
+            && repository.may_be_renamed(path)
+            && let Some(sources) = old_paths.get(&IndexEntry::new(content).blob)
+        {
+            paths.insert(path.clone());
+            // Git may have removed all but one of several equal files.
+            if let [source] = sources[..] {
+                paths.insert(source.clone());
+            }
+        }
+    }
+    paths
 }
 
 /// Lists what git has written since the last scan into the recorded files that are now being written.

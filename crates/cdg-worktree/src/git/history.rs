@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use cdg_delta::BlobId;
 use serde::{Deserialize, Serialize};
 
+use super::index_links::get_change_time;
 use super::objects::MAX_PATH_ARGUMENT_COUNT;
 use super::{Repository, TreeEntry, compute_fingerprint, compute_object_id, split_fields};
 use crate::clock::get_time_ms;
@@ -242,6 +243,13 @@ impl Repository {
         creation_time
             .ok()
             .is_none_or(|time| time + TIMESTAMP_LAG >= UNIX_EPOCH + Duration::from_millis(time_ms))
+    }
+
+    /// Returns whether the inode of `path` has changed after its last write, as by a rename.
+    pub(crate) fn may_be_renamed(&self, path: &str) -> bool {
+        self.root.join(path).symlink_metadata().is_ok_and(|file| {
+            (file.modified()).is_ok_and(|time| time + TIMESTAMP_LAG < get_change_time(&file))
+        })
     }
 
     /// Git holds `index.lock` while it writes files, and releasing it modifies the git directory.

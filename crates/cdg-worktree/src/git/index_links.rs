@@ -76,6 +76,6 @@ impl Repository {
     }
 }
 
-fn get_change_time(metadata: &fs::Metadata) -> SystemTime {
+pub(super) fn get_change_time(metadata: &fs::Metadata) -> SystemTime {
     UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32)
 }

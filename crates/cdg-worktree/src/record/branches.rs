@@ -22,7 +22,7 @@ use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::git_records::{IMPORT_AUTHOR, find_first_import, list_git_changes};
-use crate::lineage::{is_intermediate, measure_distance, undoes_change};
+use crate::lineage::{is_intermediate, is_replaced, measure_distance, undoes_change};
 use crate::renames::match_renames;
 use crate::state_files::generate_id;
 
@@ -390,7 +390,7 @@ impl Recorder<'_> {
         }
         let deferred_paths =
             BTreeSet::from_iter(self.state.branches.list_deferred_paths().cloned());
-        let (mut removed, mut created) = (Vec::new(), Vec::new());
+        let (mut removed, mut created, mut restored) = (Vec::new(), Vec::new(), Vec::new());
         let changes = (self.capture.get_database()).read_changes(entry.sequence + 1)?;
         let contents = Files::from_iter(changes.into_iter().map(|file| (file.path, file.content)));
         for (path, content) in contents.clone() {
@@ -415,8 +415,14 @@ impl Recorder<'_> {
                 (self.read_outdated_contents(&path)?.iter())
                     .any(|older| measure_distance(Some(older), saved) <= distance)
             };
+            let has_stayed = new_path.is_some()
+                && (recorded.as_ref().zip(content.as_ref()))
+                    .is_some_and(|(old, new)| !is_replaced(old, new));
+            if is_created && change.edited_paths.contains(&path) {
+                restored.push((path.clone(), saved.clone()));
+            }
             let is_written = match change.has_reset {
-                _ if is_stale && !deferred_paths.contains(&path) => false,
+                _ if (is_stale || has_stayed) && !deferred_paths.contains(&path) => false,
                 true => {
                     deferred_paths.contains(&path)
                         || measure_distance(Some(source), saved)
@@ -433,6 +439,20 @@ impl Recorder<'_> {
             } else if is_created && self.has_older_content(&path, saved)? {
                 // Git has restored the staged file, which is in no commit.
                 files.insert(path, Some(saved.clone()));
+            }
+        }
+        // A file that has moved back to an earlier path resembles git's content for that path.
+        for (from, to) in match_renames(&Vec::from_iter(&removed), &Vec::from_iter(&restored)) {
+            let (path, saved) = &restored[to];
+            let [move_distance, git_distance] = [
+                Some(&removed[from].1),
+                files.get(path).and_then(Option::as_ref),
+            ]
+            .map(|old| measure_distance(old, saved));
+            if move_distance < git_distance || (move_distance == git_distance && !change.has_reset)
+            {
+                files.remove(path);
+                created.push(restored[to].clone());
             }
         }
         for (index, _) in match_renames(&Vec::from_iter(&removed), &Vec::from_iter(&created)) {

@@ -878,3 +878,48 @@ fn a_checkout_stays_on_its_branch_when_git_renames_the_git_branch() {
         assert_eq!(checkouts[1].read_file("notes.txt"), "first\nlater\n");
     }
 }
+
+#[test]
+fn a_move_back_to_a_committed_path_reaches_the_owner() {
+    let (_cluster, origin) = create_origin();
+    origin.run_shell("seq 30 > a.txt; seq 41 70 > b.txt; git add .; git commit -qm lists");
+    let histories = [
+        ("mv a.txt c.txt", "true", "mv c.txt a.txt"),
+        (
+            "mv a.txt c.txt",
+            "echo owner >> c.txt",
+            "mv c.txt a.txt; sed -i '5a guest' a.txt",
+        ),
+        (
+            "mv a.txt c.txt",
+            "mv b.txt a.txt",
+            "sed -i '5a guest' a.txt; mv c.txt d.txt; echo guest >> d.txt",
+        ),
+    ];
+    for (index, (first, second, command)) in histories.into_iter().enumerate() {
+        let checkouts = create_pair(&origin, &index.to_string());
+        for owner_command in [first, second] {
+            checkouts[0].run_shell(owner_command);
+            sync_all(&checkouts);
+        }
+        checkouts[1].run_shell(&format!("sleep 0.05; {command}; sleep 0.05; git add -A"));
+        let expected = read_files(&checkouts[1]);
+        sync_all(&checkouts);
+        assert_eq!(read_files(&checkouts[0]), expected, "{command}");
+    }
+}
+
+#[test]
+fn a_move_over_a_file_or_a_change_of_mode_reaches_the_owner() {
+    let (_cluster, origin) = create_origin();
+    for (index, command) in ["mv new.py tax.py", "chmod +x new.py"].iter().enumerate() {
+        let checkouts = create_pair(&origin, &index.to_string());
+        // The received file is then newer than git's last change, and git has its content.
+        checkouts[1].run_shell("seq 9 | git hash-object -w --stdin");
+        checkouts[0].run_shell("seq 9 > new.py");
+        sync_all(&checkouts);
+        checkouts[1].run_shell(&format!("sleep 0.05; {command}; git status"));
+        sync_all(&checkouts);
+        assert_eq!(checkouts[1].get_branch(), "main", "{command}");
+    }
+}
