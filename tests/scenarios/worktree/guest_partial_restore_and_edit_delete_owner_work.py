@@ -1,8 +1,10 @@
 """A guest's `git restore -p` must not delete the owner's work.
 
-The guest discards one of the owner's two hunks, and appends a line before a scan. The hunk is
-deleted on the owner's disk, without a warning. --control omits the appended line.
+The guest discards one of the owner's two hunks, and appends a line before a scan. With
+`status`, `git status` follows. --control omits the appended line.
 """
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
@@ -15,7 +17,9 @@ def compute_results():
     sync_directories(owner, guest)
     guest.run_shell("git restore -p", input_text="y\nn\n")
     if not IS_CONTROL:
-        guest.run_shell("echo 'guest = 1' >> app.py")
+        guest.run_shell("sleep 0.1; echo 'guest = 1' >> app.py")
+    if "status" in sys.argv:
+        guest.run_shell("git status")
     sync_directories(guest, owner)
     return 2, owner.read_file("app.py").count("owner")
 
