@@ -4,5 +4,5 @@
 - Finder: a model that tested checkouts
 - Symptom: `git revert -n`, `git commit` and `git gc`, without hooks or a scan between them, deleted lines in the owner's checkout.
 - Cause: A packed object has no time of its own, and an unknown time ruled a merge out.
-- Fix: One attempt was undone. Letting the lines decide also took the deletion of a committed debug line for a revert, which moved guests off the branch (`packed_edit_detaches_guest`). After `git gc`, both leave the same objects and reflog.
-- Test: the scenario of the same name, an expected failure
+- Fix: Partial. For a packed object, the lines decide if a new commit's message starts with "revert" or has the text that git prepares. Letting them always decide took the deletion of a committed debug line for a revert, which moved guests off the branch (`packed_edit_detaches_guest`). With another message, both leave the same objects and reflog after `git gc`.
+- Test: the scenario of the same name, an expected failure with `work`
