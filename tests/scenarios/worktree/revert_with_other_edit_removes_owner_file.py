@@ -23,7 +23,7 @@ def compute_results(variant):
         guest.run_shell("echo 'guest = 1' >> app.py")
     guest.run_shell("cdg sync; sleep 0.1; git revert -n HEAD; sleep 0.1")
     if variant == "rename" and not IS_CONTROL:
-        guest.run_shell("sed -i s/guest/later/ app.py; sleep 0.1")
+        guest.run_shell("sed -i 12s/compute/guest/ app.py; sleep 0.1")
     guest.run_shell("git commit -qam " + ("revert" if variant == "message" else "work"))
     sync_directories(guest, owner)
     return ["app.py", "new.txt"], owner.run_shell("ls").stdout.split()
