@@ -40,7 +40,7 @@ pub struct GitChange {
     /// The git branch that `HEAD` has left, if any.
     pub left_git_branch: Option<String>,
     /// If `git_branch` has changed, the names that it had before `git branch -m`, newest first.
-    pub former_git_branches: Vec<String>,
+    pub former_git_branches: Box<[String]>,
     /// Whether each of the files has the content that it has in `commit`.
     pub matches_commit: bool,
     /// The files that no movement of `HEAD` explains, and that have an edit in the next spool entry.
@@ -112,7 +112,7 @@ pub fn extract_git_change(
     let mut change = GitChange::new(old, new);
     let has_new_branch = change.left_git_branch.is_some();
     if let Some(branch) = new.branch.as_ref().filter(|_| has_new_branch) {
-        change.former_git_branches = repository.list_former_names(branch)?;
+        change.former_git_branches = repository.list_former_names(branch)?.into();
         (change.left_git_branch).take_if(|name| change.former_git_branches.contains(name));
     }
     let renamed_paths = list_renamed_paths(repository, changes, old_blobs);

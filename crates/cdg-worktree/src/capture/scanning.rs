@@ -623,7 +623,7 @@ impl Capture {
         {
             // An earlier entry has the change of branch.
             earlier.left_git_branch = None;
-            earlier.former_git_branches.clear();
+            earlier.former_git_branches = Box::default();
             if let Some((mut later, mut later_files)) = extracted {
                 earlier.left_git_branch = later.left_git_branch;
                 earlier.former_git_branches = later.former_git_branches;
