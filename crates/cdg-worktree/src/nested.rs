@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use crate::capture::Capture;
+use crate::disk::STATE_DIRECTORY_NAME;
 use crate::error::{IoContext, Result};
 use crate::git::Repository;
 use crate::hooks::event::{EventKind, HookEvent};
@@ -35,7 +36,7 @@ pub fn select_layout(
     if !path.starts_with(parent.get_root()) {
         let others = Layout::list_active(layout.get_repository_directory())?.into_iter();
         let other = others
-            .filter(|other| other.is_linked_to(layout) && path.starts_with(other.get_root()))
+            .filter(|other| other.is_related_to(layout) && path.starts_with(other.get_root()))
             .max_by_key(|other| other.get_root().as_os_str().len());
         return match other {
             Some(other) => select_layout(&other, path, call_start_ms, before_setup),
@@ -64,6 +65,35 @@ pub fn select_layout(
     match load_current()? {
         Some(layout) => Ok(layout),
         None => create_fork(parent, root, &repository, call_start_ms),
+    }
+}
+
+impl Layout {
+    /// Returns whether a call of an agent in `other` may be recorded in this directory, with its prompt.
+    pub(crate) fn is_related_to(&self, other: &Layout) -> bool {
+        let [project, other_project] =
+            [self, other].map(|layout| layout.get_thread().split('/').next());
+        self.get_root() != other.get_root()
+            && self.get_repository_directory() == other.get_repository_directory()
+            && (self.is_linked_to(other) || (!self.is_nested() && project == other_project))
+    }
+
+    /// Returns the related directory whose scans cover `path`.
+    pub(crate) fn find_related(&self, path: &Path) -> Option<Layout> {
+        let is_root = |root: &&Path| {
+            [".git", STATE_DIRECTORY_NAME]
+                .iter()
+                .any(|name| root.join(name).exists())
+        };
+        let root = path
+            .ancestors()
+            .find(is_root)
+            .filter(|root| *root != self.get_root())?;
+        let directory = Directory::find(root).ok()??;
+        let other = directory
+            .load_layout(&directory.get_state_directory())
+            .ok()??;
+        other.is_related_to(self).then_some(other)
     }
 }
 

@@ -303,18 +303,25 @@ impl Worktree {
     }
 
     /// Makes the recorder's state and the file index valid. Call it before the first scan.
-    pub(crate) fn prepare_recording(&mut self) -> Result<()> {
+    pub(crate) fn verify_state(&mut self) -> Result<()> {
         self.start_nested_branch()?;
         EventFiles::adopt_deferred_after_setup(self.get_layout())?;
-        self.open_recorder()?.verify_index()?;
+        self.open_recorder()?.verify_index()
+    }
+
+    /// As [`Self::verify_state`], and records the other directories' messages that this one's lead to.
+    pub(crate) fn prepare_recording(&mut self) -> Result<()> {
+        self.verify_state()?;
         // A damaged parent must not stop the recording of this directory.
-        self.record_parent_resumptions().or_else(|error| {
-            let message = format!(
-                "cannot record the parent directory: {}",
-                error.format_chain()
-            );
-            self.capture.get_database().add_warning(&message, 1)
-        })
+        self.record_parent_resumptions()
+            .and_then(|()| self.record_other_prompts())
+            .or_else(|error| {
+                let message = format!(
+                    "cannot record the parent directory: {}",
+                    error.format_chain()
+                );
+                self.capture.get_database().add_warning(&message, 1)
+            })
     }
 
     /// Records the spool, without a scan.

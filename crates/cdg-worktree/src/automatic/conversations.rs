@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AutomaticSettings, Recording, find_recording, start_watcher};
 use crate::digest::compute_digest;
-use crate::error::{IoContext, Result};
+use crate::error::{Error, IoContext, Result};
 use crate::git::Repository;
 use crate::hooks::failures::log_error;
 use crate::hooks::{Agent, LOCK_TIMEOUT, SETUP_TIMEOUT};
@@ -86,6 +86,31 @@ pub(crate) fn prepare_hook<'a>(
         }
     }
     Ok(Vec::new())
+}
+
+/// Before an agent in `current` edits `path` in another git worktree of its enabled repository, gives
+/// that worktree a thread if it has none.
+pub(crate) fn prepare_worktree(
+    context: &HookContext<'_>,
+    current: &Layout,
+    path: &Path,
+) -> Result<()> {
+    if !path.starts_with(current.get_root())
+        && let Ok(Some((root, Recording::Enabled(settings)))) = find_recording(path)
+        && get_repository_directory(&root)? == current.get_repository_directory()
+        && matches!(Layout::discover(&root), Err(Error::NotInitialized(_)))
+    {
+        let name = format_conversation_name(context.agent, context.session);
+        let context = HookContext {
+            defer_event: &|_| Ok(()),
+            ..*context
+        };
+        let layout = start_conversation(&context, &root, &name, &settings)?;
+        // The conversation's later hooks do not update its phase here.
+        save_conversation(&layout, &name, Phase::AwaitingPrompt)?;
+        start_watcher(&layout, &settings)?;
+    }
+    Ok(())
 }
 
 fn join_conversation(

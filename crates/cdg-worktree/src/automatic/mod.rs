@@ -16,7 +16,7 @@ use std::process::{Command, Stdio};
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use conversations::{HookContext, prepare_hook};
+pub(crate) use conversations::{HookContext, prepare_hook, prepare_worktree};
 pub use health::list_setup_warnings;
 
 use crate::capture::Capture;

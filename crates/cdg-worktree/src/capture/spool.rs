@@ -268,6 +268,24 @@ impl Database {
             }))
     }
 
+    /// Lists the directories that have a proxy of a call which `event` ends.
+    pub fn list_proxy_roots(&self, event: &HookEvent) -> Result<Vec<std::path::PathBuf>> {
+        let (entries, mut roots) = (self.query_entries("call_key IS NOT NULL", [])?, Vec::new());
+        for start in entries.iter().filter_map(SpoolEntry::get_event) {
+            if let EventKind::ToolStart(call) = &start.kind
+                && match &event.kind {
+                    EventKind::ToolEnd(end) => {
+                        event.format_call_key(end) == start.format_call_key(call)
+                    }
+                    _ => event.ends_turn(&start.conversation, start.turn.as_deref()),
+                }
+            {
+                roots.extend_from_slice(&call.proxy_roots);
+            }
+        }
+        Ok(roots)
+    }
+
     /// Lists the text of each event, and the texts of the edits that it states.
     pub fn list_event_texts(&self) -> Result<Vec<String>> {
         let mut texts = Vec::new();
@@ -332,7 +350,9 @@ impl Database {
             .filter_map(|entry| Some((entry.get_event()?, entry.sequence)))
         {
             match &event.kind {
-                EventKind::ToolStart(call) if call.effect == ToolEffect::WritesAnyPath => {
+                EventKind::ToolStart(call)
+                    if call.effect == ToolEffect::WritesAnyPath && call.proxy_paths.is_none() =>
+                {
                     running.push((event, &call.id, sequence))
                 }
                 EventKind::ToolEnd(call) => running.retain(|(start, id, _)| {

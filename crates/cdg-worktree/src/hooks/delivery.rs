@@ -1,15 +1,18 @@
 //! Saves a hook's event in each working directory that it concerns, and then scans them.
 
+use std::collections::BTreeMap;
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use super::event::{EventKind, HookEvent, ToolEffect};
 use super::masking::mask_credentials;
 use super::payload::Payload;
+use super::proxies::{create_proxy_event, list_proxy_paths};
 use super::{Agent, LOCK_TIMEOUT, SETUP_TIMEOUT};
 use crate::capture::Capture;
 use crate::capture::event_files::{EventFiles, EventId};
+use crate::capture::running_commands::is_reading_call;
 use crate::error::{Error, Result};
 use crate::layout::Layout;
 use crate::lock_timeout::run_with_timeout;
@@ -51,7 +54,7 @@ impl Delivery<'_> {
         } else {
             Capture::open(layout.clone())
         };
-        let Some(mut saved) = self.save_event(&layout, &capture)? else {
+        let Some(mut saved) = self.save_event(&layout, &capture, current)? else {
             return Ok(());
         };
         (self.remove_deferred)()?;
@@ -61,13 +64,20 @@ impl Delivery<'_> {
             .filter(|other| *other != layout);
         let waiting = list_waiting_directories(&layout, &saved.event);
         let result = (other.iter().chain(&waiting))
-            .try_for_each(|other| self.forward_event(other, &mut saved.event));
-        saved.spool_event(capture)?;
+            .try_for_each(|other| self.forward_event(other, &mut saved.event, current));
         // A worktree that the call enters needs its state before the call creates files there.
-        for directory in self.payload.list_entered_directories() {
-            ignore_timeout(select_layout(current, &directory, None, &|_| Ok(())).map(drop))?;
-        }
+        let setup_result =
+            self.payload
+                .list_entered_directories()
+                .iter()
+                .try_for_each(|directory| {
+                    ignore_timeout(select_layout(current, directory, None, &|_| Ok(())).map(drop))
+                });
+        let proxies = self.list_proxies(&layout, &capture, &mut saved);
+        saved.spool_event(capture)?;
         result
+            .and(setup_result)
+            .and(saved.update_proxies(&layout, proxies))
     }
 
     /// For the closing hook of a shell call, returns the directory in which it started, and its start time.
@@ -86,26 +96,64 @@ impl Delivery<'_> {
     }
 
     /// Ends the calls in `layout` that `event` ends. A private write there also withholds its input.
-    fn forward_event(&self, layout: &Layout, event: &mut HookEvent) -> Result<()> {
+    fn forward_event(
+        &self,
+        layout: &Layout,
+        event: &mut HookEvent,
+        current: &Layout,
+    ) -> Result<()> {
         let capture = Capture::open(layout.clone());
         let delivery = Delivery {
             payload: &self.payload.copy_without_reply(),
             ..*self
         };
-        let Some(mut saved) = delivery.save_event(layout, &capture)? else {
+        let Some(mut saved) = delivery.save_event(layout, &capture, current)? else {
             return Ok(());
         };
+        let proxy_roots = list_ended_proxies(&capture, &saved.event);
         saved.spool_event(capture)?;
         if let (EventKind::ToolEnd(call), EventKind::ToolEnd(other)) =
             (&mut event.kind, saved.event.kind)
         {
             call.unrecorded_path = call.unrecorded_path.take().or(other.unrecorded_path);
+            call.proxy_roots.extend(proxy_roots);
         }
         Ok(())
     }
 
+    /// Lists the proxies that `saved` opens, with their paths, or ends.
+    fn list_proxies(
+        &self,
+        layout: &Layout,
+        capture: &Result<Capture>,
+        saved: &mut SavedEvent,
+    ) -> BTreeMap<PathBuf, Vec<String>> {
+        let mut roots = Vec::new();
+        match &mut saved.event.kind {
+            EventKind::ToolStart(call) | EventKind::ToolEnd(call)
+                if call.effect != ToolEffect::WritesAnyPath || is_reading_call(&saved.text) =>
+            {
+                return BTreeMap::new();
+            }
+            EventKind::ToolStart(call) => {
+                let paths = list_proxy_paths(self.payload, layout);
+                call.proxy_roots.extend(paths.keys().cloned());
+                return paths;
+            }
+            EventKind::ToolEnd(call) => roots.append(&mut call.proxy_roots),
+            _ => {}
+        }
+        roots.extend(list_ended_proxies(capture, &saved.event));
+        roots.into_iter().map(|root| (root, Vec::new())).collect()
+    }
+
     /// Returns `None` for an event that is not recorded.
-    fn save_event(&self, layout: &Layout, capture: &Result<Capture>) -> Result<Option<SavedEvent>> {
+    fn save_event(
+        &self,
+        layout: &Layout,
+        capture: &Result<Capture>,
+        current: &Layout,
+    ) -> Result<Option<SavedEvent>> {
         // Without an answer, the input is withheld.
         let is_unrecorded = |path: &Path| {
             let check = |capture: &Capture| match layout.get_thread_path(path) {
@@ -121,23 +169,60 @@ impl Delivery<'_> {
             };
             !matches!(capture.as_ref().map(check), Ok(Ok(false)))
         };
-        let Some((event, text)) =
+        let Some((mut event, text)) =
             (self.payload).create_event(self.agent, layout.get_root(), &is_unrecorded)
         else {
             return Ok(None);
         };
-        let (id, text) = (self.id, mask_credentials(&text).into_owned());
+        event.agent_root = (layout != current).then(|| current.get_root().to_owned());
+        SavedEvent::write(layout, self.id, event, mask_credentials(&text).into_owned()).map(Some)
+    }
+}
+
+/// A proxy that is never ended expires.
+fn list_ended_proxies(capture: &Result<Capture>, event: &HookEvent) -> Vec<PathBuf> {
+    let roots = (capture.as_ref().ok())
+        .and_then(|capture| capture.get_database().list_proxy_roots(event).ok());
+    roots.unwrap_or_default()
+}
+
+impl SavedEvent {
+    fn write(layout: &Layout, id: EventId, event: HookEvent, text: String) -> Result<Self> {
         let _lock = EventFiles::new(&layout.get_database_path()).write_event(id, &event, &text)?;
-        Ok(Some(SavedEvent {
+        Ok(Self {
             id,
             event,
             text,
             _lock,
-        }))
+        })
     }
-}
 
-impl SavedEvent {
+    /// Opens or ends the `proxies` of this event of `layout`.
+    fn update_proxies(
+        &self,
+        layout: &Layout,
+        proxies: BTreeMap<PathBuf, Vec<String>>,
+    ) -> Result<()> {
+        let tool_name = match self.event.kind {
+            EventKind::ToolStart(_) | EventKind::ToolEnd(_) => self.text.lines().next(),
+            _ => None,
+        };
+        for (root, paths) in proxies {
+            // The call may have removed the directory.
+            if let Some(other) = Layout::load(&root)? {
+                let event = create_proxy_event(&self.event, layout.get_root(), paths);
+                Self::write(
+                    &other,
+                    EventId::generate(),
+                    event,
+                    tool_name.unwrap_or_default().to_owned(),
+                )?
+                .spool_event(Capture::open(other))?;
+            }
+        }
+        Ok(())
+    }
+
     /// After a failure, the next writer spools the event, and a later scan finds the files.
     fn spool_event(&mut self, capture: Result<Capture>) -> Result<()> {
         ignore_timeout(capture.and_then(|capture| {
@@ -191,7 +276,7 @@ fn list_waiting_directories(layout: &Layout, event: &HookEvent) -> Vec<Layout> {
     };
     let mut others = Layout::list_active(layout.get_repository_directory()).unwrap_or_default();
     others.retain(|other| {
-        other.is_linked_to(layout) && !other.is_nested() && has_calls(other).unwrap_or(false)
+        other.is_related_to(layout) && !other.is_nested() && has_calls(other).unwrap_or(false)
     });
     others
 }

@@ -65,6 +65,9 @@ pub struct HookEvent {
     pub unsettled_paths: Vec<String>,
     /// The IDs of the session's background tasks that are still running, if the agent lists them.
     pub running_tasks: Option<Vec<String>>,
+    /// The root of the agent's current working directory, if the event is spooled in another one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub agent_root: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,6 +112,12 @@ pub struct ToolCall {
     pub has_unsearched_files: bool,
     /// The agent's current directory. It is absolute if it is outside the root.
     pub directory: String,
+    /// The roots of the other working directories that have a proxy of this shell call.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub proxy_roots: Vec<PathBuf>,
+    /// In a proxy, the files and directories that the call names. It causes no change elsewhere.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proxy_paths: Option<Vec<String>>,
 }
 
 impl ToolCall {
@@ -173,6 +182,7 @@ impl HookEvent {
             scan_start_ms: None,
             unsettled_paths: Vec::new(),
             running_tasks: None,
+            agent_root: None,
         }
     }
 

@@ -10,6 +10,7 @@ mod install;
 pub(crate) mod masking;
 mod notification;
 mod payload;
+pub(crate) mod proxies;
 pub(crate) mod shell_paths;
 mod tools;
 pub(crate) mod transcript;
@@ -25,12 +26,13 @@ pub(crate) use install::{
     read_user_settings, repair_settings,
 };
 
-use crate::automatic::{HookContext, prepare_hook};
+use crate::automatic::{HookContext, prepare_hook, prepare_worktree};
 use crate::capture::event_files::{EventFiles, EventId};
 use crate::error::{Error, Result};
 use crate::layout::Layout;
 use crate::lock_timeout::run_with_timeout;
 use delivery::Delivery;
+use event::ToolEffect;
 use payload::Payload;
 
 /// Enough for the hooks of parallel calls to take turns. After it, the event is saved without a scan.
@@ -110,7 +112,15 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<()> {
                 defer_event: &defer_event,
                 remove_deferred: &remove_deferred,
             };
-            delivery.capture_payload(&layout)
+            let mut preparation = Ok(());
+            if context.event_name == "PreToolUse"
+                && payload.get_effect() == ToolEffect::WritesNamedPaths
+            {
+                preparation = payload.resolve_target_path().and_then(|path| {
+                    run_with_timeout(SETUP_TIMEOUT, || prepare_worktree(&context, &layout, &path))
+                });
+            }
+            delivery.capture_payload(&layout).and(preparation)
         }
         Err(_) => payload.map(drop),
     };

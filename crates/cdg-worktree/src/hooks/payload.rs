@@ -11,7 +11,9 @@ use serde_json::value::RawValue;
 
 use super::event::{Agent, Conversation, EventKind, HookEvent, ToolCall, ToolEffect};
 use super::notification::parse_notification;
-use super::shell_paths::{expand_path, find_command_directory, is_special_path, list_directories};
+use super::shell_paths::{
+    expand_path, find_command_directory, is_special_path, list_directories, list_path_candidates,
+};
 use super::tools;
 use crate::digest::compute_digest;
 use crate::error::Result;
@@ -87,6 +89,7 @@ impl Payload {
                 .map(|path| self.make_absolute(path)),
             kind,
             is_unscanned: false,
+            agent_root: None,
             scan_start_ms: None,
             unsettled_paths: Vec::new(),
             running_tasks: self.background_tasks.as_array().map(|tasks| {
@@ -132,6 +135,18 @@ impl Payload {
         }
         let command = tools::get_command(&self.tool_input);
         list_directories(self.make_absolute(Path::new(".")), command).split_off(1)
+    }
+
+    /// For the opening hook of a shell call, lists the directories that it enters and the files that it
+    /// names with a directory, in its first `max_count` such words.
+    pub fn list_shell_paths(&self, max_count: usize) -> Vec<PathBuf> {
+        let candidates = list_path_candidates(tools::get_command(&self.tool_input)).into_iter();
+        let files = candidates
+            .filter(|path| path.iter().nth(1).is_some())
+            .take(max_count)
+            .filter_map(|path| resolve_path(&self.make_absolute(&path)).ok())
+            .filter(|path| !path.is_dir() && path.parent().is_some_and(Path::is_dir));
+        files.chain(self.list_entered_directories()).collect()
     }
 
     /// Returns the first file that the call names, or else the agent's current directory.

@@ -5,6 +5,7 @@ use cdg_graph::DeltaId;
 
 use crate::capture::running_commands::is_reading_call;
 use crate::capture::spool::{CallInput, SpoolEntry};
+use crate::disk::is_within_path;
 use crate::error::Result;
 use crate::hooks::Agent;
 use crate::hooks::event::{EventKind, ToolEffect};
@@ -73,6 +74,17 @@ fn follow_call<'a>(
     (execution, &open.call.paths)
 }
 
+/// Returns `false` for a proxy whose call does not name all `paths`, or ends in this directory and so has
+/// its own message here.
+fn can_explain_changes(open: &OpenCall, paths: &[String], later: &[SpoolEntry]) -> bool {
+    let Some(named_paths) = &open.call.proxy_paths else {
+        return true;
+    };
+    let next = later.first().and_then(SpoolEntry::get_event);
+    (paths.iter()).all(|path| named_paths.iter().any(|named| is_within_path(path, named)))
+        && !next.is_some_and(|event| matches!(&event.kind, EventKind::ToolEnd(call) if open.call.outer_call.as_ref() == Some(&call.id)))
+}
+
 impl Recorder<'_> {
     /// Returns whether an edit call that names one of `paths` has no closing hook yet.
     pub(in crate::record) fn has_open_edit(
@@ -100,6 +112,9 @@ impl Recorder<'_> {
         let mut candidates = Vec::new();
         for open in &self.state.sessions.open_calls {
             if open.call.effect == ToolEffect::SpawnsSubagent || open.is_expired(entry.time_ms) {
+                continue;
+            }
+            if !can_explain_changes(open, &changed_paths, later) {
                 continue;
             }
             let (mut execution, paths) = follow_call(open, entry.time_ms, later);

@@ -9,6 +9,7 @@ use crate::clock::get_time_ms;
 use crate::error::Result;
 use crate::hooks::Agent;
 use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
+use crate::hooks::proxies::PROXY_MARKER;
 
 const LOST_INPUT_NOTE: &str = "\nInput omitted: the spool no longer holds it.";
 
@@ -66,7 +67,12 @@ impl OpenCall {
 /// `unrecorded_path`, a note.
 fn split_call_text(text: &str, unrecorded_path: Option<&str>) -> (String, String) {
     let (name, input) = text.split_at(text.find('\n').unwrap_or(text.len()));
-    let format_note = |path| format!("\nInput omitted: {path} is ignored or outside the thread.");
+    let format_note = |path| match path {
+        PROXY_MARKER => {
+            "\nInput omitted: the call started in another working directory.".to_owned()
+        }
+        _ => format!("\nInput omitted: {path} is ignored or outside the thread."),
+    };
     (
         name.to_owned(),
         unrecorded_path.map_or_else(|| input.to_owned(), format_note),

@@ -110,6 +110,7 @@ impl SessionWriter<'_, '_> {
             conversation: event.conversation.clone(),
             turn: event.turn.clone(),
             message,
+            time_ms,
             running_since_ms: Some(time_ms),
         });
     }

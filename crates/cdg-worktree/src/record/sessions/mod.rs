@@ -8,6 +8,7 @@
 
 mod calls;
 mod messages;
+mod other_directories;
 mod pending_inputs;
 mod state;
 mod threads;
@@ -51,8 +52,13 @@ impl Recorder<'_> {
         }
         self.record_deferred_git_branch(entry.time_ms)?;
         let resumption = self.find_parent_resumption(event, entry.time_ms)?;
+        // A damaged directory must not stop the recording of this one. The transcript has the prompt too.
+        let agent_sessions = self.load_agent_sessions(event).unwrap_or_default();
         let previous_nonce = self.state.recorded_nonce.replace(entry.nonce);
         let result = self.write_sessions(entry.time_ms, |writer| {
+            if let Some((sessions, thread)) = &agent_sessions {
+                writer.adopt_turn(event, sessions, thread, entry.time_ms);
+            }
             if let Some(message) = resumption {
                 (writer.sessions).add_subagent(event.conversation.clone(), message);
             }

@@ -40,6 +40,9 @@ pub struct Prompt {
     pub conversation: Conversation,
     pub turn: Option<String>,
     pub message: DeltaId,
+    /// It is 0 in the state of an earlier release.
+    #[serde(default)]
+    pub time_ms: u64,
     /// The time of the prompt, until its turn and the session's background tasks have ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub running_since_ms: Option<u64>,

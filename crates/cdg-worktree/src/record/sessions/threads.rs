@@ -313,7 +313,7 @@ fn predates_membership(layout: &Layout, path: &str) -> bool {
         })
 }
 
-fn find_thread(sessions: &Sessions, message: DeltaId) -> Option<&str> {
+pub(super) fn find_thread(sessions: &Sessions, message: DeltaId) -> Option<&str> {
     let found = sessions
         .foreign_messages
         .iter()
