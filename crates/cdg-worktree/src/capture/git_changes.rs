@@ -145,7 +145,7 @@ pub fn extract_git_change(
             let mut evidence = Evidence::collect(repository, [old, new], head, &candidates)?;
             evidence.has_reset |= was_cleaned;
             if !evidence.has_logged_checkout {
-                candidates.retain(|change| !commands.has_staged_edit(&change.path));
+                candidates.retain(|change| !commands.has_stated_edit(&change.path));
             }
             let created = Vec::from_iter(
                 changes

@@ -132,6 +132,17 @@ fn is_writing_stash(command: &str) -> bool {
     })
 }
 
+/// Returns whether `command` is `sed -i` or `perl -i`, which replace a file as git does.
+fn is_in_place_editor(command: &str) -> bool {
+    let mut words = command.split_whitespace();
+    words.any(|word| matches!(word, "perl" | "sed"))
+        && words.any(|word| {
+            ["-i", "-Ei", "-pi", "-0pi", "-ri", "--in-place"]
+                .iter()
+                .any(|option| word.starts_with(option))
+        })
+}
+
 impl RunningCommands {
     fn list_commands(&self) -> impl Iterator<Item = &str> {
         self.0.iter().flat_map(|input| split_commands(input))
@@ -214,13 +225,17 @@ impl RunningCommands {
         (self.0.iter()).any(|input| has_file_argument(input, path))
     }
 
-    /// Returns whether one call edits `path` and stages or commits, and no call lets git write files.
-    pub(super) fn has_staged_edit(&self, path: &str) -> bool {
+    /// Returns whether one call replaces `path`, or names it and stages or commits, and no call lets git
+    /// write files.
+    pub(super) fn has_stated_edit(&self, path: &str) -> bool {
         let is_staging = |command| matches!(find_git_subcommand(command), Some("add" | "commit"));
-        (self.0.iter())
-            .any(|input| has_file_argument(input, path) && split_commands(input).any(is_staging))
-            && (self.list_commands().filter_map(find_git_subcommand))
-                .all(|name| EDITING_SUBCOMMANDS.contains(&name))
+        let is_replacing =
+            |command| is_in_place_editor(command) && has_file_argument(command, path);
+        (self.0.iter()).any(|input| {
+            has_file_argument(input, path)
+                && split_commands(input).any(|command| is_staging(command) || is_replacing(command))
+        }) && (self.list_commands().filter_map(find_git_subcommand))
+            .all(|name| EDITING_SUBCOMMANDS.contains(&name))
     }
 }
 
