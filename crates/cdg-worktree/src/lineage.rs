@@ -252,7 +252,7 @@ pub fn lacks_changes_outside(contents: [&FileContent; 3], ranges: &[Range<usize>
 }
 
 /// Returns whether `later` has changed a position of `source` at or beside which `saved` has no change.
-fn lacks_whole_change(contents: [&FileContent; 3]) -> bool {
+pub fn lacks_whole_change(contents: [&FileContent; 3]) -> bool {
     let [source, later, saved] = contents.map(decode_text);
     let own = LineDiff::new(&source, &saved);
     (LineDiff::new(&source, &later).hunks.iter())

@@ -22,7 +22,9 @@ use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::git_records::{IMPORT_AUTHOR, find_first_import, list_git_changes};
-use crate::lineage::{is_intermediate, is_replaced, measure_distance, undoes_change};
+use crate::lineage::{
+    is_intermediate, is_replaced, lacks_whole_change, measure_distance, undoes_change,
+};
 use crate::renames::match_renames;
 use crate::state_files::generate_id;
 
@@ -429,7 +431,12 @@ impl Recorder<'_> {
                             < measure_distance(recorded.as_ref(), saved)
                 }
                 false => match recorded {
-                    Some(recorded) => is_intermediate([&recorded, source, saved]),
+                    // Without a write in git's index, a save that replaces each uncommitted hunk is an edit.
+                    Some(recorded) => {
+                        is_intermediate([&recorded, source, saved])
+                            && (!change.unindexed_paths.contains(&path)
+                                || lacks_whole_change([source, &recorded, saved]))
+                    }
                     // Git restores a file that a remote change has moved or removed.
                     None => !self.load_older_bases(&path)?.is_empty(),
                 },

@@ -237,3 +237,26 @@ fn a_deletion_beside_a_git_command_that_does_not_write_its_file_reaches_the_owne
     ];
     check_staged_files(&commands, true);
 }
+
+#[test]
+fn a_call_that_undoes_an_edit_with_sed_reaches_the_owner_although_git_runs() {
+    check_staged_files(
+        &[("agent", "sed -i 's/ new//' list.txt && git status -s")],
+        true,
+    );
+}
+
+#[test]
+fn a_committed_replacement_of_an_uncommitted_line_reaches_the_owner() {
+    let (_cluster, origin) = create_origin();
+    origin.run_shell("seq 30 > list.txt; git add .; git commit -qm list");
+    let checkouts = create_pair(&origin, "tax");
+    for command in [
+        "echo draft >> list.txt",
+        "sed -i s/draft/final/ list.txt; sleep 0.05; git commit -qam work",
+    ] {
+        checkouts[1].run_shell(command);
+        sync_all(&checkouts);
+    }
+    assert!(checkouts[0].read_file("list.txt").ends_with("30\nfinal\n"));
+}

@@ -1,0 +1,8 @@
+# A committed replacement of an uncommitted line was not shared
+- Status: fixed
+- Scripts: none
+- Finder: a model that fixed checkouts
+- Symptom: A person replaced a file's only uncommitted line by an unrelated one, saved by a rename, and committed before a scan. The guest left its branch.
+- Cause: By its lines, the save was an edit of the commit's content, as after `git restore`.
+- Fix: If git's index shows no write before the save, it must also lack a hunk entirely. After an earlier replacement of the index since the last scan, the lines still decide.
+- Test: `git_discards::a_committed_replacement_of_an_uncommitted_line_reaches_the_owner`
