@@ -1,8 +1,8 @@
-# Adding nodes to a full cluster once did not restore uploads
+# Adding nodes to a full cluster does not restore all uploads
 - Status: open
-- Scripts: none
+- Scripts: `added_nodes_do_not_restore_uploads`
 - Finder: a model that reran the earlier reproductions
 - Symptom: After the disks of three nodes had filled, adding three nodes did not restore uploads within 150 s in 1 of 43 runs. Release 0.3 failed none of 10. A model that tested the core once saw a new node refuse uploads for 30 s.
-- Cause: Unknown. No logs were kept.
+- Cause: The placement balances the number of replicas, and ignores free space. If the nodes are added one after another, most shards keep two old nodes, and refuse uploads while those stay full. No logs of the first failure were kept, so it may have had another cause.
 - Fix: none attempted.
-- Test: none, because it could not be reproduced.
+- Test: the scenario of the same name, an expected failure. It failed in 5 of 5 runs.
