@@ -17,9 +17,9 @@ use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::unit::OffsetMap;
 use crate::{Document, Error, Result, Source, Unit};
 
-const OVERLAP_INDEX_NAME: &str = "overlaps-4";
+const OVERLAP_INDEX_NAME: &str = "overlaps-5";
 /// Whether each file has an overlap. It is far smaller than the overlaps themselves.
-const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-3";
+const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-4";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]

@@ -118,6 +118,16 @@ impl Text<'_> {
         if is_mixed { tips } else { Vec::new() }
     }
 
+    /// Returns whether `edit` is in a gap, at or before a deleted line break.
+    fn is_in_deleted_line(&self, edit: &Edit) -> bool {
+        edit.slot.is_multiple_of(2)
+            && edit.deleted.is_some_and(|(index, _)| {
+                (self.file.characters[index..].iter())
+                    .take_while(|character| !character.deleters.is_empty())
+                    .any(|character| character.value == '\n')
+            })
+    }
+
     fn is_corrected(&self, lines: &Range<usize>, sides: &[DeltaId]) -> bool {
         let mut corrections = self.list_edits(lines);
         corrections.retain(|edit| {
@@ -128,7 +138,9 @@ impl Text<'_> {
             && lines.clone().all(|line| {
                 let mut mixed_edits = self.list_mixed_edits(line, sides).into_iter();
                 !mixed_edits.any(|id| self.is_in_version(id, sides))
-                    || corrections.iter().any(|edit| edit.slot / 2 == line)
+                    || corrections
+                        .iter()
+                        .any(|edit| edit.slot / 2 == line && !self.is_in_deleted_line(edit))
             })
     }
 

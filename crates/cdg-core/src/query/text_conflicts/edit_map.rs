@@ -7,6 +7,7 @@ use std::ops::{Range, RangeInclusive};
 
 use cdg_graph::{Clock, DeltaId, Graph};
 use cdg_text::{Span, Weave};
+use rustc_hash::FxHashMap;
 
 use crate::Result;
 use crate::query::lines::Lines;
@@ -16,6 +17,8 @@ pub(super) struct EditSpan {
     slot: usize,
     /// The indexes of the characters in the file, counting deleted ones.
     positions: Range<u32>,
+    /// The index of the first character in the content of the weave.
+    content_start: u32,
     pub first_id: DeltaId,
     /// The change of the sequence number from one character to the next.
     step: i32,
@@ -129,6 +132,8 @@ pub(super) struct EditMap {
     spans: Vec<EditSpan>,
     /// The index of the first span of each slot, up to the last slot that has one.
     slot_starts: Vec<usize>,
+    /// By line, the position after the last deleted line break in the gap before it.
+    line_positions: FxHashMap<usize, u32>,
 }
 
 impl EditMap {
@@ -154,6 +159,7 @@ impl EditMap {
                 spans.push(EditSpan {
                     slot: 2 * line + usize::from(lines.get_start(line) < offset),
                     positions: position..position + span.length,
+                    content_start: fragment.content_start,
                     first_id: deleter.id,
                     step: deleter.step,
                     deleted: Some(span),
@@ -172,6 +178,7 @@ impl EditMap {
                 spans.push(EditSpan {
                     slot: 2 * line + 1,
                     positions: position + start..position + end,
+                    content_start: fragment.content_start + start,
                     first_id: origin.advance_by(start * u32::from(span.is_typed)),
                     step: span.is_typed.into(),
                     deleted: None,
@@ -184,7 +191,32 @@ impl EditMap {
         for (index, span) in spans.iter().enumerate() {
             slot_starts.resize(slot_starts.len().max(span.slot + 1), index);
         }
-        Ok(Self { spans, slot_starts })
+        Ok(Self {
+            spans,
+            slot_starts,
+            line_positions: FxHashMap::default(),
+        })
+    }
+
+    /// Finds the deleted line breaks before each line that several actors have edited.
+    pub fn locate_deleted_breaks(&mut self, weave: &Weave) -> Result<()> {
+        let mut gaps = Vec::new();
+        for line in 0..self.slot_starts.len() / 2 {
+            let spans = self.list_line_edits(line);
+            if (spans.iter()).any(|span| span.first_id.actor != spans[0].first_id.actor) {
+                gaps.extend(self.list_slots(2 * line..=2 * line));
+            }
+        }
+        let ranges = (gaps.iter())
+            .map(|span| span.content_start..span.content_start + span.positions.len() as u32);
+        let text = weave.read_content(ranges)?;
+        let characters = (gaps.iter())
+            .flat_map(|span| (span.positions.clone()).map(|position| (span.slot / 2, position + 1)))
+            .zip(text.chars());
+        let breaks =
+            characters.filter_map(|(entry, character)| (character == '\n').then_some(entry));
+        self.line_positions = breaks.collect();
+        Ok(())
     }
 
     fn list_slots(&self, slots: RangeInclusive<usize>) -> &[EditSpan] {
@@ -193,9 +225,17 @@ impl EditMap {
         &self.spans[get_start(*slots.start())..get_start(slots.end() + 1)]
     }
 
-    /// Lists the edits of `line`, with the deletions at its start.
-    pub fn list_line_and_gap_edits(&self, line: usize) -> &[EditSpan] {
-        self.list_slots(2 * line..=2 * line + 1)
+    /// Lists the latest edit of each span of `line`, with the deletions at its start. After
+    /// [`Self::locate_deleted_breaks`], it omits the deletions of earlier lines.
+    pub fn list_own_edit_ids(&self, line: usize) -> impl Iterator<Item = DeltaId> {
+        let start = self.line_positions.get(&line).copied().unwrap_or(0);
+        let spans = self.list_slots(2 * line..=2 * line + 1).iter();
+        spans
+            .filter(move |span| start < span.positions.end)
+            .map(move |span| {
+                let first_id = span.get_id(start.saturating_sub(span.positions.start));
+                first_id.max(span.get_id(span.positions.len() as u32 - 1))
+            })
     }
 
     pub fn list_line_edits(&self, line: usize) -> &[EditSpan] {

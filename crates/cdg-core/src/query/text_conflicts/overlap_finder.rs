@@ -275,9 +275,9 @@ impl OverlapFinder<'_> {
         })
     }
 
-    /// Returns whether one of `spans` descends from all `sides`. The edits of a merge correct nothing.
-    fn has_correction(&self, sides: &[DeltaId], spans: &[EditSpan]) -> bool {
-        (spans.iter().map(EditSpan::get_latest_id)).any(|id| {
+    /// Returns whether one of `ids` descends from all `sides`. The edits of a merge correct nothing.
+    fn has_correction(&self, sides: &[DeltaId], mut ids: impl Iterator<Item = DeltaId>) -> bool {
+        ids.any(|id| {
             has_common_descendant(self.graph, sides, &[id])
                 && !sides.contains(&id)
                 && !self.is_merge_edit(id)
@@ -286,11 +286,12 @@ impl OverlapFinder<'_> {
 
     /// Returns whether `lines`, and each mixed one of them, have a correction.
     fn is_corrected(&self, sides: &[DeltaId], lines: &Range<usize>) -> bool {
-        self.has_correction(sides, self.edits.list_edits(lines))
+        let spans = self.edits.list_edits(lines).iter();
+        self.has_correction(sides, spans.map(EditSpan::get_latest_id))
             && list_mixed_lines(self.graph, self.edits, lines.clone(), sides).all(|(line, tips)| {
                 let is_later = |&tip: &DeltaId| !has_common_descendant(self.graph, &[tip], sides);
                 tips.iter().all(is_later)
-                    || self.has_correction(sides, self.edits.list_line_and_gap_edits(line))
+                    || self.has_correction(sides, self.edits.list_own_edit_ids(line))
             })
     }
 

@@ -97,11 +97,13 @@ impl FileReader<'_> {
                 text.truncate(text.rfind('\n').map_or(0, |index| index + 1));
             }
             let lines = &Lines::new(&text);
+            let mut edits = EditMap::build(weave, graph, clock, lines)?;
+            edits.locate_deleted_breaks(weave)?;
             let mut finder = OverlapFinder {
                 graph,
                 lines,
                 is_complete,
-                edits: &EditMap::build(weave, graph, clock, lines)?,
+                edits: &edits,
                 resolutions,
                 merges,
                 merges_by_actor: FxHashMap::default(),
