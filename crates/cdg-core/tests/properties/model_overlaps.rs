@@ -9,6 +9,7 @@ use cdg_graph::DeltaId;
 use crate::model::{File, Version};
 
 /// The insertion of a visible character, or the deletion of a character.
+#[derive(Clone)]
 struct Edit {
     id: DeltaId,
     /// Twice the line, plus one unless the character was deleted at the start of the line.
@@ -205,8 +206,26 @@ impl Text<'_> {
             (0..=line_count).filter(|&line| self.has_conflict(line, &list_tips(line))),
         );
         let mut regions = Vec::<Region>::new();
-        for &gap in &gaps {
-            let sides = list_tips(gap);
+        let mut seeds = Vec::from_iter(gaps.iter().map(|&gap| (gap..gap, list_tips(gap))));
+        for line in
+            (0..line_count).filter(|line| !gaps.contains(line) && !gaps.contains(&(line + 1)))
+        {
+            // The edits of this line alone.
+            let edits = self.edits.iter().filter(|edit| edit.slot == 2 * line + 1);
+            let text = Text {
+                edits: edits.cloned().collect(),
+                starts: self.starts.clone(),
+                records: self.records.clone(),
+                ..*self
+            };
+            let ids = Vec::from_iter(text.edits.iter().map(|edit| edit.id));
+            let tips = self.version.model.list_maximal(&ids).to_vec();
+            if text.has_conflict(line, &tips) && !self.list_mixed_edits(line, &tips).is_empty() {
+                seeds.push((line..line + 1, tips));
+            }
+        }
+        seeds.sort_by_key(|(lines, _)| lines.start);
+        for (Range { start, end }, sides) in seeds.iter().cloned() {
             let is_changed = |&line: &usize| {
                 self.edits.iter().any(|edit| {
                     edit.slot == 2 * line + 1
@@ -216,15 +235,15 @@ impl Text<'_> {
                             .any(|&side| !self.is_in_version(edit.id, &[side]))
                 })
             };
-            let before = regions.last().map_or(0, |(lines, _)| lines.end)..gap;
-            let after = gap..gaps
+            let before = regions.last().map_or(0, |(lines, _)| lines.end)..start;
+            let after = end..seeds
                 .iter()
-                .copied()
-                .find(|&next| next > gap)
+                .map(|(lines, _)| lines.start)
+                .find(|&next| next > start)
                 .unwrap_or(line_count);
             regions.push((
-                gap - before.rev().take_while(is_changed).count()
-                    ..gap + after.take_while(is_changed).count(),
+                start - before.rev().take_while(is_changed).count()
+                    ..end + after.take_while(is_changed).count(),
                 sides,
             ));
         }

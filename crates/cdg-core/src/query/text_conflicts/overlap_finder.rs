@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use cdg_delta::ConflictRecord;
 use cdg_graph::{ActorId, Clock, DeltaId, Frontier, Graph};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::edit_map::{EditMap, EditSpan, Effect};
 use crate::query::lines::Lines;
@@ -235,6 +235,7 @@ impl OverlapFinder<'_> {
                 }
             }
         }
+        self.add_mixed_lines(&mut regions, gap_count);
         let mut min_line = 0;
         for index in 0..regions.len() {
             let max_line = regions
@@ -266,6 +267,25 @@ impl OverlapFinder<'_> {
             sides.extend(edits);
         }
         (regions, undecided_line)
+    }
+
+    /// Adds the conflicting mixed lines beside which `regions` has none of the first `gap_count` gaps,
+    /// as after later edits of both adjacent lines.
+    fn add_mixed_lines(&mut self, regions: &mut Vec<Region>, gap_count: usize) {
+        let gaps = FxHashSet::from_iter(regions.iter().map(|region| region.lines.start));
+        for line in 0..gap_count.saturating_sub(1) {
+            let (spans, lines) = (self.edits.list_line_edits(line), line..line + 1);
+            if spans.len() < 2 || gaps.contains(&lines.start) || gaps.contains(&lines.end) {
+                continue;
+            }
+            let sides = reduce_edits(self.graph, list_latest_ids(spans)).to_vec();
+            if self.has_conflicting_pair(spans, &sides)
+                && list_mixed_lines(self.graph, self.edits, lines.clone(), &sides).count() > 0
+            {
+                regions.push(Region { lines, sides });
+            }
+        }
+        regions.sort_by_key(|region| region.lines.start);
     }
 
     /// Returns whether a three-way check wrote the edit `id`.
