@@ -83,8 +83,16 @@ impl FileReader<'_> {
     fn list_change_spans(&mut self, message: DeltaId, unit: Unit) -> Result<Vec<ChangeSpan>> {
         let mut ranges = Vec::<Range<u32>>::new();
         let (mut offset, length) = (0, self.get_length()?);
+        let (index, clock) = (self.index, self.clock);
+        let record = index.files.find_record(self.state.entry.file);
         self.visit_spans(0..length, |span| {
-            if span.message == message {
+            // The cause of a merge's copy is only the last message of the source.
+            let origin = index.get_attribution(span.delta).and_then(|attribution| {
+                let origin = attribution.origin.as_ref()?;
+                let mut merges = record?.list_writing_merges(&index.graph, clock, span.delta);
+                merges.next().map(|_| origin)
+            });
+            if origin.map_or(span.message, |origin| origin.message) == message {
                 match ranges.last_mut() {
                     Some(last) if last.end == offset => last.end += span.length,
                     _ => ranges.push(offset..offset + span.length),
@@ -168,6 +176,8 @@ impl<S: Source> Document<S> {
         let index = &self.index;
         index.check_message(message)?;
         let mut files: FxHashSet<_> = index.list_edited_files(message).collect();
+        let copies = (self.list_origins()).filter(|(.., origin)| origin.message == message);
+        files.extend(copies.map(|(file, ..)| file));
         let is_caused = |&import: &DeltaId| index.get_cause(import) == message;
         if self.tree.list_imports().iter().any(is_caused) {
             let imported = self

@@ -292,7 +292,7 @@ impl<S: Source> Document<S> {
     }
 
     /// Lists the file, the ID and the origin of each splice that has one.
-    fn list_origins(&self) -> impl Iterator<Item = (FileId, DeltaId, &Origin)> {
+    pub(super) fn list_origins(&self) -> impl Iterator<Item = (FileId, DeltaId, &Origin)> {
         let index = &self.index;
         index.attributions.iter().filter_map(|(&id, attribution)| {
             let origin = attribution.origin.as_ref()?;

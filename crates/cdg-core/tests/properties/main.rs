@@ -148,6 +148,8 @@ fn check_version(
                 delta: group[0],
                 message,
             });
+            let copied_origin = origin.filter(|_| expected.is_merge_splice(file, group[0]));
+            let message = copied_origin.map_or(message, |origin| origin.message);
             let changes = expected_changes.entry(message).or_default();
             match changes
                 .last_mut()
