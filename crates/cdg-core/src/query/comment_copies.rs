@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cdg_delta::FileId;
+use cdg_delta::{Certainty, FileId};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use cdg_text::Weave;
 use rustc_hash::FxHashMap;
@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use super::anchors::AnchoredRange;
 use super::lines::Lines;
 use super::text_conflicts::three_way::{diff_lines, split_lines};
+use crate::index::Index;
 use crate::tree::FileState;
 use crate::{Document, Result, Source};
 
@@ -47,9 +48,25 @@ fn map_range(
     })
 }
 
-fn are_concurrent(graph: &Graph, files: [FileId; 2]) -> bool {
-    matches!(files, [FileId::Created(first), FileId::Created(second)]
-        if !graph.is_ancestor(first, second) && !graph.is_ancestor(second, first))
+/// Returns whether `files` were created concurrently, and no user who had both renamed one before `removal`.
+fn may_be_duplicates(index: &Index, files: [FileId; 2], removal: DeltaId) -> bool {
+    let [FileId::Created(first), FileId::Created(second)] = files else {
+        return false;
+    };
+    let graph = &index.graph;
+    let clock = (graph.get_delta_clock(removal)).expect("the removal was ingested");
+    let records = files
+        .iter()
+        .filter_map(|&file| index.files.find_record(file));
+    let mut renames = records.flat_map(|record| record.path.list_past_writes(graph, clock));
+    !graph.is_ancestor(first, second)
+        && !graph.is_ancestor(second, first)
+        && !renames.any(|&(rename, _)| {
+            // The writes of one merge share an inferred cause.
+            let is_merge_write = index.get_cause(rename) == index.get_cause(removal)
+                && index.get_certainty(rename) == Certainty::Inferred;
+            graph.is_ancestor(first, rename) && graph.is_ancestor(second, rename) && !is_merge_write
+        })
 }
 
 /// The renamed and the removed files, by each path that they have had.
@@ -197,7 +214,11 @@ impl<S: Source> Document<S> {
                         && match other.and_then(|other| other.path.get_winner(graph, clock)) {
                             Some((_, former_path)) => {
                                 former_path == path
-                                    || are_concurrent(graph, [record.id, copy.entry.file])
+                                    || may_be_duplicates(
+                                        index,
+                                        [record.id, copy.entry.file],
+                                        *removal,
+                                    )
                             }
                             None => copy
                                 .import
