@@ -97,6 +97,10 @@ impl<S: Source> Document<S> {
         let (mut state, mut delta, mut result) = (state.clone(), comment.delta, None);
         let mut start_clock = comment.get_parent_clock(&self.index.graph);
         let mut range = comment.offset..comment.offset.saturating_add(comment.length);
+        if comment.length == 0 {
+            // An empty range follows the character before it, or else the first one.
+            range = comment.offset.saturating_sub(1)..comment.offset.max(1);
+        }
         // Another merge may have deleted the copy too.
         let mut visited_merges = Vec::new();
         while !range.is_empty()

@@ -16,7 +16,7 @@ use crate::index::Index;
 use crate::tree::FileState;
 use crate::{Document, Error, FileReader, Result, Source, Unit};
 
-const COMMENT_INDEX_NAME: &str = "comments-2";
+const COMMENT_INDEX_NAME: &str = "comments-3";
 /// A diff keeps the punctuation and the common words of text that is replaced by unrelated text.
 /// Text counts as replaced if less than one in this many of its characters remain in words.
 const MAX_LENGTH_PER_KEPT_CHARACTER: u64 = 4;
@@ -39,6 +39,8 @@ pub struct Comment {
 struct CommentLocation {
     range: Range<u32>,
     deleted_text: Option<String>,
+    /// Whether a merge may have deleted the start of the text as a duplicate.
+    may_have_copy: bool,
 }
 
 type CommentLocations = FxHashMap<DeltaId, CommentLocation>;
@@ -88,6 +90,28 @@ impl FileReader<'_> {
                 && kept_count * MAX_LENGTH_PER_KEPT_CHARACTER < comment.length.into()))
     }
 
+    /// Returns whether a merge has deleted text at `offset` that the author of `comment` had.
+    fn has_merge_deletion(&mut self, comment: &AnchoredRange, offset: u32) -> Result<bool> {
+        let (graph, clock, mut is_found) = (&self.index.graph, self.clock, false);
+        let record = self.index.files.find_record(self.state.entry.file);
+        let Some(record) = record.filter(|record| !record.conflict_records.is_empty()) else {
+            return Ok(false);
+        };
+        self.get_weave()
+            .visit_range_fragments(graph, clock, offset..offset, |fragment| {
+                is_found |= (fragment.span.origin)
+                    .is_none_or(|origin| graph.is_ancestor(origin, comment.delta))
+                    && fragment.deleters.iter().any(|deleter| {
+                        !graph.is_ancestor(deleter.id, comment.delta)
+                            && record
+                                .list_writing_merges(graph, clock, deleter.id)
+                                .next()
+                                .is_some()
+                    });
+            })?;
+        Ok(is_found)
+    }
+
     /// Lists the comments of the file that `is_selected`, each with the range between its anchors.
     pub(super) fn map_comment_anchors(
         &mut self,
@@ -117,6 +141,8 @@ impl FileReader<'_> {
                 locations.insert(
                     comment.delta,
                     CommentLocation {
+                        may_have_copy: !range.is_empty()
+                            && self.has_merge_deletion(&comment, range.start)?,
                         range,
                         deleted_text: None,
                     },
@@ -132,6 +158,7 @@ impl FileReader<'_> {
                 CommentLocation {
                     range: offset..offset,
                     deleted_text: Some(old_text),
+                    may_have_copy: true,
                 },
             );
         }
@@ -286,16 +313,22 @@ impl<S: Source> Document<S> {
                 let (comment, mut path) = (anchor.delta, state.entry.path.clone());
                 let mut location = locations.remove(&comment).expect("the comment was located");
                 let (mut offset, mut length) = offsets.convert_to_units(location.range.clone());
-                if location.deleted_text.is_some()
-                    && let Some((copy, range)) = self.find_comment_copy(
+                if location.may_have_copy
+                    && let Some((copy, mut range)) = self.find_comment_copy(
                         clock,
                         state,
                         anchor,
                         location.range.start,
                         &former_paths,
                     )?
+                    && (location.deleted_text.is_some()
+                        || (copy.entry.file == state.entry.file && range.end == location.range.end))
                 {
                     location.deleted_text.take_if(|_| !range.is_empty());
+                    if anchor.length == 0 {
+                        let end = if anchor.offset == 0 { 0 } else { range.end };
+                        range = end..end;
+                    }
                     (offset, length) =
                         (self.build_result_offset_map(&copy, clock, unit)?).convert_to_units(range);
                     path = copy.entry.path;
