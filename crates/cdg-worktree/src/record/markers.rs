@@ -36,8 +36,20 @@ fn keeps_all_sides(conflict: &ConflictDetail, marked_text: &str) -> bool {
     lines[0] == lines[1] && texts.all(|text| marked_text.contains(text))
 }
 
+/// Returns whether the merged lines of `conflict` are part of one side, which both of `texts` have whole.
+fn keeps_one_side(conflict: &ConflictDetail, texts: [&str; 2]) -> bool {
+    let mut sides = conflict
+        .sides
+        .iter()
+        .filter_map(|side| side.text.as_deref());
+    (conflict.merged.as_deref()).is_some_and(|merged| {
+        sides.any(|side| side.contains(merged) && texts.iter().all(|text| text.contains(side)))
+    })
+}
+
 impl Recorder<'_> {
-    /// Resolves each file whose markers a user has deleted while keeping all sides, which is no edit.
+    /// Resolves each file whose markers a user has deleted while keeping one side or all, which may be no
+    /// edit in the region of the conflict.
     pub fn resolve_unmarked_files(&mut self) -> Result<()> {
         if self.state.branches.is_deferred() || self.capture.load_marked_files()?.0.is_empty() {
             return Ok(());
@@ -63,10 +75,12 @@ impl Recorder<'_> {
             }
             let conflicts = document.list_conflicts(&base, Some(path), None, Unit::Scalar)?;
             let details = document.describe_conflicts(&base, &conflicts, Unit::Scalar)?;
+            let bytes = document.read_file_bytes(&base, path)?;
+            let texts = [&*file.text.text, &String::from_utf8_lossy(&bytes)];
             if !details.is_empty()
-                && details
-                    .iter()
-                    .all(|detail| keeps_all_sides(detail, &file.text.text))
+                && details.iter().all(|detail| {
+                    keeps_all_sides(detail, texts[0]) || keeps_one_side(detail, texts)
+                })
             {
                 (self.replica).write_at(Some(&base), |transaction| {
                     transaction.resolve_conflicts(path)
