@@ -137,8 +137,39 @@ impl Worktree {
                 others.push(name);
             }
         }
+        others.extend(self.list_automatic_descendants(branch)?);
+        others.sort_unstable();
+        others.dedup();
         others.retain(|name| **name != *current);
         Ok((current, others))
+    }
+
+    /// Lists the branches to which git has moved a fork of `branch` in any repository.
+    fn list_automatic_descendants(&mut self, branch: &str) -> Result<Vec<Arc<str>>> {
+        // A guest that leaves `branch` names its own branch after it.
+        let is_git_branch = |name: &str| {
+            let mut prefixes = name.rmatch_indices('-').take(2).filter_map(|(index, _)| {
+                let id = name[index + 1..].split('-').next()?;
+                (id.len() == 6 && id.bytes().all(|byte| byte.is_ascii_hexdigit()))
+                    .then(|| &name[..index])
+            });
+            prefixes.any(|prefix| prefix != branch)
+        };
+        let (document, mut descendants) = (self.get_document(), Vec::new());
+        for name in document.list_branches() {
+            if branch != MAIN_BRANCH && is_git_branch(&name) {
+                let head = document.get_head(&name)?;
+                let mut ancestry = document.list_branch_ancestry(&head, &[])?.into_iter();
+                let origin = ancestry
+                    .find(|(ancestor, _)| **ancestor == *branch || !is_git_branch(ancestor));
+                descendants.extend(
+                    origin
+                        .is_some_and(|(origin, _)| *origin == *branch)
+                        .then_some(name),
+                );
+            }
+        }
+        Ok(descendants)
     }
 
     /// Returns how many directories have created `branch`, each without knowing of the others.
