@@ -1,7 +1,8 @@
-"""Adding three nodes to a cluster whose three disks are full must restore the uploads of all threads.
+"""Adding three nodes to a cluster whose three disks are full must restore the uploads of all
+threads.
 
-The old disks stay full, and each node is added after the previous one has its replicas.
---control also drains the old nodes.
+The old disks stay full, and each node is added after the previous one has its replicas. --control
+also drains the old nodes.
 """
 
 from concurrent.futures import ThreadPoolExecutor

@@ -1,8 +1,8 @@
-"""A comment in a removed file has length 0 and `deleted_text`, under the file's last path (C13).
+"""A comment in a removed file has length 0 and `deleted_text`, under the file's last path.
 
 `main` and a fork each create a different utils.py. The user resolves the collision by renaming the
-fork's file to parser.py, comments on one of its lines, and later removes parser.py. utils.py happens
-to have an equal line. --control: the fork's file starts at another path.
+fork's file to parser.py, comments on one of its lines, and later removes parser.py. utils.py
+happens to have an equal line. --control: the fork's file starts at another path.
 """
 
 from support.case import IS_CONTROL, ROOT, run_comparison

@@ -1,8 +1,8 @@
-"""An overlap stays listed until its mixed line is edited (C14; docs/data-model.md, Conflicts).
+"""An overlap stays listed until its mixed line is edited.
 
-Two branches change `RATE = 7` to 8 and to 9, which merges to 89 or 98 with a conflict. The user then
-deletes the unrelated line above it, and leaves the mixed line alone. The argument `checkouts` uses
-working directories instead of RPC. --control deletes the line below it.
+Two branches change `RATE = 7` to 8 and to 9, which merges to 89 or 98 with a conflict. The user
+then deletes the unrelated line above it, and leaves the mixed line alone. The argument `checkouts`
+uses working directories instead of RPC. --control deletes the line below it.
 """
 
 import json

@@ -1,4 +1,4 @@
-"""`list_changes` returns the visible text that a message caused (B1, B10; docs/rpc.md).
+"""`list_changes` returns the visible text that a message caused.
 
 `main` and a fork create an equal file, and the fork is merged. Each then adds a line to that file
 under its own prompt, the fork records an unrelated prompt, and it is merged again, without a

@@ -1,4 +1,4 @@
-"""A comment is listed at the copy that a merge keeps (C13; docs/data-model.md, Comments).
+"""A comment is listed at the copy that a merge keeps.
 
 Both branches make one change and add one comment at the same range, so both comments must keep it.
 `empty`: an empty range in an equal new file. `partial`: a line whose first word both branches

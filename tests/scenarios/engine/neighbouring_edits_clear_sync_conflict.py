@@ -1,7 +1,8 @@
-"""An overlap stays listed until its mixed line is edited (C14; docs/data-model.md, Conflicts).
+"""An overlap stays listed until its mixed line is edited.
 
-Two RPC replicas on `main` change `RATE = 70` to 80 and to 90, and sync: 8090 or 9080, with a conflict.
-One then edits the line above it, and the other the line below it. --control omits the second edit.
+Two RPC replicas on `main` change `RATE = 70` to 80 and to 90, and sync: 8090 or 9080, with a
+conflict. One then edits the line above it, and the other the line below it. --control omits the
+second edit.
 """
 
 from support.case import IS_CONTROL, run_check

@@ -1,4 +1,5 @@
-"""A teammate's `cdg merge NAME` omits all work of a subagent that created a git branch, without a notice.
+"""A teammate's `cdg merge NAME` omits all work of a subagent that created a git branch, without a
+notice.
 
 In the control, the subagent creates no git branch.
 """
