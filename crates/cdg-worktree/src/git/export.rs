@@ -44,6 +44,11 @@ impl CommitBuilder {
             let message = format!("branch {branch:?} is checked out; use `git commit` instead");
             return Err(create_error(ARGUMENTS[0], message));
         }
+        if repository.is_rebasing(&reference)? {
+            let message =
+                format!("branch {branch:?} is being rebased; finish or abort the rebase first");
+            return Err(create_error(ARGUMENTS[0], message));
+        }
         let committer = repository
             .query(&["var", "GIT_COMMITTER_IDENT"])?
             .unwrap_or_default();
@@ -109,6 +114,35 @@ impl CommitBuilder {
 }
 
 impl Repository {
+    /// Returns whether a worktree is rebasing the branch `reference`, which an abort would reset.
+    fn is_rebasing(&self, reference: &str) -> Result<bool> {
+        let common_directory = self.get_common_directory();
+        let parent = common_directory.join("worktrees");
+        let names = crate::state_files::list_names(&parent)?.into_iter();
+        for directory in names
+            .map(|name| parent.join(name))
+            .chain([common_directory])
+        {
+            for path in ["rebase-merge/head-name", "rebase-apply/head-name"]
+                .map(|name| directory.join(name))
+            {
+                match std::fs::read(&path) {
+                    Ok(name) if name.trim_ascii_end() == reference.as_bytes() => return Ok(true),
+                    Err(error)
+                        if !matches!(
+                            error.kind(),
+                            io::ErrorKind::NotFound | io::ErrorKind::NotADirectory
+                        ) =>
+                    {
+                        return Err(error).add_context("read", path);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Merges the changes from `base` to `first` and to `second`. Returns `None` if they conflict.
     pub(crate) fn merge_contents(
         &self,
