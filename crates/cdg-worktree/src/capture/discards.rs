@@ -99,6 +99,7 @@ impl Capture {
                     true => has_removal || renamed_paths.contains(path),
                     false => {
                         state.created_paths.contains(path)
+                            || (renamed_paths.contains(path) && repository.may_be_renamed(path))
                             || !repository.is_created_since(path, old)
                             || (!is_stashed
                                 && commands.has_file_argument(path)

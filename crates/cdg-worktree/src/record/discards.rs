@@ -66,12 +66,19 @@ fn is_plain_insertion(contents @ [recorded, committed, saved]: [&FileContent; 3]
 }
 
 /// Returns what git may have made of `recorded` on the way to `saved`, by restoring hunks of one of
-/// `sources`. Only if its command `is_known` may `saved` have an edit too.
+/// `sources`, the committed and the staged content.
+/// Only if its command `is_known` may `saved` have an edit too.
 fn find_restored_content(
     [recorded, saved]: [&FileContent; 2],
     mut sources: [Option<FileContent>; 2],
     is_known: bool,
 ) -> Option<FileContent> {
+    if saved.bytes == recorded.bytes {
+        let has_committed_mode = sources[0]
+            .as_ref()
+            .is_some_and(|source| source.mode == saved.mode);
+        return has_committed_mode.then(|| saved.clone());
+    }
     if sources == [None, None] {
         sources[0] = Some(FileContent {
             mode: saved.mode,

@@ -260,3 +260,20 @@ fn a_committed_replacement_of_an_uncommitted_line_reaches_the_owner() {
     }
     assert!(checkouts[0].read_file("list.txt").ends_with("30\nfinal\n"));
 }
+
+#[test]
+fn a_restore_of_only_the_mode_is_told_from_chmod() {
+    let (_cluster, origin) = create_origin();
+    for (command, expected) in [
+        ("printf 'y\\nn\\n' | git restore -p tax.py", "executable"),
+        ("chmod -x tax.py; git status", "regular"),
+    ] {
+        let checkouts = create_pair(&origin, expected);
+        checkouts[0].run_shell("chmod +x tax.py");
+        sync_all(&checkouts);
+        checkouts[1].run_shell(&format!("sleep 0.05; {command}"));
+        sync_all(&checkouts);
+        let mode = checkouts[0].run_shell("test -x tax.py && echo executable || echo regular");
+        assert_eq!(mode.trim(), expected, "{command}");
+    }
+}
