@@ -219,7 +219,13 @@ impl OriginFinder<'_> {
         let (mut spans, imports) = (spans.into_iter(), document.list_imports(version)?);
         let traced_files = files.into_iter().map(|(file, characters)| {
             let spans = Vec::from_iter(spans.by_ref().take(characters.len()));
-            let import = (characters.iter().map(|span| span.character))
+            // A merge may have replaced the imported text by a copy.
+            let origins = spans
+                .iter()
+                .filter(|span| span.origin.file == file)
+                .map(|span| span.origin.character);
+            let import = origins
+                .chain(characters.iter().map(|span| span.character))
                 .rfind(|character| imports.iter().any(|(delta, _)| *delta == character.delta));
             match import {
                 Some(import) => self.replace_imported_spans(thread, file, import, spans),

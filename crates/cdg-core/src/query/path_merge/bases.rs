@@ -17,14 +17,14 @@ use crate::query::merge_sides::{MergeSides, intersect_clocks};
 use crate::{Document, Result, Source};
 
 /// How many of the latest versions of a file in the source are compared with what git wrote.
-const MAX_COMPARED_VERSION_COUNT: usize = 256;
+pub(super) const MAX_COMPARED_VERSION_COUNT: usize = 256;
 
 /// What one [`GitChange`] did to one [`FileGroup`].
 #[derive(Clone)]
 pub(super) struct GitWrite {
-    change_index: usize,
-    old: Option<FileVersion>,
-    new: Option<FileVersion>,
+    pub change_index: usize,
+    pub old: Option<FileVersion>,
+    pub new: Option<FileVersion>,
 }
 
 impl GitWrite {
@@ -38,6 +38,8 @@ impl GitWrite {
 pub(super) struct BaseFinder<'a, S> {
     pub document: &'a mut Document<S>,
     pub sides: MergeSides,
+    pub target: &'a [DeltaId],
+    pub target_changes: &'a [GitChange],
     pub source_changes: &'a [GitChange],
     pub git_bases: &'a GitBases,
     /// The result of [`Document::list_branch_ancestry`] for the source.
@@ -70,6 +72,7 @@ impl<S: Source> BaseFinder<'_, S> {
         &mut self,
         group: &FileGroup,
         mut base: Option<FileVersion>,
+        target: &Option<FileVersion>,
         [target_writes, source_writes]: [&[GitWrite]; 2],
     ) -> Result<Option<FileVersion>> {
         let mut steps = Vec::new();
@@ -153,7 +156,14 @@ impl<S: Source> BaseFinder<'_, S> {
                     write.new.clone()
                 }
             };
-            if is_merged_by_git(target_writes, &base, &version) {
+            if is_merged_by_git(target_writes, &base, &version)
+                && (contains_changes([&base, &version, target])
+                    || is_merged_by_git(
+                        &self.select_possible_merges(group, target_writes)?,
+                        &base,
+                        &version,
+                    ))
+            {
                 base = version.clone();
             }
             history.push((version, base.clone(), Some(id)));

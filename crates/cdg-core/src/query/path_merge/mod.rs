@@ -9,6 +9,7 @@ mod file_version;
 mod git_changes;
 mod groups;
 mod restorations;
+mod target_writes;
 mod writes;
 
 use std::collections::BTreeSet;
@@ -150,6 +151,8 @@ impl<S: Source> Document<S> {
             ancestry: self.list_branch_ancestry(source, target)?,
             document: self,
             sides,
+            target,
+            target_changes: &target_changes,
             source_changes: &source_changes,
             git_bases,
         };
@@ -157,7 +160,7 @@ impl<S: Source> Document<S> {
             .into_iter()
             .zip(contents)
             .map(|((group, writes), (sides, base))| {
-                let base = finder.find_base(&group, base, [&writes.0, &writes.1])?;
+                let base = finder.find_base(&group, base, &sides.0, [&writes.0, &writes.1])?;
                 Ok(PathMerge {
                     group,
                     base,

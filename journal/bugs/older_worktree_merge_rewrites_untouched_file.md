@@ -1,0 +1,8 @@
+# Merging a worktree of an older commit replaces newer lines by copies
+- Status: open
+- Scripts: `older_worktree_merge_rewrites_untouched_file`
+- Finder: a model that tested clients
+- Symptom: A comment on such a line detaches, a teammate's concurrent deletion of it becomes a conflict, and `cdg log` lists a call that did not change the file. A fork's deletion was dropped.
+- Cause: The worktree's branch starts at the import, so its git change deletes the newer lines. The merge contains that deletion, and no operation undeletes, so it inserts copies.
+- Fix: The variant `fork` is fixed with `older_worktree_merge_affects_later_work`. The others were not attempted.
+- Test: the scenario `older_worktree_merge_rewrites_untouched_file`
