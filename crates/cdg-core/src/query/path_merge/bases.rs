@@ -101,6 +101,7 @@ impl<S: Source> BaseFinder<'_, S> {
         let shared_changes = self.document.list_group_changes(group, shared_clock);
         // Each earlier version of the source, with its base and its step.
         let mut history = vec![(base.clone(), base.clone(), None)];
+        let mut imported_count = 0;
         for (id, step) in steps {
             let version = match step {
                 Step::Edit(file) => {
@@ -124,6 +125,12 @@ impl<S: Source> BaseFinder<'_, S> {
                 }
                 Step::Git(write) => {
                     history.push((write.old.clone(), base.clone(), Some(id)));
+                    if history.len() == 2 && self.has_imported_files(id)? {
+                        imported_count = history.len();
+                    }
+                    // A return to the import may be a revert, which only the shared commit can show.
+                    let is_commit_known = !group.is_copy && self.git_bases.contains_key(&id);
+                    let skipped_count = if is_commit_known { imported_count } else { 0 };
                     let graph = &self.document.index.graph;
                     // Returning to a version before a merge of the target also reverts the target's changes.
                     let precedes_merge = |step: DeltaId| {
@@ -132,7 +139,7 @@ impl<S: Source> BaseFinder<'_, S> {
                         })
                     };
                     let current_history = Vec::from_iter(
-                        history
+                        history[skipped_count..]
                             .iter()
                             .filter(|(_, _, step)| !step.is_some_and(precedes_merge)),
                     );
@@ -169,6 +176,23 @@ impl<S: Source> BaseFinder<'_, S> {
             history.push((version, base.clone(), Some(id)));
         }
         Ok(base)
+    }
+
+    /// Returns whether the version `delta` has the files of its first import.
+    fn has_imported_files(&mut self, delta: DeltaId) -> Result<bool> {
+        let Some((import, _)) = self.document.list_imports(&[delta])?.into_iter().next() else {
+            return Ok(false);
+        };
+        let clocks = (
+            self.document.get_clock(&[import])?,
+            self.document.get_clock(&[delta])?,
+        );
+        Ok(self
+            .document
+            .index
+            .diff_files(clocks.0, clocks.1)
+            .iter()
+            .all(|files| files.is_empty()))
     }
 
     /// Returns the record of the merge that brought `write` from another branch into the source, unless
