@@ -15,7 +15,7 @@ mod writes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cdg_graph::DeltaId;
+use cdg_graph::{Clock, DeltaId};
 use rustc_hash::FxHashSet;
 
 use self::bases::{BaseFinder, GitWrite};
@@ -25,7 +25,7 @@ use self::groups::FileGroup;
 use self::restorations::{list_restorations, redirect_edits};
 pub(crate) use self::writes::{FileWrites, decode_tree_conflict};
 use super::merge_sides::{MergeSides, intersect_clocks};
-use crate::index::{FileRecord, Index, RunKind};
+use crate::index::{FileRecord, Index, Register, RunKind};
 use crate::{Document, Result, Source};
 
 type SideWrites = (Vec<GitWrite>, Vec<GitWrite>);
@@ -56,6 +56,37 @@ fn has_unshared_merge_splices(index: &Index, file: &FileRecord, sides: MergeSide
             && (record.sides.iter())
                 .any(|side| side.iter().all(|&tip| graph.includes(other_side, tip)))
     })
+}
+
+/// Returns whether both `sides` have written `register`, and one only has the value that git wrote in
+/// their common ancestors.
+fn repeats_git_write<T: PartialEq>(
+    index: &Index,
+    register: &Register<T>,
+    sides: MergeSides,
+    shared_clock: Clock,
+) -> bool {
+    let graph = &index.graph;
+    let [target, source] = [sides.target, sides.source].map(|clock| {
+        let writes = register.list_writes(graph, clock).into_iter();
+        Vec::from_iter(writes.filter(|(id, _)| !graph.includes(shared_clock, *id)))
+    });
+    let is_by_git = |id: DeltaId| {
+        (index.git_records.iter())
+            .any(|(record, _)| index.get_cause(*record) == index.get_cause(id))
+    };
+    !target.is_empty()
+        && !source.is_empty()
+        && register
+            .list_writes(graph, shared_clock)
+            .into_iter()
+            .any(|(id, shared)| {
+                is_by_git(*id)
+                    && target
+                        .iter()
+                        .chain(&source)
+                        .any(|(_, value)| value == shared)
+            })
 }
 
 /// Sets `is_copy` for each new file of the source at a path from which a rename in the source, other than
@@ -95,6 +126,7 @@ impl<S: Source> Document<S> {
             target: self.get_clock(target)?,
             source: self.get_clock(source)?,
         };
+        let shared_clock = intersect_clocks(&mut self.index.graph, &[sides.target, sides.source])?;
         let index = &self.index;
         let git_records = index.git_records.iter().map(|(id, _)| *id);
         let has_new_git_change = git_records
@@ -106,8 +138,12 @@ impl<S: Source> Document<S> {
         let common_records = target_files
             .intersection(&source_files)
             .map(|&file| &index.files[file]);
-        let rewritten_records =
-            common_records.filter(|record| has_unshared_merge_splices(index, record, sides));
+        let rewritten_records = common_records.filter(|record| {
+            has_unshared_merge_splices(index, record, sides)
+                || repeats_git_write(index, &record.path, sides, shared_clock)
+                || repeats_git_write(index, &record.mode, sides, shared_clock)
+                || repeats_git_write(index, &record.blob, sides, shared_clock)
+        });
         let rewritten_files = FxHashSet::from_iter(rewritten_records.map(|record| record.id));
         let records = source_files.into_iter().map(|file| &index.files[file]);
         let records = records.filter(|record| {
