@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use imara_diff::{Algorithm, Diff, InternedInput};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Histogram diff, which git merges with, is quadratic at worst. Myers diff bounds its cost.
 const MAX_HISTOGRAM_LINE_COUNT: usize = 20_000;
@@ -107,8 +107,24 @@ pub(super) struct SharedLine {
 pub(in crate::query) struct Mismatch {
     pub lines: Range<usize>,
     /// The side and the index of each line of the three-way merge, or `None` if that conflicts, or
-    /// has no copy of a line that both sides and the merged text have.
+    /// has fewer copies of a line than both sides and the merged text.
     pub expected: Option<Vec<(usize, usize)>>,
+}
+
+/// Returns whether `result` has fewer copies of some line than each of `texts`.
+fn has_lost_line<'a>(texts: [&[&'a str]; 3], result: impl Iterator<Item = &'a str>) -> bool {
+    let mut surpluses = FxHashMap::<_, [isize; 3]>::default();
+    for (index, text) in texts.into_iter().enumerate() {
+        for &line in text {
+            surpluses.entry(line).or_default()[index] += 1;
+        }
+    }
+    for line in result {
+        surpluses
+            .entry(line)
+            .and_modify(|counts| *counts = counts.map(|count| count - 1));
+    }
+    (surpluses.values()).any(|counts| counts.iter().all(|&count| count > 0))
 }
 
 /// Compares `merged` with the three-way merge. Each mismatch extends to the nearest `shared_lines` that
@@ -150,7 +166,7 @@ pub(super) fn find_mismatches(
     }
     let boundaries = list_shared_lines().into_iter().filter_map(|line| {
         let (second, index) = matches[line.sides[0]]?;
-        (second == line.sides[1]).then_some((index, line.merged))
+        (second == line.sides[1]).then_some((index, line.merged, line.sides))
     });
     // A base that unites two versions has both copies of their equal change. If each side has kept
     // another copy, the three-way merge deletes both.
@@ -158,18 +174,26 @@ pub(super) fn find_mismatches(
     let kept_lines = expected.iter().flatten();
     let kept_lines = FxHashSet::from_iter(kept_lines.map(|&(side, line)| &sides[side][line]));
     let lost_lines = &(&first_lines & &second_lines) - &kept_lines;
-    let (mut mismatches, mut starts) = (Vec::new(), (0, 0));
-    for ends in boundaries.chain([(expected.len(), merged.len())]) {
+    let (mut mismatches, mut starts) = (Vec::new(), (0, 0, [0; 2]));
+    for ends in boundaries.chain([(expected.len(), merged.len(), sides.each_ref().map(Vec::len))]) {
         let (expected, lines) = (&expected[starts.0..ends.0], starts.1..ends.1);
         if !is_equal(expected, &merged[lines.clone()]) {
-            let expected = Option::from_iter(expected.iter().copied()).filter(|_| {
-                !merged[lines.clone()]
-                    .iter()
-                    .any(|line| is_criss_cross && lost_lines.contains(line))
-            });
+            let expected = Option::from_iter(expected.iter().copied()).filter(
+                |expected: &Vec<(usize, usize)>| {
+                    let [first, second] =
+                        [0, 1].map(|side| &sides[side][starts.2[side]..ends.2[side]]);
+                    let (merged, result) = (
+                        &merged[lines.clone()],
+                        expected.iter().map(|&(side, line)| sides[side][line]),
+                    );
+                    !(is_criss_cross
+                        && (merged.iter().any(|line| lost_lines.contains(line))
+                            || has_lost_line([first, second, merged], result)))
+                },
+            );
             mismatches.push(Mismatch { lines, expected });
         }
-        starts = (ends.0 + 1, ends.1 + 1);
+        starts = (ends.0 + 1, ends.1 + 1, ends.2.map(|end| end + 1));
     }
     mismatches
 }
