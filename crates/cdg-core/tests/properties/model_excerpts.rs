@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use cdg_core::Conflict;
-use cdg_graph::DeltaId;
+use cdg_delta::Operation;
+use cdg_graph::{DeltaId, Frontier};
 use cdg_model::Character;
 
 use crate::model::{File, Version};
@@ -43,13 +44,23 @@ struct Region<'a> {
     version: &'a Version<'a>,
     file: &'a File,
     sides: &'a [DeltaId],
+    /// The versions of the merge that brought `sides` together.
+    merged_versions: Option<&'a [Frontier; 2]>,
     /// Whether every side shows the text that a merge has copied.
     shows_copies: bool,
 }
 
 impl Region<'_> {
+    /// Returns whether `edit` precedes `side`, or both merged versions.
+    fn is_in_version(&self, edit: DeltaId, side: DeltaId) -> bool {
+        let precedes = |tip: &DeltaId| self.version.model.is_ancestor(edit, *tip);
+        precedes(&side)
+            || (self.merged_versions)
+                .is_some_and(|versions| versions.iter().all(|tips| tips.iter().any(precedes)))
+    }
+
     fn is_in_side_version(&self, edit: DeltaId) -> bool {
-        (self.sides.iter()).any(|&side| self.version.model.is_ancestor(edit, side))
+        (self.sides.iter()).any(|&side| self.is_in_version(edit, side))
     }
 
     /// Returns whether `edit` descends from some sides, but not from all.
@@ -60,7 +71,7 @@ impl Region<'_> {
 
     fn belongs_to_side(&self, edit: DeltaId, side: DeltaId) -> bool {
         let model = self.version.model;
-        model.is_ancestor(edit, side)
+        self.is_in_version(edit, side)
             || (model.is_ancestor(side, edit) && self.continues_some_sides(edit))
     }
 
@@ -155,6 +166,27 @@ impl Region<'_> {
 }
 
 impl Version<'_> {
+    fn find_merged_versions(&self, file: &File, sides: &[DeltaId]) -> Option<&[Frontier; 2]> {
+        let lacks_side = |tips: &Frontier| {
+            (sides.iter()).any(|&side| !tips.iter().any(|&tip| self.model.is_ancestor(side, tip)))
+        };
+        let records = self.deltas.iter().filter_map(|delta| {
+            let Operation::MarkConflict { file: id, record } = &delta.header.operation else {
+                return None;
+            };
+            (*id == file.id
+                && !record.regions.is_empty()
+                && self.descends_from_all(delta.id, sides)
+                && record.sides.iter().all(lacks_side))
+            .then_some((delta.id, &record.sides))
+        });
+        Some(
+            records
+                .min_by_key(|(id, _)| (self.model.deltas[id].depth, *id))?
+                .1,
+        )
+    }
+
     /// Returns `None` unless `conflict` is an overlap.
     pub fn read_excerpts(
         &self,
@@ -175,6 +207,7 @@ impl Version<'_> {
             version: self,
             file,
             sides,
+            merged_versions: self.find_merged_versions(file, sides),
             shows_copies: false,
         };
         let texts =
@@ -184,12 +217,12 @@ impl Version<'_> {
             .lines()
             .any(|line| !(texts.iter().flat_map(|text| text.lines())).any(|shown| shown == line));
         let side_excerpts = sides.iter().enumerate().map(|(index, &side)| {
-            let line = count_lines(read_text(prefix, |id| self.model.is_ancestor(id, side)));
+            let line = count_lines(read_text(prefix, |id| region.is_in_version(id, side)));
             (side, line, region.read_side(characters, index))
         });
         Some(ConflictExcerpts {
             base: read_text(characters, |id| {
-                sides.iter().all(|&side| self.model.is_ancestor(id, side))
+                sides.iter().all(|&side| region.is_in_version(id, side))
             }),
             merged: (
                 count_lines(read_text(prefix, |_| true)),

@@ -1,8 +1,11 @@
 //! The base and the sides of a conflict.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use cdg_graph::DeltaId;
+use cdg_delta::{ConflictRecord, FileId};
+use cdg_graph::{Clock, DeltaId};
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::later_edits::ConflictSides;
@@ -30,9 +33,9 @@ pub struct ConflictSide {
     pub message: DeltaId,
     pub author: Arc<str>,
     pub branch: Arc<str>,
-    /// The number of the first line in the version `delta`.
+    /// The number of the first line in the side's version: `delta`, and what both merged versions have.
     pub line: Option<usize>,
-    /// Its lines in the version `delta`, with the edits of them that no side's version has.
+    /// Its lines in that version, with the edits of them that no side's version has.
     pub text: Option<String>,
 }
 
@@ -62,7 +65,7 @@ impl<S: Source> Document<S> {
                 .flat_map(|conflict| conflict.edits.iter().copied()),
         );
         self.sort_for_reading(&mut ids);
-        let mut sides = rustc_hash::FxHashMap::default();
+        let mut sides = FxHashMap::default();
         for delta in ids {
             let header = self.get_run_structure(delta)?;
             let side = ConflictSide {
@@ -99,6 +102,31 @@ impl<S: Source> Document<S> {
         Ok(details)
     }
 
+    /// Finds the first record in `clock` with conflicts of `file` whose merge brought `deltas` together.
+    fn find_joining_merge(
+        &self,
+        file: FileId,
+        clock: Clock,
+        deltas: &[DeltaId],
+    ) -> Option<(DeltaId, Arc<ConflictRecord>)> {
+        let graph = &self.index.graph;
+        let contains_deltas = |tips: &[DeltaId]| {
+            (deltas.iter()).all(|&delta| tips.iter().any(|&tip| graph.is_ancestor(delta, tip)))
+        };
+        let records = self.index.files.find_record(file)?.conflict_records.iter();
+        let records = records.filter(|(id, record)| {
+            !record.regions.is_empty()
+                && graph.includes(clock, *id)
+                && contains_deltas(&[*id])
+                && record.sides.iter().all(|side| {
+                    side.iter().all(|&tip| graph.is_ancestor(tip, *id)) && !contains_deltas(side)
+                })
+        });
+        records
+            .min_by_key(|(id, _)| self.index.get_order_key(*id))
+            .cloned()
+    }
+
     /// Returns `details` with the lines and the texts of `overlaps`, which are in one file.
     fn add_conflict_texts(
         &mut self,
@@ -107,14 +135,35 @@ impl<S: Source> Document<S> {
         details: &[ConflictDetail],
         unit: Unit,
     ) -> Result<Vec<ConflictDetail>> {
-        let mut ancestor_lists = Vec::new();
+        let (clock, state) = self.open_text_file(version, &overlaps[0].path)?;
+        let (mut ancestor_lists, mut merge_bases) = (Vec::new(), FxHashMap::default());
         for overlap in overlaps {
-            let clocks = overlap.deltas.iter().map(|&id| self.get_clock(&[id]));
+            let mut merge_base = Clock::default();
+            if let Some((id, record)) =
+                self.find_joining_merge(state.entry.file, clock, &overlap.deltas)
+            {
+                merge_base = match merge_bases.entry(id) {
+                    Entry::Occupied(entry) => *entry.get(),
+                    Entry::Vacant(entry) => {
+                        let clocks = [
+                            self.get_clock(&record.sides[0])?,
+                            self.get_clock(&record.sides[1])?,
+                        ];
+                        *entry.insert(intersect_clocks(&mut self.index.graph, &clocks)?)
+                    }
+                };
+            }
+            // A side's last edit may precede edits that both merged versions have.
+            let mut get_clock = |deltas: &[DeltaId]| {
+                let clock = self.get_clock(deltas)?;
+                Ok(self.index.graph.join_clocks(clock, merge_base))
+            };
+            let union_clock = get_clock(&overlap.deltas)?;
+            let clocks = overlap.deltas.iter().map(|&id| get_clock(&[id]));
             let mut clocks = clocks.collect::<Result<Vec<_>>>()?;
             clocks.insert(0, intersect_clocks(&mut self.index.graph, &clocks)?);
-            ancestor_lists.push((&overlap.deltas, clocks, self.get_clock(&overlap.deltas)?));
+            ancestor_lists.push((&overlap.deltas, clocks, union_clock));
         }
-        let (clock, state) = self.open_text_file(version, &overlaps[0].path)?;
         self.map_weave(&state, &[clock], |index, weave, offsets| {
             let (graph, mut details) = (&index.graph, details.to_vec());
             let offsets = offsets.get_map(weave, graph, clock, unit)?;
