@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId, Frontier};
 use rustc_hash::FxHashSet;
 
@@ -10,7 +9,7 @@ use super::merge_sides::MergeSides;
 use super::path_merge::{FileWrites, GitBases};
 use super::text_conflicts::FileCheck;
 use crate::tree::FileState;
-use crate::{Conflict, Document, Error, FileEntry, Result, Source, Unit};
+use crate::{Conflict, ConflictKind, Document, Error, Result, Source, Unit};
 
 /// The conflicts and the duplicate changes between the two versions of a merge.
 pub(crate) struct MergeCheck {
@@ -19,12 +18,10 @@ pub(crate) struct MergeCheck {
     /// The union of `versions`.
     pub clock: Clock,
     tree_conflicts: Vec<Conflict>,
-    /// For the files that are merged by path.
+    /// For the files that are merged by path, and for equal files at one path.
     pub writes: Vec<FileWrites>,
     /// Each with its path in the result.
     pub files: Vec<(FileCheck, Arc<str>)>,
-    /// The second copies of files that both sides gave one path and equal content.
-    pub duplicate_files: Vec<FileEntry>,
 }
 
 impl<S: Source> Document<S> {
@@ -72,28 +69,49 @@ impl<S: Source> Document<S> {
         let versions = [target, source].map(|version| version.iter().copied().collect());
         let merges = git_bases.map(|bases| self.list_path_merges([target, source], bases));
         let merges = merges.transpose()?.unwrap_or_default();
-        let (writes, mut files) = self.plan_path_merges(&merges, &versions, sides)?;
-        let written_files = FxHashSet::from_iter(writes.iter().map(|writes| writes.file));
+        let (mut writes, mut files) = self.plan_path_merges(&merges, &versions, sides)?;
+        let mut written_files = FxHashSet::from_iter(writes.iter().map(|writes| writes.file));
+        let common_files =
+            (target_files.intersection(&source_files)).map(|&file| self.index.files[file].id);
+        let common_files =
+            Vec::from_iter(common_files.filter(|file| !written_files.contains(file)));
+        for overriding in self.override_repeated_modes(&common_files, &versions, sides)? {
+            written_files.insert(overriding.file);
+            writes.push(overriding);
+        }
         let version = [target, source].concat();
         let clock = self.check_out(&version)?;
+        let mut contested_paths = None;
+        if !writes.is_empty() || self.tree.paths.list_contested_paths().next().is_some() {
+            let paths = contested_paths.insert(self.list_previously_contested_paths(&versions)?);
+            writes.extend(self.remove_duplicate_files(
+                &versions,
+                sides,
+                git_bases.is_some(),
+                paths,
+                &written_files,
+            )?);
+        }
         for FileCheck { state, .. } in &mut files {
             state.entry.path = self.find_assigned_path(state);
-        }
-        let duplicate_files = self.find_duplicate_files(&version, sides, &written_files)?;
-        for entry in &duplicate_files {
-            self.tree.override_state(entry.file, None);
         }
         for FileWrites { file, state, .. } in &writes {
             self.tree.override_state(*file, state.clone());
         }
-        let common_files = target_files
-            .intersection(&source_files)
-            .map(|&file| self.index.files[file].id);
-        let states = self
-            .tree
-            .select_states(common_files.filter(|file| !written_files.contains(file)));
+        let states = self.tree.select_states(common_files.into_iter());
         let finder = self.create_finder(clock, Some(sides));
         let mut tree_conflicts = finder.list_tree_conflicts(&self.tree, &states, None);
+        // A side may contain all path writes of a new collision, if it has removed one of the files.
+        if let Some(mut known_paths) = contested_paths {
+            let collisions = (tree_conflicts.iter())
+                .filter(|conflict| conflict.kind == ConflictKind::PathCollision);
+            known_paths.extend(collisions.map(|conflict| conflict.path.clone()));
+            let collisions =
+                (self.create_finder(clock, None)).list_tree_conflicts(&self.tree, &[], None);
+            tree_conflicts.extend(
+                (collisions.into_iter()).filter(|conflict| !known_paths.contains(&conflict.path)),
+            );
+        }
         for writes in &writes {
             tree_conflicts.extend(finder.list_remaining_conflicts(&self.tree, writes));
         }
@@ -110,48 +128,12 @@ impl<S: Source> Document<S> {
             tree_conflicts,
             writes,
             files,
-            duplicate_files,
         })
     }
 
     pub(crate) fn find_assigned_path(&self, state: &FileState) -> Arc<str> {
         let assigned = self.tree.find_state(state.entry.file);
         assigned.as_ref().unwrap_or(state).entry.path.clone()
-    }
-
-    /// Of equal files, the lowest ID stays, on every replica. The tree must be at `version`.
-    fn find_duplicate_files(
-        &mut self,
-        version: &[DeltaId],
-        sides: MergeSides,
-        skipped_files: &FxHashSet<FileId>,
-    ) -> Result<Vec<FileEntry>> {
-        let mut duplicates = Vec::new();
-        for path in Vec::from_iter(self.tree.paths.list_contested_paths().cloned()) {
-            let claimants = self
-                .tree
-                .paths
-                .list_claimants(&path)
-                .iter()
-                .filter(|file| !skipped_files.contains(file));
-            let states = Vec::from_iter(claimants.filter_map(|&file| self.tree.find_state(file)));
-            for (index, state) in states.iter().enumerate() {
-                for lower in &states[..index] {
-                    if lower.entry.mode == state.entry.mode
-                        && lower.entry.blob == state.entry.blob
-                        && sides
-                            .joins_deltas(&self.index.graph, &[lower.path_write, state.path_write])
-                        && (state.entry.blob.is_some()
-                            || self.read_file(version, &lower.entry.path)?
-                                == self.read_file(version, &state.entry.path)?)
-                    {
-                        duplicates.push(state.entry.clone());
-                        break;
-                    }
-                }
-            }
-        }
-        Ok(duplicates)
     }
 
     /// Lists up to `limit` conflicts of `check`. With `is_applied`, offsets omit its duplicates.

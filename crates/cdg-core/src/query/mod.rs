@@ -7,6 +7,7 @@ mod comment_copies;
 mod comments;
 mod conflicts;
 mod diff;
+mod duplicate_files;
 mod file_index;
 mod files;
 mod history;

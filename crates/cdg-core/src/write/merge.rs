@@ -105,12 +105,6 @@ impl<S: Source> Transaction<'_, S> {
                 self.add_run(operation.clone(), RunBody::default())?;
             }
         }
-        for entry in &check.duplicate_files {
-            self.add_run(
-                Operation::RemoveFile { file: entry.file },
-                RunBody::default(),
-            )?;
-        }
         check.files.iter().try_for_each(|(file, path)| {
             if !file.duplicates.is_empty() {
                 let splices = file

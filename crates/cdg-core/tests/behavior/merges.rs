@@ -482,3 +482,60 @@ fn a_comment_follows_a_copy_that_was_renamed_before_the_merge() {
         assert_eq!(Vec::from_iter(texts), ["re"]);
     }
 }
+
+#[test]
+fn concurrent_merges_that_keep_different_equal_files_leave_one() {
+    for branches in [["left", "right"], ["right", "left"]] {
+        let mut fixture = Fixture::with_text("");
+        for (actor, branch) in (1..).zip(branches) {
+            fixture.writer.set_branch("main");
+            fixture.create_branch(branch);
+            fixture.writer = Writer::new(ActorId(actor << 32), "joelle", branch);
+            create_second_file(&mut fixture);
+            fixture.create_branch(&format!("old-{branch}"));
+        }
+        assert_eq!(fixture.merge_into("left", "old-right"), []);
+        let left_head = fixture.get_head();
+        assert_eq!(fixture.merge_into("right", "old-left"), []);
+        let union = [&left_head[..], &fixture.get_head()].concat();
+        let text = fixture.document.read_file(&union, "b").unwrap();
+        assert_eq!(text, "os\nimport re\n");
+        assert_eq!(fixture.merge_into("right", "left"), []);
+        assert_eq!(fixture.list_paths().len(), 2);
+        assert_eq!(fixture.read_text("b"), text);
+    }
+}
+
+#[test]
+fn the_removal_of_a_file_that_a_merge_has_kept_is_no_conflict() {
+    for mut fixture in create_equal_branches(create_second_file) {
+        fixture.create_branch("removal");
+        fixture.merge_into("main", "fork");
+        fixture.writer.set_branch("removal");
+        fixture.write(|writes| writes.remove_file("b")).unwrap();
+        assert_eq!(fixture.merge_into("main", "removal"), []);
+        assert_eq!(fixture.list_paths().len(), 1);
+    }
+}
+
+#[test]
+fn the_mode_that_a_merge_has_repeated_does_not_undo_a_concurrent_one() {
+    let mode = cdg_delta::FileMode::Executable;
+    for mut fixture in create_equal_branches(create_second_file) {
+        fixture.create_branch("chmod");
+        fixture.merge_into("main", "fork");
+        fixture.writer = Writer::new(ActorId(1), "joelle", "chmod");
+        fixture.write(|writes| writes.set_mode("b", mode)).unwrap();
+        assert_eq!(fixture.merge_into("main", "chmod"), []);
+        let head = fixture.get_head();
+        assert_eq!(
+            fixture
+                .document
+                .find_file(&head, "b")
+                .unwrap()
+                .unwrap()
+                .mode,
+            mode
+        );
+    }
+}

@@ -85,6 +85,8 @@ struct WritePlanner<'a, S> {
     sides: MergeSides,
     /// The union of `sides`, at which the document's tree is.
     clock: Clock,
+    /// Whether the target's file stays instead of the lower ID, if both are equally suitable.
+    prefers_target: bool,
     writes: Vec<FileWrites>,
 }
 
@@ -116,7 +118,14 @@ impl<S: Source> WritePlanner<'_, S> {
         let is_unchanged =
             |side: usize| content_side == Some(1 - side) && merge.get_text(0) != merge.get_text(1);
         let mut files = [(target, 0), (source, 1)];
-        files.sort_by_key(|&(file, side)| (!self.is_visible(file), is_unchanged(side), file));
+        files.sort_by_key(|&(file, side)| {
+            (
+                !self.is_visible(file),
+                is_unchanged(side),
+                self.prefers_target && side != 0,
+                file,
+            )
+        });
         let [kept, other] = files.map(|(file, _)| file);
         let path_side = merge.select_side(|version| &version.path);
         if kept != other {
@@ -427,12 +436,14 @@ impl<S: Source> Document<S> {
         versions: &[Frontier; 2],
         sides: MergeSides,
     ) -> Result<(Vec<FileWrites>, Vec<FileCheck>)> {
+        let prefers_target = !merges.is_empty() && self.prefers_target_file(versions)?;
         let clock = self.check_out(&[&versions[0][..], &versions[1]].concat())?;
         let mut planner = WritePlanner {
             document: self,
             versions,
             sides,
             clock,
+            prefers_target,
             writes: Vec::new(),
         };
         let mut checks = Vec::new();

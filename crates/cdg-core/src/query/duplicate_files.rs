@@ -1,0 +1,187 @@
+//! Selects which of two equal files at one path a merge keeps.
+//!
+//! A removal names one file ID, so a merge keeps the file that the users of the branch have. Concurrent
+//! merges may then keep different files. One that keeps the higher ID therefore repeats that file's mode,
+//! and this change keeps the file despite a concurrent merge's removal.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cdg_delta::{FileId, Operation};
+use cdg_graph::{Clock, DeltaId, Frontier};
+use rustc_hash::FxHashSet;
+
+use super::merge_sides::MergeSides;
+use super::path_merge::FileWrites;
+use crate::index::{FileRecord, Index};
+use crate::tree::FileState;
+use crate::{Document, Result, Source};
+
+/// Returns whether `side` has changes of `file` that `other_side` lacks, and all only repeat its mode.
+fn has_only_repeated_mode(
+    index: &Index,
+    file: &FileRecord,
+    [side, other_side]: [Clock; 2],
+) -> bool {
+    let graph = &index.graph;
+    let is_unshared = |id: &DeltaId| !graph.includes(other_side, *id);
+    let repetitions = file
+        .mode
+        .list_past_writes(graph, side)
+        .filter(|(id, mode)| {
+            let parents = graph.get_parent_clock(*id).filter(|_| is_unshared(id));
+            let previous = parents.and_then(|parents| file.mode.get_winner(graph, parents));
+            previous.is_some_and(|(_, previous_mode)| previous_mode == mode)
+        });
+    let repetitions = Vec::from_iter(repetitions.map(|(id, _)| *id));
+    let removals = file.removals.list_past_writes(graph, side);
+    !repetitions.is_empty()
+        && (index.list_file_changes(file, side))
+            .chain(removals.map(|(id, ())| *id))
+            .filter(is_unshared)
+            .all(|id| repetitions.contains(&id))
+}
+
+fn plan_removal(file: FileId) -> FileWrites {
+    FileWrites {
+        file,
+        state: None,
+        operations: vec![Operation::RemoveFile { file }],
+    }
+}
+
+fn plan_mode_write(state: FileState) -> FileWrites {
+    let (file, mode) = (state.entry.file, state.entry.mode);
+    FileWrites {
+        file,
+        state: Some(state),
+        operations: vec![Operation::SetMode { file, mode }],
+    }
+}
+
+impl<S: Source> Document<S> {
+    /// Returns whether the target's file stays. If the target was forked from the source, the lower ID
+    /// does: the merge back would otherwise always replace the source's file.
+    pub(super) fn prefers_target_file(&mut self, [target, source]: &[Frontier; 2]) -> Result<bool> {
+        let (source_branch, _) = self.list_branch_ancestry(source, source)?.remove(0);
+        let ancestry = self.list_branch_ancestry(target, &[])?;
+        let mut upstream_branches = ancestry[1..].iter().map(|(branch, _)| branch);
+        Ok(upstream_branches.all(|branch| *branch != source_branch))
+    }
+
+    /// Gives each of `files` whose mode one side has only repeated the removal or the mode of the other.
+    pub(super) fn override_repeated_modes(
+        &mut self,
+        files: &[FileId],
+        versions: &[Frontier; 2],
+        sides: MergeSides,
+    ) -> Result<Vec<FileWrites>> {
+        let records = Vec::from_iter(
+            files
+                .iter()
+                .filter_map(|&file| self.index.files.find_record(file)),
+        );
+        let file_lists =
+            [[sides.source, sides.target], [sides.target, sides.source]].map(|clocks| {
+                let records = (records.iter())
+                    .filter(|file| has_only_repeated_mode(&self.index, file, clocks));
+                Vec::from_iter(records.map(|file| file.id))
+            });
+        let (union, mut writes) = ([&versions[0][..], &versions[1]].concat(), Vec::new());
+        for (files, version) in file_lists.iter().zip(versions) {
+            if files.is_empty() {
+                continue;
+            }
+            self.check_out(version)?;
+            let changes = Vec::from_iter(files.iter().filter_map(|&file| {
+                let entry = self.tree.compute_state(file, &self.index)?.entry;
+                Some((self.tree.paths.list_claimants(&entry.path).to_vec(), entry))
+            }));
+            self.check_out(&union)?;
+            for (claimants, entry) in changes {
+                let Some(mut state) = self.tree.find_claim(entry.file).cloned() else {
+                    continue;
+                };
+                if claimants.contains(&entry.file) {
+                    if std::mem::replace(&mut state.entry.mode, entry.mode) != entry.mode {
+                        writes.push(plan_mode_write(state));
+                    }
+                // If the union lacks a file that has replaced this one, this is the last copy.
+                } else if (claimants.iter()).all(|&file| self.tree.find_claim(file).is_some()) {
+                    writes.push(plan_removal(entry.file));
+                }
+            }
+        }
+        Ok(writes)
+    }
+
+    /// Lists the paths that are contested in one of `versions`.
+    pub(super) fn list_previously_contested_paths(
+        &mut self,
+        versions: &[Frontier; 2],
+    ) -> Result<FxHashSet<Arc<str>>> {
+        let mut paths = FxHashSet::default();
+        for version in versions {
+            self.check_out(version)?;
+            paths.extend(self.tree.paths.list_contested_paths().cloned());
+        }
+        Ok(paths)
+    }
+
+    /// Returns the writes that leave one of the equal files which the merge brings to one path. Without
+    /// `is_branch_merge`, that is the lowest ID. It leaves the tree at the union of `versions`.
+    pub(super) fn remove_duplicate_files(
+        &mut self,
+        versions: &[Frontier; 2],
+        sides: MergeSides,
+        is_branch_merge: bool,
+        previously_contested_paths: &FxHashSet<Arc<str>>,
+        skipped_files: &FxHashSet<FileId>,
+    ) -> Result<Vec<FileWrites>> {
+        let (union, mut writes) = ([&versions[0][..], &versions[1]].concat(), Vec::new());
+        self.check_out(&union)?;
+        let mut groups = Vec::from_iter(self.tree.paths.list_contested_paths().map(|path| {
+            let files = self.tree.paths.list_claimants(path).iter();
+            let files = files.filter(|file| !skipped_files.contains(file));
+            (
+                path.clone(),
+                Vec::from_iter(files.filter_map(|&file| self.tree.find_state(file))),
+            )
+        }));
+        if is_branch_merge && !groups.is_empty() && self.prefers_target_file(versions)? {
+            self.check_out(&versions[0])?;
+            for (_, states) in &mut groups {
+                states.sort_by_key(|state| self.tree.find_claim(state.entry.file).is_none());
+            }
+            self.check_out(&union)?;
+        }
+        for (path, states) in groups {
+            let (mut kept_files, mut removed_files) = (BTreeSet::new(), BTreeSet::new());
+            for (index, state) in states.iter().enumerate() {
+                for kept in &states[..index] {
+                    let path_writes = [kept.path_write, state.path_write];
+                    if kept.entry.mode == state.entry.mode
+                        && kept.entry.blob == state.entry.blob
+                        && (sides.joins_deltas(&self.index.graph, &path_writes)
+                            || !previously_contested_paths.contains(&path))
+                        && (state.entry.blob.is_some()
+                            || self.read_file(&union, &kept.entry.path)?
+                                == self.read_file(&union, &state.entry.path)?)
+                    {
+                        kept_files.insert(kept.entry.file);
+                        removed_files.insert(state.entry.file);
+                        break;
+                    }
+                }
+            }
+            writes.extend(removed_files.iter().copied().map(plan_removal));
+            for file in kept_files
+                .difference(&removed_files)
+                .filter(|&file| Some(file) > removed_files.first())
+            {
+                writes.extend(self.tree.find_claim(*file).cloned().map(plan_mode_write));
+            }
+        }
+        Ok(writes)
+    }
+}
