@@ -1,5 +1,5 @@
 # A merge drops a concurrent removal of a duplicate file
-- Status: partly fixed
+- Status: open
 - Scripts: `removal_concurrent_with_merge_is_dropped`
 - Finder: a model that tested the engine
 - Symptom: `main` and a fork added an equal file. One user merged the fork while another removed the file. It returned without a conflict in half of the runs.

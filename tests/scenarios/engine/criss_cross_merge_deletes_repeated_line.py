@@ -1,7 +1,7 @@
 """A merge keeps a line that every branch has and that nobody deleted (B2, C2, C15).
 
 Two forks insert the same two lines into one function, and `main` merges one of them between the two
-insertions, as in `third_merge_deletes_line_of_all_branches`. The trigger is that another function of
+insertions, as in `third_merge_deletes_line_of_all_branches`. In addition, another function of
 the file already has an equal line. The argument `checkouts` uses `cdg fork` and `cdg merge` instead
 of RPC. --control: that other function has a different line.
 """

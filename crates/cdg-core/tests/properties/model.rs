@@ -17,7 +17,7 @@ pub struct Delta {
     pub header: RunHeader,
     /// Includes `id`.
     ancestors: BTreeSet<DeltaId>,
-    pub depth: u64,
+    depth: u64,
     offset: usize,
     pub delete_count: usize,
     pub text: Vec<char>,

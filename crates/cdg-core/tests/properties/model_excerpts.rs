@@ -182,7 +182,7 @@ impl Version<'_> {
         });
         Some(
             records
-                .min_by_key(|(id, _)| (self.model.deltas[id].depth, *id))?
+                .min_by_key(|(id, _)| self.model.get_order_key(*id))?
                 .1,
         )
     }

@@ -1,8 +1,12 @@
 //! Finds the second copy of a change that both sides of a merge made.
 //!
 //! Replicas may delete duplicates concurrently, each knowing other edits. So the copy that stays is
-//! chosen for each character, by the order of the text, which is equal on every replica and depends on
-//! no other edit. A character is deleted only if its copy precedes it, so no replica deletes the first.
+//! chosen for each character, by an order that is equal on every replica and depends on no other edit:
+//! *git copies* come last, and otherwise the order of the text applies. A character is deleted only if its
+//! copy precedes it, so no replica deletes the first.
+//!
+//! A git copy is text that git inserted on another branch than `main`, as in a new worktree. Teammates
+//! have the original, and their concurrent edits name its characters.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -140,13 +144,39 @@ fn list_side_offsets(
         })
 }
 
+/// Returns whether one of `ranges`, which are sorted and disjoint, contains `range`.
+fn contains_range(ranges: &[Range<u32>], range: &Range<u32>) -> bool {
+    let next = ranges.get(ranges.partition_point(|other| other.end < range.end));
+    next.is_some_and(|other| other.start <= range.start)
+}
+
 /// Both sides have one text instead of `range`. Returns the sorted ranges of the second copies of its
 /// characters, or `None` if deleting them does not give that text.
-fn find_second_copies(range: Range<u32>, differences: &[Difference]) -> Option<Vec<Range<u32>>> {
+/// `git_copies` are sorted, maximal ranges.
+fn find_second_copies(
+    range: Range<u32>,
+    differences: &[Difference],
+    git_copies: &[Range<u32>],
+) -> Option<Vec<Range<u32>>> {
+    let is_git_copy = |offset: u32| contains_range(git_copies, &(offset..offset + 1));
+    // In repetitive text, git may have inserted its copy at another line, which pairs it with common text.
+    let original_side = (0..2).find(|&side| {
+        differences
+            .iter()
+            .all(|difference| match difference.side == side {
+                true => difference.delete_count == 0 && difference.range.clone().all(is_git_copy),
+                false => !difference.range.clone().any(is_git_copy),
+            })
+    });
     let [left, right] = [0, 1].map(|side| list_side_offsets(range.clone(), differences, side));
     let (mut first_copies, mut last_kept) = (Vec::<Range<u32>>::new(), None);
     for (left, right) in left.zip(right) {
-        let kept = left.into_iter().chain(right).min();
+        let kept = match original_side {
+            Some(side) => [left, right][side],
+            None => {
+                (left.into_iter().chain(right)).min_by_key(|&offset| (is_git_copy(offset), offset))
+            }
+        };
         if kept <= std::mem::replace(&mut last_kept, kept) {
             return None;
         }
@@ -164,10 +194,7 @@ fn find_second_copies(range: Range<u32>, differences: &[Difference]) -> Option<V
     let gaps = Vec::from_iter(gaps.filter(|gap| !gap.is_empty()));
     let mut insertions = Vec::from_iter(differences.iter().map(|other| other.range.clone()));
     join_ranges(&mut insertions);
-    let is_inserted = |gap: &Range<u32>| {
-        let next = insertions.get(insertions.partition_point(|other| other.end < gap.end));
-        next.is_some_and(|insertion| insertion.start <= gap.start)
-    };
+    let is_inserted = |gap| contains_range(&insertions, gap);
     gaps.iter().all(is_inserted).then_some(gaps)
 }
 
@@ -178,6 +205,7 @@ pub(super) fn find_duplicates(
     sides: [&str; 2],
     replacements: [&[Replacement]; 2],
     graph: &Graph,
+    is_git_copy: impl Fn(DeltaId) -> bool,
     mut list_insertions: impl FnMut(Range<u32>) -> Result<Insertions>,
 ) -> Result<Vec<Range<u32>>> {
     let mut differences = Vec::new();
@@ -212,7 +240,11 @@ pub(super) fn find_duplicates(
             let window = &differences
                 [first.difference_indexes.start..remaining[last_index].difference_indexes.end];
             let range = merged.get_range(&(first.lines.start..remaining[last_index].lines.end));
-            duplicates.extend(find_second_copies(range, window).unwrap_or_default());
+            let insertions = list_insertions(range.clone())?.into_iter();
+            let git_copies = insertions.filter(|(delta, _)| is_git_copy(*delta));
+            let mut git_copies = Vec::from_iter(git_copies.flat_map(|(_, ranges)| ranges));
+            join_ranges(&mut git_copies);
+            duplicates.extend(find_second_copies(range, window, &git_copies).unwrap_or_default());
         } else {
             let group = &differences[first.difference_indexes.clone()];
             for adjacent in group

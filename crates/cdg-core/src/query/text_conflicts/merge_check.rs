@@ -5,8 +5,10 @@
 
 use std::ops::Range;
 
-use cdg_graph::{Clock, Frontier, Graph};
+use cdg_delta::Certainty;
+use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use cdg_text::Weave;
+use rustc_hash::FxHashSet;
 
 use super::duplicates::{Insertions, find_duplicates};
 use super::edit_map::EditMap;
@@ -17,11 +19,12 @@ use super::excerpts::{
 use super::overlap_finder::{Overlap, find_nearest_effects, list_merge_edits};
 use super::repairs::{Repair, list_repairs};
 use super::three_way::{SharedLine, find_mismatches};
+use crate::index::Index;
 use crate::query::join_ranges;
 use crate::query::lines::Lines;
 use crate::query::merge_sides::{MergeSides, intersect_clocks};
 use crate::tree::FileState;
-use crate::{Document, Result, Source};
+use crate::{Document, MAIN_BRANCH, Result, Source};
 
 /// The lines of the base on each side of a change that a line diff may align it with.
 const CONTEXT_LINE_COUNT: usize = 128;
@@ -65,6 +68,8 @@ struct FileChecker<'a> {
     base_text: Option<&'a str>,
     /// As for [`find_mismatches`].
     is_criss_cross: bool,
+    /// As for [`find_duplicates`].
+    is_git_copy: &'a dyn Fn(DeltaId) -> bool,
 }
 
 /// Converts an offset in a text without `deletions` to one in the text that still has them.
@@ -195,12 +200,14 @@ impl FileChecker<'_> {
             return Ok(());
         }
         let [_, side_replacements @ ..] = replacements;
+        let is_git_copy = self.is_git_copy;
         let list_insertions = |range| self.list_insertions(range);
         let duplicates = find_duplicates(
             lines,
             [&target, &source],
             side_replacements,
             graph,
+            is_git_copy,
             list_insertions,
         )?;
         let deletions = Vec::from_iter(duplicates.iter().map(|range| Replacement {
@@ -324,7 +331,25 @@ fn list_common_line_starts(excerpt: &Excerpt) -> Vec<u32> {
     starts.collect()
 }
 
+/// A merge's writes have an inferred cause, which may be git's.
+fn has_exact_cause(index: &Index, delta: DeltaId, causes: &FxHashSet<DeltaId>) -> bool {
+    causes.contains(&index.get_cause(delta)) && index.get_certainty(delta) == Certainty::Exact
+}
+
 impl<S: Source> Document<S> {
+    /// Lists the causes of git's changes on other branches than `main` that only one of `sides` has.
+    fn list_git_copy_causes(&mut self, sides: MergeSides) -> Result<FxHashSet<DeltaId>> {
+        let (graph, mut causes) = (&self.index.graph, FxHashSet::default());
+        let ids = (self.index.git_records.iter().map(|(id, _)| *id))
+            .filter(|&id| graph.includes(sides.target, id) != graph.includes(sides.source, id));
+        for id in Vec::from_iter(ids) {
+            if *self.get_run_structure(id)?.branch != *MAIN_BRANCH {
+                causes.insert(self.index.get_cause(id));
+            }
+        }
+        Ok(causes)
+    }
+
     /// As [`Self::check_text_files`], for all of one file, with `base_text` as the three-way base.
     pub(in crate::query) fn check_text_with_base(
         &mut self,
@@ -335,6 +360,7 @@ impl<S: Source> Document<S> {
         base_text: &str,
     ) -> Result<FileCheck> {
         let base = intersect_clocks(&mut self.index.graph, &[sides.source, sides.target])?;
+        let git_causes = self.list_git_copy_causes(sides)?;
         self.map_weave(state, &[clock], |index, weave, _| {
             let (graph, ancestors) = (&index.graph, [base, sides.target, sides.source]);
             let range = 0..weave.get_length(graph, clock)?;
@@ -359,6 +385,7 @@ impl<S: Source> Document<S> {
                 clock,
                 length: range.end,
                 base_text: Some(base_text),
+                is_git_copy: &|delta| has_exact_cause(index, delta, &git_causes),
                 is_criss_cross: has_own_merge(sides.target, sides.source)
                     && has_own_merge(sides.source, sides.target),
             };
@@ -412,8 +439,9 @@ impl<S: Source> Document<S> {
         let mut sorted_sides = [sides.source, sides.target];
         sorted_sides.rotate_left(usize::from(source_surplus > 0));
         let base = intersect_clocks(&mut self.index.graph, &sorted_sides)?;
+        let git_causes = self.list_git_copy_causes(sides)?;
         self.map_text_files(states, clock, |reader| {
-            let state = reader.state;
+            let (state, index) = (reader.state, reader.index);
             let mut checker = FileChecker {
                 length: reader.get_length()?,
                 graph: &reader.index.graph,
@@ -423,6 +451,7 @@ impl<S: Source> Document<S> {
                 base,
                 clock,
                 base_text: None,
+                is_git_copy: &|delta| has_exact_cause(index, delta, &git_causes),
                 is_criss_cross: false,
             };
             checker.check_file(state, sorted_sides)
