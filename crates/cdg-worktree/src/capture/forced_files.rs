@@ -85,13 +85,17 @@ impl Capture {
         self.add_paths(ADMITTED_PATHS_KEY, paths)
     }
 
-    /// Keeps recording each file that was recorded despite a rule, and has moved with its name and content
+    /// Lets one scan record each file that was recorded despite a rule, and has moved with its name and content
     /// to or into one of `ignored_paths`. Returns whether there are any.
     pub(super) fn follow_forced_files<'a>(
         &self,
         scan: &Scan,
         ignored_paths: impl Iterator<Item = &'a String>,
     ) -> Result<bool> {
+        // Without a repository, nothing would end the exemption.
+        if self.repository.is_none() {
+            return Ok(false);
+        }
         let mut by_name = HashMap::<_, Vec<_>>::new();
         for path in ignored_paths {
             let (directory, name) = split_path(path);
@@ -113,7 +117,9 @@ impl Capture {
                             .map(|content| IndexEntry::new(&content).disk_digest)
                     });
                     if *digest == Some(old.disk_digest)
-                        && index.get_entry(&path)?.is_none()
+                        && index.get_entry(&path)?.is_none_or(|entry| {
+                            entry.blob == IndexEntry::UNREAD.blob && !entry.is_forced
+                        })
                         && is_recordable_path(&path)
                     {
                         moves.push((change.path.clone(), path));
@@ -127,12 +133,7 @@ impl Capture {
         let sources = moves.iter().map(|(source, _)| (source.clone(), false));
         let sources = BTreeSet::from_iter(self.select_ignored_paths(sources.collect())?);
         moves.retain(|(source, _)| sources.contains(source));
-        let named_paths = self.load_paths(NAMED_PATHS_KEY)?;
-        let named_moves = moves
-            .iter()
-            .filter(|(source, _)| named_paths.contains(source));
         self.database.run_transaction(|| {
-            self.add_paths(NAMED_PATHS_KEY, named_moves.map(|(_, path)| path.clone()))?;
             let paths = BTreeSet::from_iter(moves.iter().map(|(_, path)| path.clone()));
             let default_paths = paths.iter().filter(|path| is_ignored_by_default(path));
             self.add_paths(TRACKED_DEFAULT_PATHS_KEY, default_paths.cloned())?;

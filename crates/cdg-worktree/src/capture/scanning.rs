@@ -172,8 +172,13 @@ impl Capture {
         let mut is_complete = !matches!(scope, Scope::Paths(_))
             || new_git != known_git
             || !undecided_paths.is_empty();
+        let mut has_moved_file = false;
         for attempt_count in 1.. {
             let rules = self.refresh_rules()?;
+            if std::mem::take(&mut has_moved_file) {
+                // A moved file is exempt from ignore rules after this attempt only if git tracks it.
+                self.invalidate_rules()?;
+            }
             let scope = if is_complete {
                 self.widen_scope(scope)?
             } else {
@@ -200,8 +205,11 @@ impl Capture {
             if self.follow_checkout_rules(&created_paths)?
                 || self.follow_preexisting_files(created_paths)?
                 || self.follow_excluded_entries(&scan, written_paths)?
-                || self.admit_moved_files(&scan, &exclusions.paths)?
             {
+                continue;
+            }
+            if self.admit_moved_files(&scan, &exclusions.paths)? {
+                has_moved_file = true;
                 continue;
             }
             if scan
