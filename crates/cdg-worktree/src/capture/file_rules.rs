@@ -646,8 +646,9 @@ impl Capture {
         let mut digests = Vec::new();
         for path in self.database.list_directories()? {
             let record = index.get_directory(&path)?;
-            let texts = record.ignore_texts.drain(..);
-            digests.extend(texts.map(|text| compute_rule_digest(&path, &text)));
+            for text in record.ignore_texts.drain(..) {
+                digests.extend(text.lines().map(|line| compute_rule_digest(&path, line)));
+            }
             record.fingerprint = Default::default();
         }
         self.database.run_transaction(|| {

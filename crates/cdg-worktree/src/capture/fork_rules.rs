@@ -12,11 +12,11 @@ use crate::error::{IoContext, Result};
 use crate::git::Repository;
 use crate::layout::Layout;
 
-/// The digests of the `.gitignore` texts that `cdg add --reset-ignore-rules` has dropped.
+/// The digests of the `.gitignore` lines that `cdg add --reset-ignore-rules` has dropped.
 pub(super) const DROPPED_RULES_KEY: &str = "dropped_rules";
 
-pub(super) fn compute_rule_digest(directory: &str, text: &str) -> String {
-    compute_digest(&format!("{directory}\0{text}"))
+pub(super) fn compute_rule_digest(directory: &str, line: &str) -> String {
+    compute_digest(&format!("{directory}\0{}", line.trim_end()))
 }
 
 impl Capture {
@@ -49,10 +49,12 @@ impl Capture {
                 let Some(text) = checkout_texts.pop() else {
                     continue;
                 };
+                let text = String::from_iter(text.split_inclusive('\n').filter(|line| {
+                    line.starts_with('!')
+                        || !dropped_digests.contains(&compute_rule_digest(directory, line))
+                }));
                 let texts = &mut index.get_directory(directory)?.ignore_texts;
-                if !texts.contains(&text)
-                    && !dropped_digests.contains(&compute_rule_digest(directory, &text))
-                {
+                if !texts.contains(&text) {
                     // The last text is that of this directory's own file.
                     texts.insert(0, text);
                     has_new_rules = true;
