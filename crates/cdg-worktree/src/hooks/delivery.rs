@@ -46,9 +46,15 @@ impl Delivery<'_> {
         );
         let opening = (capture.as_ref().ok()).and_then(|capture| self.find_opening(capture));
         let start_time_ms = opening.as_ref().map(|(_, time_ms)| *time_ms);
-        let layout = run_with_timeout(SETUP_TIMEOUT, || {
+        let mut layout = run_with_timeout(SETUP_TIMEOUT, || {
             select_layout(current, &path, start_time_ms, self.defer_event)
         })?;
+        if !layout.is_linked_to(current)
+            && !path.starts_with(current.get_root())
+            && self.payload.names_file_in(current.get_root())
+        {
+            layout = current.clone();
+        }
         let capture = if layout == *current {
             capture
         } else {

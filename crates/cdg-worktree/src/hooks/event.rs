@@ -115,7 +115,7 @@ pub struct ToolCall {
     /// The roots of the other working directories that have a proxy of this shell call.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub proxy_roots: Vec<PathBuf>,
-    /// In a proxy, the files and directories that the call names. It causes no change elsewhere.
+    /// In a proxy, the files that the call names. It causes no change elsewhere.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub proxy_paths: Option<Vec<String>>,
 }

@@ -137,16 +137,42 @@ impl Payload {
         list_directories(self.make_absolute(Path::new(".")), command).split_off(1)
     }
 
-    /// For the opening hook of a shell call, lists the directories that it enters and the files that it
-    /// names with a directory, in its first `max_count` such words.
+    /// For the opening hook of a shell call, lists up to `max_count` files that it names with a directory, or
+    /// in a directory that it enters.
     pub fn list_shell_paths(&self, max_count: usize) -> Vec<PathBuf> {
-        let candidates = list_path_candidates(tools::get_command(&self.tool_input)).into_iter();
-        let files = candidates
-            .filter(|path| path.iter().nth(1).is_some())
-            .take(max_count)
-            .filter_map(|path| resolve_path(&self.make_absolute(&path)).ok())
-            .filter(|path| !path.is_dir() && path.parent().is_some_and(Path::is_dir));
-        files.chain(self.list_entered_directories()).collect()
+        let (words, directories) = (
+            list_path_candidates(tools::get_command(&self.tool_input)),
+            self.list_entered_directories(),
+        );
+        let has_directory = |word: &&PathBuf| word.iter().nth(1).is_some();
+        let entered_paths = directories.iter().flat_map(|directory| {
+            let paths = words.iter().map(|word| (word, directory.join(word)));
+            paths
+                .filter(|(word, path)| {
+                    has_directory(word) || word.extension().is_some() || path.is_file()
+                })
+                .map(|(_, path)| path)
+        });
+        (words
+            .iter()
+            .filter(has_directory)
+            .map(|word| self.make_absolute(word)))
+        .chain(entered_paths)
+        .take(max_count)
+        .filter_map(|path| resolve_path(&path).ok())
+        .filter(|path| !path.is_dir() && path.parent().is_some_and(Path::is_dir))
+        .collect()
+    }
+
+    pub fn names_file_in(&self, root: &Path) -> bool {
+        let paths = tools::list_named_paths(
+            self.tool_name.as_deref().unwrap_or_default(),
+            &self.tool_input,
+        );
+        (paths.iter()).any(|path| {
+            resolve_path(&self.make_absolute(Path::new(path)))
+                .is_ok_and(|path| path.starts_with(root))
+        })
     }
 
     /// Returns the first file that the call names, or else the agent's current directory.

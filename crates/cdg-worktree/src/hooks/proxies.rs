@@ -20,10 +20,9 @@ pub fn list_proxy_paths(payload: &Payload, current: &Layout) -> BTreeMap<PathBuf
     for path in payload.list_shell_paths(MAX_PATH_COUNT) {
         if let Some(other) = current.find_related(&path)
             && let Ok(path) = other.get_thread_path(&path)
-            && (path.is_empty()
-                || Capture::open(other.clone())
-                    .and_then(|capture| capture.is_ignored(&path))
-                    .is_ok_and(|is_ignored| !is_ignored))
+            && Capture::open(other.clone())
+                .and_then(|capture| capture.is_ignored(&path))
+                .is_ok_and(|is_ignored| !is_ignored)
         {
             paths
                 .entry(other.get_root().to_owned())

@@ -5,7 +5,6 @@ use cdg_graph::DeltaId;
 
 use crate::capture::running_commands::is_reading_call;
 use crate::capture::spool::{CallInput, SpoolEntry};
-use crate::disk::is_within_path;
 use crate::error::Result;
 use crate::hooks::Agent;
 use crate::hooks::event::{EventKind, ToolEffect};
@@ -81,7 +80,7 @@ fn can_explain_changes(open: &OpenCall, paths: &[String], later: &[SpoolEntry]) 
         return true;
     };
     let next = later.first().and_then(SpoolEntry::get_event);
-    (paths.iter()).all(|path| named_paths.iter().any(|named| is_within_path(path, named)))
+    (paths.iter()).all(|path| named_paths.contains(path))
         && !next.is_some_and(|event| matches!(&event.kind, EventKind::ToolEnd(call) if open.call.outer_call.as_ref() == Some(&call.id)))
 }
 
