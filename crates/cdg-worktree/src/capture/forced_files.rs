@@ -57,7 +57,7 @@ impl Capture {
         let changes =
             (scan.changes.iter()).filter(|change| change.old_entry.is_some_and(is_unread));
         let mut paths = Vec::from_iter(changes.map(|change| change.path.clone()));
-        if paths.is_empty() || scan.list_removals().next().is_some() {
+        if paths.is_empty() {
             return Ok(());
         }
         let directory = self.layout.get_thread_directory();
@@ -74,9 +74,13 @@ impl Capture {
                 time >= start_time && metadata.modified().ok() != Some(time)
             })
         };
+        let removed_names =
+            BTreeSet::from_iter(scan.list_removals().map(|(path, _)| split_path(path).1));
         paths.retain(|path| {
-            self.identify_file(path)
-                .is_some_and(|(_, time)| time < start_time)
+            !removed_names.contains(split_path(path).1)
+                && self
+                    .identify_file(path)
+                    .is_some_and(|(_, time)| time < start_time)
                 && !list_ancestors(path)
                     .skip(1)
                     .chain([path.as_str()])
