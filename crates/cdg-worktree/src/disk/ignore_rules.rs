@@ -127,9 +127,18 @@ impl IgnoreRules {
                     .last()?;
                 match_patterns(current, relative, is_directory, rules.case)
             });
-        result == Some(false)
-            && self.is_directory_ignored.get() != Some(&true)
-            && !self.private_paths.contains(path)
+        !self.private_paths.contains(path)
+            && match self
+                .parent
+                .as_ref()
+                .filter(|_| self.is_directory_ignored.get() == Some(&true))
+            {
+                Some(parent) => {
+                    !result.unwrap_or_else(|| is_ignored_by_default(path))
+                        && parent.is_negated(&self.directory, true)
+                }
+                None => result == Some(false),
+            }
     }
 
     /// Returns whether this level ignores `path`, or `None` if no rule mentions it.
