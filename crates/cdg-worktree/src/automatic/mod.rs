@@ -174,7 +174,10 @@ pub fn disable_repository(start: &Path) -> Result<()> {
     if !was_disabled {
         // After a failure, `cdg enable` excludes more files.
         for layout in Layout::list_active(&directory).unwrap_or_default() {
-            (Capture::open(layout).and_then(|capture| capture.note_unscanned_files())).ok();
+            crate::lock_timeout::run_with_timeout(crate::hooks::LOCK_TIMEOUT, || {
+                Capture::open(layout)?.note_unscanned_files()
+            })
+            .ok();
         }
     }
     Ok(())
