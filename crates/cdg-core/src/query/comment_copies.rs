@@ -187,7 +187,8 @@ impl<S: Source> Document<S> {
         let paths = [path]
             .into_iter()
             .chain(record.path.list_past_values(graph, clock));
-        let mut files = Vec::from_iter(paths.flat_map(|path| {
+        let paths = Vec::from_iter(paths);
+        let mut files = Vec::from_iter(paths.iter().copied().flat_map(|path| {
             let former_files = former_paths.get(path).into_iter().flatten();
             (self.tree.paths.list_claimants(path).iter())
                 .chain(former_files)
@@ -205,6 +206,14 @@ impl<S: Source> Document<S> {
         copies
             .filter_map(|file| self.tree.find_last_state(file, index))
             .find_map(|copy| {
+                let is_imported_at_path = (self.tree.find_imported_path(copy.entry.file))
+                    .is_some_and(|imported_path| paths.contains(&imported_path));
+                // A merge renames the file that it keeps only after the removal.
+                let is_merge_write = |removal| {
+                    (index.files.find_record(copy.entry.file))
+                        .and_then(|other| other.list_writing_merges(graph, clock, removal).next())
+                        .is_some()
+                };
                 let had_path = |removal: &DeltaId| {
                     let clock = graph
                         .get_delta_clock(*removal)
@@ -224,9 +233,11 @@ impl<S: Source> Document<S> {
                                         *removal,
                                     )
                             }
-                            None => copy
-                                .import
-                                .is_some_and(|import| graph.includes(clock, import)),
+                            None => {
+                                copy.import
+                                    .is_some_and(|import| graph.includes(clock, import))
+                                    && (is_imported_at_path || is_merge_write(*removal))
+                            }
                         }
                 };
                 let removals = record.removals.list_writes(graph, clock);

@@ -327,6 +327,11 @@ impl Tree {
             .or_else(|| self.compute_state(file, index))
     }
 
+    /// Returns the path at which `file` was imported.
+    pub fn find_imported_path(&self, file: FileId) -> Option<&Arc<str>> {
+        self.imported_files.get(&file).map(|(_, entry)| &entry.path)
+    }
+
     /// Lists the imported files, removed ones included.
     pub fn list_imported_files(&self) -> impl Iterator<Item = (FileId, &ManifestEntry)> {
         self.imported_files

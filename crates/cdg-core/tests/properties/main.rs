@@ -4,6 +4,7 @@
 
 mod generator;
 mod model;
+mod model_comments;
 mod model_conflicts;
 mod model_excerpts;
 mod model_overlaps;
@@ -338,6 +339,20 @@ fn check_seed(seed: u64) -> Vec<ConflictKind> {
 #[test]
 fn a_version_inside_a_merge_ignores_its_later_record() {
     check_seed(1172);
+}
+
+#[test]
+fn a_comment_follows_the_text_that_a_merge_inserts_again() {
+    for seed in [811, 8724] {
+        check_seed(seed);
+    }
+}
+
+#[test]
+fn a_comment_of_a_removed_file_does_not_follow_a_later_rename_to_its_path() {
+    for seed in [4529, 13252] {
+        check_seed(seed);
+    }
 }
 
 #[test]

@@ -172,7 +172,7 @@ impl Delta {
             .is_none_or(|origin| self.ancestors.contains(&origin))
     }
 
-    fn has_visible(&self, character: &Character) -> bool {
+    pub fn has_visible(&self, character: &Character) -> bool {
         self.has_inserted(character)
             && !character
                 .deleters
@@ -359,7 +359,7 @@ impl Version<'_> {
     }
 
     /// Lists the files, removed ones included.
-    fn list_all_files(&self) -> Vec<File> {
+    pub fn list_all_files(&self) -> Vec<File> {
         let mut origins = BTreeMap::new();
         for id in BTreeSet::from_iter(self.deltas.iter().map(|delta| delta.id)) {
             match &self.model.deltas[&id].header.operation {
@@ -498,6 +498,12 @@ impl Version<'_> {
                 || (kept.len() < length as usize
                     && new_count > kept_count
                     && 4 * kept_count < length as usize);
+            let copy = (is_deleted && !is_hidden)
+                .then(|| self.find_comment_copy(file, delta, offset, length));
+            let (start, end, is_deleted) = match copy.flatten() {
+                Some((start, end)) => (start, end, start == end),
+                None => (start, end, is_deleted),
+            };
             let old_text = file
                 .characters
                 .iter()

@@ -1,0 +1,94 @@
+//! The model of a comment whose lines a merge has replaced by a copy in the same file.
+
+use cdg_delta::Operation;
+use cdg_graph::DeltaId;
+
+use crate::model::{Delta, File, Version};
+
+/// Returns the offset and the length in `new` of `start..end` of `old`, if `new` has its lines.
+fn find_range_copy(old: &[char], new: &[char], start: usize, end: usize) -> Option<(u32, u32)> {
+    let is_line_start = |text: &[char], index: usize| index == 0 || text[index - 1] == '\n';
+    let line_start = (0..=start).rfind(|&index| is_line_start(old, index))?;
+    let line_end = (end..=old.len()).find(|&index| is_line_start(old, index));
+    let copy_start = (0..new.len()).find(|&index| {
+        is_line_start(new, index)
+            && match line_end {
+                Some(line_end) => new[index..].starts_with(&old[line_start..line_end]),
+                None => new[index..] == old[line_start..],
+            }
+    })?;
+    Some((
+        (copy_start + start - line_start) as u32,
+        (end - start) as u32,
+    ))
+}
+
+impl Version<'_> {
+    /// Returns the record in `file` of the first merge that wrote one of `deleters`.
+    fn find_deleting_merge(&self, file: &File, deleters: &[DeltaId]) -> Option<&Delta> {
+        self.deltas.iter().copied().find(|delta| {
+            let Operation::MarkConflict { file: id, record } = &delta.header.operation else {
+                return false;
+            };
+            let is_merge_write = |&deleter: &DeltaId| {
+                let mut tips = record.sides.iter().flat_map(|side| side.iter());
+                self.model.is_ancestor(deleter, delta.id)
+                    && !tips.any(|&tip| self.model.is_ancestor(deleter, tip))
+            };
+            *id == file.id
+                && record.sides.iter().all(|side| !side.is_empty())
+                && deleters.iter().any(is_merge_write)
+        })
+    }
+
+    /// Returns the current bounds of the copy of the range `offset` and `length` of `file` at `delta`.
+    pub fn find_comment_copy(
+        &self,
+        file: &File,
+        delta: &Delta,
+        offset: u32,
+        length: u32,
+    ) -> Option<(u64, u64)> {
+        let list_characters = |delta: &Delta| {
+            Vec::from_iter(
+                file.characters
+                    .iter()
+                    .filter(|character| delta.has_visible(character)),
+            )
+        };
+        let read_text = |delta| {
+            Vec::from_iter(
+                list_characters(delta)
+                    .iter()
+                    .map(|character| character.value),
+            )
+        };
+        let (start, end) = (offset as usize, (offset + length) as usize);
+        let deleters = Vec::from_iter(
+            list_characters(delta)
+                .get(start..end)?
+                .iter()
+                .flat_map(|character| character.deleters.iter().copied()),
+        );
+        let merge = self.find_deleting_merge(file, &deleters)?;
+        let [old, new] = [delta, merge].map(read_text);
+        let (offset, length) = find_range_copy(&old, &new, start, end).or_else(|| {
+            // The lines may have been edited between the comment and the merge.
+            let Operation::MarkConflict { record, .. } = &merge.header.operation else {
+                return None;
+            };
+            let side = record.sides.iter().find(|side| {
+                side.iter()
+                    .any(|&tip| self.model.is_ancestor(delta.id, tip))
+            })?;
+            let files = self.model.open_version(side).list_all_files();
+            let old_file = files.iter().find(|other| other.id == file.id)?;
+            let old = Vec::from_iter(old_file.list_visible().map(|character| character.value));
+            let (start, end) = old_file.map_range(delta, offset, length);
+            find_range_copy(&old, &new, start as usize, end as usize).filter(|_| start < end)
+        })?;
+        let (start, end) = file.map_range(merge, offset, length);
+        let next_copy = (start == end).then(|| self.find_comment_copy(file, merge, offset, length));
+        next_copy.flatten().or(Some((start, end)))
+    }
+}
