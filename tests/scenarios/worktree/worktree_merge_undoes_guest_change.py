@@ -1,6 +1,7 @@
 """Merging a worktree undoes a guest's unsynced change of a file that the subagent never changed.
 
-Argument: `remove` (default), `delete_line` or `edit`. The result depends on random IDs, so the
+Argument: `remove` (default), `delete_line`, `edit`, `chmod`, or `merge`, in which the guest merges
+the worktree while the worktree merges `main`. The result depends on random IDs, so the
 scenario runs 12 times. In the control, the guest syncs before the owner syncs and merges.
 """
 
@@ -10,7 +11,9 @@ import time
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, create_subagent_worktree, sync_directories
 
-QUERY = "grep -r debug_ --include='*.py*' --exclude-dir=.claude . | sort"
+QUERY = (
+    "grep -r debug_ --include='*.py*' --exclude-dir=.claude . | sort; stat -c %a scratch.py || :"
+)
 
 
 def compute_results():
@@ -31,6 +34,12 @@ def compute_results():
             guest.run_edit_call("app.py", "debug_line()\n", "")
         elif "edit" in sys.argv:
             guest.run_edit_call("app.py", "debug_line", "debug_output")
+        elif "chmod" in sys.argv:
+            guest.run_shell_call("chmod +x scratch.py")
+        elif "merge" in sys.argv:
+            sync_directories(worktree, owner, guest)
+            guest.run_shell("cdg merge fix")
+            worktree.run_shell("cdg merge main")
         else:
             guest.run_shell_call("rm scratch.py")
         expected.append((guest.run_shell(QUERY).stdout, 0))

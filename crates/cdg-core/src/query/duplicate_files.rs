@@ -106,9 +106,11 @@ impl<S: Source> Document<S> {
                     if std::mem::replace(&mut state.entry.mode, entry.mode) != entry.mode {
                         writes.push(plan_mode_write(state));
                     }
-                // If the union lacks a file that has replaced this one, this is the last copy.
                 } else if (claimants.iter()).all(|&file| self.tree.find_claim(file).is_some()) {
                     writes.push(plan_removal(entry.file));
+                } else {
+                    // Each side has removed the other's copy. A later change ends the conflict.
+                    writes.push(plan_mode_write(state));
                 }
             }
         }
