@@ -6,11 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_delta::{Run, TextRange};
-use cdg_graph::{Clock, DeltaId};
+use cdg_graph::{Clock, DeltaId, Frontier};
 
 use super::{Occurrences, SearchGap, clip_ranges, find_occurrences};
 use crate::index::Index;
 use crate::{Document, Error, Result, Source};
+
+/// A version is compared with this many recently extended chains before it starts another.
+const MAX_COMPARED_CHAIN_COUNT: usize = 64;
 
 /// The text of one delta, from `start_byte` on.
 #[derive(Clone, Copy)]
@@ -34,28 +37,42 @@ fn list_chunks(run: &Run) -> impl Iterator<Item = MessageChunk<'_>> {
     })
 }
 
-/// Visits the chunks of `runs` at each of `clocks`, and each run with the `margin_bytes` that
-/// preceded it when it was written.
+/// Visits the chunks of `runs` at each clock of `chains`, and each run with the `margin_bytes`
+/// that preceded it when it was written.
 fn visit_concurrent_chunks(
     index: &Index,
     runs: &[Run],
-    clocks: &[Clock],
+    chains: &[Vec<Clock>],
     margin_bytes: usize,
     mut visit: impl FnMut(&[MessageChunk]),
 ) {
     let mut chunks = Vec::from_iter(runs.iter().flat_map(list_chunks));
     let get_key = |id| (id != runs[0].header.id, index.get_order_key(id));
     chunks.sort_by_cached_key(|chunk| get_key(chunk.delta));
-    let end_sequences = BTreeMap::from_iter(
-        runs.iter()
-            .map(|run| (run.header.id.actor, run.header.get_end_sequence())),
-    );
+    let mut sequences_by_actor = BTreeMap::<_, Vec<u32>>::new();
+    for MessageChunk { delta, .. } in &chunks {
+        sequences_by_actor
+            .entry(delta.actor)
+            .or_default()
+            .push(delta.sequence);
+    }
+    let get_counts = |clock| {
+        Vec::from_iter(sequences_by_actor.iter().map(|(&actor, sequences)| {
+            let end_sequence = index.graph.get_included_count(clock, actor);
+            sequences.partition_point(|&sequence| sequence < end_sequence)
+        }))
+    };
     let mut visited_counts = BTreeSet::new();
-    for &clock in clocks {
-        let counts = end_sequences
-            .iter()
-            .map(|(&actor, &end)| index.graph.get_included_count(clock, actor).min(end));
-        if !visited_counts.insert(Vec::from_iter(counts)) {
+    let mut remaining_chains = Vec::from_iter(chains.iter().map(Vec::as_slice));
+    while let Some(chain) = remaining_chains.pop() {
+        let Some((&clock, later_clocks)) = chain.split_first() else {
+            continue;
+        };
+        // The counts never decrease along a chain, so the clocks with equal counts are adjacent.
+        let counts = get_counts(clock);
+        let equal_count = later_clocks.partition_point(|&later| get_counts(later) == counts);
+        remaining_chains.push(&later_clocks[equal_count..]);
+        if !visited_counts.insert(counts) {
             continue;
         }
         let is_included = |chunk: &MessageChunk| index.graph.includes(clock, chunk.delta);
@@ -107,6 +124,42 @@ impl<S: Source> Document<S> {
         streams
     }
 
+    /// Divides the versions of all markers and heads into chains, in which each includes the previous.
+    fn list_version_chains(&mut self) -> Result<Vec<Vec<Clock>>> {
+        let markers = (self.index.markers.iter()).map(|&run| self.index.runs[run].get_id());
+        let mut versions = Vec::from_iter(markers.filter_map(|id| {
+            Some((
+                Frontier::from_iter([id]),
+                self.index.graph.get_delta_clock(id)?,
+            ))
+        }));
+        let mut heads = vec![self.index.graph.get_frontier()];
+        for branch in self.list_branches() {
+            heads.push(self.get_head(&branch)?);
+        }
+        for head in heads {
+            let clock = self.get_clock(&head)?;
+            versions.push((head, clock));
+        }
+        let index = &self.index;
+        versions
+            .sort_by_cached_key(|(tips, _)| tips.iter().map(|&id| index.get_order_key(id)).max());
+        let mut chains: Vec<(Frontier, Vec<Clock>)> = Vec::new();
+        for (tips, clock) in versions {
+            let chain_index =
+                (0..chains.len())
+                    .rev()
+                    .take(MAX_COMPARED_CHAIN_COUNT)
+                    .find(|&chain_index| {
+                        (chains[chain_index].0.iter()).all(|&id| index.graph.includes(clock, id))
+                    });
+            let mut clocks = chain_index.map_or_else(Vec::new, |found| chains.remove(found).1);
+            clocks.push(clock);
+            chains.push((tips, clocks));
+        }
+        Ok(chains.into_iter().map(|(_, clocks)| clocks).collect())
+    }
+
     /// Calls `visit` with the ID of each message and comment, adjacent chunks of it, and their text.
     /// A text of up to `max_text_bytes` that its writer, a marker or a head shows is whole in some call.
     pub(super) fn visit_messages(
@@ -114,7 +167,7 @@ impl<S: Source> Document<S> {
         max_text_bytes: usize,
         mut visit: impl FnMut(DeltaId, &[MessageChunk], &str),
     ) -> Result<Option<SearchGap>> {
-        let (mut missing_count, mut clocks) = (0, Vec::new());
+        let (mut missing_count, mut chains) = (0, Vec::new());
         for stream in self.list_text_streams() {
             let runs = match self.load_stream(&stream) {
                 Err(Error::MissingTranscript(_)) => {
@@ -134,17 +187,10 @@ impl<S: Source> Document<S> {
             if is_linear {
                 continue;
             }
-            if clocks.is_empty() {
-                let markers = self
-                    .index
-                    .markers
-                    .iter()
-                    .map(|&run| self.index.runs[run].get_id());
-                clocks.extend(markers.filter_map(|id| self.index.graph.get_delta_clock(id)));
-                clocks.push(self.get_clock(&self.index.graph.get_frontier())?);
-                clocks.extend(self.list_head_clocks()?.into_iter().map(|(_, clock)| clock));
+            if chains.is_empty() {
+                chains = self.list_version_chains()?;
             }
-            visit_concurrent_chunks(&self.index, &runs, &clocks, max_text_bytes, visit_chunks);
+            visit_concurrent_chunks(&self.index, &runs, &chains, max_text_bytes, visit_chunks);
         }
         Ok((missing_count > 0).then_some(SearchGap::MissingMessages(missing_count)))
     }

@@ -1,7 +1,11 @@
 //! Recognizes a value whose credential was replaced, and whose other parts are public.
 //!
 //! A new key behind the old label and a new host behind the old password are the same edit. Only
-//! the text tells them apart, and in doubt the kept part counts as the secret.
+//! the text tells them apart, so a kept word counts as secret unless its syntax gives it a public role.
+
+use std::sync::LazyLock;
+
+use regex::{Captures, Regex};
 
 use crate::hooks::masking::mask_credentials;
 
@@ -14,16 +18,69 @@ const LABEL_SEPARATORS: [char; 3] = ['-', '_', '.'];
 const LABEL_WORDS: [&str; 10] = [
     "api", "key", "live", "pat", "pk", "prod", "rk", "sk", "test", "token",
 ];
-/// The value of a parameter whose name has such an end is private, even if it is a plain word.
-const PRIVATE_NAME_SUFFIXES: [&str; 12] = [
-    "auth", "code", "key", "pass", "phrase", "pin", "pw", "secret", "sig", "token", "wd", "word",
+/// The names of environments and regions, which a label may have too.
+const DEPLOYMENT_WORDS: [&str; 13] = [
+    "ap",
+    "central",
+    "dev",
+    "development",
+    "east",
+    "eu",
+    "north",
+    "production",
+    "sandbox",
+    "south",
+    "staging",
+    "us",
+    "west",
 ];
+/// From this total length, several other words in a label may be a passphrase too.
+const MIN_PASSPHRASE_LENGTH: usize = 8;
+/// Marks the position of the credential, or of a URL that has no other.
+const MARKER: &str = "\0";
 const SAMPLE_CREDENTIAL: &str = "Zq83hTbW01xvKp7Lm2Yd";
+
+static URL: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(concat!(
+        r"(?<scheme>(?:jdbc:)?[a-z][a-z0-9+]*)://(?:(?<user>[\w.-]*):\x00@)?",
+        r"(?<hosts>[\w.-]+(?::\d{1,5}(?:,[\w.-]+:\d{1,5})*)?)(?<path>/[\w./-]*)?",
+    ))
+});
+/// A parameter with a public value. The groups must hold plain words.
+static PUBLIC_PARAMETER: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(concat!(
+        r"\b(?:host|hostname|server|data source|address)=(?:tcp:)?[\w.-]+(?:[:,]\d{1,5})?",
+        r"|\b(\w*(?:charset|encoding|collation|time_?zone))=[\w/+-]+",
+        r"|\b(\w*(?:port|timeout|timeoutms|size|limit|version))=[\d.-]{1,10}(?:ms|s)?\b",
+        r"|\b(\w+)=(?:true|false|yes|no|on|off|\d)\b",
+        r"|\b(?:user(?: id|_?name)?|uid|db|dbname|database|initial catalog|(?:current)?schema",
+        r"|ssl(?:[ _-]?mode)?|channel_binding|auth(?:source|mechanism)|replicaset|readpreference|w",
+        r"|(?:app|application|account)[ _]?name|defaultendpointsprotocol|endpointsuffix|region",
+        r"|format|lang|loc)=([\w.-]+)",
+        r"| (?:-[hu] *|--(?:host|user|username)[ =])([\w.-]+)",
+    ))
+});
+static CREDENTIAL_NAME: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r#"([\w.-]+)["']? *[:=] *["']?\x00"#));
+/// The punctuation and the keywords around names, URLs and parameters.
+static SYNTAX: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(concat!(
+        r#"^(?:[\x00 ;&?,"'=:{}]|-(?:[a-z]|-password|-token)\b|\b(?:export|set|env|const|let|var|authorization|basic"#,
+        r"|bearer|token|connect|connection|command|max|min|pool|curl|mysql)\b)*$",
+    ))
+});
+/// The numbers of a Slack token identify its workspace and its user.
+static SLACK_LABEL: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"^xox[bp]-(?:\d+-)+$"));
+
+fn compile_pattern(pattern: &str) -> Regex {
+    Regex::new(&format!("(?i-u){pattern}")).expect("the pattern is valid")
+}
 
 fn is_plain_word(word: &str) -> bool {
     let letters = word.trim_end_matches(|character: char| character.is_ascii_digit());
     if letters.is_empty() {
-        return word.len() <= MAX_NUMBER_LENGTH;
+        let is_date = word.len() == "YYYYMMDD".len() && word.starts_with("20");
+        return word.len() <= MAX_NUMBER_LENGTH || is_date;
     }
     let is_uppercase = letters.bytes().all(|byte| byte.is_ascii_uppercase());
     let mut parts =
@@ -38,30 +95,53 @@ fn has_only_plain_words(text: &str) -> bool {
     (text.split(|character: char| !character.is_alphanumeric())).all(is_plain_word)
 }
 
-fn has_private_parameter(text: &str) -> bool {
-    let text = text.to_ascii_lowercase();
-    text.match_indices('=').any(|(index, _)| {
-        (PRIVATE_NAME_SUFFIXES.iter()).any(|suffix| text[..index].trim_end().ends_with(suffix))
-            && text[index..].contains(char::is_alphanumeric)
-    })
+fn is_public_url(url: &Captures) -> bool {
+    let is_plain = |name| (url.name(name)).is_none_or(|part| has_only_plain_words(part.as_str()));
+    // Without a login, a random host of a web address may be what grants the access.
+    let is_host_public = url.name("user").is_some() || url["scheme"].starts_with("jdbc:");
+    ["scheme", "user", "path"].into_iter().all(is_plain) && (is_host_public || is_plain("hosts"))
+}
+
+/// Returns whether each word of `template`, which has `MARKER` for its credential, has a public role.
+fn has_only_public_parts(template: &str) -> bool {
+    let remove_plain_match = |groups: &Captures| {
+        let mut parts = groups.iter().skip(1).flatten();
+        match parts.all(|part| has_only_plain_words(part.as_str())) {
+            true => " ".to_owned(),
+            false => groups[0].to_owned(),
+        }
+    };
+    let text = URL.replace_all(template, |url: &Captures| {
+        if is_public_url(url) { MARKER } else { &url[0] }.to_owned()
+    });
+    let text = PUBLIC_PARAMETER.replace_all(&text, remove_plain_match);
+    SYNTAX.is_match(&CREDENTIAL_NAME.replace_all(&text, remove_plain_match))
 }
 
 /// Returns whether `prefix` and `suffix` surround a credential, as in a URL, and hold no other.
 fn is_credential_template(prefix: &str, suffix: &str) -> bool {
-    let is_in_host =
-        |character: char| character.is_ascii_alphanumeric() || ".-:".contains(character);
-    let after_host =
-        (suffix.strip_prefix('@')).map_or(suffix, |host| host.trim_start_matches(is_in_host));
     let sample = [prefix, SAMPLE_CREDENTIAL, suffix].concat();
     let masked = mask_credentials(&sample);
     !masked.contains(SAMPLE_CREDENTIAL)
         && masked.starts_with(prefix)
         && masked.ends_with(suffix)
-        && (suffix.is_empty() || suffix.starts_with(['@', ';', '&', '"', '\'']))
-        && !sample.contains('\n')
-        && [prefix, after_host]
-            .iter()
-            .all(|text| has_only_plain_words(text) && !has_private_parameter(text))
+        && (suffix.is_empty() || suffix.starts_with(['@', ';', '&', '"', '\'', ' ']))
+        && has_only_public_parts(&[prefix, MARKER, suffix].concat())
+}
+
+/// Returns whether `label` has one of `LABEL_WORDS`, and beside `DEPLOYMENT_WORDS` only
+/// abbreviations or one name.
+fn is_key_label(label: &str) -> bool {
+    let lowercase = label.to_ascii_lowercase();
+    let (label_words, mut other_words): (Vec<_>, Vec<_>) =
+        (lowercase.split_terminator(LABEL_SEPARATORS)).partition(|word| {
+            LABEL_WORDS.contains(&word.trim_end_matches(|digit: char| digit.is_ascii_digit()))
+        });
+    other_words.retain(|word| !DEPLOYMENT_WORDS.contains(word));
+    let is_one_name = matches!(other_words[..], [name] if name.chars().all(char::is_alphabetic));
+    !label_words.is_empty()
+        && has_only_plain_words(label)
+        && (is_one_name || other_words.concat().len() < MIN_PASSPHRASE_LENGTH)
 }
 
 /// Returns whether `label` names a kind of key, and a random key starts `text`.
@@ -70,10 +150,9 @@ fn is_labelled_key(label: &str, text: &[char]) -> bool {
         character.is_ascii_alphanumeric() || LABEL_SEPARATORS.contains(character)
     };
     let key = String::from_iter(text.iter().copied().take_while(is_in_key));
-    (label.to_ascii_lowercase().split(LABEL_SEPARATORS)).any(|word| LABEL_WORDS.contains(&word))
+    (is_key_label(label) || SLACK_LABEL.is_match(label))
         && label.ends_with(LABEL_SEPARATORS)
         && label.chars().all(|character| is_in_key(&character))
-        && has_only_plain_words(label)
         && key.len() >= MIN_KEY_LENGTH
         && !has_only_plain_words(&key)
 }
@@ -144,6 +223,44 @@ mod tests {
             ("[xx-live-]Hn3cV8yDu5Ge1JaF[-Qm7xT2pLw9Rk4ZsB]", false),
             ("[correct-horse-battery-]staple-and-another-word", false),
             ("[mysql -psunshine -h db-]Hn3cV8yDu5Ge1JaF", false),
+            ("[app:sunshine42@tcp(db)/shop?token=]new", false),
+            ("[scott/tiger@db?token=]new", false),
+            ("[https://sunshine42@example.com/?token=]new", false),
+            ("[user=scott/tiger;password=]new", false),
+            ("[sqlplus scott tiger --token=]new", false),
+            ("[postgres://app:]new[@db/shop?salt=sunshine]", false),
+            ("[postgres://app:]new[@db:sunshine]", false),
+            ("[live-horse-battery-staple-]Hn3cV8yDu5Ge1JaF", false),
+            ("[https://eo1x2y3z4w.example.com/?token=]new", false),
+            ("[sk-ant-api03-]Hn3cV8yDu5Ge1JaF", true),
+            ("[mycompany-api-key-]Hn3cV8yDu5Ge1JaF", true),
+            (
+                "[export DATABASE_URL='postgres://app:]new[@db/shop?sslmode=require']",
+                true,
+            ),
+            ("[Authorization: Bearer ]new", true),
+            ("[const API_TOKEN = ']new[';]", true),
+            (
+                "[https://api.example.com/v1/items?format=json&token=]new",
+                true,
+            ),
+            (
+                "[host=db port=5432 user=app password=]new[ dbname=shop]",
+                true,
+            ),
+            ("[mysql://app:]new[@db/shop_20270109?charset=utf8mb4]", true),
+            (
+                "[mongodb://app:]new[@one:27017/shop?w=majority&appName=Cluster0]",
+                true,
+            ),
+            (
+                "[Server=tcp:db,1433;Password=]new[;Encrypt=True;Connection Timeout=30;]",
+                true,
+            ),
+            ("[mysql -u root -p]new", true),
+            ("[curl -u admin:]new", true),
+            ("[redis://:]new[@localhost:6379/0]", true),
+            ("[https://oauth2:]new[@example.com/team/shop.git]", true),
         ] {
             let (mut line, mut ranges) = (Vec::new(), Vec::new());
             for (index, part) in marked_line.split(['[', ']']).enumerate() {
