@@ -1,7 +1,7 @@
 """A merge must keep a file that git restored after a rename, and its edits.
 
 `mv FILE copy.py`, a scan and `git restore .` leave both files. --control uses `cp` instead.
-`renamed_before`: the worktree had already renamed FILE. The merge omits FILE.
+`renamed_before`: the worktree had already renamed FILE. The merge must keep FILE.
 `renamed_after`: FILE is renamed again later. A later worktree's edit of it goes into the copy.
 `merged_file`: the worktree got FILE by a merge, stashed and edited it. FILE lacks that edit.
 """

@@ -91,15 +91,27 @@ fn repeats_git_write<T: PartialEq>(
 
 /// Sets `is_copy` for each new file of the source at a path from which a rename in the source, other than
 /// git's, moves the target's file. Each of `groups` has the git writes of the target and the source.
-fn mark_restored_files(groups: &mut [(FileGroup, SideWrites)]) {
+fn mark_restored_files(index: &Index, sides: MergeSides, groups: &mut [(FileGroup, SideWrites)]) {
     let renamed_groups = groups.iter().filter(|(group, (_, source_writes))| {
         let path = group.get_path(1);
         group.has_both_sides()
             && group.get_path(0) != path
             && source_writes.iter().find_map(GitWrite::get_new_path) != path
     });
-    let mut old_paths =
-        FxHashSet::from_iter(renamed_groups.filter_map(|(group, _)| group.get_path(0).cloned()));
+    let mut old_paths = FxHashSet::default();
+    for (group, _) in renamed_groups {
+        old_paths.extend(group.get_path(0).cloned());
+        let record = group
+            .get_file(1)
+            .and_then(|file| index.files.find_record(file));
+        let renames = record
+            .into_iter()
+            .flat_map(|record| record.path.list_past_writes(&index.graph, sides.source));
+        let intermediate_renames = renames.filter(|(id, path)| {
+            !index.graph.includes(sides.target, *id) && group.get_path(1) != Some(path)
+        });
+        old_paths.extend(intermediate_renames.map(|(_, path)| path.clone()));
+    }
     // A file that the source itself has created is grouped at its old path.
     let new_groups = groups.iter().filter(|(group, (_, source_writes))| {
         matches!(group.states, [None, Some(_), None])
@@ -164,7 +176,7 @@ impl<S: Source> Document<S> {
         let writes = (self.list_git_writes(&groups, &target_changes)?.into_iter())
             .zip(self.list_git_writes(&groups, &source_changes)?);
         let mut groups = Vec::from_iter(groups.into_iter().zip(writes));
-        mark_restored_files(&mut groups);
+        mark_restored_files(&self.index, sides, &mut groups);
         let restorations = list_restorations(&groups);
         let mut unneeded_files = FxHashSet::default();
         groups.retain(|(group, (target_writes, source_writes))| {
