@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
-use cdg_protocol::wire::{ClientDecoder, ClientFrame, Request, Response, ServerFrame};
+use cdg_protocol::wire::{BlobResult, ClientDecoder, ClientFrame, Request, Response, ServerFrame};
 use cdg_protocol::{Refusal, ThreadName, get_thread_shard};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -137,7 +137,7 @@ impl Upstream {
             Ok(_) => forwarder.send_request(&address, request).await,
             Err(refusal) => Err(refusal),
         };
-        if let Err(Refusal::Retry { .. }) = result {
+        if is_unavailable(&result) {
             self.members
                 .addresses
                 .lock()
@@ -209,6 +209,16 @@ impl Upstream {
             Refusal::Redirect { .. } => create_route_refusal(&address),
             refusal => refusal,
         })
+    }
+}
+
+/// Returns whether `result` asks for a retry, which another member may be able to serve.
+fn is_unavailable(result: &Result<Response, Refusal>) -> bool {
+    match result {
+        Ok(Response::Blobs(results)) => {
+            (results.iter()).any(|result| matches!(result, BlobResult::Unavailable(_)))
+        }
+        result => matches!(result, Err(Refusal::Retry { .. })),
     }
 }
 
