@@ -22,11 +22,13 @@ use crate::tokens::{self, KeyRange, TOKEN_SHARD, TokenRecord};
 /// Follows redirects and retries each request until its timeout.
 pub struct AdminClient {
     requests: RequestClient,
+    server_count: usize,
 }
 
 impl AdminClient {
     pub fn new(config: ServerConfig, timeout: Duration) -> Result<Self, SyncError> {
         Ok(Self {
+            server_count: config.servers.len(),
             requests: RequestClient::new(config, timeout)?,
         })
     }
@@ -36,8 +38,22 @@ impl AdminClient {
         self.exchange_json(&AdminRequest::GetStatus)
     }
 
-    /// Searches the threads that the token may read. It needs no admin role.
+    /// Searches the threads that the token may read. It needs no admin role. If shards are missing, it
+    /// also asks the next server, because this one may be partitioned from their leaders.
     pub fn query_index(&mut self, query: &Query) -> Result<Answer, SyncError> {
+        let count_missing_shards = |answer: &Answer| answer.coverage.missing_shards.len();
+        let answer = self.send_query(query)?;
+        if count_missing_shards(&answer) == 0 || self.server_count == 1 {
+            return Ok(answer);
+        }
+        self.requests.switch_server();
+        Ok(match self.send_query(query) {
+            Ok(later_answer) => std::cmp::min_by_key(later_answer, answer, count_missing_shards),
+            Err(_) => answer,
+        })
+    }
+
+    fn send_query(&mut self, query: &Query) -> Result<Answer, SyncError> {
         Answer::decode(&self.send_request(&AdminRequest::QueryIndex(query.clone()))?)
             .map_err(create_decode_error)
     }

@@ -1,0 +1,8 @@
+# Every search goes to a partitioned node
+- Status: fixed
+- Scripts: `search_uses_cut_off_node`
+- Finder: a model that tested the core
+- Symptom: While the first node of `CDG_SERVER` was partitioned from its peers, each search with the administrator token found nothing, with a warning.
+- Cause: The node answers with all shards missing, and the client changed servers only after a refusal.
+- Fix: After an answer with missing shards, the client asks the next server once, and takes the more complete answer. A refusal by the node would instead have replaced the documented warning by a timeout when no majority runs. Cost: a query takes up to twice as long while a shard has no leader.
+- Test: the scenario `search_uses_cut_off_node`
