@@ -1,8 +1,8 @@
-"""`cdg search` works while two of three listed nodes are healthy (N1, I4).
+"""`cdg search` works while two of three listed nodes are healthy.
 
-The first node in `CDG_SERVER` is cut off from its peers. 20 s later, a search with the administrator
-token must find an indexed prompt, as it does through the second node alone. --control cuts off the
-third node.
+The first node in `CDG_SERVER` is cut off from its peers. 20 s later, a search with the
+administrator token must find an indexed prompt, as it does through the second node alone. --control
+cuts off the third node.
 """
 
 import time

@@ -1,8 +1,9 @@
-"""Blobs sync through a site node while two of three members are healthy (A3, N1).
+"""Blobs sync through a site node while two of three members are healthy.
 
-Member 1, which the site node has used, is cut off from the other members. The site node still reaches
-all three. A clone with the administrator token must finish. With the argument `user`, a running
-`cdg watch` with a user's token must upload binary files within 15 s. --control cuts off member 3.
+Member 1, which the site node has used, is cut off from the other members. The site node still
+reaches all three. A clone with the administrator token must finish. With the argument `user`, a
+running `cdg watch` with a user's token must upload binary files within 15 s. --control cuts off
+member 3.
 """
 
 import os
