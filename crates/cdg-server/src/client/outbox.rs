@@ -70,8 +70,10 @@ impl Outbox {
             }
             return false;
         }
+        // The client may restart the connection before the caller's next step.
+        let is_refusal = matches!(frame, ServerFrame::Refused(_));
         queue.frames.push(Outgoing::Frame(frame));
-        queue.is_closed = queue.frames.len() == MAX_QUEUED_FRAME_COUNT;
+        queue.is_closed = is_refusal || queue.frames.len() == MAX_QUEUED_FRAME_COUNT;
         queue.frames.len() == 1
     }
 
@@ -242,5 +244,15 @@ mod tests {
                 Outgoing::WriteNotification(_),
             ]
         ));
+    }
+
+    /// A client answers a redirect with a restart marker, which an open session would reject as a frame.
+    #[tokio::test]
+    async fn a_refusal_ends_the_session_before_it_can_be_written() {
+        let (outbox, address) = (Outbox::default(), "host".into());
+        outbox.push_frame(ServerFrame::Refused(Refusal::Redirect { address }));
+        assert_eq!(outbox.take_frames().await.unwrap().len(), 1);
+        outbox.close_with_refusal(Refusal::Invalid("cannot decode the frame".into()));
+        assert!(outbox.take_frames().await.is_none());
     }
 }
