@@ -17,6 +17,8 @@ use crate::worktree::Worktree;
 
 /// A change that makes a buffer equal to the disk is a reload, unless a save is reported this soon.
 const SAVE_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// An editor reports a reload within this time.
+const RELOAD_REPORT_TIMEOUT: Duration = Duration::from_secs(60);
 /// More adjacent characters that were deleted before the save are not recorded: they may be a secret.
 const MAX_CORRECTION_LENGTH: usize = 5;
 /// Corrections with at most this many characters between them count as adjacent, as in overtyping.
@@ -44,9 +46,9 @@ pub struct EditorBuffer {
     pieces: Vec<Piece>,
     last_sequence: u64,
     reload_time: Option<Instant>,
+    /// The last change is a reload of a replaced text, unless a save follows it directly.
+    may_be_late_reload: bool,
     evidence_path: Option<PathBuf>,
-    /// The digest of a text on disk, and those of the texts that the disk had between `saved_text` and it.
-    intermediate_digests: Option<(String, Vec<String>)>,
 }
 
 fn has_same_lines(disk_text: &str, buffer_text: &str) -> bool {
@@ -70,8 +72,8 @@ impl EditorBuffer {
             pieces: Vec::new(),
             last_sequence: 0,
             reload_time: None,
+            may_be_late_reload: false,
             evidence_path: None,
-            intermediate_digests: None,
         };
         buffer.mark_saved();
         buffer.replace_range(0..buffer.text.len(), text);
@@ -114,7 +116,7 @@ impl EditorBuffer {
 
     /// Text that the change repeats keeps its origin, since some editors send whole lines or files.
     pub fn replace_range(&mut self, range: Range<usize>, text: &str) {
-        if self.reload_time.is_some() {
+        if self.reload_time.is_some() || self.may_be_late_reload {
             self.mark_saved();
         }
         for Replacement { old, new } in diff_text(&self.text[range.clone()], text).into_iter().rev()
@@ -314,6 +316,7 @@ impl EditorBuffer {
             self.reload_time = Some(Instant::now());
             return Ok(());
         }
+        let is_first_change = self.evidence_path.is_none();
         let Some((layout, disk_text)) = self.write_evidence(false)?.zip(disk_text) else {
             return Ok(());
         };
@@ -321,8 +324,8 @@ impl EditorBuffer {
             if !std::mem::replace(&mut self.is_saved_text_scanned, true) {
                 self.record_loaded_text(layout, disk_text)?;
             }
-        } else if self.is_late_reload(&layout, &disk_text)? {
-            self.mark_saved();
+        } else if is_first_change {
+            self.may_be_late_reload = self.has_replaced_text(&layout)?;
         }
         Ok(())
     }
@@ -343,22 +346,25 @@ impl EditorBuffer {
         Ok(())
     }
 
-    /// Returns whether the buffer has a text that the disk had between `saved_text` and `disk_text`.
-    fn is_late_reload(&mut self, layout: &Layout, disk_text: &str) -> Result<bool> {
-        let disk_digest = compute_buffer_digest(disk_text);
-        let digests = match self.intermediate_digests.take() {
-            Some((digest, digests)) if digest == disk_digest => digests,
-            _ => layout.list_intermediate_digests(
-                &layout.get_thread_path(&self.path)?,
-                &compute_buffer_digest(&self.saved_text),
-            )?,
-        };
-        let is_reload = digests.contains(&compute_buffer_digest(&self.text));
-        self.intermediate_digests = Some((disk_digest, digests));
-        Ok(is_reload)
+    /// Returns whether the buffer has a text that the disk had after `saved_text`, until recently.
+    fn has_replaced_text(&self, layout: &Layout) -> Result<bool> {
+        let write_time = self
+            .path
+            .metadata()
+            .and_then(|metadata| metadata.modified());
+        if write_time.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > RELOAD_REPORT_TIMEOUT))
+        {
+            return Ok(false);
+        }
+        let digests = layout.list_intermediate_digests(
+            &layout.get_thread_path(&self.path)?,
+            &compute_buffer_digest(&self.saved_text),
+        )?;
+        Ok(digests.contains(&compute_buffer_digest(&self.text)))
     }
 
     pub fn record_save(&mut self) -> Result<()> {
+        self.may_be_late_reload = false;
         if self
             .reload_time
             .is_some_and(|time| time.elapsed() > SAVE_REPORT_TIMEOUT)
@@ -383,7 +389,7 @@ impl EditorBuffer {
             ..Piece::default()
         }];
         self.reload_time = None;
-        self.intermediate_digests = None;
+        self.may_be_late_reload = false;
         self.is_saved_text_scanned = false;
         self.remove_evidence();
     }

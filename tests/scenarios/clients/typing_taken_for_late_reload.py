@@ -1,0 +1,30 @@
+"""An edit with `cdg lsp` is recorded although a teammate has made and undone an equal one.
+
+The buffer is not reloaded. The teammate adds a line and deletes it with another edit; the user then
+types that line and saves. --control lets the teammate add another line.
+"""
+
+
+from support.case import IS_CONTROL, run_comparison
+from support.directories import (
+    SOURCE_TEXT,
+    create_shared_checkouts,
+    sync_directories,
+)
+from support.language_client import LanguageClient
+
+
+def compute_results():
+    owner, guest = create_shared_checkouts()
+    editor, line = LanguageClient(owner, "app.py"), "import os\n"
+    guest.write_file("app.py", ("import re\n" if IS_CONTROL else line) + SOURCE_TEXT)
+    sync_directories(guest, owner)
+    guest.write_file("app.py", SOURCE_TEXT + "teammate = 1\n")
+    sync_directories(guest, owner)
+    editor.replace_buffer(line + SOURCE_TEXT)
+    editor.save_buffer()
+    sync_directories(owner, guest)
+    return (1, 1), tuple(map(owner.read_file("app.py").count, (line, "teammate")))
+
+
+run_comparison(compute_results)
