@@ -353,7 +353,8 @@ pub fn are_mergeable_blobs(contents: [&FileContent; 3]) -> bool {
 
 /// Applies the changed lines of both `recorded` and `saved` to `source`. Where both have changed one
 /// position differently, the result has the lines of `recorded` and then those of `saved`.
-pub fn merge_lines(contents: [&FileContent; 3]) -> Vec<u8> {
+/// Also returns whether they conflict: they have changed the same or adjacent lines.
+pub fn merge_lines(contents: [&FileContent; 3]) -> (Vec<u8>, bool) {
     let [recorded, source, saved] = contents.map(decode_text);
     let [recorded_lines, source_lines, saved_lines] = contents
         .map(|content| Vec::from_iter(content.bytes.split_inclusive(|byte| *byte == b'\n')));
@@ -364,6 +365,9 @@ pub fn merge_lines(contents: [&FileContent; 3]) -> Vec<u8> {
     }
     hunks.sort_by_key(|(range, _)| (range.start, !range.is_empty()));
     hunks.dedup();
+    let has_conflict = hunks
+        .windows(2)
+        .any(|pair| pair[1].0.start <= pair[0].0.end);
     hunks.push((source_lines.len()..source_lines.len(), &[]));
     let (mut merged, mut index) = (Vec::new(), 0);
     for (range, inserted) in hunks {
@@ -378,7 +382,7 @@ pub fn merge_lines(contents: [&FileContent; 3]) -> Vec<u8> {
         }
         index = index.max(range.end);
     }
-    merged
+    (merged, has_conflict)
 }
 
 /// Maps each byte that is not UTF-8 to its own private-use character, so that different lines stay different.

@@ -4,7 +4,6 @@ The buffer is not reloaded. The teammate adds a line and deletes it with another
 types that line and saves. --control lets the teammate add another line.
 """
 
-
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SOURCE_TEXT,

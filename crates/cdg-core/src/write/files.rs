@@ -298,6 +298,18 @@ impl<S: Source> Transaction<'_, S> {
         Ok(())
     }
 
+    /// Records that the writes `sides` of the file at `path` conflict, until that file next changes.
+    pub fn mark_binary_conflict(&mut self, path: &str, sides: cdg_graph::Frontier) -> Result<()> {
+        let file = self.load_tree()?.get_file(path)?.entry.file;
+        let record = cdg_delta::ConflictRecord {
+            sides: [Default::default(), sides],
+            regions: Default::default(),
+        }
+        .into();
+        self.add_run(Operation::MarkConflict { file, record }, RunBody::default())
+            .map(drop)
+    }
+
     fn load_tree(&mut self) -> Result<&Tree> {
         let Document {
             tree,

@@ -4,6 +4,7 @@
 //! writes a merge of their lines after both.
 
 use bytes::Bytes;
+use cdg_core::{ConflictKind, Unit};
 use cdg_delta::FileId;
 
 use super::{FileUpdate, Recorder, read_content, write_updates};
@@ -11,6 +12,12 @@ use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::lineage::{are_mergeable_blobs, has_lines, merge_lines};
+
+struct MergedBlob {
+    file: FileId,
+    bytes: Vec<u8>,
+    has_conflict: bool,
+}
 
 impl Recorder<'_> {
     /// Lists those of `changes` that have their own base, which may lack a change of the directory's base.
@@ -37,11 +44,26 @@ impl Recorder<'_> {
         }
         self.complete_base()?;
         let (base, mut updates) = (self.state.base.clone(), Vec::new());
-        for (file, bytes) in merged_files {
+        let mut conflicts = Vec::new();
+        for MergedBlob {
+            file,
+            bytes,
+            has_conflict,
+        } in merged_files
+        {
             let Some(entry) = self.replica.get_document().find_entry(&base, file)? else {
                 continue;
             };
             let (path, mode) = (entry.path.to_string(), entry.mode);
+            if has_conflict {
+                let document = self.replica.get_document();
+                conflicts.extend(document.list_conflicts(
+                    &base,
+                    Some(&path),
+                    None,
+                    Unit::Scalar,
+                )?);
+            }
             let [old, new] = [Bytes::new(), bytes.into()]
                 .map(|bytes| Some((path.clone(), FileContent { mode, bytes })));
             // Only the replacement of a blob clears the conflict, whichever side `base` shows.
@@ -56,13 +78,20 @@ impl Recorder<'_> {
             self.state.path_bases.entry(path).or_insert(base.clone());
         }
         let refusals = self.write_at_base(get_time_ms(), |transaction, _| {
-            write_updates(transaction, &updates, &[])
+            let refusals = write_updates(transaction, &updates, &[])?;
+            for conflict in conflicts
+                .iter()
+                .filter(|conflict| conflict.kind == ConflictKind::Binary)
+            {
+                transaction.mark_binary_conflict(&conflict.path, conflict.deltas.clone())?;
+            }
+            Ok(refusals)
         })?;
         self.report_refusals(&refusals)
     }
 
     /// Returns `None` unless the base of `path` and that of the directory have changed its file concurrently.
-    fn compute_merged_blob(&mut self, path: &str) -> Result<Option<(FileId, Vec<u8>)>> {
+    fn compute_merged_blob(&mut self, path: &str) -> Result<Option<MergedBlob>> {
         let document = self.replica.get_document();
         let (directory_base, path_base) = (&self.state.base, self.state.get_base(path));
         let Some(entry) = document.find_file(path_base, path)? else {
@@ -86,7 +115,13 @@ impl Recorder<'_> {
             && saved.bytes != source.bytes
             && saved.bytes != recorded.bytes;
         let contents = [recorded, source, saved];
-        Ok((is_concurrent && are_mergeable_blobs(contents))
-            .then(|| (entry.file, merge_lines(contents))))
+        Ok((is_concurrent && are_mergeable_blobs(contents)).then(|| {
+            let (bytes, has_conflict) = merge_lines(contents);
+            MergedBlob {
+                file: entry.file,
+                bytes,
+                has_conflict,
+            }
+        }))
     }
 }

@@ -585,7 +585,12 @@ fn a_stale_save_that_is_not_utf8_is_merged_by_line() {
                sed '{expected_edit}' ../base > ../expected; cdg show HEAD:list | diff - ../expected"#
         ));
         let conflicts = checkout.run_cdg("conflicts --json");
-        assert!(!conflicts.contains("list"), "{steps}: {conflicts}");
+        let has_overlap = expected_edit.contains("own");
+        assert_eq!(
+            conflicts.contains("list"),
+            has_overlap,
+            "{steps}: {conflicts}"
+        );
     }
 }
 
