@@ -146,16 +146,23 @@ impl Worktree {
 
     /// Lists the branches to which git has moved a fork of `branch` in any repository.
     fn list_automatic_descendants(&mut self, branch: &str) -> Result<Vec<Arc<str>>> {
-        // A guest that leaves `branch` names its own branch after it.
-        let is_git_branch = |name: &str| {
-            let mut prefixes = name.rmatch_indices('-').take(2).filter_map(|(index, _)| {
-                let id = name[index + 1..].split('-').next()?;
-                (id.len() == 6 && id.bytes().all(|byte| byte.is_ascii_hexdigit()))
-                    .then(|| &name[..index])
-            });
-            prefixes.any(|prefix| prefix != branch)
-        };
         let (document, mut descendants) = (self.get_document(), Vec::new());
+        let (version, mut git_branches) = (document.get_graph().get_frontier(), BTreeSet::new());
+        // Such a branch has a record of the git branch after which it is named.
+        for (delta, record) in document.list_git_records(&version)? {
+            let name = document.get_run_structure(delta)?.branch;
+            let prefix = format!(
+                "{:.50}-",
+                record.git_branch.as_deref().unwrap_or("detached")
+            );
+            let id = name
+                .strip_prefix(&prefix)
+                .and_then(|suffix| suffix.get(..6));
+            if id.is_some_and(|id| id.bytes().all(|byte| byte.is_ascii_hexdigit())) {
+                git_branches.insert(name);
+            }
+        }
+        let is_git_branch = |name: &str| git_branches.contains(name);
         for name in document.list_branches() {
             if branch != MAIN_BRANCH && is_git_branch(&name) {
                 let head = document.get_head(&name)?;
