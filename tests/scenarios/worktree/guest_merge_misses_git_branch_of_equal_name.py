@@ -3,7 +3,6 @@
 --control uses another name.
 """
 
-
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     create_shared_checkouts,
