@@ -2,7 +2,9 @@
 
 `mv FILE copy.py`, a scan and `git restore .` leave both files. --control uses `cp` instead.
 `renamed_before`: the worktree had already renamed FILE. The merge must keep FILE.
-`renamed_after`: FILE is renamed again later. A later worktree's edit of it goes into the copy.
+`renamed_after`: FILE is renamed again later. A later worktree's edit of it must follow it.
+`removed_copy`: as `renamed_before`, but the copy is removed. FILE must get the owner's edit.
+`merged_by_git`: as `removed_copy`, but git has merged the first rename into the owner.
 `merged_file`: the worktree got FILE by a merge, stashed and edited it. FILE lacks that edit.
 """
 
@@ -29,6 +31,16 @@ def compute_results(variant):
         worktree.run_shell("mv app.py main.py; cdg status")
         copy_file(worktree, "main.py")
         expected_paths, command = ["copy.py", "main.py"], "ls"
+    elif variant in ("removed_copy", "merged_by_git"):
+        worktree.run_shell("mv app.py main.py; cdg status")
+        copy_file(worktree, "main.py")
+        worktree.run_shell_call("rm copy.py")
+        path = "app.py"
+        if variant == "merged_by_git":
+            owner.run_shell_call("git merge -q worktree-task")
+            path = "main.py"
+        owner.run_edit_call(path, "compute(5)", "corrected(5)")
+        expected_paths, command = ["main.py"], "grep -l corrected *"
     elif variant == "renamed_after":
         worktree.run_edit_call("app.py", "compute(5)", "corrected(5)")
         owner.run_shell("mv app.py main.py; cdg status")

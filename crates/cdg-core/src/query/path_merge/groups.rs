@@ -110,7 +110,12 @@ impl<S: Source> Document<S> {
         let mut single_groups = self.create_single_groups(&files, versions, git_paths)?;
         follow_renamed_bases(&mut single_groups, git_paths);
         for (side, version) in versions[..2].iter().enumerate() {
-            self.follow_removed_renames(&mut single_groups, git_paths, side, version)?;
+            self.follow_removed_renames(
+                &mut single_groups,
+                git_paths,
+                side,
+                [version, versions[2]],
+            )?;
         }
         separate_renamed_files(&mut single_groups);
         for group in single_groups {
@@ -151,22 +156,52 @@ impl<S: Source> Document<S> {
         groups: &mut [FileGroup],
         git_paths: &FxHashMap<FileId, Arc<str>>,
         side: usize,
-        version: &[DeltaId],
+        [version, base]: [&[DeltaId]; 2],
     ) -> Result<()> {
-        self.check_out(version)?;
+        let (base_clock, clock) = (self.get_clock(base)?, self.check_out(version)?);
         let originals = groups.iter().filter(|group| {
             group.states[side].is_none()
                 && group.states[2].is_some()
                 && self.tree.paths.list_claimants(&group.path).is_empty()
         });
-        let base_paths = FxHashMap::from_iter(originals.filter_map(|group| {
-            let last_state = self.tree.compute_state(group.files[0], &self.index)?;
-            Some((last_state.entry.path, group.path.clone()))
-        }));
-        for group in groups {
-            if group.states[side].is_some()
+        let is_created_by_git = |group: &FileGroup| {
+            group.states[side].is_some()
                 && group.states.iter().flatten().count() == 1
                 && git_paths.get(&group.files[0]) == Some(&group.path)
+        };
+        let created_groups = groups.iter().filter(|group| is_created_by_git(group));
+        let created_paths = FxHashSet::from_iter(created_groups.map(|group| &group.path));
+        let other_paths = FxHashSet::from_iter(
+            groups
+                .iter()
+                .flat_map(|group| [1 - side, 2].map(|index| group.get_path(index)))
+                .flatten(),
+        );
+        let (index, mut base_paths) = (&self.index, FxHashMap::default());
+        for group in originals {
+            let Some(last_state) = self.tree.compute_state(group.files[0], index) else {
+                continue;
+            };
+            if created_paths.contains(&last_state.entry.path) {
+                base_paths.insert(last_state.entry.path, group.path.clone());
+            } else if let Some(record) = index.files.find_record(group.files[0]) {
+                let renames =
+                    record
+                        .path
+                        .list_past_writes(&index.graph, clock)
+                        .filter(|(id, path)| {
+                            !index.graph.includes(base_clock, *id)
+                                && created_paths.contains(path)
+                                && (!other_paths.contains(path)
+                                    || group.get_path(1 - side) == Some(path))
+                        });
+                if let Some((_, path)) = renames.max_by_key(|(id, _)| index.get_order_key(*id)) {
+                    base_paths.entry(path.clone()).or_insert(group.path.clone());
+                }
+            }
+        }
+        for group in groups {
+            if is_created_by_git(group)
                 && let Some(path) = base_paths.get(&group.path)
             {
                 group.path = path.clone();

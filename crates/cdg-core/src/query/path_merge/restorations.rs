@@ -13,11 +13,18 @@ pub(super) type Restorations = FxHashMap<FileId, (FileId, usize)>;
 pub(super) fn list_restorations(groups: &[(FileGroup, SideWrites)]) -> Restorations {
     let mut restorations = Restorations::default();
     for side in 0..2 {
-        let created_files = FxHashMap::from_iter(groups.iter().filter_map(|(group, writes)| {
+        let created_groups = groups.iter().filter_map(|(group, writes)| {
             let is_new = group.states.iter().flatten().count() == 1;
             let is_by_git = ![&writes.0, &writes.1][side].is_empty();
-            (group.get_path(side).zip(group.get_file(side))).filter(|_| is_new && is_by_git)
-        }));
+            (is_new && is_by_git).then_some(group)
+        });
+        // A restored file may have been renamed since. One that still has the path takes precedence.
+        let original_paths = created_groups
+            .clone()
+            .filter_map(|group| Some((&group.path, group.get_file(side)?)));
+        let current_paths =
+            created_groups.filter_map(|group| group.get_path(side).zip(group.get_file(side)));
+        let created_files = FxHashMap::from_iter(original_paths.chain(current_paths));
         restorations.extend(groups.iter().filter_map(|(group, _)| {
             let path = (group.get_path(1 - side)).filter(|path| group.get_path(2) == Some(path))?;
             let file = (group.get_file(side))
