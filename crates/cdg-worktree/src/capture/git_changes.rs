@@ -145,7 +145,10 @@ pub fn extract_git_change(
             let mut evidence = Evidence::collect(repository, [old, new], head, &candidates)?;
             evidence.has_reset |= was_cleaned;
             if !evidence.has_logged_checkout {
-                candidates.retain(|change| !commands.has_stated_edit(&change.path));
+                candidates.retain(|change| {
+                    !commands.has_staged_edit(&change.path)
+                        && !evidence.is_undone_by_call(change, commands)
+                });
             }
             let created = Vec::from_iter(
                 changes
@@ -390,6 +393,14 @@ impl<'a> Evidence<'a> {
             evidence.stashed_entries.append(&mut index_entries(entries));
         }
         Ok(evidence)
+    }
+
+    /// Returns whether a call's `sed -i` explains that `change` has content which git has.
+    fn is_undone_by_call(&self, change: &FileChange, commands: &RunningCommands) -> bool {
+        commands.has_final_replacement(&change.path)
+            && self
+                .compute_object(change)
+                .is_some_and(|object| self.repository.has_object(&object))
     }
 
     /// Forgets that a reset checked out an edited one of `candidates`, unless git's index has a later write.

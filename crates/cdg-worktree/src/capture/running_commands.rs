@@ -225,17 +225,36 @@ impl RunningCommands {
         (self.0.iter()).any(|input| has_file_argument(input, path))
     }
 
-    /// Returns whether one call replaces `path`, or names it and stages or commits, and no call lets git
-    /// write files.
-    pub(super) fn has_stated_edit(&self, path: &str) -> bool {
-        let is_staging = |command| matches!(find_git_subcommand(command), Some("add" | "commit"));
-        let is_replacing =
-            |command| is_in_place_editor(command) && has_file_argument(command, path);
-        (self.0.iter()).any(|input| {
-            has_file_argument(input, path)
-                && split_commands(input).any(|command| is_staging(command) || is_replacing(command))
-        }) && (self.list_commands().filter_map(find_git_subcommand))
+    fn has_only_editing_subcommands(&self) -> bool {
+        (self.list_commands().filter_map(find_git_subcommand))
             .all(|name| EDITING_SUBCOMMANDS.contains(&name))
+    }
+
+    /// Returns whether one call edits `path` and stages or commits, and no call lets git write files.
+    pub(super) fn has_staged_edit(&self, path: &str) -> bool {
+        let is_staging = |command| matches!(find_git_subcommand(command), Some("add" | "commit"));
+        (self.0.iter())
+            .any(|input| has_file_argument(input, path) && split_commands(input).any(is_staging))
+            && self.has_only_editing_subcommands()
+    }
+
+    /// Returns whether a call replaces `path`, and then runs only commands that neither write files
+    /// nor last long enough for a person to run git.
+    pub(super) fn has_final_replacement(&self, path: &str) -> bool {
+        let is_brief = |command: &str| {
+            (command.split_whitespace().next()).is_none_or(|program| {
+                program == "git" || (program != "sleep" && READING_PROGRAMS.contains(&program))
+            })
+        };
+        self.0.iter().any(|input| {
+            let script = input
+                .rsplit_once("\ndescription: ")
+                .map_or(input.as_str(), |parts| parts.0);
+            (split_commands(script)
+                .filter(|command| !is_brief(command))
+                .last())
+            .is_some_and(|command| is_in_place_editor(command) && has_file_argument(command, path))
+        }) && self.has_only_editing_subcommands()
     }
 }
 

@@ -408,6 +408,10 @@ impl Repository {
             .collect())
     }
 
+    pub(crate) fn has_object(&self, object: &str) -> bool {
+        self.run(&["cat-file", "-e", object], b"").is_ok()
+    }
+
     /// Returns the object that git's index has for `path`.
     pub(crate) fn find_indexed_object(&self, path: &str) -> Option<String> {
         self.query(&["rev-parse", "--quiet", "--verify", &format!(":0:{path}")])
