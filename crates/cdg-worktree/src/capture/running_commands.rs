@@ -121,6 +121,26 @@ fn may_restore_path(command: &str, path: &str) -> bool {
     }
 }
 
+/// Returns whether `command`, which may restore `path`, has no operand or one that is known to select it.
+/// Another may be a branch, a variable or a path elsewhere.
+fn selects_path(command: &str, path: &str) -> bool {
+    parse_git_command(command).is_some_and(|(name, mut operands)| {
+        let may_name_branch = name == "checkout" && !operands.contains(&"--");
+        operands.retain(|word| !word.starts_with('-') && !word.starts_with("HEAD"));
+        name == "reset"
+            || operands.is_empty()
+            || operands.iter().any(|operand| {
+                let last = split_path(operand.trim_end_matches('/')).1;
+                last == "."
+                    || last == split_path(path).1
+                    || last
+                        .strip_prefix('*')
+                        .is_some_and(|suffix| path.ends_with(suffix))
+                    || (!may_name_branch && path.split('/').any(|part| part == last))
+            })
+    })
+}
+
 /// Returns whether `command` is a `git stash` that changes files.
 fn is_writing_stash(command: &str) -> bool {
     parse_git_command(command).is_some_and(|(name, arguments)| {
@@ -157,17 +177,19 @@ impl RunningCommands {
             .any(|name| DISCARDING_SUBCOMMANDS.contains(&name))
     }
 
-    /// Returns whether a git command other than a stash may replace uncommitted work in `path`.
+    /// Returns whether a git command other than a stash is known to replace uncommitted work in `path`.
     pub(super) fn has_restoring_command(&self, path: &str) -> bool {
-        self.0.iter().any(|input| {
-            // The `$` stands for the arguments that a command substitution adds.
-            split_commands(&input.replace('`', "$`")).any(|command| may_restore_path(command, path))
-        })
+        (self.list_commands())
+            .any(|command| may_restore_path(command, path) && selects_path(command, path))
     }
 
-    /// As [`Self::has_restoring_command`], with the stashes.
+    /// Returns whether a git command may replace uncommitted work in `path`.
     pub(super) fn has_overwriting_command(&self, path: &str) -> bool {
-        self.has_restoring_command(path) || self.list_commands().any(is_writing_stash)
+        self.0.iter().any(|input| {
+            // The `$` stands for the arguments that a command substitution adds.
+            split_commands(&input.replace('`', "$`"))
+                .any(|command| may_restore_path(command, path) || is_writing_stash(command))
+        })
     }
 
     /// Returns whether a call runs `git reset`, and none runs one that writes files.
