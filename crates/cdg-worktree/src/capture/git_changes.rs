@@ -113,7 +113,14 @@ pub fn extract_git_change(
     let has_new_branch = change.left_git_branch.is_some();
     if let Some(branch) = new.branch.as_ref().filter(|_| has_new_branch) {
         change.former_git_branches = repository.list_former_names(branch)?.into();
-        (change.left_git_branch).take_if(|name| change.former_git_branches.contains(name));
+        // After a checkout, the branch that `HEAD` has left may have reused a former name.
+        let movements = repository.list_movements(old, new)?;
+        if movements
+            .iter()
+            .all(|movement| !movement.is_logged_checkout)
+        {
+            (change.left_git_branch).take_if(|name| change.former_git_branches.contains(name));
+        }
     }
     let renamed_paths = list_renamed_paths(repository, changes, old_blobs);
     let is_candidate = |change: &&FileChange| match change.content {
