@@ -9,6 +9,7 @@ use super::Capture;
 use super::disk_state::DiskState;
 use super::git_changes::list_renamed_paths;
 use super::running_commands::RunningCommands;
+use crate::clock::get_time_ms;
 use crate::error::Result;
 use crate::git::Repository;
 use crate::platform::list_git_commands;
@@ -17,6 +18,9 @@ use crate::platform::list_git_commands;
 pub(super) const COMMAND_TIME_KEY: &str = "git_command_time";
 /// The start of the last git command of any program, and the end of the first scan after it.
 const OVERLAP_TIMES_KEY: &str = "git_overlap_times";
+
+/// When a scan last found changes, or a checkout last wrote a file.
+const KNOWN_FILE_TIME_KEY: &str = "known_file_time";
 
 /// Why git may have made a change.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +34,14 @@ pub enum DiscardEvidence {
 }
 
 impl Capture {
+    pub(crate) fn save_known_file_time(&self) -> Result<()> {
+        self.database.set_value(KNOWN_FILE_TIME_KEY, &get_time_ms())
+    }
+
+    pub(super) fn load_known_file_time(&self) -> Result<u64> {
+        Ok((self.database.get_value(KNOWN_FILE_TIME_KEY)?).unwrap_or_default())
+    }
+
     /// Call this inside the transaction that spools the complete scan `state`.
     pub(super) fn save_command_time(&self, state: &DiskState) -> Result<()> {
         let root = self.layout.get_root();
@@ -89,7 +101,7 @@ impl Capture {
             && old_time_ms.is_some()
             && state.is_removal_after_git
             && removals.count() == 1;
-        let renamed_paths = list_renamed_paths(repository, &state.changes, &state.old_blobs);
+        let renamed_paths = list_renamed_paths(repository, state);
         let (mut removed_paths, mut replaced_paths) = (Vec::new(), BTreeSet::new());
         for change in &state.changes {
             let (path, is_removed) = (&change.path, change.content.is_none());

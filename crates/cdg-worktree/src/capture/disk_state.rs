@@ -28,6 +28,8 @@ pub struct DiskState {
     pub(super) reconverted_paths: HashSet<String>,
     /// The hash of each changed file's content at the previous scan.
     pub(super) old_blobs: BTreeMap<String, BlobId>,
+    /// A time after the creation of every file that was recorded or received.
+    pub(super) known_file_time_ms: u64,
     /// When a name last changed in a directory that was listed.
     pub rename_time_ms: u64,
     /// Set if git read its ignore rules before the last removal.

@@ -97,6 +97,7 @@ pub fn extract_git_change(
     commands: &RunningCommands,
     was_cleaned: bool,
 ) -> Result<Option<(GitChange, Vec<FileChange>)>> {
+    let renamed_paths = list_renamed_paths(repository, state);
     let DiskState {
         old_git: Some(ref old),
         new_git: ref new,
@@ -122,7 +123,6 @@ pub fn extract_git_change(
             (change.left_git_branch).take_if(|name| change.former_git_branches.contains(name));
         }
     }
-    let renamed_paths = list_renamed_paths(repository, changes, old_blobs);
     let is_candidate = |change: &&FileChange| match change.content {
         _ if renamed_paths.contains(&change.path) => false,
         Some(_) if reconverted_paths.contains(&change.path) => false,
@@ -234,18 +234,15 @@ pub fn extract_git_change(
 
 /// Lists the old and new paths of the recorded files that were renamed, or whose mode was changed in place.
 /// Git does neither, although such a file may be newer than git's last scanned state.
-pub(super) fn list_renamed_paths(
-    repository: &Repository,
-    changes: &[FileChange],
-    old_blobs: &BTreeMap<String, BlobId>,
-) -> HashSet<String> {
+pub(super) fn list_renamed_paths(repository: &Repository, state: &DiskState) -> HashSet<String> {
     let (mut old_paths, mut paths) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
-    for (path, blob) in old_blobs {
+    for (path, blob) in &state.old_blobs {
         old_paths.entry(blob).or_default().push(path);
     }
-    for FileChange { path, content } in changes {
+    for FileChange { path, content } in &state.changes {
         if let Some(content) = content
             && repository.may_be_renamed(path)
+            && repository.is_created_before(path, state.known_file_time_ms)
             && let Some(sources) = old_paths.get(&IndexEntry::new(content).blob)
         {
             paths.insert(path.clone());

@@ -623,6 +623,7 @@ impl Capture {
             true => RunningCommands::default(),
             false => RunningCommands(self.database.list_running_commands()?),
         };
+        state.known_file_time_ms = self.load_known_file_time()?;
         let was_cleaned = self.was_cleaned(repository, state, &commands)?;
         let mut extracted = extract_git_change(repository, state, &commands, was_cleaned)?;
         if !settled.changes.is_empty()
@@ -758,6 +759,9 @@ impl Capture {
     pub(super) fn save_index(&self, mut state: DiskState) -> Result<()> {
         self.save_excluded_entries(&state)?;
         self.save_hidden_edits(&state)?;
+        if !state.changes.is_empty() || state.has_git_activity() {
+            self.save_known_file_time()?;
+        }
         if state.is_complete {
             self.database.set_value(GIT_STATE_KEY, &state.new_git)?;
             self.save_command_time(&state)?;

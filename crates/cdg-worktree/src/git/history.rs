@@ -245,6 +245,16 @@ impl Repository {
             .is_none_or(|time| time + TIMESTAMP_LAG >= UNIX_EPOCH + Duration::from_millis(time_ms))
     }
 
+    /// Returns `false` if the file system does not record creation times.
+    pub(crate) fn is_created_before(&self, path: &str, time_ms: u64) -> bool {
+        let time = self
+            .root
+            .join(path)
+            .symlink_metadata()
+            .and_then(|file| file.created());
+        time.is_ok_and(|time| time < UNIX_EPOCH + Duration::from_millis(time_ms + 1))
+    }
+
     /// Returns whether the inode of `path` has changed after its last write, as by a rename.
     pub(crate) fn may_be_renamed(&self, path: &str) -> bool {
         self.root.join(path).symlink_metadata().is_ok_and(|file| {

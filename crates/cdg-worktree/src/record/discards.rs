@@ -104,6 +104,7 @@ fn find_restored_content(
 impl Recorder<'_> {
     /// Notes that a checkout writes another directory's change to `path`.
     pub(super) fn note_received_change(&self, path: &str) -> Result<()> {
+        self.capture.save_known_file_time()?;
         (self.capture.get_database()).set_value(&format_key(path), &true)
     }
 
