@@ -186,8 +186,8 @@ impl RunningCommands {
     /// Returns whether a git command may replace uncommitted work in `path`.
     pub(super) fn has_overwriting_command(&self, path: &str) -> bool {
         self.0.iter().any(|input| {
-            // The `$` stands for the arguments that a command substitution adds.
-            split_commands(&input.replace('`', "$`"))
+            // The `$` stands for the arguments of a command substitution, or the rest of a quoted path.
+            split_commands(&input.replace(['`', '('], "$;"))
                 .any(|command| may_restore_path(command, path) || is_writing_stash(command))
         })
     }
