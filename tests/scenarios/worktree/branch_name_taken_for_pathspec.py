@@ -1,4 +1,4 @@
-"""A guest's edit reaches the owner although its call runs `git checkout main`, which writes nothing.
+"""A guest's edit reaches the owner although its call runs `git checkout main`.
 
 --control uses a path without the component `main`.
 """

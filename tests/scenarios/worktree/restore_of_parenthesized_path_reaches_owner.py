@@ -1,4 +1,7 @@
-"""An agent's `git restore -SW` in a guest must not remove the owner's file. --control omits the parentheses."""
+"""An agent's `git restore -SW` in a guest must not remove the owner's file.
+
+--control omits the parentheses.
+"""
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories

@@ -1,4 +1,7 @@
-"""A guest's edit reaches the owner although it gives a staged value. --control omits `git status`."""
+"""A guest's edit reaches the owner although it gives a staged value.
+
+--control omits `git status`.
+"""
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
