@@ -18,6 +18,8 @@ use crate::error::{IoContext, Result};
 const NAMED_PATHS_KEY: &str = "named_paths";
 /// The tracked paths that a built-in rule matches, and that are or were recorded.
 const TRACKED_DEFAULT_PATHS_KEY: &str = "tracked_default_paths";
+/// In a directory without a repository, the moved files that are forced until the rules are refreshed.
+const MOVED_PATHS_KEY: &str = "forced_moved_paths";
 
 impl Capture {
     /// Exempts `paths` from the ignore rules, and makes the next scan read those that are new.
@@ -89,28 +91,32 @@ impl Capture {
         self.add_paths(ADMITTED_PATHS_KEY, paths)
     }
 
-    /// Lets one scan record each file that was recorded despite a rule, and has moved with its name and content
+    /// Lets one scan record each file that was recorded despite a rule, and has moved unchanged with its directory
     /// to or into one of `ignored_paths`. Returns whether there are any.
     pub(super) fn follow_forced_files<'a>(
         &self,
         scan: &Scan,
         ignored_paths: impl Iterator<Item = &'a String>,
     ) -> Result<bool> {
-        // Without a repository, nothing would end the exemption.
-        if self.repository.is_none() {
-            return Ok(false);
-        }
         let mut by_name = HashMap::<_, Vec<_>>::new();
         for path in ignored_paths {
             let (directory, name) = split_path(path);
             by_name.entry(name).or_default().push(directory);
         }
         let (mut index, mut moves) = (IndexEditor::new(&self.database), Vec::new());
-        let mut digests = HashMap::new();
+        let (mut digests, mut unforced_paths) = (HashMap::new(), BTreeSet::new());
         for change in scan.changes.iter().filter(|change| change.file.is_none()) {
-            let Some(old) = change.old_entry.filter(|entry| entry.is_forced) else {
+            let Some(old) = change.old_entry else {
                 continue;
             };
+            if self
+                .layout
+                .get_root()
+                .join(split_path(&change.path).0)
+                .exists()
+            {
+                continue;
+            }
             for ancestor in list_ancestors(&change.path) {
                 let suffix = change.path[ancestor.len()..].trim_start_matches('/');
                 let name = suffix.split('/').next().unwrap_or_default();
@@ -126,6 +132,7 @@ impl Capture {
                         })
                         && is_recordable_path(&path)
                     {
+                        unforced_paths.extend((!old.is_forced).then(|| path.clone()));
                         moves.push((change.path.clone(), path));
                     }
                 }
@@ -141,6 +148,9 @@ impl Capture {
             let paths = BTreeSet::from_iter(moves.iter().map(|(_, path)| path.clone()));
             let default_paths = paths.iter().filter(|path| is_ignored_by_default(path));
             self.add_paths(TRACKED_DEFAULT_PATHS_KEY, default_paths.cloned())?;
+            if self.repository.is_none() {
+                self.add_paths(MOVED_PATHS_KEY, &unforced_paths & &paths)?;
+            }
             self.force_paths(&mut index, &paths)?;
             index.save()
         })?;
@@ -222,7 +232,18 @@ impl Capture {
         is_tracked: impl Fn(&str) -> bool,
     ) -> Result<()> {
         if self.repository.is_none() {
-            return Ok(());
+            for path in self.load_paths(MOVED_PATHS_KEY)? {
+                if let Some(entry) = index.get_entry(&path)? {
+                    index.insert_entry(
+                        &path,
+                        IndexEntry {
+                            is_forced: false,
+                            ..entry
+                        },
+                    )?;
+                }
+            }
+            return self.database.remove_value(MOVED_PATHS_KEY);
         }
         let (named_paths, mut default_paths) = (self.load_paths(NAMED_PATHS_KEY)?, Vec::new());
         for (directory, bytes) in self.database.read_directories(&Scope::All)? {
