@@ -76,10 +76,15 @@ impl Capture {
                 time >= start_time && metadata.modified().ok() != Some(time)
             })
         };
+        let is_unchanged = |path: &str| {
+            (self.layout.get_root().join(path).symlink_metadata())
+                .and_then(|metadata| metadata.modified())
+                .is_ok_and(|time| time < start_time)
+        };
         let removed_names =
             BTreeSet::from_iter(scan.list_removals().map(|(path, _)| split_path(path).1));
         paths.retain(|path| {
-            !removed_names.contains(split_path(path).1)
+            (!removed_names.contains(split_path(path).1) || is_unchanged(path))
                 && self
                     .identify_file(path)
                     .is_some_and(|(_, time)| time < start_time)
