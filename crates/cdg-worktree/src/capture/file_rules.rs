@@ -12,7 +12,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 
 use super::Capture;
-use super::fork_rules::{DROPPED_RULES_KEY, compute_rule_digest};
+use super::fork_rules::{DROPPED_RULES_KEY, FOLLOWED_TEXT_PREFIX, compute_rule_digest};
 use super::index_editor::IndexEditor;
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::handle::Metadata;
@@ -646,7 +646,11 @@ impl Capture {
         let mut digests = Vec::new();
         for path in self.database.list_directories()? {
             let record = index.get_directory(&path)?;
-            for text in record.ignore_texts.drain(..) {
+            for text in record
+                .ignore_texts
+                .drain(..)
+                .filter(|text| !text.starts_with(FOLLOWED_TEXT_PREFIX))
+            {
                 digests.extend(text.lines().map(|line| compute_rule_digest(&path, line)));
             }
             record.fingerprint = Default::default();

@@ -15,6 +15,9 @@ use crate::layout::Layout;
 /// The digests of the `.gitignore` lines that `cdg add --reset-ignore-rules` has dropped.
 pub(super) const DROPPED_RULES_KEY: &str = "dropped_rules";
 
+/// Starts each text that a fork has taken from a checkout. A reset does not drop its rules for good.
+pub(super) const FOLLOWED_TEXT_PREFIX: &str = "# cdg: from a checkout\n";
+
 pub(super) fn compute_rule_digest(directory: &str, line: &str) -> String {
     compute_digest(&format!("{directory}\0{}", line.trim_end()))
 }
@@ -54,9 +57,13 @@ impl Capture {
                         || !dropped_digests.contains(&compute_rule_digest(directory, line))
                 }));
                 let texts = &mut index.get_directory(directory)?.ignore_texts;
-                if !texts.contains(&text) {
+                let followed_text = format!(
+                    "{FOLLOWED_TEXT_PREFIX}{}",
+                    text.trim_start_matches('\u{feff}')
+                );
+                if !texts.contains(&text) && !texts.contains(&followed_text) {
                     // The last text is that of this directory's own file.
-                    texts.insert(0, text);
+                    texts.insert(0, followed_text);
                     has_new_rules = true;
                 }
             }
