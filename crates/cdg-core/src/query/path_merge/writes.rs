@@ -262,6 +262,9 @@ impl<S: Source> WritePlanner<'_, S> {
     ) -> FileWrites {
         let (mut state, mut operations) = (self.get_union_state(file), Vec::new());
         let open_conflicts = self.list_open_conflicts(&state);
+        let has_binary_conflict = (self.document.create_finder(self.clock, None))
+            .list_file_conflicts(&state)
+            .any(|conflict| conflict.kind == ConflictKind::Binary);
         let find_open = |kind| open_conflicts.iter().find(|conflict| conflict.kind == kind);
         let (graph, entry) = (&self.document.index.graph, &mut state.entry);
         let [path, mode, blob] = sides.map(|side| Some(&merge.group.states[side?].as_ref()?.entry));
@@ -298,8 +301,10 @@ impl<S: Source> WritePlanner<'_, S> {
                 path: side.path.clone(),
             });
         }
+        // Repeating the only blob write would compete with a teammate's concurrent one.
+        let has_competing_blob = blob_count > 1 || (blob_count > 0 && has_binary_conflict);
         if let Some(side) = blob.filter(|side| {
-            side.blob != entry.blob || ends_conflict(ConflictKind::Binary, blob_count > 0)
+            side.blob != entry.blob || ends_conflict(ConflictKind::Binary, has_competing_blob)
         }) {
             entry.blob = side.blob;
             operations.push(Operation::SetBlob {
