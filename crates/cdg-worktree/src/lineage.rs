@@ -97,7 +97,10 @@ fn restore_line_breaks(contents: [&FileContent; 3]) -> Option<FileContent> {
     let recorded_indexes = FxHashSet::from_iter(recorded_blocks.flat_map(|block| block.old));
     let (mut text, mut index) = (String::new(), 0);
     for Replacement { old, new } in list_rewrapped_blocks(&source, &saved) {
-        if old.len() != new.len() && !old.clone().any(|line| recorded_indexes.contains(&line)) {
+        if old.len() != new.len()
+            && has_same_order([&source[old.clone()], &saved[new.clone()]])
+            && !old.clone().any(|line| recorded_indexes.contains(&line))
+        {
             text.extend(saved[index..new.start].iter().chain(&source[old]).copied());
             index = new.end;
         }
@@ -106,6 +109,15 @@ fn restore_line_breaks(contents: [&FileContent; 3]) -> Option<FileContent> {
         mode: contents[2].mode,
         bytes: (text + &saved[index..].concat()).into(),
     })
+}
+
+/// Returns whether one of `blocks` is a subsequence of the other, apart from line breaks. A formatter
+/// adds or removes brackets, but moves none.
+fn has_same_order(blocks: [&[&str]; 2]) -> bool {
+    let mut texts = blocks.map(|lines| lines.concat().replace('\n', ""));
+    texts.sort_by_key(String::len);
+    let mut remaining = texts[1].bytes();
+    (texts[0].bytes()).all(|byte| remaining.any(|other| other == byte))
 }
 
 /// Lists the ranges of changed lines that differ only in `WRAPPING_CHARACTERS`, in ascending order.
