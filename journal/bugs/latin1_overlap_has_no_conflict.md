@@ -5,4 +5,4 @@
 - Symptom: After a stale save, every checkout had both versions of the line, and listed no conflict.
 - Cause: A regression of the fix for `latin1_edit_with_deletion_is_replaced`: the merged blob cleared the conflict.
 - Fix: If the changes overlap or are adjacent, a record after that blob states a `binary` conflict.
-- Test: the scenario of the same name
+- Test: the scenario of the same name, and `latin1_merge_misplaces_line`

@@ -3,7 +3,6 @@
 --control does not join them.
 """
 
-
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SOURCE_TEXT,

@@ -1,0 +1,29 @@
+"""Resolving a sync conflict with the teammate's text gives that text.
+
+The owner deletes a line to which the guest appends. --control takes the owner's side.
+"""
+
+
+from support.case import IS_CONTROL, run_comparison
+from support.directories import (
+    SOURCE_TEXT,
+    create_shared_checkouts,
+    sync_directories,
+)
+
+
+def compute_results():
+    line = "value_5 = compute(5)\n"
+    own, remote = SOURCE_TEXT.replace(line, ""), SOURCE_TEXT.replace(line, line[:-1] + " + fee\n")
+    owner, guest = create_shared_checkouts()
+    owner.write_file("app.py", own)
+    guest.write_file("app.py", remote)
+    sync_directories(guest, owner, guest)
+    assert owner.read_json("cdg conflicts")["conflicts"]
+    resolution = own if IS_CONTROL else remote
+    owner.write_file("app.py", resolution)
+    sync_directories(owner, guest)
+    return resolution.splitlines()[4:6], guest.read_file("app.py").splitlines()[4:6]
+
+
+run_comparison(compute_results)
