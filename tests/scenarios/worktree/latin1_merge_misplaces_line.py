@@ -4,7 +4,6 @@ UTF-8.
 The teammate indents a block, and the save edits one of its lines.
 """
 
-
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SOURCE_TEXT,

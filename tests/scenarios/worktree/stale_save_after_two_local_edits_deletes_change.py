@@ -2,7 +2,6 @@
 `sed`.
 """
 
-
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SOURCE_TEXT,

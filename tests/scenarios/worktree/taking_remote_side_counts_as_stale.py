@@ -3,7 +3,6 @@
 The owner deletes a line to which the guest appends. --control takes the owner's side.
 """
 
-
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SOURCE_TEXT,
