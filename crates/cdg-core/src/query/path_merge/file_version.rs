@@ -39,6 +39,15 @@ pub(super) fn select_side<T: PartialEq>(base: Option<T>, [first, second]: [T; 2]
     (base == Some(first)).then_some(1)
 }
 
+/// Returns whether `contents` are equal, or share at least half of the distinct lines of the shorter text.
+pub(super) fn are_similar(contents: [&Content; 2]) -> bool {
+    let [Some(first), Some(second)] = contents.map(Content::as_text) else {
+        return contents[0] == contents[1];
+    };
+    let [first, second] = [first, second].map(|text| FxHashSet::from_iter(text.lines()));
+    2 * first.intersection(&second).count() >= first.len().min(second.len())
+}
+
 /// The lines of a base and two sides.
 type Texts<'a> = [Vec<&'a str>; 3];
 

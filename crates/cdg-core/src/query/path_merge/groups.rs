@@ -8,6 +8,7 @@ use cdg_graph::DeltaId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::GitChange;
+use super::file_version::are_similar;
 use crate::tree::FileState;
 use crate::{Document, Result, Source};
 
@@ -178,6 +179,7 @@ impl<S: Source> Document<S> {
                 .flatten(),
         );
         let (index, mut base_paths) = (&self.index, FxHashMap::default());
+        let mut earlier_renames = Vec::new();
         for group in originals {
             let Some(last_state) = self.tree.compute_state(group.files[0], index) else {
                 continue;
@@ -195,9 +197,27 @@ impl<S: Source> Document<S> {
                                 && (!other_paths.contains(path)
                                     || group.get_path(1 - side) == Some(path))
                         });
-                if let Some((_, path)) = renames.max_by_key(|(id, _)| index.get_order_key(*id)) {
-                    base_paths.entry(path.clone()).or_insert(group.path.clone());
+                if let Some((id, path)) = renames.max_by_key(|(id, _)| index.get_order_key(*id)) {
+                    earlier_renames.push((
+                        group,
+                        *id,
+                        path.clone(),
+                        self.tree.paths.find_file(path),
+                    ));
                 }
+            }
+        }
+        // Git may have created an unrelated file at a path that the original only passed through.
+        let created_files =
+            self.read_file_versions(version, earlier_renames.iter().map(|(.., file)| *file))?;
+        for ((group, id, path, _), created) in earlier_renames.into_iter().zip(created_files) {
+            let original = self
+                .read_file_versions(&[id], [Some(group.files[0])])?
+                .remove(0);
+            if original.zip(created).is_some_and(|(original, created)| {
+                are_similar([&original.content, &created.content])
+            }) {
+                base_paths.entry(path).or_insert(group.path.clone());
             }
         }
         for group in groups {
