@@ -5,6 +5,7 @@
 `renamed_after`: FILE is renamed again later. A later worktree's edit of it must follow it.
 `removed_copy`: as `renamed_before`, but the copy is removed. FILE must get the owner's edit.
 `merged_by_git`: as `removed_copy`, but git has merged the first rename into the owner.
+`rewritten`: as `removed_copy`, but FILE is rewritten before and after. The merge must keep it.
 `merged_file`: the worktree got FILE by a merge, stashed and edited it. FILE lacks that edit.
 """
 
@@ -41,6 +42,13 @@ def compute_results(variant):
             path = "main.py"
         owner.run_edit_call(path, "compute(5)", "corrected(5)")
         expected_paths, command = ["main.py"], "grep -l corrected *"
+    elif variant == "rewritten":
+        worktree.run_shell("mv app.py main.py; cdg status")
+        worktree.run_shell_call("seq 30 > main.py")
+        copy_file(worktree, "main.py")
+        worktree.run_shell_call("rm copy.py")
+        worktree.run_shell_call("seq 100 130 > main.py")
+        expected_paths, command = ["main.py"], "grep -l 130 *"
     elif variant == "renamed_after":
         worktree.run_edit_call("app.py", "compute(5)", "corrected(5)")
         owner.run_shell("mv app.py main.py; cdg status")

@@ -45,7 +45,8 @@ pub(super) fn are_similar(contents: [&Content; 2]) -> bool {
         return contents[0] == contents[1];
     };
     let [first, second] = [first, second].map(|text| FxHashSet::from_iter(text.lines()));
-    2 * first.intersection(&second).count() >= first.len().min(second.len())
+    first == second
+        || 2 * first.intersection(&second).count() >= first.len().min(second.len()).max(1)
 }
 
 /// The lines of a base and two sides.

@@ -8,9 +8,12 @@ use cdg_graph::DeltaId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::GitChange;
-use super::file_version::are_similar;
+use super::file_version::{Content, are_similar};
 use crate::tree::FileState;
 use crate::{Document, Result, Source};
+
+/// How many versions of each of two files are compared to find whether one is a copy of the other.
+const MAX_COMPARED_CONTENT_COUNT: usize = 16;
 
 /// The files that count as one for a user, because one replaced the other or both have one path.
 pub(super) struct FileGroup {
@@ -208,15 +211,16 @@ impl<S: Source> Document<S> {
             }
         }
         // Git may have created an unrelated file at a path that the original only passed through.
-        let created_files =
-            self.read_file_versions(version, earlier_renames.iter().map(|(.., file)| *file))?;
-        for ((group, id, path, _), created) in earlier_renames.into_iter().zip(created_files) {
-            let original = self
-                .read_file_versions(&[id], [Some(group.files[0])])?
-                .remove(0);
-            if original.zip(created).is_some_and(|(original, created)| {
-                are_similar([&original.content, &created.content])
-            }) {
+        for (group, id, path, file) in earlier_renames {
+            let Some(created) = groups.iter().find(|other| Some(other.files[0]) == file) else {
+                continue;
+            };
+            let originals = self.list_contents(group, version, Some(id))?;
+            let copies = self.list_contents(created, version, None)?;
+            if originals
+                .iter()
+                .any(|original| copies.iter().any(|copy| are_similar([original, copy])))
+            {
                 base_paths.entry(path).or_insert(group.path.clone());
             }
         }
@@ -228,6 +232,35 @@ impl<S: Source> Document<S> {
             }
         }
         Ok(())
+    }
+
+    /// Lists the first and the latest contents of `group` in the history of `version`, from `start` on.
+    fn list_contents(
+        &mut self,
+        group: &FileGroup,
+        version: &[DeltaId],
+        start: Option<DeltaId>,
+    ) -> Result<Vec<Content>> {
+        let (file, mut contents) = (group.files[0], Vec::new());
+        let clock = self.get_clock(version)?;
+        let changes = self.list_group_changes(group, clock).into_iter();
+        let mut ids = Vec::from_iter(changes.map(|(id, _)| id).chain(start));
+        ids.retain(|&id| start.is_none_or(|start| self.index.graph.is_ancestor(start, id)));
+        ids.sort_by_cached_key(|&id| self.index.get_order_key(id));
+        ids.dedup();
+        if ids.len() > MAX_COMPARED_CONTENT_COUNT {
+            ids.drain(MAX_COMPARED_CONTENT_COUNT / 2..ids.len() - MAX_COMPARED_CONTENT_COUNT / 2);
+        }
+        for id in ids {
+            let versions = self.read_file_versions(&[id], [Some(file)])?;
+            contents.extend(
+                versions
+                    .into_iter()
+                    .flatten()
+                    .map(|version| version.content),
+            );
+        }
+        Ok(contents)
     }
 
     /// Returns the files that have had a path at which one of `changes` created a file, with that path.
