@@ -1,0 +1,8 @@
+# A node with the old configuration revokes a new administrator token
+- Status: open
+- Scripts: `old_configuration_revokes_new_admin_token`
+- Finder: a model that checked the fixes
+- Symptom: In a cluster of five nodes, if the only node with a new administrator token fails, and one with the old token restarts or leaves a partition, the new token is refused.
+- Cause: `is_configured_on_running_member` skips unreachable members, so `revoke_replaced_tokens` revokes the successor.
+- Fix: none attempted.
+- Test: the scenario of the same name, an expected failure
