@@ -111,10 +111,10 @@ fn restore_line_breaks(contents: [&FileContent; 3]) -> Option<FileContent> {
     })
 }
 
-/// Returns whether one of `blocks` is a subsequence of the other, apart from line breaks. A formatter
+/// Returns whether one of `blocks` is a subsequence of the other, apart from line breaks and backslashes. A formatter
 /// adds or removes brackets, but moves none.
 fn has_same_order(blocks: [&[&str]; 2]) -> bool {
-    let mut texts = blocks.map(|lines| lines.concat().replace('\n', ""));
+    let mut texts = blocks.map(|lines| lines.concat().replace(['\n', '\\'], ""));
     texts.sort_by_key(String::len);
     let mut remaining = texts[1].bytes();
     (texts[0].bytes()).all(|byte| remaining.any(|other| other == byte))
