@@ -63,3 +63,19 @@ scripts/benchmark-fleet --node-cores 6 --workers 4 --connect-s 12 --warm-up-s 3 
 | Storm, acknowledged p99, ms | 251 to 861 | 190 to 523 |
 
 All 300 state hashes were equal in every storm. The cause of the fleet's higher p99 was not investigated.
+
+## At c84bd6f0
+
+The first method. The storm's times were not kept; all 300 state hashes were equal in every run.
+
+| Milliseconds, range of the three runs | 7acc18d | c84bd6f0 |
+| --- | --- | --- |
+| `Edit` hook, median | 8.1 to 10.8 | 18.9 to 21.4 |
+| `Edit` hook, p99 | 11.7 to 15.0 | 31.3 to 34.7 |
+| `Bash` hook, median | 15.7 to 20.3 | 30.5 to 34.1 |
+| Prompt hook, median | 15.3 to 19.6 | 30.3 to 33.0 |
+| First hook in a worktree, median | 27 to 37 | 48 to 86 |
+| `cdg fork`, median | 469 to 580 | 553 to 634 |
+| `cdg merge`, median | 132 to 143 | 135 to 167 |
+| `cdg status`, median | 48 to 71 | 74 to 85 |
+| `cdg blame` after 300 calls | 1,246 to 1,325 | 1,607 to 2,663 |
