@@ -33,7 +33,7 @@ use crate::secret::{MemberSecrets, append_certificate_pin, generate_token_secret
 use crate::server::open_disk;
 use crate::site::SiteConfig;
 use crate::tls::read_certificate_pin;
-use crate::tokens::{ReplacedTokenFilter, TOKEN_SHARD};
+use crate::tokens::{TOKEN_SHARD, remove_replaced_admin_tokens};
 use crate::{
     AddressError, ClusterId, ClusterSecret, NodeAddress, RestoreId, ServerError, TokenHash,
 };
@@ -223,14 +223,14 @@ impl ClusterDirectory {
                 open_disk(&config)?,
                 rand::random(),
             )?;
-            let mut token_filter = ReplacedTokenFilter {
-                current_hash: config.admin_token_hash,
-                replacement_ms: Some(replacement_ms),
-            };
             for page in backup.into_iter().flat_map(Backup::read_pages) {
                 let (shard, mut batch) = page?;
                 if shard == TOKEN_SHARD {
-                    token_filter.filter_page(&mut batch);
+                    remove_replaced_admin_tokens(
+                        &mut batch,
+                        config.admin_token_hash,
+                        replacement_ms,
+                    );
                 }
                 builder.write_batch(shard, &batch)?;
             }

@@ -1,7 +1,6 @@
 //! User tokens as stored in the token shard.
 //!
 //! ```text
-//! "uc"                the `admin_token_hash` of the node that started last
 //! "ur" + token hash   a TokenRecord as JSON
 //! "uv"                random bytes that change with every write, so that nodes poll only this key
 //! "ux" + token hash   the hash of a revoked token; it overrides a record that a delayed request stores
@@ -22,7 +21,6 @@ use crate::TokenHash;
 pub(crate) type KeyRange = Range<&'static [u8]>;
 
 pub(crate) const TOKEN_SHARD: ShardId = 0;
-pub(crate) const CONFIGURED_HASH_KEYS: KeyRange = b"uc"..b"ud";
 pub(crate) const RECORD_KEYS: KeyRange = b"ur"..b"us";
 pub(crate) const REVOCATION_KEYS: KeyRange = b"ux"..b"uy";
 pub(crate) const VERSION_KEYS: KeyRange = b"uv"..b"uw";
@@ -78,41 +76,27 @@ pub(crate) fn create_delete_batch(hash: TokenHash) -> WriteBatch {
     batch
 }
 
-pub(crate) fn create_configured_hash_batch(hash: TokenHash) -> WriteBatch {
-    let mut batch = WriteBatch::default();
-    batch.put(CONFIGURED_HASH_KEYS.start, hash.0.to_vec());
-    batch
-}
-
-/// Omits the records of replaced administrator tokens from a restore. They never expire, and only their
-/// successor revokes them.
-pub(crate) struct ReplacedTokenFilter {
-    pub current_hash: TokenHash,
-    /// When the current token was installed. Any older token of the administrator may have been
-    /// configured after the backup. `None` once the backup shows that the current one was configured.
-    pub replacement_ms: Option<u64>,
-}
-
-impl ReplacedTokenFilter {
-    /// Call it with each `page` of the token shard, in key order.
-    pub fn filter_page(&mut self, page: &mut WriteBatch) {
-        page.operations.retain(|operation| match operation {
-            WriteOperation::Put { key, value } if key == CONFIGURED_HASH_KEYS.start => {
-                (self.replacement_ms).take_if(|_| value[..] == self.current_hash.0);
-                true
-            }
-            WriteOperation::Put { key, value } if key.starts_with(RECORD_KEYS.start) => {
-                !serde_json::from_slice(value).is_ok_and(|record| self.is_replaced(&record))
-            }
-            _ => true,
-        });
-    }
-
-    fn is_replaced(&self, record: &TokenRecord) -> bool {
-        let is_candidate = record.identity == Identity::new_admin("admin")
-            && Some(record.created_ms) < self.replacement_ms;
-        (record.is_configured || is_candidate) && record.hash != self.current_hash
-    }
+/// Removes the records of configured administrator tokens other than `current_hash` from `page`, which
+/// is being restored to the token shard. They never expire, and only their successor revokes them.
+///
+/// A token may have been configured after the backup. That is assumed for each token of the
+/// administrator that was created before `replacement_ms`, when the current one was installed.
+pub(crate) fn remove_replaced_admin_tokens(
+    page: &mut WriteBatch,
+    current_hash: TokenHash,
+    replacement_ms: u64,
+) {
+    let is_replaced = |record: TokenRecord| {
+        let is_candidate =
+            record.identity == Identity::new_admin("admin") && record.created_ms < replacement_ms;
+        (record.is_configured || is_candidate) && record.hash != current_hash
+    };
+    page.operations.retain(|operation| match operation {
+        WriteOperation::Put { key, value } if key.starts_with(RECORD_KEYS.start) => {
+            !serde_json::from_slice(value).is_ok_and(is_replaced)
+        }
+        _ => true,
+    });
 }
 
 fn create_version_batch() -> WriteBatch {

@@ -1,11 +1,9 @@
 """An additional administrator token that was never replaced must work after a restore.
 
-The file `admin.token` gets a new modification time, as by a copy. With `replaced`, it gets another
-token after the backup. --control leaves the file unchanged.
+The file `admin.token` gets a new modification time, as by a copy. --control keeps its time.
 """
 
 import json
-import sys
 import time
 
 from support.case import IS_CONTROL, ROOT, run_comparison
@@ -19,10 +17,7 @@ def compute_results():
     variables = {"CDG_TOKEN": json.loads(cluster.run_command(*arguments).stdout)["token"]}
     cluster.run_command("backup", ROOT / "backup")
     time.sleep(2)
-    if "replaced" in sys.argv and not IS_CONTROL:
-        token = json.loads(cluster.run_command(*arguments).stdout)["token"]
-        (cluster.directory / "admin.token").write_text(token + "\n")
-    elif not IS_CONTROL:
+    if not IS_CONTROL:
         (cluster.directory / "admin.token").touch()
     cluster = cluster.restore_backup("restored", ROOT / "backup")
     time.sleep(6)

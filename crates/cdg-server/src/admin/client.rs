@@ -130,22 +130,9 @@ impl AdminClient {
         Ok(())
     }
 
-    /// Records that a node has started with the administrator token `hash`.
-    pub(crate) fn register_admin_token(&mut self, hash: TokenHash) -> Result<(), SyncError> {
-        self.revoke_replaced_tokens(hash)?;
-        if self.read_values(TOKEN_SHARD, tokens::CONFIGURED_HASH_KEYS)? == [&hash.0[..]] {
-            return Ok(());
-        }
-        match self.exchange_json(&AdminRequest::PutConfiguredHash(hash)) {
-            // A leader of release 0.3 cannot store it. It sends this request itself at its upgrade.
-            Err(SyncError::Invalid(_)) => Ok(()),
-            result => result,
-        }
-    }
-
     /// Revokes the stored tokens that the configured administrator token `hash` has replaced. If it is a
     /// stored token that was not configured before, marks it as their successor.
-    fn revoke_replaced_tokens(&mut self, hash: TokenHash) -> Result<(), SyncError> {
+    pub(crate) fn register_admin_token(&mut self, hash: TokenHash) -> Result<(), SyncError> {
         let records = self.list_tokens()?;
         let successor = records
             .iter()

@@ -40,8 +40,6 @@ pub(crate) enum AdminRequest {
         node_id: NodeId,
         hash: TokenHash,
     },
-    /// Stores a starting node's `admin_token_hash`, for a later restore. Nodes up to release 0.3 lack it.
-    PutConfiguredHash(TokenHash),
     PutToken(TokenRecord),
     DeleteToken(TokenHash),
     Scan(ScanRequest),

@@ -93,10 +93,6 @@ impl AdminService {
                     None => create_retry_refusal(format!("node {node_id} has no known address")),
                 })
             }
-            AdminRequest::PutConfiguredHash(hash) => {
-                let batch = tokens::create_configured_hash_batch(hash);
-                self.write_tokens(batch).await.and_then(encode_json)
-            }
             AdminRequest::PutToken(record) => {
                 self.write_tokens(tokens::create_put_batch(&record)).await?;
                 tracing::info!(
