@@ -35,11 +35,6 @@ impl RequestClient {
         })
     }
 
-    /// See [`RequestChannel::switch_server`].
-    pub fn switch_server(&mut self) {
-        self.channel.switch_server();
-    }
-
     pub fn send_admin(&mut self, payload: Bytes) -> Result<Bytes, SyncError> {
         Ok(self.send_admin_batch([payload])?.remove(0))
     }

@@ -55,12 +55,6 @@ impl RequestChannel {
         self.dialer.reset_backoff();
     }
 
-    /// Closes the connection between two batches, so that the next one goes to the next server.
-    pub fn switch_server(&mut self) {
-        let failure = SyncError::Unavailable("the server's answer is incomplete".into()).into();
-        (self.dialer).handle_failure(&mut self.transport, self.socket.take(), failure);
-    }
-
     fn find_socket(&mut self, id: SocketId) -> Option<&mut Socket> {
         self.socket
             .iter_mut()

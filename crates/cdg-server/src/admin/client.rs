@@ -19,17 +19,20 @@ use crate::TokenHash;
 use crate::secret::{append_certificate_pin, generate_token_secret};
 use crate::tokens::{self, KeyRange, TOKEN_SHARD, TokenRecord};
 
+/// Bounds the delay that silent servers add to an incomplete answer.
+const SECOND_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Follows redirects and retries each request until its timeout.
 pub struct AdminClient {
     requests: RequestClient,
-    server_count: usize,
+    config: ServerConfig,
 }
 
 impl AdminClient {
     pub fn new(config: ServerConfig, timeout: Duration) -> Result<Self, SyncError> {
         Ok(Self {
-            server_count: config.servers.len(),
-            requests: RequestClient::new(config, timeout)?,
+            requests: RequestClient::new(config.clone(), timeout)?,
+            config,
         })
     }
 
@@ -39,18 +42,23 @@ impl AdminClient {
     }
 
     /// Searches the threads that the token may read. It needs no admin role. If shards are missing, it
-    /// also asks the next server, because this one may be partitioned from their leaders.
+    /// also asks the second server, because the first may be partitioned from their leaders.
     pub fn query_index(&mut self, query: &Query) -> Result<Answer, SyncError> {
         let count_missing_shards = |answer: &Answer| answer.coverage.missing_shards.len();
         let answer = self.send_query(query)?;
-        if count_missing_shards(&answer) == 0 || self.server_count == 1 {
+        if count_missing_shards(&answer) == 0 || self.config.servers.len() == 1 {
             return Ok(answer);
         }
-        self.requests.switch_server();
-        Ok(match self.send_query(query) {
-            Ok(later_answer) => std::cmp::min_by_key(later_answer, answer, count_missing_shards),
-            Err(_) => answer,
-        })
+        let mut config = self.config.clone();
+        config.servers.rotate_left(1);
+        Ok(
+            match Self::new(config, SECOND_QUERY_TIMEOUT)?.send_query(query) {
+                Ok(later_answer) => {
+                    std::cmp::min_by_key(later_answer, answer, count_missing_shards)
+                }
+                Err(_) => answer,
+            },
+        )
     }
 
     fn send_query(&mut self, query: &Query) -> Result<Answer, SyncError> {
