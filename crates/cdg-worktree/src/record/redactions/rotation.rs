@@ -36,37 +36,49 @@ const DEPLOYMENT_WORDS: [&str; 13] = [
 ];
 /// From this total length, several other words in a label may be a passphrase too.
 const MIN_PASSPHRASE_LENGTH: usize = 8;
-/// Marks the position of the credential, or of a URL that has no other.
+/// The value of a parameter whose name has such an end is private, even if it is a plain word.
+const PRIVATE_NAME_SUFFIXES: [&str; 13] = [
+    "auth", "code", "key", "pass", "phrase", "pin", "pw", "salt", "secret", "sig", "token", "wd",
+    "word",
+];
+/// Marks the position of the credential, or of a public part.
 const MARKER: &str = "\0";
 const SAMPLE_CREDENTIAL: &str = "Zq83hTbW01xvKp7Lm2Yd";
 
 static URL: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(concat!(
-        r"(?<scheme>(?:jdbc:)?[a-z][a-z0-9+]*)://(?:(?<user>[\w.-]*):\x00@)?",
-        r"(?<hosts>[\w.-]+(?::\d{1,5}(?:,[\w.-]+:\d{1,5})*)?)(?<path>/[\w./-]*)?",
+        r"(?<scheme>(?:jdbc:)?[a-z][a-z0-9+]*)://(?:(?<user>[\w.${}-]*):\x00@)?",
+        r"(?<hosts>(?:,?[\w.${}-]+(?::(?:\d{1,5}\b|\$[\w{}]+))?)*)(?<path>/[\w./${}-]*)?",
     ))
 });
-/// A parameter with a public value. The groups must hold plain words.
-static PUBLIC_PARAMETER: LazyLock<Regex> = LazyLock::new(|| {
+/// `name=value`. Both can have spaces in a list that semicolons separate.
+static PARAMETER: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(concat!(
-        r"\b(?:host|hostname|server|data source|address)=(?:tcp:)?[\w.-]+(?:[:,]\d{1,5})?",
-        r"|\b(\w*(?:charset|encoding|collation|time_?zone))=[\w/+-]+",
-        r"|\b(\w*(?:port|timeout|timeoutms|size|limit|version))=[\d.-]{1,10}(?:ms|s)?\b",
-        r"|\b(\w+)=(?:true|false|yes|no|on|off|\d)\b",
-        r"|\b(?:user(?: id|_?name)?|uid|db|dbname|database|initial catalog|(?:current)?schema",
-        r"|ssl(?:[ _-]?mode)?|channel_binding|auth(?:source|mechanism)|replicaset|readpreference|w",
-        r"|(?:app|application|account)[ _]?name|defaultendpointsprotocol|endpointsuffix|region",
-        r"|format|lang|loc)=([\w.-]+)",
-        r"| (?:-[hu] *|--(?:host|user|username)[ =])([\w.-]+)",
+        r#"\w[\w.-]*(?: \w+)*=[[:print:]--[;&?="']]+(?:[;"']|$)"#,
+        r#"|[\w.-]+=[[:graph:]--[;&?"']]*"#,
     ))
 });
+/// A parameter that is public even if its value has no plain words, or its name has a private suffix.
+static KNOWN_PARAMETER: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(concat!(
+        r"^(?:(?:host|hostname|server|data source|address)=(?:tcp:)?[\w.-]+(?:[:,]\d{1,5})?",
+        r"|\w*(?:charset|encoding|collation)=[\w-]+",
+        r"|\w*(?:timeout|timeoutms|size|limit)=\d{1,10}(?:ms|s)?",
+        r#"|[\w. -]+=(?:true|false|yes|no|on|off))[;"']?$"#,
+    ))
+});
+/// A parameter that holds a user together with a password.
+static LOGIN_PARAMETER: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"[:/][[:graph:]]*@|^(?:user|uid|login)[\w ]*=[\w.-]*[:/]"));
+static HOST_OR_USER_OPTION: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r" (?:-[hu] *|--(?:host|user|username)[ =])([\w.-]+)"));
 static CREDENTIAL_NAME: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r#"([\w.-]+)["']? *[:=] *["']?\x00"#));
 /// The punctuation and the keywords around names, URLs and parameters.
 static SYNTAX: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(concat!(
-        r#"^(?:[\x00 ;&?,"'=:{}]|-(?:[a-z]|-password|-token)\b|\b(?:export|set|env|const|let|var|authorization|basic"#,
-        r"|bearer|token|connect|connection|command|max|min|pool|curl|mysql)\b)*$",
+        r#"^(?:[\x00 ;&?,"'=:{}-]|-(?:[a-z]|-password)\b|\b(?:export|set|env|const|let|var|authorization|basic"#,
+        r"|bearer|token|curl|mysql)\b)*$",
     ))
 });
 /// The numbers of a Slack token identify its workspace and its user.
@@ -102,20 +114,39 @@ fn is_public_url(url: &Captures) -> bool {
     ["scheme", "user", "path"].into_iter().all(is_plain) && (is_host_public || is_plain("hosts"))
 }
 
+fn has_private_parameter(text: &str) -> bool {
+    let text = text.to_ascii_lowercase();
+    text.match_indices('=').any(|(index, _)| {
+        (PRIVATE_NAME_SUFFIXES.iter()).any(|suffix| text[..index].trim_end().ends_with(suffix))
+            && text[index..].contains(char::is_alphanumeric)
+    })
+}
+
+fn is_public_parameter(parameter: &str) -> bool {
+    let name = parameter.split('=').next().unwrap_or_default();
+    (has_only_plain_words(name) && KNOWN_PARAMETER.is_match(parameter))
+        || (has_only_plain_words(parameter)
+            && !has_private_parameter(parameter)
+            && !LOGIN_PARAMETER.is_match(parameter))
+}
+
 /// Returns whether each word of `template`, which has `MARKER` for its credential, has a public role.
 fn has_only_public_parts(template: &str) -> bool {
-    let remove_plain_match = |groups: &Captures| {
-        let mut parts = groups.iter().skip(1).flatten();
-        match parts.all(|part| has_only_plain_words(part.as_str())) {
-            true => " ".to_owned(),
-            false => groups[0].to_owned(),
-        }
+    let mark_matches = |text: &str, regex: &Regex, is_public: fn(&Captures) -> bool| {
+        let mark_match =
+            |found: &Captures| if is_public(found) { MARKER } else { &found[0] }.to_owned();
+        regex.replace_all(text, mark_match).into_owned()
     };
-    let text = URL.replace_all(template, |url: &Captures| {
-        if is_public_url(url) { MARKER } else { &url[0] }.to_owned()
+    let text = mark_matches(template, &URL, is_public_url);
+    let text = mark_matches(&text, &CREDENTIAL_NAME, |found| {
+        has_only_plain_words(&found[1])
     });
-    let text = PUBLIC_PARAMETER.replace_all(&text, remove_plain_match);
-    SYNTAX.is_match(&CREDENTIAL_NAME.replace_all(&text, remove_plain_match))
+    let text = mark_matches(&text, &HOST_OR_USER_OPTION, |found| {
+        has_only_plain_words(&found[1])
+    });
+    SYNTAX.is_match(&mark_matches(&text, &PARAMETER, |found| {
+        is_public_parameter(&found[0])
+    }))
 }
 
 /// Returns whether `prefix` and `suffix` surround a credential, as in a URL, and hold no other.
@@ -126,6 +157,7 @@ fn is_credential_template(prefix: &str, suffix: &str) -> bool {
         && masked.starts_with(prefix)
         && masked.ends_with(suffix)
         && (suffix.is_empty() || suffix.starts_with(['@', ';', '&', '"', '\'', ' ']))
+        && !(suffix.contains(' ') && URL.is_match(suffix))
         && has_only_public_parts(&[prefix, MARKER, suffix].concat())
 }
 
@@ -261,6 +293,42 @@ mod tests {
             ("[curl -u admin:]new", true),
             ("[redis://:]new[@localhost:6379/0]", true),
             ("[https://oauth2:]new[@example.com/team/shop.git]", true),
+            (
+                "[Server=tcp:a.example.net,1433;Persist Security Info=False;User ID=app@a;Password=]new[;Encrypt=True;]",
+                true,
+            ),
+            (
+                "[jdbc:sqlserver://db:1433;databaseName=shop;password=]new",
+                true,
+            ),
+            (
+                "[Server=localhost\\SQLEXPRESS;Application Name=My Shop;Password=]new[;]",
+                true,
+            ),
+            (
+                "[mysql://app:]new[@db/shop?sslaccept=strict&pool=25&ssl_cert_reqs=required]",
+                true,
+            ),
+            (
+                "[postgres://app:]new[@db/shop?sslrootcert=/etc/ssl/ca.pem]",
+                true,
+            ),
+            (
+                "[https://app:]new[@example.com/?passport=4839201748]",
+                false,
+            ),
+            (
+                "[Bearer ]new[ https://example.com/violet-otter-maple]",
+                false,
+            ),
+            ("[host=db sslpassword=sunshine password=]new", false),
+            ("[DSN=app:sunshine42@tcp(db)/shop?token=]new", false),
+            ("[mongodb://app:]new[@one,two/shop?replicaSet=rs0]", true),
+            ("[postgres://app:]new[@${DB_HOST}:5432/shop]", true),
+            (
+                "[curl -H 'Authorization: Bearer ]new[' https://example.com/violet-otter]",
+                false,
+            ),
         ] {
             let (mut line, mut ranges) = (Vec::new(), Vec::new());
             for (index, part) in marked_line.split(['[', ']']).enumerate() {
