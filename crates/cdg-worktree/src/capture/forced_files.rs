@@ -21,6 +21,26 @@ const TRACKED_DEFAULT_PATHS_KEY: &str = "tracked_default_paths";
 /// In a directory without a repository, the moved files that are forced until the rules are refreshed.
 const MOVED_PATHS_KEY: &str = "forced_moved_paths";
 
+/// Lists the old and the new directory of each removed file whose name exactly one new file has.
+fn list_directory_moves(scan: &Scan) -> BTreeSet<(&str, &str)> {
+    let mut targets = HashMap::new();
+    for change in scan
+        .changes
+        .iter()
+        .filter(|change| change.old_entry.is_none())
+    {
+        let (directory, name) = split_path(&change.path);
+        targets
+            .entry(name)
+            .and_modify(|target| *target = None)
+            .or_insert(Some(directory));
+    }
+    let sources = scan.list_removals().map(|(path, _)| split_path(path));
+    sources
+        .filter_map(|(directory, name)| Some((directory, (*targets.get(name)?)?)))
+        .collect()
+}
+
 impl Capture {
     /// Exempts `paths` from the ignore rules, and makes the next scan read those that are new.
     pub(super) fn force_paths(
@@ -109,24 +129,32 @@ impl Capture {
             by_name.entry(name).or_default().push(directory);
         }
         let (mut index, mut moves) = (IndexEditor::new(&self.database), Vec::new());
+        let directory_moves = list_directory_moves(scan);
         let (mut digests, mut unforced_paths) = (HashMap::new(), BTreeSet::new());
         for change in scan.changes.iter().filter(|change| change.file.is_none()) {
             let Some(old) = change.old_entry else {
                 continue;
             };
-            if self
-                .layout
-                .get_root()
-                .join(split_path(&change.path).0)
-                .exists()
-            {
-                continue;
-            }
+            let source_directory = split_path(&change.path).0;
+            let is_source_absent = !self.layout.get_root().join(source_directory).exists();
             for ancestor in list_ancestors(&change.path) {
                 let suffix = change.path[ancestor.len()..].trim_start_matches('/');
                 let name = suffix.split('/').next().unwrap_or_default();
                 for directory in by_name.get(name).into_iter().flatten() {
                     let path = join_path(directory, suffix);
+                    let target_directory = split_path(&path).0;
+                    let has_directory_moved = directory_moves
+                        .contains(&(source_directory, target_directory))
+                        || (is_source_absent
+                            && !target_directory.is_empty()
+                            && index
+                                .get_directory(target_directory)?
+                                .files
+                                .values()
+                                .all(|entry| entry.blob == IndexEntry::UNREAD.blob));
+                    if !has_directory_moved {
+                        continue;
+                    }
                     let digest = digests.entry(path.clone()).or_insert_with(|| {
                         self.read_disk_file(&path)
                             .map(|content| IndexEntry::new(&content).disk_digest)
