@@ -211,7 +211,8 @@ fn check_version(
     }
     assert_eq!(
         document.list_comments(version, None, Unit::Scalar).unwrap(),
-        comments
+        comments,
+        "the comments differ from the model"
     );
     let conflicts = expected.list_conflicts(&files);
     check_conflicts(document, version, &conflicts);
@@ -352,6 +353,14 @@ fn a_comment_follows_the_text_that_a_merge_inserts_again() {
 fn a_comment_of_a_removed_file_does_not_follow_a_later_rename_to_its_path() {
     for seed in [4529, 13252] {
         check_seed(seed);
+    }
+}
+
+mod open_bugs {
+    #[test]
+    #[should_panic(expected = "the comments differ from the model")]
+    fn a_comment_of_a_renamed_and_removed_file_stays() {
+        super::check_seed(3485);
     }
 }
 
