@@ -303,6 +303,17 @@ fn a_remote_edit_that_git_carries_to_another_branch_keeps_its_prompt() {
     run_seed(&cluster.get_endpoint(), 1500792).unwrap_or_else(|steps| panic!("{steps}"));
 }
 
+/// An expected failure: see journal/bugs/workflow_carries_line_of_other_checkout.md.
+#[test]
+fn the_seed_of_an_open_bug_still_fails() {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    let steps = run_seed(&cluster.get_endpoint(), 1700252).unwrap_err();
+    assert!(
+        steps.starts_with("carried by another checkout's git"),
+        "{steps}"
+    );
+}
+
 #[test]
 fn a_copy_with_a_pending_rename_does_not_receive_the_owners_git_change() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
