@@ -1,7 +1,10 @@
 """A clone without git must not upload its edit of an ignored `.env` after a move.
 
-The owner moves the template with another file. --control moves it alone.
+The owner moves the template with another file. --control moves it alone. With `own_move`, the
+clone moves it.
 """
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
@@ -21,7 +24,8 @@ def compute_results():
     owner.write_file(".gitignore", ".env\n")
     sync_directories(owner, guest)
     owner.run_shell(f"cdg clone {THREAD} ../plain")
-    owner.run_shell("mv lib/.env ." if IS_CONTROL else "mv lib/.env lib/README .")
+    directory = plain if "own_move" in sys.argv else owner
+    directory.run_shell("mv lib/.env ." if IS_CONTROL else "mv lib/.env lib/README .")
     sync_directories(plain, owner, plain)
     plain.write_file(".env", f"PASSWORD={SECRET}\n")
     sync_directories(plain)

@@ -1,8 +1,11 @@
 """A clone without git must record its edit of a file that git still tracks despite a later
 rule.
 
---control adds a rule that does not match the file.
+--control adds a rule that does not match the file. With `moved`, the import has the rule, and
+`git mv` moves the file's directory.
 """
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
@@ -16,13 +19,21 @@ from support.directories import (
 
 def compute_results():
     start_cluster()
-    owner, guest = create_repository("owner", {"rates.csv": "old\n"}), Directory("guest")
+    is_moved, path = "moved" in sys.argv, "lib/rates.csv"
+    owner = create_repository("owner", {path: "old\n", "lib/tax.py": "RATE = 7\n"})
+    guest = Directory("guest")
+    if is_moved:
+        owner.run_shell("echo '*.csv' > .gitignore; git add .gitignore; git commit -qm rule")
     owner.run_shell(f"cdg init --thread {THREAD}; cdg sync; cdg clone {THREAD} ../guest")
-    owner.write_file(".gitignore", "*.log\n" if IS_CONTROL else "*.csv\n")
+    if not is_moved:
+        owner.write_file(".gitignore", "*.log\n" if IS_CONTROL else "*.csv\n")
+    elif not IS_CONTROL:
+        owner.run_shell("git mv lib src")
+        path = "src/rates.csv"
     sync_directories(owner, guest)
-    guest.run_edit_call("rates.csv", "old", "new")
+    guest.run_edit_call(path, "old", "new")
     sync_directories(guest, owner)
-    return "new\n", owner.read_file("rates.csv")
+    return "new\n", owner.read_file(path)
 
 
 run_comparison(compute_results)

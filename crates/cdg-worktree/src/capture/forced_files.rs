@@ -130,7 +130,7 @@ impl Capture {
         }
         let (mut index, mut moves) = (IndexEditor::new(&self.database), Vec::new());
         let directory_moves = list_directory_moves(scan);
-        let (mut digests, mut unforced_paths) = (HashMap::new(), BTreeSet::new());
+        let mut digests = HashMap::new();
         for change in scan.changes.iter().filter(|change| change.file.is_none()) {
             let Some(old) = change.old_entry else {
                 continue;
@@ -165,7 +165,6 @@ impl Capture {
                         })
                         && is_recordable_path(&path)
                     {
-                        unforced_paths.extend((!old.is_forced).then(|| path.clone()));
                         moves.push((change.path.clone(), path));
                     }
                 }
@@ -182,7 +181,12 @@ impl Capture {
             let default_paths = paths.iter().filter(|path| is_ignored_by_default(path));
             self.add_paths(TRACKED_DEFAULT_PATHS_KEY, default_paths.cloned())?;
             if self.repository.is_none() {
-                self.add_paths(MOVED_PATHS_KEY, &unforced_paths & &paths)?;
+                let named_paths = self.load_paths(NAMED_PATHS_KEY)?;
+                for (key, is_named) in [(NAMED_PATHS_KEY, true), (MOVED_PATHS_KEY, false)] {
+                    let selected = (moves.iter())
+                        .filter(|(source, _)| named_paths.contains(source) == is_named);
+                    self.add_paths(key, selected.map(|(_, path)| path.clone()))?;
+                }
             }
             self.force_paths(&mut index, &paths)?;
             index.save()

@@ -15,14 +15,25 @@ use crate::error::Result;
 use crate::git_records::find_first_import;
 
 /// The ignore rules of the thread's import. Without git, an imported file is exempt only from those,
-/// because a later rule may mean that git no longer tracks it.
+/// and only at its imported path: after a later rule or a move, git may no longer track it.
 pub(super) struct ImportRules {
     version: Frontier,
     base: Arc<IgnoreRules>,
     by_directory: HashMap<String, Arc<IgnoreRules>>,
+    /// The imported paths, once they are needed.
+    paths: Option<BTreeSet<String>>,
 }
 
 impl ImportRules {
+    fn has_path(&mut self, document: &mut Document, path: &str) -> Result<bool> {
+        // Alternating between two versions would move the file tree for each path.
+        if self.paths.is_none() {
+            let files = document.list_files(&self.version)?;
+            self.paths = Some(files.iter().map(|file| file.path.to_string()).collect());
+        }
+        Ok(self.paths.iter().any(|paths| paths.contains(path)))
+    }
+
     fn is_ignored(&mut self, document: &mut Document, path: &str) -> Result<bool> {
         let mut rules = self.base.clone();
         for directory in list_ancestors(path) {
@@ -53,8 +64,13 @@ pub(super) fn is_initially_forced(
     file: Option<FileId>,
     path: &str,
 ) -> Result<bool> {
-    Ok(matches!(file, Some(FileId::Imported(_)))
-        && rules.map_or(Ok(true), |rules| rules.is_ignored(document, path))?)
+    if !matches!(file, Some(FileId::Imported(_))) {
+        return Ok(false);
+    }
+    let Some(rules) = rules else {
+        return Ok(true);
+    };
+    Ok(rules.is_ignored(document, path)? && rules.has_path(document, path)?)
 }
 
 impl Recorder<'_> {
@@ -72,6 +88,7 @@ impl Recorder<'_> {
                 .capture
                 .create_ignore_rules(&self.capture.get_settings()?)?,
             by_directory: HashMap::new(),
+            paths: None,
         }))
     }
 
