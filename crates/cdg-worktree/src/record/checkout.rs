@@ -195,6 +195,8 @@ impl Recorder<'_> {
             report,
         };
         self.write_files(&paths, &mut progress)?;
+        self.capture
+            .retain_written_rules(&mut progress.index, &progress.report.updated_paths)?;
         let CheckoutProgress {
             has_creations,
             index,
