@@ -10,6 +10,7 @@ mod file_history;
 mod files;
 mod ignored_files;
 mod redacted_lines;
+mod renames;
 mod target_hunks;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ use crate::worktree::Worktree;
 use commits::{SharedHistory, check_no_later_export};
 use files::{FileSides, read_file_sides};
 use ignored_files::{IGNORED_FILES_TRAILER, list_creations, list_ignored_paths};
+use renames::list_divergent_renames;
 
 const VERSION_TRAILER: &str = "Cdg-Version";
 /// The version that earlier exports had brought to the commit's parent.
@@ -137,7 +139,17 @@ fn merge_changes(
     if let Some(parent) = parent.filter(|_| !created_paths.is_empty()) {
         let mut kept_paths = repository.list_tree_paths(parent)?;
         kept_paths.retain(|path| files.get(path) != Some(&None));
-        conflicted_paths.extend(list_obstructed_paths(created_paths.clone(), &kept_paths));
+        let mut paths = list_obstructed_paths(created_paths.clone(), &kept_paths);
+        paths.extend(list_divergent_renames(
+            document,
+            version,
+            history,
+            repository,
+            parent,
+            &files,
+            &created_paths,
+        )?);
+        conflicted_paths.extend(paths);
     }
     if !conflicted_paths.is_empty() {
         return Err(Error::ExportConflict {

@@ -1,6 +1,6 @@
 //! Writes a commit with `git fast-import`, which touches neither the index nor the working tree.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufWriter, Write};
 use std::process::{Child, ChildStdin};
 
@@ -246,6 +246,25 @@ impl Repository {
             from,
             to,
         ])
+    }
+
+    /// Maps the old path of each file that git detects as renamed between two commits to its new path.
+    pub(crate) fn map_renames(&self, from: &str, to: &str) -> Result<BTreeMap<String, String>> {
+        let options = [
+            "diff-tree",
+            "-r",
+            "-z",
+            "--name-status",
+            "-M",
+            "--diff-filter=R",
+        ];
+        let output = self.run(&[&options[..], &[from, to]].concat(), b"")?;
+        let output = String::from_utf8_lossy(&output);
+        let fields = Vec::from_iter(output.split_terminator('\0'));
+        let renames = fields.chunks_exact(3);
+        Ok(renames
+            .map(|fields| (fields[1].to_owned(), fields[2].to_owned()))
+            .collect())
     }
 
     /// Lists the files, symlinks and submodules of `commit`.
