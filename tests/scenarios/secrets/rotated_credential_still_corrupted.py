@@ -30,6 +30,8 @@ CASES = {
     "postgres": ("postgres://app:{}@db.example.com/shop?sslmode=require", None),
     "azure": ("Server=tcp:db,1433;Persist Security Info=False;User ID=app;Password={};", None),
     "encoded": ("postgres://app%40server:{}@db.example.com/shop", None),
+    "prose": ("the password of the billing database is {}", None),
+    "command": ("deployctl login billing-cluster operator {}", None),
     "pool": ("postgres://app:{}@db.example.com/shop?pool=25", None),
     "passport": ("https://api.example.com/v1?token={}&passport=4839201748", "4839201748"),
     "oracle": ("scott/sunshine42@db.example.com?token={}", "sunshine42"),

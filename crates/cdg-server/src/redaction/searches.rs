@@ -1,8 +1,9 @@
 //! The searches that clients have requested. Their texts exist only in memory.
 //!
 //! A search has one queue for all the shards of this node, newest thread first. It continues without
-//! its client, unless it is a dry run. After a failover, the client's next poll starts it on the new
-//! leader, which skips the threads whose checkpoints have nothing to report.
+//! its client, unless it is a dry run. After a failover or the move of a replica, the
+//! client's next poll starts it on the new leader, which skips the threads whose checkpoints have
+//! nothing to report.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, BinaryHeap, HashMap};
@@ -227,41 +228,57 @@ impl Searches {
                 user: key.1.clone(),
                 blob_ranges: state.lock().blob_ranges.clone(),
             };
-            let report = scan_with_retries(&mut scanner, &thread, task).await;
-            let mut state = state.lock();
+            let report = self.scan_with_retries(&mut scanner, shard, &thread, task);
+            let (report, mut state) = (report.await, state.lock());
+            let Some(report) = report else {
+                // The client's next poll is redirected, and starts the search on the leader.
+                state.shards.remove(&shard);
+                state.queue.retain(|&(.., other)| other != shard);
+                continue;
+            };
             state.add_blob_ranges(&report.blob_ranges);
             (state.shards.entry(shard)).and_modify(|shard| shard.reports.push(report));
         }
         scanner.stop_worker();
         self.states.lock().remove(&key);
     }
-}
 
-async fn scan_with_retries(
-    scanner: &mut Scanner,
-    thread: &ThreadName,
-    task: SearchTask,
-) -> ThreadReport {
-    let (mut failures, mut has_crashed) = (Vec::new(), false);
-    for delay_ms in ATTEMPT_DELAYS_MS {
-        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-        failures.clear();
-        match scanner.scan_thread(thread, Some(task.clone())).await {
-            Ok(Some(report)) => return report,
-            Ok(None) => break,
-            Err(error) => {
-                failures.push(format!("{UNSEARCHED_PREFIX}{error}"));
-                if matches!(error, ScanError::Process(_))
-                    && std::mem::replace(&mut has_crashed, true)
-                {
-                    break;
+    /// Returns whether this node neither stores nor leads `shard`, as after the node's removal.
+    async fn has_lost_replica(&self, shard: ShardId) -> bool {
+        (self.context.inbox.read_shard(shard, |_| Ok(())).await).is_err()
+            && self.context.confirm_leadership(shard).await.is_err()
+    }
+
+    /// Returns `None` if another node must scan `thread`, because this one has lost `shard`.
+    async fn scan_with_retries(
+        &self,
+        scanner: &mut Scanner,
+        shard: ShardId,
+        thread: &ThreadName,
+        task: SearchTask,
+    ) -> Option<ThreadReport> {
+        let (mut failures, mut has_crashed) = (Vec::new(), false);
+        for delay_ms in ATTEMPT_DELAYS_MS {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            failures.clear();
+            match scanner.scan_thread(thread, Some(task.clone())).await {
+                Ok(Some(report)) => return Some(report),
+                Ok(None) => break,
+                Err(_) if self.has_lost_replica(shard).await => return None,
+                Err(error) => {
+                    failures.push(format!("{UNSEARCHED_PREFIX}{error}"));
+                    if matches!(error, ScanError::Process(_))
+                        && std::mem::replace(&mut has_crashed, true)
+                    {
+                        break;
+                    }
                 }
             }
         }
-    }
-    ThreadReport {
-        thread: thread.to_string(),
-        failures,
-        ..ThreadReport::default()
+        Some(ThreadReport {
+            thread: thread.to_string(),
+            failures,
+            ..ThreadReport::default()
+        })
     }
 }
