@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cdg_delta::{Chunk, FileId, GitRecord, Run, SeriesTable};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::cache::{ExternalIds, IndexPages, Loader, WeaveCache};
 use crate::index::{Index, RunNumber};
@@ -39,6 +39,8 @@ pub struct Document<S> {
     /// The files whose next load ignores their snapshot.
     pub(crate) damaged_snapshots: FxHashSet<FileId>,
     pub(crate) foreign_erasure_count: usize,
+    /// For each path that was read after a redaction, the redaction count and version of its last read.
+    pub(crate) last_reads: FxHashMap<String, (usize, Frontier)>,
 }
 
 impl<S: Source> Document<S> {
@@ -57,6 +59,7 @@ impl<S: Source> Document<S> {
             external_ids: None,
             damaged_snapshots: FxHashSet::default(),
             foreign_erasure_count: 0,
+            last_reads: FxHashMap::default(),
         }
     }
 

@@ -137,12 +137,16 @@ impl<S: Source> Document<S> {
     }
 
     pub fn read_file(&mut self, version: &[DeltaId], path: &str) -> Result<String> {
-        self.map_file(version, path, |reader| reader.read_text())
+        let text = self.map_file(version, path, |reader| reader.read_text())?;
+        self.record_reads(version, &[path]);
+        Ok(text)
     }
 
     /// Reads the text files at `paths`, in parallel.
     pub fn read_files(&mut self, version: &[DeltaId], paths: &[&str]) -> Result<Vec<String>> {
-        self.map_paths(version, paths, |reader| reader.read_text())
+        let texts = self.map_paths(version, paths, |reader| reader.read_text())?;
+        self.record_reads(version, paths);
+        Ok(texts)
     }
 
     /// As [`Self::map_files`], for the text files at `paths` and in their order.

@@ -94,27 +94,45 @@ impl<S: Source> Transaction<'_, S> {
             let path = path.to_owned();
             return Err(Error::OffsetsChanged { path, unit });
         }
+        self.trust_file_offsets(path)
+    }
+
+    /// Declares that the offsets of the later writes to `path` count its current placeholders.
+    pub fn trust_file_offsets(&mut self, path: &str) -> Result<()> {
+        let file = self.load_tree()?.get_text_file(path)?.entry.file;
+        self.trusted_files.insert(file);
         Ok(())
     }
 
-    /// Fails if offsets in `unit` are ambiguous at this version, because it lacks a redaction that has
-    /// shortened the file. With `distrusts_widths`, every redaction that it lacks counts, because those
-    /// of other threads and of releases up to 0.3 do not record widths.
-    pub fn check_file_offsets(
-        &mut self,
-        path: &str,
-        unit: Unit,
-        distrusts_widths: bool,
-    ) -> Result<()> {
+    /// Fails if offsets in `unit` are ambiguous at this version, because it lacks a redaction that may
+    /// have shortened the file.
+    pub fn check_file_offsets(&mut self, path: &str, unit: Unit) -> Result<()> {
         let state = self.load_tree()?.get_text_file(path)?;
         if self
             .document
-            .has_shifted_offsets(&state, self.clock, unit, distrusts_widths)?
+            .has_shifted_offsets(&state, self.clock, unit)?
         {
             let path = path.to_owned();
             return Err(Error::OffsetsChanged { path, unit });
         }
         Ok(())
+    }
+
+    /// Returns the text file at `path`, for a write with the caller's offsets in `unit`. At an explicit
+    /// version, ambiguous offsets need a read of that version or an ancestor since the last redaction.
+    fn get_offset_target(&mut self, path: &str, unit: Unit) -> Result<FileState> {
+        let state = self.load_tree()?.get_text_file(path)?;
+        let redaction_count = self.get_redaction_count();
+        if self.has_explicit_version
+            && redaction_count > 0
+            && !self.trusted_files.contains(&state.entry.file)
+            && !(self.document.last_reads.get(path)).is_some_and(|(count, version)| {
+                *count == redaction_count && self.descends_from(version)
+            })
+        {
+            self.check_file_offsets(path, unit)?;
+        }
+        Ok(state)
     }
 
     /// See [`Document::get_redaction_count`].
@@ -157,7 +175,7 @@ impl<S: Source> Transaction<'_, S> {
         origin: Option<Origin>,
         unit: Unit,
     ) -> Result<u64> {
-        let state = self.load_tree()?.get_text_file(path)?;
+        let state = self.get_offset_target(path, unit)?;
         let mut offsets = self.build_offset_map(&state, unit)?;
         let bodies = encode_splices(&mut offsets, splices)?;
         self.add_splices(state.entry.file, bodies, &offsets, origin)?;
@@ -273,7 +291,7 @@ impl<S: Source> Transaction<'_, S> {
         text: &str,
         unit: Unit,
     ) -> Result<DeltaId> {
-        let state = self.load_tree()?.get_text_file(path)?;
+        let state = self.get_offset_target(path, unit)?;
         let range = self
             .build_offset_map(&state, unit)?
             .convert_to_scalars(offset, length)?;

@@ -67,6 +67,10 @@ pub struct Transaction<'a, S> {
     pub(super) tree_status: TreeStatus,
     pub(super) pending_texts: FxHashMap<FileId, PendingText>,
     pub(super) merge_check: Option<MergeCheck>,
+    /// Whether the caller chose the parents, so that its offsets may predate a redaction.
+    pub(super) has_explicit_version: bool,
+    /// The files for which the caller's offsets are known to count the current placeholders.
+    pub(super) trusted_files: FxHashSet<FileId>,
 }
 
 impl<S: Source> Document<S> {
@@ -85,7 +89,9 @@ impl<S: Source> Document<S> {
             }
             Some(_) => return Err(Error::VersionOutsideBranch(writer.get_branch().to_string())),
         };
-        Transaction::new(self, writer, parents, time_ms)
+        let mut transaction = Transaction::new(self, writer, parents, time_ms)?;
+        transaction.has_explicit_version = version.is_some();
+        Ok(transaction)
     }
 
     /// Starts the writer's branch, which must not exist, with a fork marker at `version`.
@@ -141,6 +147,8 @@ impl<'a, S: Source> Transaction<'a, S> {
             tree_status: TreeStatus::Unloaded,
             pending_texts: FxHashMap::default(),
             merge_check: None,
+            has_explicit_version: false,
+            trusted_files: FxHashSet::default(),
         })
     }
 

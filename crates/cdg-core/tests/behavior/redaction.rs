@@ -1,4 +1,4 @@
-use cdg_core::{Document, Options, SearchGap, Unit};
+use cdg_core::{Document, Error, Options, SearchGap, Unit};
 use cdg_delta::{FileMode, Role};
 
 use crate::Fixture;
@@ -41,6 +41,37 @@ fn range_is_erased_from_past_versions_and_snapshots() {
         reopened.read_file(&old_head, "a").unwrap(),
         "old key=******;"
     );
+}
+
+#[test]
+fn a_write_at_a_version_needs_a_read_after_a_redaction_has_shortened_the_file() {
+    for (secret, is_refused) in [("sécret", true), ("secret", false)] {
+        let mut fixture = Fixture::with_text(&format!("{secret}=100;"));
+        let version = fixture.get_head();
+        let redaction = fixture.document.locate_text(secret).unwrap();
+        fixture.write(|writes| writes.redact(redaction)).unwrap();
+        assert_eq!(fixture.read_text("a"), "******=100;");
+        let offset = secret.len() as u64 + 1;
+        let comment = fixture.write_at(&version, |writes| {
+            writes.add_comment("a", offset, 1, "note", Unit::Utf8)
+        });
+        let edit_file = |fixture: &mut Fixture, offset| {
+            fixture.write_at(&version, |writes| {
+                writes.edit_file("a", &[(offset, 1, "5")], Unit::Utf8)
+            })
+        };
+        for error in [comment.err(), edit_file(&mut fixture, offset).err()] {
+            assert_eq!(
+                matches!(error, Some(Error::OffsetsChanged { .. })),
+                is_refused
+            );
+        }
+        if is_refused {
+            fixture.document.read_file(&version, "a").unwrap();
+            edit_file(&mut fixture, 7).unwrap();
+        }
+        assert_eq!(fixture.read_text("a"), "******=500;");
+    }
 }
 
 #[test]

@@ -257,24 +257,35 @@ fn a_write_at_an_unremembered_version_is_refused_until_its_shortened_file_is_rea
     }
 }
 
+fn import_text(directory: &Path, text: &'static str) -> Replica {
+    let (blob, scalar_count) = (
+        BlobId::compute(text.as_bytes()),
+        Some(text.chars().count() as u32),
+    );
+    let entry = ManifestEntry {
+        path: PATH.into(),
+        mode: FileMode::Regular,
+        blob,
+        scalar_count,
+    };
+    let mut library = Replica::open(directory, THREAD, "joelle").unwrap();
+    let result = library.write_batch(|transaction, batch| {
+        batch.blobs.push((blob, text.into()));
+        Ok::<_, cdg_client::Error>(transaction.import_tree("c0", vec![entry.clone()])?)
+    });
+    result.unwrap();
+    library
+}
+
 #[test]
 fn a_write_is_refused_after_the_eviction_of_its_length_even_if_another_thread_redacts() {
     let text = "für-Jörg = 100;";
     for is_foreign in [false, true] {
         let (directory, mut replica) = create_replica(None);
-        let (blob, scalar_count) = (BlobId::compute(text.as_bytes()), Some(15));
-        let entry = ManifestEntry {
-            path: PATH.into(),
-            mode: FileMode::Regular,
-            blob,
-            scalar_count,
-        };
-        let mut library = Replica::open(directory.path(), THREAD, "joelle").unwrap();
-        let result = library.write_batch(|transaction, batch| {
-            batch.blobs.push((blob, text.into()));
-            Ok::<_, cdg_client::Error>(transaction.import_tree("c0", vec![entry.clone()])?)
-        });
-        result.unwrap();
+        let (library, blob) = (
+            import_text(directory.path(), text),
+            BlobId::compute(text.as_bytes()),
+        );
         replica.request("create_file", json!({"path": "other", "text": ""}));
         let version = replica.request("read_file", json!({"path": PATH}))["version"].take();
         for _ in 0..512 {
@@ -296,6 +307,51 @@ fn a_write_is_refused_after_the_eviction_of_its_length_even_if_another_thread_re
             json!({"path": PATH, "version": version, "unit": "utf8", "splices": [[13, 1, "5"]]});
         let error = replica.call("edit_file", parameters).unwrap_err();
         assert_eq!(error.get_rpc_kind(), Some("out_of_range"));
+    }
+}
+
+#[test]
+fn a_new_process_must_read_a_file_whose_blob_another_thread_has_redacted() {
+    let text = "für-Jörg = 100;";
+    let range = cdg_delta::BlobRange {
+        blob: BlobId::compute(text.as_bytes()),
+        is_text: true,
+        offset: 0,
+        length: 8,
+    };
+    for (has_own_delta, read_method, read_parameters) in [
+        (false, "read_file", json!({"path": PATH})),
+        (false, "read_files", json!({})),
+        (false, "stat_file", json!({"path": PATH, "unit": "utf8"})),
+        (true, "read_file", json!({"path": PATH})),
+    ] {
+        let (directory, mut reader) = create_replica(None);
+        let mut library = import_text(directory.path(), text);
+        let version = reader.request("read_file", json!({"path": PATH}))["version"].take();
+        let mut store = library.get_store().clone();
+        cdg_protocol::client::ReplicaStore::erase_blobs(&mut store, &[], &[range]).unwrap();
+        if has_own_delta {
+            let redaction = cdg_core::Redaction {
+                blob_ranges: vec![range],
+                ..Default::default()
+            };
+            library
+                .write(|transaction| transaction.redact(redaction.clone()))
+                .unwrap();
+        }
+        let mut writer = start_replica(directory.path(), None);
+        let edit_file = |writer: &mut RpcProcess, version: Value, offset: usize| {
+            let splices = json!([[offset, 1, "5"]]);
+            writer.call(
+                "edit_file",
+                json!({"path": PATH, "version": version, "unit": "utf8", "splices": splices}),
+            )
+        };
+        let error = edit_file(&mut writer, version, 13).unwrap_err();
+        assert_eq!(error.get_rpc_kind(), Some("out_of_range"));
+        let version = writer.request(read_method, read_parameters)["version"].take();
+        edit_file(&mut writer, version, 11).unwrap();
+        assert_eq!(writer.read_text(), "******** = 500;");
     }
 }
 

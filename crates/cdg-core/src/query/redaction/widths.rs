@@ -1,29 +1,57 @@
 //! Tells whether a redaction has changed the offsets of a file in UTF-8 or UTF-16.
 //!
 //! A placeholder has one code unit, and the erased character may have had more. A redaction is its
-//! own cause, so its certainty field is free to record that. Releases up to 0.3 always write `Exact`.
+//! own cause, so its certainty field is free to record that. Releases up to 0.3 always write `Exact`,
+//! so that value stands for any width.
 
 use std::collections::BTreeSet;
 
-use cdg_delta::{BlobId, BlobRange, Certainty, Operation, TextRange, redact_blob};
-use cdg_graph::Clock;
+use cdg_delta::{
+    BlobId, BlobRange, Certainty, Operation, REDACTION_PLACEHOLDER, TextRange, list_redacted_parts,
+    redact_blob,
+};
+use cdg_graph::{Clock, DeltaId};
 
 use crate::index::RunKind;
 use crate::tree::FileState;
 use crate::{Document, Result, Source, Unit};
 
-const KEEPS_OFFSETS: Certainty = Certainty::Exact;
-const SHIFTS_UTF8: Certainty = Certainty::Inferred;
-const SHIFTS_UTF8_AND_UTF16: Certainty = Certainty::Unknown;
+/// The units in which a redaction may have shortened a file.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Shift {
+    None,
+    Utf8,
+    Utf8AndUtf16,
+}
 
-fn compare_widths(original: &[u8], redacted: &[u8]) -> Certainty {
+impl From<Certainty> for Shift {
+    fn from(code: Certainty) -> Self {
+        match code {
+            Certainty::Unknown => Self::None,
+            Certainty::Inferred => Self::Utf8,
+            Certainty::Exact => Self::Utf8AndUtf16,
+        }
+    }
+}
+
+impl From<Shift> for Certainty {
+    fn from(shift: Shift) -> Self {
+        match shift {
+            Shift::None => Self::Unknown,
+            Shift::Utf8 => Self::Inferred,
+            Shift::Utf8AndUtf16 => Self::Exact,
+        }
+    }
+}
+
+fn compare_widths(original: &[u8], redacted: &[u8]) -> Shift {
     let count_surrogate_pairs = |utf8: &[u8]| utf8.iter().filter(|&&byte| byte >= 0xf0).count();
     if original.len() == redacted.len() {
-        KEEPS_OFFSETS
+        Shift::None
     } else if count_surrogate_pairs(original) == count_surrogate_pairs(redacted) {
-        SHIFTS_UTF8
+        Shift::Utf8
     } else {
-        SHIFTS_UTF8_AND_UTF16
+        Shift::Utf8AndUtf16
     }
 }
 
@@ -36,7 +64,7 @@ impl<S: Source> Document<S> {
         blobs: &[BlobId],
         blob_ranges: &[BlobRange],
     ) -> Certainty {
-        let (index, mut code) = (&self.index, KEEPS_OFFSETS);
+        let (index, mut shift) = (&self.index, Shift::None);
         let mut splices = BTreeSet::from_iter(ranges.iter().map(|range| range.delta));
         splices.retain(|&id| {
             index
@@ -48,7 +76,7 @@ impl<S: Source> Document<S> {
             let mut redacted = run.clone();
             redacted.redact(ranges);
             let [original, redacted] = [&run, &redacted].map(|run| run.body.get_text().as_bytes());
-            code = code.max(compare_widths(original, redacted));
+            shift = shift.max(compare_widths(original, redacted));
         });
         for blob in BTreeSet::from_iter(
             blob_ranges
@@ -56,10 +84,12 @@ impl<S: Source> Document<S> {
                 .map(|range| range.blob)
                 .chain(blobs.iter().copied()),
         ) {
-            let Ok(content) = self.loader.read_blob(index, blob) else {
-                return SHIFTS_UTF8_AND_UTF16;
+            let (Ok(Some(content)), Ok(erased_ranges)) = (
+                self.loader.read_blob(index, blob),
+                self.loader.source.list_blob_ranges(blob),
+            ) else {
+                return Shift::Utf8AndUtf16.into();
             };
-            let content = content.unwrap_or_default();
             let whole = BlobRange {
                 blob,
                 is_text: true,
@@ -71,38 +101,59 @@ impl<S: Source> Document<S> {
             } else {
                 blob_ranges
             };
-            if let Some(redacted) = redact_blob(blob, &content, ranges) {
-                code = code.max(compare_widths(&content, &redacted));
+            // Another thread may have erased these characters already, and their widths with them.
+            let ranges = Vec::from_iter(ranges.iter().copied().filter(|range| range.blob == blob));
+            if erased_ranges.iter().any(|range| range.is_text)
+                && (list_redacted_parts(&content, &ranges).iter())
+                    .any(|part| part.contains(&(REDACTION_PLACEHOLDER as u8)))
+            {
+                return Shift::Utf8AndUtf16.into();
+            }
+            if let Some(redacted) = redact_blob(blob, &content, &ranges) {
+                shift = shift.max(compare_widths(&content, &redacted));
             }
         }
-        result.map_or(SHIFTS_UTF8_AND_UTF16, |()| code)
+        result.map_or(Shift::Utf8AndUtf16, |()| shift).into()
     }
 
-    /// Returns whether a redaction outside `clock` has changed the offsets of a file in `unit`. With
-    /// `distrusts_widths`, every redaction of the file counts, also one by another thread.
+    /// Notes that the caller has seen the placeholders of `paths` at `version`.
+    pub(crate) fn record_reads(&mut self, version: &[DeltaId], paths: &[&str]) {
+        let redaction_count = self.get_redaction_count();
+        if redaction_count > 0 {
+            let read = (redaction_count, version.iter().copied().collect());
+            let reads = paths.iter().map(|&path| path.to_owned());
+            self.last_reads.extend(reads.zip(std::iter::repeat(read)));
+        }
+    }
+
+    /// Returns whether a redaction outside `clock` may have changed the offsets of a file in `unit`.
+    /// That of another thread is outside every clock.
     pub(crate) fn has_shifted_offsets(
         &mut self,
         state: &FileState,
         clock: Clock,
         unit: Unit,
-        distrusts_widths: bool,
     ) -> Result<bool> {
-        let min_code = match unit {
+        let min_shift = match unit {
             Unit::Scalar => return Ok(false),
-            _ if distrusts_widths => KEEPS_OFFSETS,
-            Unit::Utf8 => SHIFTS_UTF8,
-            Unit::Utf16 => SHIFTS_UTF8_AND_UTF16,
+            Unit::Utf8 => Shift::Utf8,
+            Unit::Utf16 => Shift::Utf8AndUtf16,
         };
         let (index, blob) = (&self.index, state.base.map(|base| base.blob));
-        if let Some(blob) = blob.filter(|_| distrusts_widths) {
+        if let Some(blob) = blob {
             let own_ranges = index.redactions.blob_ranges.get(&blob);
             let is_foreign = |range| own_ranges.is_none_or(|ranges| !ranges.contains(range));
-            if (self.loader.source.list_blob_ranges(blob)?.iter()).any(is_foreign) {
+            let source = &mut self.loader.source;
+            let ranges = source.list_blob_ranges(blob)?;
+            if ranges.iter().filter(|range| range.is_text).any(is_foreign)
+                || !index.redactions.blobs.contains(&blob) && source.is_blob_erased(blob)?
+            {
                 return Ok(true);
             }
         }
         let ids = (index.redactions.ids.iter().copied())
-            .filter(|&id| index.get_certainty(id) >= min_code && !index.graph.includes(clock, id));
+            .filter(|&id| Shift::from(index.get_certainty(id)) >= min_shift)
+            .filter(|&id| !index.graph.includes(clock, id));
         for id in Vec::from_iter(ids) {
             let (operation, index) = (self.get_run_header(id)?.operation, &self.index);
             let get_file = |range: &TextRange| {

@@ -14,29 +14,19 @@ struct Entry {
     version: Frontier,
     unit: Unit,
     length: u64,
-    redaction_count: usize,
 }
 
 #[derive(Default)]
 pub struct KnownLengths {
     /// The latest entries come first.
     entries: VecDeque<Entry>,
-    /// For each path, the redaction count of its oldest evicted entry.
-    evicted_counts: HashMap<String, usize>,
     /// For each path, the redaction count at its last read of a head, and the first head of each
     /// branch that was read at that count.
     head_reads: HashMap<String, (usize, HashMap<String, Frontier>)>,
 }
 
 impl KnownLengths {
-    pub fn record_length(
-        &mut self,
-        path: &str,
-        version: &Frontier,
-        redaction_count: usize,
-        unit: Unit,
-        length: u64,
-    ) {
+    pub fn record_length(&mut self, path: &str, version: &Frontier, unit: Unit, length: u64) {
         if unit == Unit::Scalar {
             return;
         }
@@ -45,47 +35,42 @@ impl KnownLengths {
             version: version.clone(),
             unit,
             length,
-            redaction_count,
         });
-        if self.entries.len() > MAX_ENTRY_COUNT
-            && let Some(entry) = self.entries.pop_back()
-        {
-            self.evicted_counts
-                .entry(entry.path)
-                .or_insert(entry.redaction_count);
-        }
+        self.entries.truncate(MAX_ENTRY_COUNT);
     }
 
-    pub fn record_text(
-        &mut self,
-        path: &str,
-        version: &Frontier,
-        redaction_count: usize,
-        text: &str,
-    ) {
+    pub fn find_length(&self, path: &str, version: &Frontier, unit: Unit) -> Option<u64> {
+        let is_equal =
+            |entry: &&Entry| entry.unit == unit && entry.version == *version && entry.path == path;
+        self.entries.iter().find(is_equal).map(|entry| entry.length)
+    }
+
+    pub fn record_text(&mut self, path: &str, version: &Frontier, text: &str) {
         let utf16_length = match text.is_ascii() {
             true => text.len(),
             false => text.encode_utf16().count(),
         };
         for (unit, length) in [(Unit::Utf8, text.len()), (Unit::Utf16, utf16_length)] {
-            self.record_length(path, version, redaction_count, unit, length as u64);
+            self.record_length(path, version, unit, length as u64);
         }
     }
 
     /// Notes that the caller counts the placeholders of `path` in `head` and later on `branch`.
     pub fn record_head_read(
         &mut self,
-        path: &str,
-        branch: String,
+        path: String,
+        branch: &str,
         head: &Frontier,
         redaction_count: usize,
     ) {
         if redaction_count > 0 {
-            let (count, heads) = self.head_reads.entry(path.to_owned()).or_default();
+            let (count, heads) = self.head_reads.entry(path).or_default();
             if std::mem::replace(count, redaction_count) != redaction_count {
                 heads.clear();
             }
-            heads.entry(branch).or_insert_with(|| head.clone());
+            heads
+                .entry(branch.to_owned())
+                .or_insert_with(|| head.clone());
         }
     }
 
@@ -99,11 +84,9 @@ impl KnownLengths {
         version: &Frontier,
         unit: Unit,
     ) -> cdg_core::Result<Option<u64>> {
-        let is_equal =
-            |entry: &&Entry| entry.unit == unit && entry.version == *version && entry.path == path;
-        if let Some(entry) = self.entries.iter().find(is_equal) {
-            transaction.check_file_length(path, entry.length, unit)?;
-            return Ok(Some(entry.length));
+        if let Some(length) = self.find_length(path, version, unit) {
+            transaction.check_file_length(path, length, unit)?;
+            return Ok(Some(length));
         }
         let redaction_count = transaction.get_redaction_count();
         let is_read_again = self.head_reads.get(path).is_some_and(|(count, heads)| {
@@ -112,10 +95,10 @@ impl KnownLengths {
                     .get(branch)
                     .is_some_and(|head| transaction.descends_from(head))
         });
-        if redaction_count > 0 && !is_read_again {
-            let is_evicted =
-                (self.evicted_counts.get(path)).is_some_and(|&count| count != redaction_count);
-            transaction.check_file_offsets(path, unit, is_evicted)?;
+        if is_read_again {
+            transaction.trust_file_offsets(path)?;
+        } else if redaction_count > 0 {
+            transaction.check_file_offsets(path, unit)?;
         }
         Ok(None)
     }

@@ -61,7 +61,11 @@ const METHODS: &[(&str, Handler, &[&str])] = &[
         Write(writes::edit_file),
         &["path", "splices", "cause", "version"],
     ),
-    ("stat_file", Read(reads::stat_file), &["path", "version"]),
+    (
+        "stat_file",
+        Handler::Session(Session::stat_file),
+        &["path", "version", "branch"],
+    ),
     (
         "read_file",
         Handler::Session(Session::read_file),
@@ -69,8 +73,8 @@ const METHODS: &[(&str, Handler, &[&str])] = &[
     ),
     (
         "read_files",
-        Read(reads::read_files),
-        &["version", "after", "limit"],
+        Handler::Session(Session::read_files),
+        &["version", "after", "limit", "branch"],
     ),
     (
         "list_files",

@@ -73,60 +73,93 @@ pub fn list_messages(replica: &mut Replica, parameters: &Parameters) -> Result<J
         .with("version", version))
 }
 
-pub fn stat_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let path = parameters.get_string("path")?;
-    let (document, version) = open_version(replica, parameters)?;
-    let length = document.get_file_length(&version, &path, parameters.get_unit()?)?;
-    Ok(JsonObject::default()
-        .with("length", length)
-        .with("version", version))
-}
-
 impl Session {
+    pub fn stat_file(&mut self, parameters: &Parameters) -> Result<JsonObject> {
+        let (path, unit) = (parameters.get_string("path")?, parameters.get_unit()?);
+        let (length, version) = self.use_branch(parameters, "branch", |replica| {
+            let (document, version) = open_version(replica, parameters)?;
+            Ok((document.get_file_length(&version, &path, unit)?, version))
+        })?;
+        // A length does not update the offsets that the caller took from an earlier text.
+        if parameters.get_version()?.is_none()
+            && self
+                .known_lengths
+                .find_length(&path, &version, unit)
+                .is_none()
+        {
+            self.known_lengths
+                .record_length(&path, &version, unit, length);
+        }
+        Ok(JsonObject::default()
+            .with("length", length)
+            .with("version", version))
+    }
+
+    /// Calls `read` with the requested version. It returns its result and the paths that it has read.
+    fn read_paths<T>(
+        &mut self,
+        parameters: &Parameters,
+        read: impl FnOnce(&mut Document, &Frontier) -> Result<(T, Vec<String>)>,
+    ) -> Result<(T, Frontier)> {
+        let ((result, paths), version, head_branch, redaction_count) =
+            self.use_branch(parameters, "branch", |replica| {
+                let branch = replica.get_branch().to_owned();
+                let (document, version) = open_version(replica, parameters)?;
+                let result = read(document, &version)?;
+                let is_head = document.get_head(&branch).is_ok_and(|head| head == version);
+                Ok((
+                    result,
+                    version,
+                    is_head.then_some(branch),
+                    document.get_redaction_count(),
+                ))
+            })?;
+        if let Some(branch) = head_branch {
+            for path in paths {
+                self.known_lengths
+                    .record_head_read(path, &branch, &version, redaction_count);
+            }
+        }
+        Ok((result, version))
+    }
+
     pub fn read_file(&mut self, parameters: &Parameters) -> Result<JsonObject> {
         let path = parameters.get_string("path")?;
         let has_markers = parameters.get_optional("conflict_markers")? == Some(true);
-        let (text, version, redaction_count, branch) =
-            self.use_branch(parameters, "branch", |replica| {
-                let (document, version) = open_version(replica, parameters)?;
-                let text = match has_markers {
-                    true => document.format_conflict_markers(&version, &path)?.text,
-                    false => document.read_file(&version, &path)?,
-                };
-                Ok((
-                    text,
-                    version,
-                    document.get_redaction_count(),
-                    replica.get_branch().to_owned(),
-                ))
-            })?;
+        let (text, version) = self.read_paths(parameters, |document, version| {
+            let text = match has_markers {
+                true => document.format_conflict_markers(version, &path)?.text,
+                false => document.read_file(version, &path)?,
+            };
+            Ok((text, vec![path.to_string()]))
+        })?;
         if !has_markers {
-            self.known_lengths
-                .record_text(&path, &version, redaction_count, &text);
-        }
-        if parameters.get_version()?.is_none() {
-            self.known_lengths
-                .record_head_read(&path, branch, &version, redaction_count);
+            self.known_lengths.record_text(&path, &version, &text);
         }
         Ok(JsonObject::default()
             .with("text", text)
             .with("version", version))
     }
-}
 
-pub fn read_files(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let (document, version) = open_version(replica, parameters)?;
-    let spool = Spool::new(document.get_source().get_directory());
-    let entries = document.list_files(&version)?;
-    let text_entries = entries.iter().filter(|entry| entry.blob.is_none());
-    let paths = select_page(text_entries.map(|entry| &*entry.path), parameters)?;
-    let files = document.map_paths(&version, &paths, |reader| {
-        let text = reader.read_text()?;
-        Ok(spool.add_member(&reader.get_entry().path, text))
-    })?;
-    Ok(JsonObject::default()
-        .with("version", version)
-        .finish_with_spooled("files", spool, files))
+    pub fn read_files(&mut self, parameters: &Parameters) -> Result<JsonObject> {
+        let ((spool, files), version) = self.read_paths(parameters, |document, version| {
+            let spool = Spool::new(document.get_source().get_directory());
+            let entries = document.list_files(version)?;
+            let text_entries = entries.iter().filter(|entry| entry.blob.is_none());
+            let paths = select_page(text_entries.map(|entry| &*entry.path), parameters)?;
+            let files = document.map_paths(version, &paths, |reader| {
+                let text = reader.read_text()?;
+                Ok(spool.add_member(&reader.get_entry().path, text))
+            })?;
+            Ok((
+                (spool, files),
+                paths.into_iter().map(String::from).collect(),
+            ))
+        })?;
+        Ok(JsonObject::default()
+            .with("version", version)
+            .finish_with_spooled("files", spool, files))
+    }
 }
 
 pub fn list_files(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {

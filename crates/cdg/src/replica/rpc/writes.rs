@@ -70,16 +70,13 @@ impl WriteCall<'_> {
             };
             let (result, length) = build(transaction)?;
             let length = length.or(known_length).filter(|_| unit != Unit::Scalar);
-            let redaction_count = transaction.get_redaction_count();
-            new_length.set(
-                length.map(|length| (transaction.get_version().clone(), redaction_count, length)),
-            );
+            new_length.set(length.map(|length| (transaction.get_version().clone(), length)));
             Ok(result)
         });
         *self.known_lengths = known_lengths;
-        if let (Ok(_), Some((version, redaction_count, length))) = (&result, new_length.take()) {
+        if let (Ok(_), Some((version, length))) = (&result, new_length.take()) {
             self.known_lengths
-                .record_length(path, &version, redaction_count, unit, length);
+                .record_length(path, &version, unit, length);
         }
         result
     }
@@ -132,15 +129,11 @@ pub fn create_file(call: &mut WriteCall) -> Result<JsonObject> {
     let new_version = Cell::new(None);
     let result = call.save_transaction(|transaction| {
         transaction.create_file(&path, &text, FileMode::Regular)?;
-        new_version.set(Some((
-            transaction.get_version().clone(),
-            transaction.get_redaction_count(),
-        )));
+        new_version.set(Some(transaction.get_version().clone()));
         Ok(JsonObject::default())
     })?;
-    if let Some((version, redaction_count)) = new_version.take() {
-        call.known_lengths
-            .record_text(&path, &version, redaction_count, &text);
+    if let Some(version) = new_version.take() {
+        call.known_lengths.record_text(&path, &version, &text);
     }
     Ok(result)
 }
