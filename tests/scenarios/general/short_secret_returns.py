@@ -1,8 +1,10 @@
 """After `cdg redact --text` exits with 0, the cluster erases a later upload of that text.
 
 The text has 7 bytes. --control uses 8 bytes. `any_status` requires that after exit status 1 too.
+So does `long`, with a text of 100,000 bytes.
 """
 
+import random
 import sys
 import time
 
@@ -18,6 +20,8 @@ from support.directories import (
 
 def compute_results():
     cluster, secret = start_cluster(), SECRET[: 8 if IS_CONTROL else 7]
+    if "long" in sys.argv:
+        secret = random.Random(1).randbytes(500 if IS_CONTROL else 50_000).hex()
     owner, guest = create_shared_checkouts()
     owner.write_file("settings.py", f"PIN = '{secret}'\n")
     sync_directories(owner, guest)
@@ -29,7 +33,7 @@ def compute_results():
     def list_leaks():
         return [path for path, text in read_cluster_files(cluster).items() if secret in text]
 
-    if not IS_CONTROL and result.returncode and "any_status" not in sys.argv:
+    if not IS_CONTROL and result.returncode and not {"any_status", "long"} & {*sys.argv}:
         return [], []
     wait_until(lambda: not list_leaks() or time.sleep(1), 25)
     return [], list_leaks()

@@ -36,6 +36,10 @@ const LIFETIME_MS: u64 = 90 * 24 * 3_600_000;
 const MAX_FINGERPRINT_COUNT: usize = 4096;
 /// The search hashes text only where these first bytes have the 16-bit code of some fingerprint.
 const PREFIX_BYTES: usize = *FINGERPRINT_TEXT_BYTES.start();
+/// A longer text takes too long to hash at every match of a common prefix, such as an indentation.
+/// Its code is that of a rolling hash of all its bytes.
+const MAX_PREFIX_CODED_BYTES: usize = 16 << 10;
+const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 type TextHash = [u8; 16];
 
@@ -98,7 +102,21 @@ fn select_removal_id(
 }
 
 fn compute_prefix_code(prefix: [u8; PREFIX_BYTES]) -> u16 {
-    (u64::from_le_bytes(prefix).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16
+    (u64::from_le_bytes(prefix).wrapping_mul(HASH_MULTIPLIER) >> 48) as u16
+}
+
+/// Returns the code of each window of `byte_count` bytes, in linear time.
+fn list_rolling_codes(bytes: &[u8], byte_count: usize) -> impl Iterator<Item = u16> {
+    let (mut hash, weight) = (0u64, HASH_MULTIPLIER.wrapping_pow(byte_count as u32));
+    let codes = bytes.iter().enumerate().map(move |(index, &byte)| {
+        let removed = index
+            .checked_sub(byte_count)
+            .map_or(0, |index| bytes[index]);
+        hash = hash.wrapping_sub(weight.wrapping_mul(removed.into()));
+        hash = hash.wrapping_add(byte.into()).wrapping_mul(HASH_MULTIPLIER);
+        (hash >> 48) as u16
+    });
+    codes.skip(byte_count - 1)
 }
 
 /// The key survives a restore and a change of the cluster secret.
@@ -347,26 +365,41 @@ impl FingerprintSet {
         texts: &mut BTreeMap<String, Arc<str>>,
     ) -> impl FnMut(&[u8]) {
         let mut has_code = vec![false; 1 << u16::BITS];
-        for fingerprint in &self.fingerprints {
+        let (short, long): (Vec<_>, Vec<_>) = (self.fingerprints.iter())
+            .partition(|stored| stored.byte_count <= MAX_PREFIX_CODED_BYTES);
+        for fingerprint in &short {
             has_code[usize::from(fingerprint.prefix_code)] = true;
         }
         move |bytes| {
+            let mut check_candidate = |start: usize, fingerprint: &Fingerprint| {
+                if let Some(text) = bytes[start..].get(..fingerprint.byte_count)
+                    && compute_text_hash(cluster, text) == fingerprint.hash
+                {
+                    texts.insert(
+                        String::from_utf8_lossy(text).into(),
+                        fingerprint.user.clone(),
+                    );
+                }
+            };
+            for fingerprint in long
+                .iter()
+                .filter(|stored| stored.byte_count <= bytes.len())
+            {
+                for (start, code) in list_rolling_codes(bytes, fingerprint.byte_count).enumerate() {
+                    if code == fingerprint.prefix_code {
+                        check_candidate(start, fingerprint);
+                    }
+                }
+            }
             for (start, prefix) in bytes.windows(PREFIX_BYTES).enumerate() {
                 let code = compute_prefix_code(prefix.as_chunks().0[0]);
                 if !has_code[usize::from(code)] {
                     continue;
                 }
-                let index = (self.fingerprints).partition_point(|stored| stored.prefix_code < code);
-                let candidates = self.fingerprints[index..].iter();
+                let index = short.partition_point(|stored| stored.prefix_code < code);
+                let candidates = short[index..].iter();
                 for fingerprint in candidates.take_while(|stored| stored.prefix_code == code) {
-                    if let Some(text) = bytes[start..].get(..fingerprint.byte_count)
-                        && compute_text_hash(cluster, text) == fingerprint.hash
-                    {
-                        texts.insert(
-                            String::from_utf8_lossy(text).into(),
-                            fingerprint.user.clone(),
-                        );
-                    }
+                    check_candidate(start, fingerprint);
                 }
             }
         }
@@ -399,6 +432,12 @@ impl Host {
                     text.len()
                 ))
             })?;
+            let prefix_code = match text.len() <= MAX_PREFIX_CODED_BYTES {
+                true => compute_prefix_code(*prefix),
+                false => list_rolling_codes(text.as_bytes(), text.len())
+                    .next()
+                    .expect("the text is one window"),
+            };
             let cluster = cluster?;
             let hash = compute_text_hash(&cluster.id, text.as_bytes());
             let (stored, used_ids) = read_fingerprints(reader, shard, &project)?;
@@ -426,7 +465,7 @@ impl Host {
                     thread,
                     revision: revision.wrapping_add(1),
                     byte_count: text.len(),
-                    prefix_code: compute_prefix_code(*prefix),
+                    prefix_code,
                     expiry_ms: if is_active { unix_ms + LIFETIME_MS } else { 0 },
                     user: user.clone(),
                     is_ascii: text.is_ascii(),

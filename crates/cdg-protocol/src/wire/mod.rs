@@ -55,7 +55,7 @@ pub const MAX_PIECE_BYTES: usize = 256 << 10;
 /// The largest frame before authentication.
 pub const MAX_HELLO_BYTES: usize = 4096;
 /// The sizes of a secret that can have a fingerprint. A shorter one would match ordinary text.
-pub const FINGERPRINT_TEXT_BYTES: std::ops::RangeInclusive<usize> = 8..=16 << 10;
+pub const FINGERPRINT_TEXT_BYTES: std::ops::RangeInclusive<usize> = 8..=256 << 10;
 /// The most actors in one offer.
 pub const MAX_OFFER_COUNT: usize = 65_536;
 /// The most blobs in one request, and the most threads in one response.
