@@ -1,10 +1,12 @@
 """`cdg redact --text` ends within 10 s of CPU time after many concurrent replacements of one range.
 
 It had not ended after 100 s, so the result does not depend on the speed or load of the machine.
-With the argument `conflicts`, RPC `list_conflicts` runs instead, after equal deletions.
+With the argument `conflicts`, RPC `list_conflicts` runs instead, after equal deletions, or with
+`typing` too, after simultaneous keystrokes.
 With --control, each replacement follows the previous one.
 """
 
+import glob
 import random
 import resource
 import signal
@@ -26,7 +28,15 @@ def limit_cpu_time():
 
 def compute_results():
     generator, store, requests = random.Random(0), ROOT / "store", []
-    with Replica(store, THREAD, {}) as replica:
+    variables = {}
+    if "typing" in sys.argv:
+        # The clock is stopped, so all keystrokes count as simultaneous.
+        variables = {
+            "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
+            "FAKETIME": "2026-01-01 00:00:00",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        }
+    with Replica(store, THREAD, variables) as replica:
         text = generator.randbytes(200).hex() + SECRET
         base = replica.call_method("create_file", path="a.txt", text=text)["version"]
         for _ in range(ACTOR_COUNT):
@@ -34,6 +44,8 @@ def compute_results():
             splice = [start, end - start, generator.randbytes(40).hex()[: end - start]]
             if "conflicts" in sys.argv:
                 splice = [100, 70, "x" * 70 if IS_CONTROL else ""]
+            if "typing" in sys.argv:
+                splice = [100, 0, "x"]
             parameters = {
                 "path": "a.txt",
                 "splices": [splice],

@@ -5,12 +5,15 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use cdg_graph::{Clock, DeltaId, Graph};
+use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 use cdg_text::{Span, Weave};
 use rustc_hash::FxHashMap;
 
 use crate::Result;
 use crate::query::lines::Lines;
+
+/// For fewer versions, building a [`SpanIndex`] costs more than it saves.
+const MIN_INDEXED_VERSION_COUNT: usize = 16;
 
 /// Adjacent characters of one slot that consecutive deltas inserted or deleted.
 pub(super) struct EditSpan {
@@ -72,7 +75,12 @@ impl Effect {
     }
 
     /// Returns the effect of those of `spans` that are in `clock` but not in `other_clock`.
-    pub fn compute(graph: &Graph, spans: &[EditSpan], clock: Clock, other_clock: Clock) -> Self {
+    pub fn compute<'a>(
+        graph: &Graph,
+        spans: impl IntoIterator<Item = &'a EditSpan>,
+        clock: Clock,
+        other_clock: Clock,
+    ) -> Self {
         let mut effect = Self::default();
         let find_last_exclusive = |earliest: DeltaId, latest: DeltaId| {
             let count = graph.get_included_count(clock, latest.actor);
@@ -125,6 +133,49 @@ impl Effect {
         }
         crate::query::join_ranges(&mut effect.deletions);
         effect
+    }
+}
+
+/// Spans by actor, so that comparing many pairs of versions does not visit all spans for each pair.
+pub(super) struct SpanIndex<'a> {
+    spans: &'a [EditSpan],
+    /// It is `None` if few pairs are compared.
+    indexes_by_actor: Option<FxHashMap<ActorId, Vec<usize>>>,
+}
+
+impl<'a> SpanIndex<'a> {
+    pub fn new(spans: &'a [EditSpan], version_count: usize) -> Self {
+        let indexes_by_actor = (version_count >= MIN_INDEXED_VERSION_COUNT).then(|| {
+            let mut indexes = FxHashMap::<_, Vec<_>>::default();
+            for (index, span) in spans.iter().enumerate() {
+                let insertion = span.deleted.and_then(|deleted| deleted.origin);
+                for id in insertion.into_iter().chain([span.first_id]) {
+                    indexes.entry(id.actor).or_default().push(index);
+                }
+            }
+            indexes
+        });
+        Self {
+            spans,
+            indexes_by_actor,
+        }
+    }
+
+    /// As [`Effect::compute`] for all spans.
+    pub fn compute_effect(&self, graph: &Graph, clock: Clock, other_clock: Clock) -> Effect {
+        let Some(indexes_by_actor) = &self.indexes_by_actor else {
+            return Effect::compute(graph, self.spans, clock, other_clock);
+        };
+        let mut indexes = Vec::<usize>::new();
+        graph.diff_clocks(other_clock, clock, |actor, other_count, count| {
+            if count > other_count {
+                indexes.extend(indexes_by_actor.get(&actor).into_iter().flatten());
+            }
+        });
+        indexes.sort_unstable();
+        indexes.dedup();
+        let spans = indexes.into_iter().map(|index| &self.spans[index]);
+        Effect::compute(graph, spans, clock, other_clock)
     }
 }
 

@@ -10,7 +10,7 @@ use cdg_delta::ConflictRecord;
 use cdg_graph::{ActorId, Clock, DeltaId, Frontier, Graph};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::edit_map::{EditMap, EditSpan, Effect};
+use super::edit_map::{EditMap, EditSpan, Effect, SpanIndex};
 use crate::query::lines::Lines;
 use crate::query::merge_sides::{MergeSides, has_common_descendant};
 
@@ -67,6 +67,7 @@ fn list_mixed_lines(
         let is_common = |tip: DeltaId| sides.iter().all(|&side| graph.is_ancestor(tip, side));
         let tips = Frontier::from_iter(tips.iter().copied().filter(|&tip| !is_common(tip)));
         let target = get_clock(tips.first()?);
+        let spans = &SpanIndex::new(spans, tips.len());
         let is_mixed = tips[1..].iter().map(get_clock).any(|source| {
             let [first, second] = compute_effects(graph, spans, MergeSides { target, source });
             !first.is_part_of(&second) && !second.is_part_of(&first)
@@ -144,9 +145,9 @@ fn join_regions(graph: &Graph, mut regions: Vec<Region>) -> Vec<Region> {
     regions
 }
 
-fn compute_effects(graph: &Graph, spans: &[EditSpan], sides: MergeSides) -> [Effect; 2] {
+fn compute_effects(graph: &Graph, spans: &SpanIndex<'_>, sides: MergeSides) -> [Effect; 2] {
     [(sides.target, sides.source), (sides.source, sides.target)]
-        .map(|(clock, other_clock)| Effect::compute(graph, spans, clock, other_clock))
+        .map(|(clock, other_clock)| spans.compute_effect(graph, clock, other_clock))
 }
 
 /// Returns the latest edits of both `effects`. A side without any is represented by its version.
@@ -184,7 +185,7 @@ pub(super) fn find_nearest_effects(
     let mut margin = 0;
     loop {
         let spans = edits.list_edits(&(region.start.saturating_sub(margin)..region.end + margin));
-        let effects = compute_effects(graph, spans, sides);
+        let effects = compute_effects(graph, &SpanIndex::new(spans, 2), sides);
         if margin > lines.get_count() || effects.iter().all(|effect| !effect.ids.is_empty()) {
             return (effects, region.end + margin);
         }
@@ -339,7 +340,7 @@ impl OverlapFinder<'_> {
             return false;
         }
         // Of tips that made equal deletions, only the first is compared with the others.
-        let mut distinct_tips = Vec::new();
+        let (spans, mut distinct_tips) = (&SpanIndex::new(spans, tips.len()), Vec::new());
         'tips: for &tip in tips {
             for &other in &distinct_tips {
                 if has_common_descendant(graph, &[tip, other], self.resolutions)
