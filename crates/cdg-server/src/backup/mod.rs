@@ -3,6 +3,7 @@
 //! ```text
 //! generations/NUMBER.json   a Manifest; written last, so an interrupted backup changes nothing
 //! pages/XX/DIGEST           a page, named by the BLAKE3 hash of its entries
+//! retention-1.toml          the last requested number of generations to keep
 //! ```
 //!
 //! A manifest divides each shard's key space into pages. The next backup sends each page's digest to
@@ -17,6 +18,7 @@ mod ownership;
 mod page;
 mod redactions;
 mod repository;
+mod retention;
 mod scanner;
 mod writer;
 

@@ -17,6 +17,7 @@ use serde::Serialize;
 use super::ownership::{check_damaged_owner, check_owner};
 use super::redactions::add_late_redactions;
 use super::repository::{BackupSource, PageReference, Repository};
+use super::retention::resolve_keep_count;
 use super::scanner::{ScanFunction, Scanner, create_scan_function};
 use crate::admin::{
     AdminClient, KnownContent, MAX_PAGE_BYTES, PageDigest, ScanRequest, create_decode_error,
@@ -88,10 +89,11 @@ struct SectionCopy {
 }
 
 /// Adds a generation to `directory`, then deletes all but the last `keep_count` generations.
+/// The directory's last `keep_count` is the default.
 pub fn create_backup(
     client: &mut AdminClient,
     directory: &Path,
-    keep_count: NonZeroUsize,
+    keep_count: Option<NonZeroUsize>,
 ) -> Result<BackupReport, ServerError> {
     let (source, status) = identify_source(client)?;
     let _lock = lock_directory(directory)?;
@@ -107,8 +109,10 @@ pub fn create_backup(
             "the cluster was replaced, restored or forced to recover during the backup; repeat it";
         return Err(SyncError::Unavailable(reason.into()).into());
     }
+    let generation_count = repository.list_generations()?.len();
     repository.write_manifest(report.generation, source, shards)?;
-    report.damaged_generations = repository.prune_generations(keep_count.get())?;
+    let keep_count = resolve_keep_count(directory, keep_count, generation_count)?;
+    report.damaged_generations = repository.prune_generations(keep_count)?;
     Ok(report)
 }
 

@@ -13,9 +13,10 @@ use super::connection::ConnectionArguments;
 pub struct Arguments {
     /// The backup directory. Only what changed since its last generation is downloaded
     directory: PathBuf,
-    /// Number of generations to keep
-    #[arg(long, default_value = "7")]
-    keep: NonZeroUsize,
+    /// Number of generations to keep [default: the last one given for this directory, or else
+    /// as many as it has, and at least 7]
+    #[arg(long)]
+    keep: Option<NonZeroUsize>,
     /// Print JSON
     #[arg(long)]
     json: bool,
