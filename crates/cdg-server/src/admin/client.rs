@@ -21,6 +21,10 @@ use crate::tokens::{self, KeyRange, TOKEN_SHARD, TokenRecord};
 
 /// Bounds the delay that silent servers add to an incomplete answer.
 const SECOND_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// How every release refuses a request that it cannot decode.
+pub(super) const INVALID_REQUEST_PREFIX: &str = "invalid admin request";
+/// A membership change is repeated after up to this many such refusals.
+const MAX_REFUSAL_COUNT: usize = 8;
 
 /// Follows redirects and retries each request until its timeout.
 pub struct AdminClient {
@@ -76,6 +80,7 @@ impl AdminClient {
         &mut self,
         change: MembershipChange,
     ) -> Result<ClusterStatus, SyncError> {
+        let mut refusal_count = 0;
         loop {
             let Some(membership_index) = self.read_membership()?.membership_index else {
                 return self.exchange_json(&AdminRequest::ChangeMembership(change));
@@ -84,8 +89,17 @@ impl AdminClient {
                 change: change.clone(),
                 membership_index,
             };
-            if let Some(status) = self.exchange_json(&request)? {
-                return Ok(status);
+            match self.exchange_json(&request) {
+                Ok(Some(status)) => return Ok(status),
+                Ok(None) => {}
+                // A node of release 0.3 has become the leader since the read.
+                Err(SyncError::Invalid(cause))
+                    if refusal_count < MAX_REFUSAL_COUNT
+                        && cause.to_string().starts_with(INVALID_REQUEST_PREFIX) =>
+                {
+                    refusal_count += 1
+                }
+                Err(error) => return Err(error),
             }
         }
     }

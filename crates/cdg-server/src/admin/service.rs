@@ -9,6 +9,7 @@ use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
 
 use serde::Serialize;
 
+use super::client::INVALID_REQUEST_PREFIX;
 use super::membership::execute_membership_request;
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
 use crate::TokenHash;
@@ -180,7 +181,7 @@ fn decode_request(payload: &[u8]) -> Result<AdminRequest, Refusal> {
         )));
     }
     serde_json::from_slice(payload)
-        .map_err(|error| Refusal::Invalid(format!("invalid admin request: {error}")))
+        .map_err(|error| Refusal::Invalid(format!("{INVALID_REQUEST_PREFIX}: {error}")))
 }
 
 fn encode_json(response: impl Serialize) -> Result<Bytes, Refusal> {
