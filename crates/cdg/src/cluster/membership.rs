@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use cdg_node::{ClusterStatus, MembershipChange, NodeId};
 use cdg_protocol::client::SyncError;
 use cdg_replication::MemberState;
+use cdg_server::NodeAddress;
 use cdg_server::admin::AdminClient;
 use cdg_server::provision::{ClusterDirectory, NodeLocation};
 
@@ -57,6 +58,13 @@ pub struct RecoverArguments {
 pub fn add_node(arguments: AddArguments) -> Result<()> {
     let mut directory = ClusterDirectory::open(&arguments.cluster_dir)?;
     let mut client = arguments.connection.create_admin_client()?;
+    match client.read_membership() {
+        Err(error @ SyncError::Unavailable(_)) if !arguments.no_replicas => {
+            let id = find_unchanged_member(&directory, &arguments.location).ok_or(error)?;
+            return rewrite_member_files(&directory, id, &arguments);
+        }
+        result => directory.check_cluster(&result?)?,
+    }
     let NodeLocation { zone, address } = arguments.location;
     let choose_node_id = |client: &mut AdminClient| -> Result<NodeId> {
         let status = client.read_membership()?;
@@ -64,8 +72,11 @@ pub fn add_node(arguments: AddArguments) -> Result<()> {
         Ok(directory.choose_node_id(&status, &address)?)
     };
     if !arguments.no_replicas {
-        directory.check_cluster(&client.read_membership()?)?;
-        check_admin_token(&directory, &arguments.connection)?;
+        check_admin_token(
+            &directory,
+            &arguments.connection,
+            AdminClient::read_membership,
+        )?;
     }
     let (id, status) = loop {
         let node = choose_node_id(&mut client)?;
@@ -92,26 +103,63 @@ pub fn add_node(arguments: AddArguments) -> Result<()> {
         directory.create_node_directory(id)?;
         "member"
     };
+    print_deployment(&directory, id, kind, &address);
+    Ok(())
+}
+
+fn print_deployment(directory: &ClusterDirectory, id: NodeId, kind: &str, address: &NodeAddress) {
     println!(
         "Node {id} is a {kind}. Move {} to {} and run `cdg serve --config DIRECTORY/cdg.toml` there.",
         directory.get_node_directory(id).display(),
         address.get_host()
     );
+}
+
+/// Returns the cached member at `location`, unless that gives it another zone.
+fn find_unchanged_member(directory: &ClusterDirectory, location: &NodeLocation) -> Option<NodeId> {
+    let member =
+        (directory.list_members().iter()).find(|member| member.address == location.address)?;
+    (location.zone.is_none() || location.zone == member.zone).then_some(member.id)
+}
+
+/// Writes the files of the member `id` without a quorum, which may need that member to start.
+fn rewrite_member_files(
+    directory: &ClusterDirectory,
+    id: NodeId,
+    arguments: &AddArguments,
+) -> Result<()> {
+    let status = check_admin_token(directory, &arguments.connection, AdminClient::get_status)?;
+    directory.check_cluster(&status)?;
+    let address = &arguments.location.address;
+    ensure!(
+        status.nodes.iter().any(|node| node.id == id
+            && node.address == address.to_string()
+            && node.state == MemberState::Active),
+        "the cluster has no quorum, and the server does not list {address} as the active member {id}; \
+         see `cdg cluster status`"
+    );
+    directory.create_node_directory(id)?;
+    eprintln!("warning: no quorum has confirmed the members, and they are unchanged");
+    print_deployment(directory, id, "member", address);
     Ok(())
 }
 
 /// A member accepts the token of `directory` without a record, so it must not be a replaced one.
-fn check_admin_token(directory: &ClusterDirectory, connection: &ConnectionArguments) -> Result<()> {
+fn check_admin_token(
+    directory: &ClusterDirectory,
+    connection: &ConnectionArguments,
+    read_status: fn(&mut AdminClient) -> Result<ClusterStatus, SyncError>,
+) -> Result<ClusterStatus> {
     let mut config = connection.load_config()?;
     config.token = directory.read_admin_token()?;
-    match AdminClient::new(config, connection.timeout)?.read_membership() {
+    match read_status(&mut AdminClient::new(config, connection.timeout)?) {
         Err(error @ SyncError::Unauthorized(_)) => Err(error).with_context(|| {
             format!(
                 "write the current administrator token to {}",
                 directory.get_admin_token_path().display()
             )
         }),
-        result => Ok(result.map(drop)?),
+        result => Ok(result?),
     }
 }
 
@@ -184,8 +232,8 @@ pub fn force_recovery(arguments: RecoverArguments) -> Result<()> {
         }
         ensure!(
             start_time.elapsed() < timeout,
-            "some shards have no host after {timeout:?}; a majority of each shard's replicas must run, \
-             with an empty data directory if necessary; see `cdg cluster status`"
+            "some shards have no host after {timeout:?}; a majority of each shard's voters must run, \
+             if necessary from a new directory that `cdg cluster add-node ADDRESS` writes; see `cdg cluster status`"
         );
     }
 }
