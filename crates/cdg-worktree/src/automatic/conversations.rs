@@ -45,6 +45,16 @@ impl HookContext<'_> {
     fn is_prompt(&self) -> bool {
         self.event_name == "UserPromptSubmit"
     }
+
+    /// For a call of Codex, returns the directory of its conversation if that is outside `root`. The hook
+    /// runs there, while its payload names the `workdir` of the call.
+    fn find_outer_directory(&self, root: &Path) -> Option<PathBuf> {
+        let is_call = self.agent == Agent::Codex && self.event_name.ends_with("ToolUse");
+        let directory = (is_call && self.is_user_hook)
+            .then(std::env::current_dir)?
+            .ok()?;
+        (!directory.starts_with(root)).then_some(directory)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -68,6 +78,7 @@ pub(crate) fn prepare_hook<'a>(
 ) -> Result<Vec<&'a Path>> {
     for &directory in &candidates {
         match find_recording(directory)? {
+            Some((root, Recording::Enabled(_))) if is_foreign_call(context, &root)? => {}
             Some((root, Recording::Enabled(settings))) => {
                 if let Err(error) = join_conversation(context, &root, &settings) {
                     // A deferred prompt can wait for its thread, but a tool call needs a scan now.
@@ -87,6 +98,23 @@ pub(crate) fn prepare_hook<'a>(
         }
     }
     Ok(Vec::new())
+}
+
+/// Returns whether the call in the checkout at `root` belongs to a conversation that is neither in that
+/// repository nor in a directory around it.
+fn is_foreign_call(context: &HookContext<'_>, root: &Path) -> Result<bool> {
+    let Some(directory) =
+        (context.find_outer_directory(root)).filter(|outer| !root.starts_with(outer))
+    else {
+        return Ok(false);
+    };
+    if let Some((other_root, _)) = find_recording(&directory)?
+        && get_repository_directory(&other_root)? == get_repository_directory(root)?
+    {
+        return Ok(false);
+    }
+    let name = format_conversation_name(context.agent, context.session);
+    Ok(find_conversation(root, &name)?.is_none())
 }
 
 /// Before an agent in `current` edits `path` in another git worktree of its enabled repository, gives
@@ -128,15 +156,19 @@ fn join_conversation(
         "SessionEnd" => Some(Phase::Ended),
         _ => None,
     };
-    let (layout, phase) = match find_conversation(root, &name)? {
+    let (layout, mut phase) = match find_conversation(root, &name)? {
         Some(found) => found,
         None if new_phase == Some(Phase::InTurn) => (
             start_conversation(context, root, &name, settings)?,
-            Phase::InTurn,
+            Phase::AwaitingPrompt,
         ),
         None => return Ok(()),
     };
-    save_conversation(&layout, &name, new_phase.unwrap_or(phase))?;
+    // The end of an outer conversation's turn does not reach this directory.
+    if context.find_outer_directory(layout.get_root()).is_none() {
+        phase = new_phase.unwrap_or(phase);
+    }
+    save_conversation(&layout, &name, phase)?;
     start_watcher(&layout, settings)
 }
 

@@ -1,0 +1,35 @@
+"""A Codex call whose `workdir` is an enabled repository does not bring its conversation there.
+
+The conversation is in another repository. With `outer`, it is in the directory around the enabled
+one, and is recorded. --control runs the call in the conversation's own directory.
+"""
+
+import json
+import sys
+
+from support.case import CDG, IS_CONTROL, run_comparison
+from support.conversations import Checkout, Session
+
+
+def compute_results():
+    shop, is_outer = Checkout("work/shop", {"tax.py": "RATE = 7\n"}), "outer" in sys.argv
+    other = Checkout("work") if is_outer else Checkout("private", {"notes.txt": "notes\n"})
+    shop.enable_recording()
+    Session(shop).submit_prompt("Set the rate")
+    call = {
+        "cwd": str(other.root if IS_CONTROL and not is_outer else shop.root),
+        "tool_name": "Bash",
+        "tool_input": {"command": "grep takeover tax.py"},
+        "tool_use_id": "call_1",
+    }
+    for event, fields in (
+        ("UserPromptSubmit", {"cwd": str(other.root), "prompt": "Plan the takeover"}),
+        ("PreToolUse", call),
+        ("PostToolUse", call | {"tool_response": ""}),
+    ):
+        payload = {"session_id": "other", "turn_id": "1", "hook_event_name": event} | fields
+        other.run_process([CDG, "hook", "codex", "--if-enabled"], input=json.dumps(payload))
+    return {"is_recorded": is_outer}, {"is_recorded": "takeover" in shop.run_shell("cdg log --all")}
+
+
+run_comparison(compute_results)
