@@ -19,7 +19,7 @@ use cdg_graph::DeltaId;
 use self::file::{RedactedFile, Secrets, decode_content, edit_content, mask_occurrences};
 use self::secrets::Evidence;
 use super::Recorder;
-use super::files::read_content;
+use super::files::{FileUpdate, read_content};
 use super::state::RecorderState;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
@@ -48,6 +48,27 @@ impl Recorder<'_> {
         let refusals = (refused_paths.into_iter()).map(|path| (path, REDACTED_TEXT_REASON));
         self.report_refusals(&Vec::from_iter(refusals))?;
         Ok(changes)
+    }
+
+    /// Returns the binary files of `updates` that equal the original of a blob with redacted ranges. The
+    /// thread shows them with placeholders, although no new redaction arrives. For a blob that is erased
+    /// as a whole it only warns, because a checkout would empty what may be the last copy of the file.
+    pub(super) fn check_redacted_blobs(&self, updates: &[FileUpdate]) -> Result<Vec<String>> {
+        let (store, mut paths) = (self.replica.get_store(), Vec::new());
+        if store.get_redaction_count()? == 0 {
+            return Ok(paths);
+        }
+        let files = updates.iter().filter_map(|update| update.new.as_ref());
+        for (path, content) in files.filter(|(_, content)| content.as_mergeable_text().is_none()) {
+            let blob = BlobId::compute(&content.bytes);
+            if store.is_blob_redacted(blob)? {
+                let warning = format!("{path} is empty in the thread: its content was redacted");
+                self.capture.get_database().add_warning(&warning, 1)?;
+            } else if !store.list_blob_ranges(blob)?.is_empty() {
+                paths.push(path.clone());
+            }
+        }
+        Ok(paths)
     }
 
     /// Returns whether the file at `path` may still have text on disk that is redacted in its base.
