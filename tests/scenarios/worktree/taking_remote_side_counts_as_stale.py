@@ -1,7 +1,11 @@
 """Resolving a sync conflict with the teammate's text gives that text.
 
-The owner deletes a line to which the guest appends. --control takes the owner's side.
+The owner deletes a line to which the guest appends. With `revised`, the resolution extends that
+line. With `stale`, the owner saves an outdated buffer instead, which keeps the guest's text.
+--control takes the owner's side.
 """
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
@@ -20,8 +24,14 @@ def compute_results():
     sync_directories(guest, owner, guest)
     assert owner.read_json("cdg conflicts")["conflicts"]
     resolution = own if IS_CONTROL else remote
+    if "revised" in sys.argv:
+        resolution = resolution.replace("fee", "fee * 2")
+    if "stale" in sys.argv:
+        resolution = SOURCE_TEXT.replace(line, "limit = 100\n")
     owner.write_file("app.py", resolution)
     sync_directories(owner, guest)
+    if "stale" in sys.argv:
+        return [1, 1], [guest.read_file("app.py").count(word) for word in ("fee", "limit")]
     return resolution.splitlines()[4:6], guest.read_file("app.py").splitlines()[4:6]
 
 

@@ -15,8 +15,8 @@ use crate::editor::{compute_buffer_digest, find_source_digest, has_other_buffer}
 use crate::error::Result;
 use crate::layout::Layout;
 use crate::lineage::{
-    decode_text, has_lines, is_replaced, is_stale_save, lacks_changes_outside, may_continue_change,
-    measure_distance, revises_insertion,
+    decode_text, has_lines, is_replaced, is_stale_save, lacks_changes_outside, lacks_whole_change,
+    may_continue_change, measure_distance, revises_insertion,
 };
 use crate::renames::match_renames;
 use crate::worktree::Worktree;
@@ -131,6 +131,45 @@ impl Recorder<'_> {
         });
         Ok(Option::<Vec<_>>::from_iter(ranges)
             .is_none_or(|ranges| !lacks_changes_outside([older, &merged, saved], &ranges)))
+    }
+
+    /// Returns whether `saved` has a side of a conflict in `current` that `older` lacks, and no change of
+    /// `current` is wholly absent. The merged text may have only a fragment of that side.
+    fn has_remote_side(
+        &mut self,
+        path: &str,
+        older_base: &Frontier,
+        contents @ [older, _, saved]: [&FileContent; 3],
+    ) -> Result<bool> {
+        let (document, base) = (self.replica.get_document(), self.state.get_base(path));
+        if lacks_whole_change(contents)
+            || (document
+                .check_paths(base, |other| other == path)?
+                .conflicted)
+                .is_empty()
+        {
+            return Ok(false);
+        }
+        let conflicts = document.list_conflicts(base, Some(path), None, Unit::Utf8)?;
+        let [older_text, saved_text] = [older, saved].map(decode_text);
+        let create_content = |text: &str| FileContent {
+            mode: saved.mode,
+            bytes: text.to_owned().into(),
+        };
+        for detail in document.describe_conflicts(base, &conflicts, Unit::Utf8)? {
+            let ancestor = create_content(detail.base.as_deref().unwrap_or_default());
+            for side in detail.sides {
+                if let Some(text) = side.text.filter(|text| !text.trim().is_empty())
+                    && !document.contains_version(older_base, &[side.delta])?
+                    && (saved_text.matches(&text).count() > older_text.matches(&text).count()
+                        || revises_insertion([&ancestor, &create_content(&text)], older, saved)
+                        || read_content(document, &[side.delta], path)?.as_ref() == Some(saved))
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Oldest first.
@@ -271,6 +310,11 @@ impl Recorder<'_> {
         let mut stale_base = closest.into_iter().find(|(_, older)| is_stale(older));
         if let Some((base, older)) = &stale_base
             && self.may_resolve_conflicts(path, base, [older, saved])?
+        {
+            stale_base = None;
+        }
+        if let Some(((base, older), current)) = stale_base.as_ref().zip(current.as_ref())
+            && self.has_remote_side(path, base, [older, current, saved])?
         {
             stale_base = None;
         }
