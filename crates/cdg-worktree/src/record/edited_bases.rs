@@ -19,6 +19,8 @@ use crate::lineage::{decode_text, has_lines, lacks_change_and_later_edit};
 
 /// Bounds the later changes of a file that are compared with its edited bases.
 const MAX_CHANGE_COUNT: usize = 8;
+/// Bounds `EditedBases::earlier_changes`.
+const MAX_EARLIER_CHANGE_COUNT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct EditedBases {
@@ -27,6 +29,9 @@ struct EditedBases {
     /// The version that the person has edited.
     version: Frontier,
     change_count: usize,
+    /// The versions before and after the received changes that earlier edits followed, latest first.
+    #[serde(default)]
+    earlier_changes: Vec<[Frontier; 2]>,
 }
 
 fn format_key(path: &str) -> String {
@@ -44,7 +49,14 @@ impl Recorder<'_> {
         let older = self.load_older_bases(path)?;
         let mut bases = Vec::from_iter(older.last().into_iter().chain(older.first()).cloned());
         bases.dedup();
+        let mut earlier_changes = Vec::new();
+        if let Some(previous) = database.get_value::<EditedBases>(&format_key(path))? {
+            let changes = (previous.bases.into_iter()).map(|base| [base, previous.version.clone()]);
+            earlier_changes.extend(changes.chain(previous.earlier_changes));
+            earlier_changes.truncate(MAX_EARLIER_CHANGE_COUNT);
+        }
         let edited = EditedBases {
+            earlier_changes,
             bases,
             version: self.state.get_base(path).clone(),
             change_count: 0,
@@ -99,6 +111,11 @@ impl Recorder<'_> {
                 continue;
             }
             if source_digest.is_none()
+                && let Some(base) = self.find_earlier_base(path, saved, older_base, &edited)?
+            {
+                return Ok(Some(base));
+            }
+            if source_digest.is_none()
                 && later_base.is_none()
                 && !self.state.path_bases.contains_key(path)
             {
@@ -117,6 +134,27 @@ impl Recorder<'_> {
             false => database.set_value(&key, &edited)?,
         }
         Ok(None)
+    }
+
+    /// Returns the version before those of `edited.earlier_changes` that `saved` lacks, together with the edit
+    /// after each. `saved` must be known to be no later than `stale_base`.
+    fn find_earlier_base(
+        &mut self,
+        path: &str,
+        saved: &FileContent,
+        stale_base: &Frontier,
+        edited: &EditedBases,
+    ) -> Result<Option<Frontier>> {
+        let mut base = None;
+        for [before, after] in &edited.earlier_changes {
+            let versions = [before, after, base.unwrap_or(stale_base)];
+            if let Some([older, received, recorded]) = self.read_successive_texts(path, versions)?
+                && lacks_change_and_later_edit([&older, &received, &recorded, saved])
+            {
+                base = Some(before);
+            }
+        }
+        Ok(base.cloned())
     }
 
     /// Returns `None` unless each of `versions` contains the previous one, and has the same text file at `path`.

@@ -636,3 +636,22 @@ fn a_stale_save_of_a_moved_file_does_not_conflict_with_a_forks_next_move() {
     );
     assert_recorded_once(&checkout, ["merged_line", "typed"], "list");
 }
+
+#[test]
+fn a_stale_save_keeps_each_change_that_a_persons_edit_has_followed() {
+    for (steps, expected) in [
+        ("receive 12; edit 8; receive 18; edit 10; save", [1, 2]),
+        ("delete; receive 12; edit 8; save", [0, 1]),
+        ("receive 12; edit 8; delete", [0, 1]),
+    ] {
+        let checkout = run_beside_fork(&format!(
+            r#"edit() {{ sed -i "s/^$1$/own_$1/" list; cdg status; }}
+               delete() {{ sed -i /merged/d list; cdg status; }}
+               receive() {{ sed -i "/^$1$/a later_$1" ../fork/list; cdg merge fork; }}
+               save() {{ seq 20 | sed '1a typed' > list; }}; cdg merge fork; edit 5; {steps}"#
+        ));
+        let text = checkout.run_cdg("show HEAD:list");
+        let counts = ["merged", "later"].map(|word| text.matches(word).count());
+        assert_eq!(counts, expected, "{steps}: {text}");
+    }
+}
