@@ -1,8 +1,11 @@
 //! Lists the tool calls that may have made the changes of one spool entry.
 
+use std::collections::BTreeMap;
+
 use cdg_delta::Certainty;
 use cdg_graph::DeltaId;
 
+use super::statement::count_edit_texts;
 use crate::capture::running_commands::is_reading_call;
 use crate::capture::spool::{CallInput, SpoolEntry};
 use crate::error::Result;
@@ -34,6 +37,8 @@ pub struct Candidate {
     pub agent: Agent,
     pub execution: Execution,
     pub is_shell: bool,
+    /// Whether a later scan during the call shows one of its edits being applied.
+    pub has_later_write: bool,
     pub paths: Vec<String>,
     pub input: CallInput,
 }
@@ -99,6 +104,42 @@ impl Recorder<'_> {
         })
     }
 
+    /// Returns whether the texts of the edits of `input` change in a file of `entry` before `open` ends.
+    fn has_later_write(
+        &self,
+        open: &OpenCall,
+        input: &CallInput,
+        entry: &SpoolEntry,
+        later: &[SpoolEntry],
+    ) -> Result<bool> {
+        let Some(end) = open.find_end(later).filter(|_| !input.edits.is_empty()) else {
+            return Ok(false);
+        };
+        let count_texts = |entry: &SpoolEntry| -> Result<BTreeMap<String, Vec<usize>>> {
+            let changes = self.capture.get_database().read_changes(entry.sequence)?;
+            let counts = changes.into_iter().filter_map(|change| {
+                let edits =
+                    Vec::from_iter(input.edits.iter().filter(|edit| edit.path == change.path));
+                let content = change.content.filter(|_| !edits.is_empty())?;
+                Some((change.path, count_edit_texts(&edits, content.as_text()?)))
+            });
+            Ok(counts.collect())
+        };
+        let is_before_end = |other: &&SpoolEntry| {
+            other
+                .get_event()
+                .is_none_or(|event| !std::ptr::eq(event, end))
+        };
+        for other in later.iter().take_while(is_before_end) {
+            for (path, counts) in count_texts(other)? {
+                if (count_texts(entry)?.get(&path)).is_some_and(|earlier| *earlier != counts) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     pub(super) fn list_candidates(
         &self,
         entry: &SpoolEntry,
@@ -139,6 +180,7 @@ impl Recorder<'_> {
                 agent: open.conversation.agent,
                 execution,
                 is_shell,
+                has_later_write: self.has_later_write(open, &input, entry, later)?,
                 paths: paths.to_vec(),
                 input,
             });

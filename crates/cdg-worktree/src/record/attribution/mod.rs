@@ -311,8 +311,10 @@ impl FileEvidence<'_> {
         let states_text = |call: &Evidence<'_>| {
             call.statement.as_ref().is_some_and(|statement| {
                 let may_have_written = match call.candidate.execution {
-                    Execution::Confirmed => true,
-                    Execution::Open => statement.is_applicable,
+                    Execution::Confirmed => {
+                        !(statement.has_unchanged_targets && call.candidate.has_later_write)
+                    }
+                    Execution::Open => statement.is_applicable && !statement.has_unchanged_targets,
                     Execution::Finished | Execution::Doubtful => false,
                 };
                 may_have_written && statement.covers_change(&change, self.old, self.new)

@@ -5,9 +5,11 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::diff::{Replacement, diff_text, hash_line, list_line_ranges, list_word_ranges};
+use crate::diff::{
+    Replacement, diff_text, hash_line, is_word_character, list_line_ranges, list_word_ranges,
+};
 use crate::hooks::event::StatedEdit;
 
 /// Finding the line of each target takes time in proportion to that line's length.
@@ -35,6 +37,9 @@ pub struct Statement {
     target_ranges: Option<Vec<Range<usize>>>,
     /// Whether the old content has the text that the call replaces.
     pub is_applicable: bool,
+    /// Whether the change leaves the texts of the edits as they were. The call has then not run,
+    /// unless a formatter has moved its lines.
+    pub has_unchanged_targets: bool,
 }
 
 impl<'a> IndexedText<'a> {
@@ -58,7 +63,23 @@ impl<'a> IndexedText<'a> {
         2 * lines.iter().filter(|line| self.contains_line(line)).count() >= lines.len()
     }
 
-    fn locate_lines(&self, stated: &[StatedLine<'_>]) -> Vec<Range<usize>> {
+    /// Lists the first line index of each of up to `limit` runs of lines that equal `stated`.
+    fn locate_runs(&self, stated: &[StatedLine<'_>], limit: usize) -> Vec<usize> {
+        let is_equal = |((range, hash), line): (&(Range<usize>, u64), &StatedLine<'_>)| {
+            *hash == line.hash
+                || (line.fragment).is_some_and(|text| self.text[range.clone()].contains(text))
+        };
+        let runs = self.lines.windows(stated.len().max(1)).enumerate();
+        let equal_runs = runs.filter(|(_, run)| run.iter().zip(stated).all(is_equal));
+        equal_runs.map(|(index, _)| index).take(limit).collect()
+    }
+
+    /// `excluded_ranges` must be in ascending order.
+    fn locate_lines(
+        &self,
+        stated: &[StatedLine<'_>],
+        excluded_ranges: &[Range<usize>],
+    ) -> Vec<Range<usize>> {
         let hashes: FxHashSet<u64> = stated.iter().map(|line| line.hash).collect();
         let lines = self.lines.iter().filter(|(_, hash)| hashes.contains(hash));
         let mut ranges = Vec::from_iter(lines.map(|(range, _)| range.clone()));
@@ -66,6 +87,7 @@ impl<'a> IndexedText<'a> {
             let offsets = self.text.match_indices(fragment);
             ranges.extend(offsets.map(|(offset, _)| offset..offset + fragment.len()));
         }
+        ranges.retain(|range| !has_overlap(excluded_ranges, range.start, range.end));
         merge_ranges(ranges)
     }
 }
@@ -103,6 +125,75 @@ fn list_stated_lines(text: &str, is_whole_file: bool) -> impl Iterator<Item = St
             fragment: is_fragment.then(|| line.trim()),
         })
     })
+}
+
+/// Lists the ranges of the lines of which `new` has gained more copies than `edits` add, except those
+/// that the other lines of their edit identify.
+fn locate_surplus_lines(
+    edits: &[&StatedEdit],
+    old: &IndexedText<'_>,
+    new: &IndexedText<'_>,
+) -> Vec<Range<usize>> {
+    let count_additions = |removed: Vec<u64>, added: Vec<u64>| {
+        let mut counts = FxHashMap::<u64, usize>::default();
+        for hash in added {
+            *counts.entry(hash).or_default() += 1;
+        }
+        for hash in removed {
+            (counts.entry(hash)).and_modify(|count| *count = count.saturating_sub(1));
+        }
+        counts
+    };
+    let [removed, added] = [old, new].map(|text| text.lines.iter().map(|line| line.1).collect());
+    let mut surplus_counts = count_additions(removed, added);
+    let mut stated_indexes = FxHashSet::default();
+    for edit in edits {
+        let old_text = edit.old_text.as_deref().unwrap_or_default();
+        let stated =
+            [old_text, &edit.new_text].map(|text| Vec::from_iter(list_stated_lines(text, false)));
+        let target_count = match stated[0].len() {
+            0 => 1,
+            1 => old.text.matches(old_text.trim()).count().max(1),
+            _ => old.locate_runs(&stated[0], usize::MAX).len().max(1),
+        };
+        let [removed, added] =
+            (stated.each_ref()).map(|lines| Vec::from_iter(lines.iter().map(|line| line.hash)));
+        for (hash, added_count) in count_additions(removed, added) {
+            (surplus_counts.entry(hash))
+                .and_modify(|count| *count = count.saturating_sub(added_count * target_count));
+        }
+        let starts = new.locate_runs(&stated[1], target_count + 1);
+        if starts.len() <= target_count {
+            stated_indexes.extend(
+                starts
+                    .iter()
+                    .flat_map(|start| *start..start + stated[1].len()),
+            );
+        }
+    }
+    let lines = new
+        .lines
+        .iter()
+        .enumerate()
+        .filter(|(index, (range, hash))| {
+            surplus_counts[hash] > 0
+                && !stated_indexes.contains(index)
+                && new.text[range.clone()].contains(is_word_character)
+        });
+    lines.map(|(_, (range, _))| range.clone()).collect()
+}
+
+/// Counts the occurrences in `text` of the old and the new text of each of `edits`, ignoring whitespace.
+pub fn count_edit_texts(edits: &[&StatedEdit], text: &str) -> Vec<usize> {
+    let remove_whitespace = |text: &str| String::from_iter(text.split_whitespace());
+    let text = remove_whitespace(text);
+    (edits
+        .iter()
+        .flat_map(|edit| edit.old_text.iter().chain([&edit.new_text])))
+    .map(|stated| remove_whitespace(stated))
+    .filter(|stated| !stated.is_empty())
+    .map(|stated| text.matches(&stated).count())
+    .collect()
 }
 
 /// Claude Code matches and writes typographic quotes for the straight ones of its input.
@@ -224,6 +315,7 @@ impl Statement {
                 new_ranges: Vec::from_iter(std::iter::once(0..new.text.len())),
                 target_ranges: None,
                 is_applicable: true,
+                has_unchanged_targets: false,
             });
         }
         let added_lines = Vec::from_iter(new_lines.iter().filter(|line| !old.contains_line(line)));
@@ -237,8 +329,13 @@ impl Statement {
                 .eq(new.lines.iter().map(|line| line.1)),
         };
         is_included.then(|| Self {
-            old_ranges: (!is_whole_file).then(|| old.locate_lines(&old_lines)),
-            new_ranges: new.locate_lines(&new_lines),
+            old_ranges: (!is_whole_file).then(|| old.locate_lines(&old_lines, &[])),
+            new_ranges: match is_whole_file {
+                true => new.locate_lines(&new_lines, &[]),
+                false => new.locate_lines(&new_lines, &locate_surplus_lines(edits, old, new)),
+            },
+            has_unchanged_targets: !is_whole_file
+                && count_edit_texts(edits, old.text) == count_edit_texts(edits, new.text),
             target_ranges: locate_targets(edits, old.text),
             is_applicable: old.contains_half(&Vec::from_iter(&old_lines)),
         })
@@ -275,12 +372,15 @@ fn shares_line(ranges: &[Range<usize>], text: &str, range: &Range<usize>) -> boo
             .is_some_and(|stated| is_same_line(range.end, stated.start))
 }
 
+/// `ranges` must be disjoint and in ascending order.
+fn has_overlap(ranges: &[Range<usize>], start: usize, end: usize) -> bool {
+    let index = ranges.partition_point(|range| range.end <= start);
+    ranges.get(index).is_some_and(|range| range.start < end)
+}
+
 /// A diff may shift the punctuation at the ends of a change, so only words need to be in `ranges`.
 fn covers_range(ranges: &[Range<usize>], text: &str, range: &Range<usize>) -> bool {
-    let overlaps = |start: usize, end: usize| {
-        let index = ranges.partition_point(|stated| stated.end <= start);
-        ranges.get(index).is_some_and(|stated| stated.start < end)
-    };
+    let overlaps = |start: usize, end: usize| has_overlap(ranges, start, end);
     let part = &text[range.clone()];
     part.trim().is_empty()
         || (overlaps(range.start.saturating_sub(1), range.end + 1)
