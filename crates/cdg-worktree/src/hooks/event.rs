@@ -68,6 +68,19 @@ pub struct HookEvent {
     /// The root of the agent's current working directory, if the event is spooled in another one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub agent_root: Option<PathBuf>,
+    /// The session has ended, but the agent continues its background tasks in another, as after `/clear`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_tasks: bool,
+    /// The prompts that the agent will submit to itself, if it lists them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scheduled_prompts: Option<Vec<ScheduledPrompt>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScheduledPrompt {
+    pub digest: String,
+    /// It is 0 if the agent gives no time.
+    pub due_time_ms: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,10 +115,13 @@ pub struct ToolCall {
     /// The files that the call is known to write.
     pub paths: Vec<String>,
     pub edits: Vec<StatedEdit>,
-    /// The subagent that the call started or resumed.
+    /// The subagent that the call started or resumed, or its run of a workflow.
     pub spawned_subagent: Option<String>,
     /// The task that continues after the closing hook. It is empty if the agent gives no ID.
     pub background_task: Option<String>,
+    /// The digest of the prompt that the call schedules.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scheduled_prompt: Option<String>,
     /// An ignored or filtered file that the call writes. Its input may hold that file's content.
     pub unrecorded_path: Option<String>,
     /// The closing hook has not inspected every ignored file.
@@ -173,17 +189,43 @@ impl HookEvent {
 
     /// Returns an event without content, with the same conversation, turn and transcript.
     pub fn copy_context(&self) -> Self {
+        Self::from_context(
+            self.conversation.clone(),
+            self.turn.clone(),
+            self.transcript.clone(),
+        )
+    }
+
+    pub fn from_context(
+        conversation: Conversation,
+        turn: Option<String>,
+        transcript: Option<PathBuf>,
+    ) -> Self {
         Self {
-            conversation: self.conversation.clone(),
-            turn: self.turn.clone(),
-            transcript: self.transcript.clone(),
+            conversation,
+            turn,
+            transcript,
             kind: EventKind::Stop,
             is_unscanned: false,
             scan_start_ms: None,
             unsettled_paths: Vec::new(),
             running_tasks: None,
             agent_root: None,
+            keeps_tasks: false,
+            scheduled_prompts: None,
         }
+    }
+
+    /// Returns whether the event comes from, reports or lists the subagent or background task `task`.
+    pub fn names_task(&self, task: &str) -> bool {
+        let reported_task = match &self.kind {
+            EventKind::Notification(notification) => notification.task.as_ref(),
+            _ => None,
+        };
+        (self.running_tasks.iter().flatten())
+            .chain(&self.conversation.subagent)
+            .chain(reported_task)
+            .any(|other| other == task)
     }
 
     /// Returns the external ID of the message of `call`.
@@ -197,6 +239,7 @@ impl HookEvent {
             // A prompt that the user sends during a turn has that turn's ID.
             EventKind::Prompt if turn.is_some() && turn == self.turn.as_deref() => false,
             EventKind::Prompt | EventKind::Stop => self.conversation == *conversation,
+            EventKind::SessionEnd if self.keeps_tasks => self.conversation == *conversation,
             EventKind::SessionEnd => self.conversation.has_same_session(conversation),
             _ => false,
         }

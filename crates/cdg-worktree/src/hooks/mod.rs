@@ -8,7 +8,7 @@ pub(crate) mod event;
 pub(crate) mod failures;
 mod install;
 pub(crate) mod masking;
-mod notification;
+pub(crate) mod notification;
 mod payload;
 pub(crate) mod proxies;
 pub(crate) mod shell_paths;

@@ -2,6 +2,10 @@
 //! another agent, which no person wrote and which can hold the content of ignored files.
 
 use super::event::Notification;
+use crate::digest::compute_digest;
+
+/// An agent may truncate the scheduled prompts that it lists.
+const MAX_COMPARED_PROMPT_BYTES: usize = 256;
 
 /// The elements with which Claude Code and Codex start such a prompt.
 const GENERATED_ELEMENTS: [&str; 14] = [
@@ -63,4 +67,10 @@ pub fn parse_notification(prompt: &str) -> Option<Notification> {
         call: read_element("tool-use-id"),
         has_ended: read_element("status").is_some_and(|status| status != "running"),
     })
+}
+
+/// Identifies a scheduled prompt, which has no markup. `masked_prompt` has its credentials masked.
+pub fn compute_schedule_digest(masked_prompt: &str) -> String {
+    let text = masked_prompt.trim();
+    compute_digest(&text[..text.floor_char_boundary(MAX_COMPARED_PROMPT_BYTES)])
 }

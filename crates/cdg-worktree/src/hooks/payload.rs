@@ -9,8 +9,11 @@ use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::event::{Agent, Conversation, EventKind, HookEvent, ToolCall, ToolEffect};
-use super::notification::parse_notification;
+use super::event::{
+    Agent, Conversation, EventKind, HookEvent, ScheduledPrompt, ToolCall, ToolEffect,
+};
+use super::masking::mask_credentials;
+use super::notification::{compute_schedule_digest, parse_notification};
 use super::shell_paths::{
     expand_path, find_command_directory, is_special_path, list_directories, list_path_candidates,
 };
@@ -39,6 +42,10 @@ pub struct Payload {
     parent_tool_use_id: Option<String>,
     #[serde(default)]
     background_tasks: Value,
+    #[serde(default)]
+    session_crons: Value,
+    #[serde(default)]
+    reason: Value,
     #[serde(default)]
     tool_input: Value,
     tool_response: Option<Box<RawValue>>,
@@ -90,6 +97,18 @@ impl Payload {
             kind,
             is_unscanned: false,
             agent_root: None,
+            keeps_tasks: agent == Agent::Claude
+                && self.hook_event_name == "SessionEnd"
+                && matches!(self.reason.as_str(), Some("clear" | "resume")),
+            scheduled_prompts: self.session_crons.as_array().map(|items| {
+                let prompts = items.iter().filter_map(|item| {
+                    Some(ScheduledPrompt {
+                        digest: read_schedule_digest(item)?,
+                        due_time_ms: item["next_fire_at"].as_u64().unwrap_or_default(),
+                    })
+                });
+                prompts.collect()
+            }),
             scan_start_ms: None,
             unsettled_paths: Vec::new(),
             running_tasks: self.background_tasks.as_array().map(|tasks| {
@@ -234,7 +253,11 @@ impl Payload {
             None => tools::format_call(name, input),
         };
         let addressee = input["to"].as_str().map(str::to_owned);
-        let subagent = response.agent_id.or(addressee);
+        let subagent = match name {
+            "Skill" => response.agent_id,
+            "Workflow" => response.run_id,
+            _ => (response.agent_id.or(addressee)).filter(|_| effect == ToolEffect::SpawnsSubagent),
+        };
         let is_background = input["run_in_background"] == true;
         let task = response
             .background_task_id
@@ -243,8 +266,10 @@ impl Payload {
             id: normalize_id(&self.tool_use_id).unwrap_or_else(|| compute_digest(&text)),
             outer_call: normalize_id(&self.parent_tool_use_id).filter(|_| name == "apply_patch"),
             effect,
-            spawned_subagent: normalize_id(&subagent)
-                .filter(|_| effect == ToolEffect::SpawnsSubagent),
+            spawned_subagent: normalize_id(&subagent),
+            scheduled_prompt: matches!(name, "CronCreate" | "ScheduleWakeup")
+                .then(|| read_schedule_digest(input))
+                .flatten(),
             unrecorded_path: unrecorded_path.map(|path| (*path).to_owned()),
             directory: convert_path(".")
                 .or_else(|| {
@@ -288,6 +313,11 @@ impl Payload {
             }
         }
     }
+}
+
+fn read_schedule_digest(object: &Value) -> Option<String> {
+    let prompt = object["prompt"].as_str()?;
+    Some(compute_schedule_digest(&mask_credentials(prompt)))
 }
 
 fn normalize_id(id: &Option<String>) -> Option<String> {

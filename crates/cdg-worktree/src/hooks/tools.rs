@@ -24,6 +24,7 @@ pub struct ToolResponse {
     pub agent_id: Option<String>,
     #[serde(alias = "taskId")]
     pub background_task_id: Option<String>,
+    pub run_id: Option<String>,
     pub bash_edit_diff: Option<ShellEdits>,
 }
 

@@ -33,6 +33,8 @@ pub struct IndexUpdates {
     pub completions: Vec<(String, CallContext)>,
     /// `(subagent, call)`.
     pub delegations: Vec<(String, String)>,
+    /// Each call with an error as its result, and the time of that result.
+    pub failures: Vec<(String, i64)>,
     pub malformed_count: u32,
 }
 
@@ -49,8 +51,10 @@ impl Cursor {
         match record {
             Record::Prompt(text) => {
                 self.context.prompt = Some(locate_text(&text));
+                self.context.queued_prompt = None;
                 self.context.reply.clear();
             }
+            Record::QueuedPrompt(text) => self.context.queued_prompt = Some(locate_text(&text)),
             Record::Output {
                 response,
                 text,
@@ -83,6 +87,11 @@ impl Cursor {
             }
             Record::Delegation { call, subagent } => updates.delegations.push((subagent, call)),
             Record::ToolResult => self.has_tool_result = true,
+            Record::Failure { calls, time_ms } => {
+                self.has_tool_result = true;
+                let time_ms = time_ms.unwrap_or_default();
+                (updates.failures).extend(calls.into_iter().map(|call| (call, time_ms)));
+            }
             Record::Boundary => self.context.reply.clear(),
             Record::Skipped => {}
             Record::Malformed => updates.malformed_count += 1,

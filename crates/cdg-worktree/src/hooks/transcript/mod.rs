@@ -40,6 +40,9 @@ pub struct TextLocation {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct CallContext {
     pub prompt: Option<TextLocation>,
+    /// The last prompt that the model has received since `prompt`, during its turn.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queued_prompt: Option<TextLocation>,
     pub reply: Vec<TextLocation>,
 }
 
@@ -82,6 +85,13 @@ impl<'a> Transcript<'a> {
         Ok(self.agent == Agent::Codex && self.database.get_value::<bool>(&key)?.is_none())
     }
 
+    /// Returns whether a call of Claude Code had failed by `time_ms`. No hook reports a denial or an interruption.
+    pub fn has_failed(&self, call_id: &str, time_ms: u64) -> Result<bool> {
+        let key = self.format_key(&format!("failed/{call_id}"));
+        let failure_time_ms = self.database.get_value::<i64>(&key)?;
+        Ok(failure_time_ms.is_some_and(|failure_time_ms| failure_time_ms <= time_ms as i64))
+    }
+
     fn format_key(&self, name: &str) -> String {
         format!(
             "transcript/{}/{name}",
@@ -94,7 +104,7 @@ impl<'a> Transcript<'a> {
         let read_block = |location: &TextLocation| {
             let mut line = vec![0; location.length];
             self.file.read_exact_at(&mut line, location.offset).ok()?;
-            let (Record::Prompt(text) | Record::Output { text, .. }) =
+            let (Record::Prompt(text) | Record::QueuedPrompt(text) | Record::Output { text, .. }) =
                 parse_record(self.agent, &line)
             else {
                 return None;
@@ -153,6 +163,10 @@ impl<'a> Transcript<'a> {
                 self.database
                     .set_value(&self.format_key(&format!("completed/{call_id}")), &true)?;
             }
+            for (call_id, time_ms) in &updates.failures {
+                self.database
+                    .set_value(&self.format_key(&format!("failed/{call_id}")), time_ms)?;
+            }
             for (subagent, call_id) in &updates.delegations {
                 let key = format_delegation_key(subagent);
                 let mut calls: Vec<String> = self.database.get_value(&key)?.unwrap_or_default();
@@ -187,6 +201,17 @@ pub fn list_spawning_calls(database: &Database, event: &HookEvent) -> Result<Vec
     let subagent = event.conversation.subagent.as_deref().unwrap_or_default();
     let calls = database.get_value(&format_delegation_key(subagent))?;
     Ok(calls.unwrap_or_else(|| Vec::from_iter(read_sidecar())))
+}
+
+/// Returns the ID of the workflow run that has started the event's subagent, from `workflows/RUN/agent-ID.*`.
+pub fn find_workflow_run(event: &HookEvent) -> Option<String> {
+    let path = find_subagent_file(event, "meta.json")?;
+    let directory = path.parent()?;
+    let name = directory.file_name()?.to_str()?;
+    directory
+        .parent()?
+        .ends_with("workflows")
+        .then(|| name.to_owned())
 }
 
 /// Finds `SESSION/subagents/**/agent-ID.EXTENSION` beside the main transcript `SESSION.jsonl`.

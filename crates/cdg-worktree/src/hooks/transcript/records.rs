@@ -14,6 +14,8 @@ use crate::hooks::notification::parse_notification;
 #[derive(Debug, PartialEq)]
 pub enum Record {
     Prompt(String),
+    /// The model receives it during a turn. Only its hook shows that a person has written it.
+    QueuedPrompt(String),
     /// Assistant text, which may be empty, followed by the IDs of tool calls.
     Output {
         /// Equal for the records of one model response.
@@ -23,6 +25,11 @@ pub enum Record {
         time_ms: Option<i64>,
     },
     ToolResult,
+    /// The result of calls of Claude Code that failed, or were denied or interrupted.
+    Failure {
+        calls: Vec<String>,
+        time_ms: Option<i64>,
+    },
     /// A command or a patch finished. A script that the model wrote may have made the call.
     Completion {
         call: String,
@@ -48,6 +55,8 @@ struct Object<'a> {
     role: Option<String>,
     id: Option<String>,
     call_id: Option<String>,
+    tool_use_id: Option<String>,
+    is_error: Option<bool>,
     text: Option<String>,
     agent_thread_id: Option<String>,
     started_at_ms: Option<i64>,
@@ -61,6 +70,8 @@ struct Object<'a> {
     payload: Option<&'a RawValue>,
     #[serde(borrow)]
     item: Option<&'a RawValue>,
+    #[serde(borrow)]
+    attachment: Option<&'a RawValue>,
     #[serde(rename = "isMeta")]
     is_meta: Option<bool>,
     #[serde(rename = "isCompactSummary")]
@@ -82,6 +93,7 @@ pub fn parse_record(agent: Agent, line: &[u8]) -> Record {
         (Agent::Claude, "user" | "assistant") => {
             parse_claude_record(&serde_json::from_slice(line).ok()?)
         }
+        (Agent::Claude, "attachment") => Some(parse_queued_prompt(line).unwrap_or(Record::Skipped)),
         (Agent::Codex, "response_item" | "event_msg") => {
             parse_codex_record(&serde_json::from_slice(line).ok()?)
         }
@@ -105,12 +117,44 @@ fn parse_claude_record(record: &Object<'_>) -> Option<Record> {
             time_ms: None,
         }
     } else if blocks.iter().any(|block| block.kind == "tool_result") {
-        Record::ToolResult
+        let failures = blocks
+            .into_iter()
+            .filter(|block| block.is_error == Some(true));
+        match Vec::from_iter(failures.filter_map(|block| block.tool_use_id)) {
+            calls if calls.is_empty() => Record::ToolResult,
+            calls => Record::Failure {
+                calls,
+                time_ms: parse_time_ms(record),
+            },
+        }
     } else if is_generated {
         Record::Skipped
     } else {
         create_prompt(join_text(blocks))
     })
+}
+
+/// Parses the attachment by which the model receives a prompt during a turn.
+fn parse_queued_prompt(line: &[u8]) -> Option<Record> {
+    #[derive(Deserialize)]
+    struct Attachment<'a> {
+        #[serde(rename = "type")]
+        kind: String,
+        #[serde(borrow)]
+        prompt: &'a RawValue,
+    }
+    let record: Object<'_> = serde_json::from_slice(line).ok()?;
+    let attachment = parse_field::<Attachment<'_>>(record.attachment)
+        .filter(|attachment| attachment.kind == "queued_command")?;
+    let text = join_text(parse_blocks(Some(attachment.prompt))?);
+    parse_notification(&text)
+        .is_none()
+        .then_some(Record::QueuedPrompt(text))
+}
+
+fn parse_time_ms(record: &Object<'_>) -> Option<i64> {
+    let time: jiff::Timestamp = parse_field::<&str>(record.timestamp)?.parse().ok()?;
+    Some(time.as_millisecond())
 }
 
 fn create_prompt(text: String) -> Record {
@@ -127,9 +171,7 @@ fn parse_codex_record(record: &Object<'_>) -> Option<Record> {
         response: None,
         text,
         calls: Vec::from_iter(call),
-        time_ms: parse_field::<&str>(record.timestamp)
-            .and_then(|time| time.parse().ok())
-            .map(jiff::Timestamp::as_millisecond),
+        time_ms: parse_time_ms(record),
     };
     let read_content = || parse_blocks(item.content).map(join_text);
     // A user-role `message` is skipped: it repeats the prompt, or is injected context.

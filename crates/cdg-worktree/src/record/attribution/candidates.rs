@@ -158,6 +158,9 @@ impl Recorder<'_> {
                 continue;
             }
             let (mut execution, paths) = follow_call(open, entry.time_ms, later);
+            if execution == Execution::Open && open.has_failed(self.capture, entry.time_ms)? {
+                execution = Execution::Doubtful;
+            }
             let is_shell = open.call.effect == ToolEffect::WritesAnyPath;
             let has_earlier_change = open.is_start_unscanned
                 || open

@@ -12,6 +12,8 @@ use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
 use crate::hooks::proxies::PROXY_MARKER;
 
 const LOST_INPUT_NOTE: &str = "\nInput omitted: the spool no longer holds it.";
+/// Stands for the `unrecorded_path` of a call that may still be running, where no hook will report its end.
+const UNOBSERVED_MARKER: &str = "//unobserved";
 
 impl OpenCall {
     /// Returns the first event in `later` that closes this call or ends its turn.
@@ -58,8 +60,26 @@ impl OpenCall {
             (EventKind::Stop, Some(tasks)) if event.conversation.subagent.is_none() => !tasks
                 .iter()
                 .any(|running| task.is_empty() || running == task),
-            (kind, _) => matches!(kind, EventKind::SessionEnd),
+            (kind, _) => matches!(kind, EventKind::SessionEnd) && !event.keeps_tasks,
         }
+    }
+
+    /// Returns whether `event` shows that no session of this directory may take over this orphaned call.
+    fn is_abandoned_by(&self, event: &HookEvent) -> bool {
+        self.is_orphaned
+            && event.conversation.agent == self.conversation.agent
+            && event.conversation.subagent.is_none()
+            && matches!(event.kind, EventKind::Stop | EventKind::SessionEnd)
+            && (!event.keeps_tasks || event.agent_root.is_some())
+    }
+
+    /// Returns whether the transcript shows that the call had failed by `time_ms`.
+    pub fn has_failed(&self, capture: &Capture, time_ms: u64) -> Result<bool> {
+        let event =
+            HookEvent::from_context(self.conversation.clone(), None, self.transcript.clone());
+        open_transcript(capture.get_database(), &event)?.map_or(Ok(false), |transcript| {
+            transcript.has_failed(&self.call.id, time_ms)
+        })
     }
 }
 
@@ -71,6 +91,7 @@ fn split_call_text(text: &str, unrecorded_path: Option<&str>) -> (String, String
         PROXY_MARKER => {
             "\nInput omitted: the call started in another working directory.".to_owned()
         }
+        UNOBSERVED_MARKER => "\nInput omitted: the call outlived its session.".to_owned(),
         _ => format!("\nInput omitted: {path} is ignored or outside the thread."),
     };
     (
@@ -143,6 +164,8 @@ impl SessionWriter<'_, '_> {
             nonce: event.get_scope().map(|_| entry.nonce),
             phase: CallPhase::Running,
             is_superseded: false,
+            is_orphaned: false,
+            transcript: event.transcript.clone(),
             earlier_messages: Vec::new(),
             input: if is_final {
                 InputStatus::Final
@@ -243,7 +266,12 @@ impl SessionWriter<'_, '_> {
                 }
                 CallPhase::Running | CallPhase::Detached => ends_turn,
             };
-            if !is_over {
+            open.is_orphaned |= !is_over
+                && event.keeps_tasks
+                && open.conversation.has_same_session(&event.conversation);
+            if open.is_abandoned_by(event) {
+                (open.call.unrecorded_path).get_or_insert_with(|| UNOBSERVED_MARKER.to_owned());
+            } else if !is_over {
                 return Ok(!open.is_expired(time_ms));
             }
             if let Some(transcript) = &transcript

@@ -10,8 +10,9 @@ use crate::capture::spool::SpoolEntry;
 use crate::digest::compute_digest;
 use crate::error::Result;
 use crate::hooks::Agent;
-use crate::hooks::event::{EventKind, HookEvent, Notification, ToolCall, ToolEffect};
-use crate::hooks::transcript::{Transcript, list_spawning_calls};
+use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
+use crate::hooks::notification::compute_schedule_digest;
+use crate::hooks::transcript::{CallContext, Transcript, find_workflow_run, list_spawning_calls};
 
 /// A longer message is saved as several chunks.
 const MAX_MESSAGE_CHUNK_BYTES: usize = limits::MAX_RUN_BYTES / 4;
@@ -32,8 +33,40 @@ pub fn open_transcript<'a>(
     })
 }
 
-fn format_task_key(event: &HookEvent, id: &str) -> String {
-    compute_digest(&event.conversation.format_external_id(Role::Tool, id))
+/// Lists the key of the task `id` in the event's session, and in any later one that may continue it.
+fn list_task_keys(event: &HookEvent, id: &str) -> impl Iterator<Item = String> {
+    let key = compute_digest(&event.conversation.format_external_id(Role::Tool, id));
+    let is_continued = event.conversation.agent == Agent::Claude;
+    [key]
+        .into_iter()
+        .chain(is_continued.then(|| compute_digest(id)))
+}
+
+impl Sessions {
+    /// Returns the message that started the turn in which the task `id` started.
+    fn find_task(&self, event: &HookEvent, id: &str) -> Option<DeltaId> {
+        list_task_keys(event, id)
+            .find_map(|key| Some(self.tasks.iter().rfind(|(other, _)| *other == key)?.1))
+    }
+
+    fn add_task(&mut self, event: &HookEvent, id: &str, prompt: DeltaId) {
+        for key in list_task_keys(event, id) {
+            self.tasks.retain(|(other, _)| *other != key);
+            push_recent(&mut self.tasks, (key, prompt));
+        }
+    }
+}
+
+fn create_prompt(event: &HookEvent, message: DeltaId, time_ms: u64) -> Prompt {
+    Prompt {
+        conversation: event.conversation.clone(),
+        turn: event.turn.clone(),
+        message,
+        time_ms,
+        running_since_ms: Some(time_ms),
+        digest: None,
+        is_queued: false,
+    }
 }
 
 impl Ancestors {
@@ -65,6 +98,22 @@ impl SessionWriter<'_, '_> {
         event: &HookEvent,
         text: &str,
     ) -> Result<()> {
+        let task = compute_schedule_digest(text);
+        if (self.sessions.scheduled_prompts.iter()).any(|(conversation, prompt)| {
+            *conversation == event.conversation
+                && prompt.digest == task
+                && prompt.due_time_ms <= entry.time_ms
+        }) {
+            return self.continue_turn(event, Some(&task), entry.time_ms);
+        }
+        let is_claude = event.conversation.agent == Agent::Claude;
+        // Claude Code raises the hook when it queues the prompt, which the model may never receive.
+        let is_queued = is_claude
+            && event.turn.is_some()
+            && event.transcript.as_ref().is_some_and(|path| path.is_file())
+            && (self.sessions.prompts.iter()).any(|prompt| {
+                prompt.conversation == event.conversation && prompt.turn == event.turn
+            });
         let turn = event
             .turn
             .clone()
@@ -72,27 +121,26 @@ impl SessionWriter<'_, '_> {
         let id = format!("{turn}:{}", compute_digest(text));
         let parent = self.find_spawning_message(event)?;
         let message = self.append_message(event, Role::User, text, parent, Some(&id))?;
-        self.start_turn(event, message, entry.time_ms);
+        self.sessions.add_prompt(Prompt {
+            digest: is_claude.then(|| compute_digest(text.trim())),
+            is_queued,
+            ..create_prompt(event, message, entry.time_ms)
+        });
         Ok(())
     }
 
-    /// A turn that a task's notification starts continues the turn that started the task.
+    /// A turn that a task's notification or a scheduled prompt starts continues the turn that started the task.
     pub fn continue_turn(
         &mut self,
         event: &HookEvent,
-        notification: &Notification,
+        task: Option<&str>,
         time_ms: u64,
     ) -> Result<()> {
         if self.find_turn_start(event)?.is_some() {
             return Ok(());
         }
-        let key = notification
-            .task
-            .as_ref()
-            .map(|task| format_task_key(event, task));
-        let mut tasks = self.sessions.tasks.iter();
-        let message = match tasks.rfind(|(other, _)| Some(other) == key.as_ref()) {
-            Some((_, prompt)) => *prompt,
+        let message = match task.and_then(|task| self.sessions.find_task(event, task)) {
+            Some(prompt) => prompt,
             None => self.append_message(
                 event,
                 Role::System,
@@ -101,22 +149,22 @@ impl SessionWriter<'_, '_> {
                 event.turn.as_deref(),
             )?,
         };
-        self.start_turn(event, message, time_ms);
+        self.sessions
+            .add_prompt(create_prompt(event, message, time_ms));
         Ok(())
     }
 
-    fn start_turn(&mut self, event: &HookEvent, message: DeltaId, time_ms: u64) {
-        self.sessions.add_prompt(Prompt {
-            conversation: event.conversation.clone(),
-            turn: event.turn.clone(),
-            message,
-            time_ms,
-            running_since_ms: Some(time_ms),
-        });
+    /// Returns whether `event` ends a subagent that Claude Code runs for itself, without an earlier hook.
+    /// Its reply, such as the summary of a compaction, can quote tool output.
+    fn is_internal_subagent(&mut self, event: &HookEvent) -> Result<bool> {
+        Ok(event.conversation.agent == Agent::Claude
+            && (event.conversation.subagent.as_ref())
+                .is_some_and(|id| self.sessions.find_task(event, id).is_none())
+            && self.find_turn_start(event)?.is_none())
     }
 
     pub fn write_final_reply(&mut self, event: &HookEvent, text: &str) -> Result<()> {
-        if !text.is_empty() {
+        if !text.is_empty() && !self.is_internal_subagent(event)? {
             let parent = self.find_ancestors(event)?.root;
             let id = parent.map(|parent| format!("{parent}:{}", compute_digest(text)));
             self.append_message(event, Role::Assistant, text, parent, id.as_deref())?;
@@ -146,17 +194,58 @@ impl SessionWriter<'_, '_> {
             }
             self.sessions.add_subagent(subagent, message);
         }
-        if let Some(task) = call
-            .spawned_subagent
-            .as_ref()
-            .or(call.background_task.as_ref())
-            && let Some(prompt) = self.find_turn_start(event)?
-        {
-            let task = (format_task_key(event, task), prompt);
-            self.sessions.tasks.retain(|(key, _)| *key != task.0);
-            push_recent(&mut self.sessions.tasks, task);
+        let tasks = [
+            &call.spawned_subagent,
+            &call.background_task,
+            &call.scheduled_prompt,
+        ];
+        for task in tasks.into_iter().flatten() {
+            if let Some(prompt) = self.find_call_root(event, call)? {
+                self.sessions.add_task(event, task, prompt);
+            }
         }
         Ok(())
+    }
+
+    /// As [`Self::find_turn_start`], but with the prompt that the transcript has before `call`.
+    fn find_call_root(&mut self, event: &HookEvent, call: &ToolCall) -> Result<Option<DeltaId>> {
+        let root = self.find_turn_start(event)?;
+        if let Some(transcript) = open_transcript(self.capture.get_database(), event)?
+            && let Some(context) = transcript.find_context(&call.id)?
+        {
+            return self.find_received_prompt(event, &transcript, &context, root);
+        }
+        Ok(root)
+    }
+
+    /// Returns the last prompt that the model had received before the call with `context`, or else `root`.
+    fn find_received_prompt(
+        &mut self,
+        event: &HookEvent,
+        transcript: &Transcript<'_>,
+        context: &CallContext,
+        root: Option<DeltaId>,
+    ) -> Result<Option<DeltaId>> {
+        if event.conversation.agent != Agent::Claude || event.turn.is_none() {
+            return Ok(root);
+        }
+        for location in [&context.queued_prompt, &context.prompt] {
+            let Some(received) = transcript.read_text(location.as_slice()) else {
+                continue;
+            };
+            let digest = Some(compute_digest(received.text.trim()));
+            // A prompt that is still queued at the end of its turn starts the next one, without a hook.
+            if let Some(prompt) = self.sessions.prompts.iter_mut().rfind(|prompt| {
+                prompt.conversation == event.conversation
+                    && prompt.digest == digest
+                    && (prompt.turn == event.turn || (prompt.is_queued && root.is_none()))
+            }) {
+                (prompt.is_queued, prompt.turn) = (false, event.turn.clone());
+                let message = prompt.message;
+                return Ok(self.localize_message(Some(message))?.or(root));
+            }
+        }
+        Ok(root)
     }
 
     /// Writes a call under the ancestors that are known. The others are added when they become known.
@@ -220,6 +309,8 @@ impl SessionWriter<'_, '_> {
             && let Some(context) = transcript.find_context(call_id)?
         {
             ancestors.missing_call = None;
+            ancestors.root =
+                self.find_received_prompt(event, &transcript, &context, ancestors.root)?;
             if ancestors.root.is_none()
                 && let Some(prompt) = transcript.read_text(context.prompt.as_slice())
             {
@@ -248,16 +339,23 @@ impl SessionWriter<'_, '_> {
         Ok(None)
     }
 
-    fn find_ancestors(&mut self, event: &HookEvent) -> Result<Ancestors> {
+    pub fn find_ancestors(&mut self, event: &HookEvent) -> Result<Ancestors> {
         let mut root = self.find_turn_start(event)?;
         let needs_spawning_call = root.is_none() && event.conversation.subagent.is_some();
-        if needs_spawning_call {
+        if needs_spawning_call && let Some(subagent) = &event.conversation.subagent {
             let prompts = self.sessions.prompts.iter().filter(|prompt| {
                 prompt.conversation.has_same_session(&event.conversation)
                     && prompt.conversation.subagent.is_none()
+                    && !prompt.is_queued
             });
             let prompt = prompts.max_by_key(|prompt| prompt.turn == event.turn);
-            root = self.localize_message(prompt.map(|prompt| prompt.message))?;
+            // The hooks of a background subagent name the main conversation's current turn.
+            let message =
+                (self.sessions.find_task(event, subagent)).or(prompt.map(|prompt| prompt.message));
+            if let Some(message) = message.filter(|_| event.conversation.agent == Agent::Claude) {
+                self.sessions.add_task(event, subagent, message);
+            }
+            root = self.localize_message(message)?;
         }
         Ok(Ancestors {
             root,
@@ -270,6 +368,7 @@ impl SessionWriter<'_, '_> {
     fn find_turn_start(&mut self, event: &HookEvent) -> Result<Option<DeltaId>> {
         let prompt = self.sessions.prompts.iter().rfind(|prompt| {
             prompt.conversation == event.conversation
+                && !prompt.is_queued
                 && (prompt.turn == event.turn || prompt.turn.is_none() || event.turn.is_none())
         });
         match prompt {
@@ -292,6 +391,17 @@ impl SessionWriter<'_, '_> {
             for call_id in list_spawning_calls(self.capture.get_database(), event)? {
                 message = self.find_call_message(event, &call_id)?.or(message);
             }
+        }
+        // A subagent keeps its ID in the session that follows `/clear`. A workflow's call names only its run.
+        if message.is_none() && conversation.agent == Agent::Claude {
+            let is_new = matches!(event.kind, EventKind::SubagentStart);
+            let ids = [
+                find_workflow_run(event),
+                conversation.subagent.clone().filter(|_| !is_new),
+            ];
+            let known = (self.sessions.subagents.iter())
+                .rfind(|(other, _)| other.agent == Agent::Claude && ids.contains(&other.subagent));
+            message = self.localize_message(known.map(|(_, message)| *message))?;
         }
         let message = message.or_else(|| self.find_only_spawning_call(event));
         if let Some(message) = message {

@@ -62,16 +62,18 @@ impl Recorder<'_> {
             if let Some(message) = resumption {
                 (writer.sessions).add_subagent(event.conversation.clone(), message);
             }
+            writer.sessions.adopt_orphaned_calls(event);
+            writer.sessions.update_scheduled_prompts(event);
             writer.close_calls(event, entry.time_ms)?;
             writer.sessions.end_turns(event);
             match &event.kind {
                 EventKind::Prompt => writer.write_prompt(entry, event, &text),
                 EventKind::Notification(notification) => {
-                    writer.continue_turn(event, notification, entry.time_ms)
+                    writer.continue_turn(event, notification.task.as_deref(), entry.time_ms)
                 }
                 EventKind::ToolStart(call) => writer.start_call(entry, event, call, &text, later),
                 EventKind::ToolEnd(call) => writer.end_call(entry, event, call, &text),
-                EventKind::SubagentStart => writer.find_spawning_message(event).map(drop),
+                EventKind::SubagentStart => writer.find_ancestors(event).map(drop),
                 EventKind::Stop => writer.write_final_reply(event, &text),
                 EventKind::SessionEnd => Ok(()),
             }
@@ -125,6 +127,7 @@ impl Recorder<'_> {
         }
         let text = self.capture.get_database().read_text(entry.sequence)?;
         self.write_sessions(entry.time_ms, |writer| {
+            writer.sessions.adopt_orphaned_calls(event);
             writer.start_call(entry, event, call, &text, &[])
         })
     }

@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
+use cdg_graph::DeltaId;
+
 use super::SessionWriter;
 use super::state::{Prompt, Sessions};
 use super::threads::find_thread;
@@ -116,6 +118,15 @@ impl SessionWriter<'_, '_> {
         thread: &str,
         time_ms: u64,
     ) {
+        // The transcript decides which prompt of the turn a call follows.
+        for prompt in other.prompts.iter().filter(|prompt| {
+            prompt.conversation == event.conversation
+                && prompt.turn.is_some()
+                && prompt.turn == event.turn
+                && prompt.time_ms <= time_ms
+        }) {
+            self.adopt_prompt(prompt, other, thread);
+        }
         let prompt = other.prompts.iter().rfind(|prompt| {
             prompt.conversation == event.conversation
                 && match (&prompt.turn, &event.turn) {
@@ -140,20 +151,12 @@ impl SessionWriter<'_, '_> {
                 .map(|call| call.message),
             None => find_task(other).filter(|_| find_task(self.sessions).is_none()),
         };
-        let message = match (prompt, task) {
-            (Some(prompt), _)
-                if (self.sessions.prompts.iter()).all(|own| own.message != prompt.message) =>
-            {
-                self.sessions.add_prompt(Prompt {
-                    running_since_ms: None,
-                    ..prompt.clone()
-                });
-                prompt.message
-            }
+        match (prompt, task) {
+            (Some(prompt), _) => self.adopt_prompt(prompt, other, thread),
             (None, Some(message)) if find_task(self.sessions) != task => {
                 self.sessions
                     .add_subagent(event.conversation.clone(), message);
-                message
+                self.note_foreign_message(message, other, thread);
             }
             // An earlier prompt without a turn ID must not stand in for one that `other` has dropped.
             (None, None)
@@ -163,11 +166,23 @@ impl SessionWriter<'_, '_> {
                         .iter()
                         .any(|prompt| prompt.conversation == event.conversation) =>
             {
-                return (self.sessions.prompts)
-                    .retain(|own| own.conversation != event.conversation);
+                (self.sessions.prompts).retain(|own| own.conversation != event.conversation);
             }
-            _ => return,
-        };
+            _ => {}
+        }
+    }
+
+    fn adopt_prompt(&mut self, prompt: &Prompt, other: &Sessions, thread: &str) {
+        if (self.sessions.prompts.iter()).all(|own| own.message != prompt.message) {
+            self.sessions.add_prompt(Prompt {
+                running_since_ms: None,
+                ..prompt.clone()
+            });
+            self.note_foreign_message(prompt.message, other, thread);
+        }
+    }
+
+    fn note_foreign_message(&mut self, message: DeltaId, other: &Sessions, thread: &str) {
         let thread = find_thread(other, message).unwrap_or(thread);
         if thread != self.capture.get_layout().get_thread() {
             self.sessions

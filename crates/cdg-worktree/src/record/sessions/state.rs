@@ -1,11 +1,12 @@
 //! What the recorder remembers about the agents' sessions between two hooks.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 
 use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
 
-use crate::hooks::event::{Conversation, HookEvent, ToolCall, ToolEffect};
+use crate::hooks::event::{Agent, Conversation, HookEvent, ScheduledPrompt, ToolCall, ToolEffect};
 
 /// Each list, except that of open calls, drops its oldest item beyond this length.
 const MAX_RECENT_COUNT: usize = 512;
@@ -30,6 +31,9 @@ pub struct Sessions {
     pub resumptions: VecDeque<Resumption>,
     /// The key of each background task, and the prompt of the turn that started it.
     pub tasks: VecDeque<(String, DeltaId)>,
+    /// What the last turn end of each session has listed.
+    #[serde(skip_serializing_if = "VecDeque::is_empty")]
+    pub scheduled_prompts: VecDeque<(Conversation, ScheduledPrompt)>,
     pub pending_links: VecDeque<PendingLink>,
     /// The thread of each message above that is not in this thread.
     pub foreign_messages: Vec<(DeltaId, String)>,
@@ -46,6 +50,12 @@ pub struct Prompt {
     /// The time of the prompt, until its turn and the session's background tasks have ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub running_since_ms: Option<u64>,
+    /// Of the trimmed text, if a person has written it to Claude Code.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest: Option<String>,
+    /// It was submitted during a turn, and the transcript has not shown that the model has received it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_queued: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,6 +83,11 @@ pub struct OpenCall {
     /// A later call of its conversation has ended, so this one was probably denied.
     #[serde(default)]
     pub is_superseded: bool,
+    /// Its session has ended without ending it, and no other session has named it yet.
+    #[serde(default)]
+    pub is_orphaned: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transcript: Option<PathBuf>,
     /// The spool entry that holds the call's input. It is retained while the call is open.
     pub nonce: Option<i64>,
     #[serde(default)]
@@ -175,6 +190,36 @@ impl Sessions {
         evict_idle(&mut self.subagents, &self.open_calls, |(subagent, _)| {
             subagent
         });
+    }
+
+    /// Moves the orphaned calls whose task or subagent `event` names to its session.
+    pub fn adopt_orphaned_calls(&mut self, event: &HookEvent) {
+        let calls = self.open_calls.iter_mut();
+        for open in
+            calls.filter(|open| open.is_orphaned && event.conversation.agent == Agent::Claude)
+        {
+            let mut tasks = (open.conversation.subagent.iter()).chain(&open.call.background_task);
+            if tasks.any(|task| event.names_task(task)) {
+                open.conversation
+                    .session
+                    .clone_from(&event.conversation.session);
+                open.is_orphaned = false;
+            }
+        }
+    }
+
+    pub fn update_scheduled_prompts(&mut self, event: &HookEvent) {
+        if let Some(prompts) = &event.scheduled_prompts
+            && event.conversation.subagent.is_none()
+        {
+            (self.scheduled_prompts).retain(|(other, _)| *other != event.conversation);
+            for prompt in prompts {
+                push_recent(
+                    &mut self.scheduled_prompts,
+                    (event.conversation.clone(), prompt.clone()),
+                );
+            }
+        }
     }
 
     /// Notes the turns that `event` ends. A background task continues its turn.
