@@ -146,7 +146,7 @@ fn locate_surplus_lines(
     };
     let [removed, added] = [old, new].map(|text| text.lines.iter().map(|line| line.1).collect());
     let mut surplus_counts = count_additions(removed, added);
-    let mut stated_indexes = FxHashSet::default();
+    let (mut stated_indexes, mut stated_hashes) = (FxHashSet::default(), FxHashSet::default());
     for edit in edits {
         let old_text = edit.old_text.as_deref().unwrap_or_default();
         let stated =
@@ -159,6 +159,7 @@ fn locate_surplus_lines(
         let [removed, added] =
             (stated.each_ref()).map(|lines| Vec::from_iter(lines.iter().map(|line| line.hash)));
         for (hash, added_count) in count_additions(removed, added) {
+            stated_hashes.insert(hash);
             (surplus_counts.entry(hash))
                 .and_modify(|count| *count = count.saturating_sub(added_count * target_count));
         }
@@ -177,6 +178,7 @@ fn locate_surplus_lines(
         .enumerate()
         .filter(|(index, (range, hash))| {
             surplus_counts[hash] > 0
+                && stated_hashes.contains(hash)
                 && !stated_indexes.contains(index)
                 && new.text[range.clone()].contains(is_word_character)
         });
