@@ -31,6 +31,14 @@ class TranscriptSession(Session):
             call = {"type": "tool_use", "id": fields["tool_use_id"]}
             self.append_record("assistant", message={"content": [call]})
 
+    def deny_call(self, name, tool_input, **fields):
+        call_id = uuid.uuid4().hex
+        self.send_hook("PreToolUse", tool_name=name, tool_input=tool_input, tool_use_id=call_id)
+        result = {"type": "tool_result", "tool_use_id": call_id, "is_error": True}
+        self.append_record(
+            "user", message={"content": [result]}, promptId=self.fields["prompt_id"], **fields
+        )
+
     def start_task(self, name, tool_input, response):
         fields = {"tool_name": name, "tool_input": tool_input, "tool_use_id": uuid.uuid4().hex}
         self.send_hook("PreToolUse", **fields)

@@ -8,13 +8,14 @@ use crate::digest::compute_digest;
 const MAX_COMPARED_PROMPT_BYTES: usize = 256;
 
 /// The elements with which Claude Code and Codex start such a prompt.
-const GENERATED_ELEMENTS: [&str; 14] = [
+const GENERATED_ELEMENTS: [&str; 15] = [
     "task-notification",
     "subagent_notification",
     "agent_message_board_notification",
     "agent-message",
     "teammate-message",
     "cross-session-message",
+    "bash-input",
     "bash-stdout",
     "bash-stderr",
     "local-command-stdout",

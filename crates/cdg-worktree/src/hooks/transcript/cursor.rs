@@ -87,7 +87,16 @@ impl Cursor {
             }
             Record::Delegation { call, subagent } => updates.delegations.push((subagent, call)),
             Record::ToolResult => self.has_tool_result = true,
-            Record::Failure { calls, time_ms } => {
+            Record::ShellCommand => self.context = CallContext::default(),
+            Record::Failure {
+                calls,
+                time_ms,
+                instruction,
+            } => {
+                if let Some((text, turn)) = instruction {
+                    self.context.instruction = Some((locate_text(&text), turn));
+                    self.context.queued_prompt = None;
+                }
                 self.has_tool_result = true;
                 let time_ms = time_ms.unwrap_or_default();
                 (updates.failures).extend(calls.into_iter().map(|call| (call, time_ms)));

@@ -43,6 +43,9 @@ pub struct CallContext {
     /// The last prompt that the model has received since `prompt`, during its turn.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub queued_prompt: Option<TextLocation>,
+    /// The last text that the person has typed with a denial, and its turn. No hook reports it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub instruction: Option<(TextLocation, String)>,
     pub reply: Vec<TextLocation>,
 }
 
@@ -104,8 +107,13 @@ impl<'a> Transcript<'a> {
         let read_block = |location: &TextLocation| {
             let mut line = vec![0; location.length];
             self.file.read_exact_at(&mut line, location.offset).ok()?;
-            let (Record::Prompt(text) | Record::QueuedPrompt(text) | Record::Output { text, .. }) =
-                parse_record(self.agent, &line)
+            let (Record::Prompt(text)
+            | Record::QueuedPrompt(text)
+            | Record::Failure {
+                instruction: Some((text, _)),
+                ..
+            }
+            | Record::Output { text, .. }) = parse_record(self.agent, &line)
             else {
                 return None;
             };

@@ -16,6 +16,8 @@ pub enum Record {
     Prompt(String),
     /// The model receives it during a turn. Only its hook shows that a person has written it.
     QueuedPrompt(String),
+    /// A person's `!` command starts a turn. It may hold the content of an ignored file.
+    ShellCommand,
     /// Assistant text, which may be empty, followed by the IDs of tool calls.
     Output {
         /// Equal for the records of one model response.
@@ -29,6 +31,8 @@ pub enum Record {
     Failure {
         calls: Vec<String>,
         time_ms: Option<i64>,
+        /// What the person has typed with a denial, and the ID of the turn.
+        instruction: Option<(String, String)>,
     },
     /// A command or a patch finished. A script that the model wrote may have made the call.
     Completion {
@@ -72,6 +76,10 @@ struct Object<'a> {
     item: Option<&'a RawValue>,
     #[serde(borrow)]
     attachment: Option<&'a RawValue>,
+    #[serde(borrow, rename = "userFeedback")]
+    user_feedback: Option<&'a RawValue>,
+    #[serde(borrow, rename = "promptId")]
+    prompt_id: Option<&'a RawValue>,
     #[serde(rename = "isMeta")]
     is_meta: Option<bool>,
     #[serde(rename = "isCompactSummary")]
@@ -123,6 +131,9 @@ fn parse_claude_record(record: &Object<'_>) -> Option<Record> {
         match Vec::from_iter(failures.filter_map(|block| block.tool_use_id)) {
             calls if calls.is_empty() => Record::ToolResult,
             calls => Record::Failure {
+                instruction: parse_field::<String>(record.user_feedback)
+                    .filter(|text| !text.trim().is_empty())
+                    .zip(parse_field(record.prompt_id)),
                 calls,
                 time_ms: parse_time_ms(record),
             },
@@ -158,6 +169,9 @@ fn parse_time_ms(record: &Object<'_>) -> Option<i64> {
 }
 
 fn create_prompt(text: String) -> Record {
+    if text.trim_start().starts_with("<bash-input>") {
+        return Record::ShellCommand;
+    }
     parse_notification(&text).map_or(Record::Prompt(text), |_| Record::Boundary)
 }
 

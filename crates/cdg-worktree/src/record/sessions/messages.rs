@@ -69,6 +69,12 @@ fn create_prompt(event: &HookEvent, message: DeltaId, time_ms: u64) -> Prompt {
     }
 }
 
+impl Prompt {
+    fn may_have_turn(&self, event: &HookEvent) -> bool {
+        self.turn == event.turn || self.turn.is_none() || event.turn.is_none()
+    }
+}
+
 impl Ancestors {
     pub fn is_complete(&self) -> bool {
         !self.needs_spawning_call && self.missing_call.is_none()
@@ -229,6 +235,19 @@ impl SessionWriter<'_, '_> {
         if event.conversation.agent != Agent::Claude || event.turn.is_none() {
             return Ok(root);
         }
+        if let (None, Some((location, turn))) = (&context.queued_prompt, &context.instruction)
+            && event.turn.as_ref() == Some(turn)
+            && let Some(instruction) = transcript.read_text(std::slice::from_ref(location))
+        {
+            let id = event
+                .conversation
+                .format_external_id(Role::User, &instruction.id);
+            let parent = root.filter(|_| event.conversation.subagent.is_some());
+            self.transaction.set_author(self.user);
+            return self
+                .append_chunks(Role::User, &instruction.text, parent, Some(&id))
+                .map(Some);
+        }
         for location in [&context.queued_prompt, &context.prompt] {
             let Some(received) = transcript.read_text(location.as_slice()) else {
                 continue;
@@ -321,6 +340,11 @@ impl SessionWriter<'_, '_> {
                     None,
                     Some(&prompt.id),
                 )?);
+                if let Some((subagent, root)) =
+                    event.conversation.subagent.as_ref().zip(ancestors.root)
+                {
+                    self.sessions.add_task(event, subagent, root);
+                }
             }
             if let Some(reply) = transcript.read_text(&context.reply) {
                 let subagent = event.conversation.subagent.as_deref().unwrap_or_default();
@@ -347,6 +371,8 @@ impl SessionWriter<'_, '_> {
                 prompt.conversation.has_same_session(&event.conversation)
                     && prompt.conversation.subagent.is_none()
                     && !prompt.is_queued
+                    // A Codex subagent has its own turn IDs. `/subtask` starts a turn without a hook.
+                    && (event.conversation.agent == Agent::Codex || prompt.may_have_turn(event))
             });
             let prompt = prompts.max_by_key(|prompt| prompt.turn == event.turn);
             // The hooks of a background subagent name the main conversation's current turn.
@@ -369,7 +395,7 @@ impl SessionWriter<'_, '_> {
         let prompt = self.sessions.prompts.iter().rfind(|prompt| {
             prompt.conversation == event.conversation
                 && !prompt.is_queued
-                && (prompt.turn == event.turn || prompt.turn.is_none() || event.turn.is_none())
+                && prompt.may_have_turn(event)
         });
         match prompt {
             Some(prompt) => self.localize_message(Some(prompt.message)),

@@ -148,6 +148,17 @@ impl Recorder<'_> {
         let is_link_expired = |start_ms: u64| time_ms > start_ms + LINK_EXPIRY_MS;
         let mut open_calls = sessions.open_calls.iter();
         let mut has_work = open_calls.any(|open| is_unscanned(open) || open.is_expired(time_ms));
+        let mut failed_messages = Vec::new();
+        for open in &sessions.open_calls {
+            // A closing hook precedes its call's result, so it would be in the spool by now.
+            if open.phase == CallPhase::Running
+                && open.has_failed(self.capture, time_ms)?
+                && self.capture.get_database().list_entries()?.is_empty()
+            {
+                failed_messages.push(open.message);
+                has_work = true;
+            }
+        }
         for link in &sessions.pending_links {
             has_work = has_work
                 || is_link_expired(link.time_ms)
@@ -164,6 +175,13 @@ impl Recorder<'_> {
                 }
             }
             writer.update_calls(|_, open| {
+                if failed_messages.contains(&open.message) {
+                    open.phase = CallPhase::Unscanned {
+                        has_completed: false,
+                        scan_time_ms: None,
+                        end_time_ms: time_ms,
+                    };
+                }
                 if let CallPhase::Unscanned {
                     scan_time_ms: scan_time_ms @ None,
                     ..
