@@ -140,8 +140,8 @@ impl Layout {
         Ok(false)
     }
 
-    /// Deletes the local copy of `thread`. Returns `false`, and keeps it, if it has unacknowledged
-    /// deltas, its store is open, a directory is on it, or a running turn or a recent stash began in it. An absent directory may only have moved, so
+    /// Deletes the local copy of `thread`. Returns `false`, and keeps it, if the cluster may lack
+    /// some of it, its store is open, a directory is on it, or a running turn or a recent stash began in it. An absent directory may only have moved, so
     /// it keeps what [`Directory::restore_pruned_thread`] needs.
     pub fn prune_thread(&self, thread: &LocalThread) -> Result<bool> {
         let repository_directory = self.get_repository_directory();
@@ -152,7 +152,7 @@ impl Layout {
                 return Ok(false);
             }
         }
-        if thread.open_store()?.get_counts()?.unacknowledged_count > 0
+        if thread.open_store()?.has_unconfirmed_data()?
             || self.has_running_turn(thread)?
             || self.has_recent_stash(thread, &members)?
         {
@@ -169,7 +169,7 @@ impl Layout {
             }
         }
         let store = thread.open_store()?;
-        if !store.try_lock_exclusively()? || store.get_counts()?.unacknowledged_count > 0 {
+        if !store.try_lock_exclusively()? || store.has_unconfirmed_data()? {
             return Ok(false);
         }
         let request_path = self.get_collection_request_path();

@@ -136,6 +136,12 @@ impl Store {
         Ok(self.read_own_state()?.is_from_format_1())
     }
 
+    /// Returns whether the store may have the only copy of a delta, a blob or message text.
+    pub fn has_unconfirmed_data(&self) -> super::error::Result<bool> {
+        Ok(self.get_counts()?.unacknowledged_count > 0
+            || self.read_own_state()?.has_unoffered_content())
+    }
+
     /// Binds the unsynced threads that share this store's blobs to its cluster. Format 2 did not.
     pub fn share_cluster(&self) -> super::error::Result<()> {
         self.update_initial_state(&self.read_own_state()?)

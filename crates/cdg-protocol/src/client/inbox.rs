@@ -451,6 +451,7 @@ impl Inbox {
     ) -> Result<Commit, StoreError> {
         let (progress, mut state) = (&mut self.progress, self.stored);
         (state.cluster, state.timeline) = (progress.state.cluster, progress.state.timeline);
+        state.has_unoffered_content = progress.state.has_unoffered_content;
         state.acknowledged = progress.state.acknowledged;
         store.commit_progress(&Progress {
             state,

@@ -167,9 +167,12 @@ impl Session {
             .new_timeline
             .filter(|_| self.uploader.blobs.is_finished())
         {
-            self.inbox.get_state_mut().timeline = timeline;
+            let outcome = (timeline, self.uploader.is_read_only());
+            let state = self.inbox.get_state_mut();
+            (state.timeline, state.has_unoffered_content) = outcome;
+            let stored = &self.inbox.stored;
             self.new_timeline
-                .take_if(|_| self.inbox.stored.timeline == timeline);
+                .take_if(|_| (stored.timeline, stored.has_unoffered_content) == outcome);
         }
         let stored = &self.inbox.stored;
         let has_passed_barrier = requests.has_passed_barrier(stored.transcript_offset);
@@ -405,9 +408,10 @@ impl Session {
             == ExpectedCluster::Any
         {
             state.timeline = timeline;
-        } else if state.timeline != timeline {
+        } else if state.timeline != timeline || (state.has_unoffered_content && info.has_write_role)
+        {
             self.new_timeline = Some(timeline);
-            status.new_timeline_count += 1;
+            status.new_timeline_count += u64::from(state.timeline != timeline);
             if info.has_write_role {
                 self.uploader.blobs.is_restoring = true;
                 let removal_ids = store.list_removal_ids()?.into_iter().flatten();

@@ -3,8 +3,10 @@
 //! ```text
 //! state = version varint(generation) expected_cluster varint(timeline) downloaded acknowledged
 //!         varint(transcript_offset) varint(redaction_offset) varint(blob_loss_count) varint(blob_recovery_count)
-//!         [varint(restoration_hash) varint(log_timeline), unless those are 0 and timeline]
+//!         [varint(restoration_hash) varint(log_timeline) [varint(has_unoffered_content)]]
 //! ```
+//!
+//! Omitted fields are 0, `timeline` and 0.
 
 use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_varint};
@@ -21,8 +23,10 @@ pub struct SyncState {
     /// Counts resets, so that progress from before a reset is not recorded after it.
     generation: u64,
     pub(super) cluster: ExpectedCluster,
-    /// The timeline on which the cluster is known to hold the store's blobs.
+    /// The timeline on which the cluster is known to hold the store's blobs, unless `has_unoffered_content`.
     pub(super) timeline: u64,
+    /// Whether only sessions without the write role have followed a change of the timeline.
+    pub(super) has_unoffered_content: bool,
     /// The timeline of the log that the cursors belong to.
     log_timeline: u64,
     /// The timeline and the cursors that the host of `log_timeline` has confirmed. It is not stored.
@@ -85,6 +89,12 @@ impl SyncState {
         matches!(self.cluster, ExpectedCluster::HolderOf(_))
     }
 
+    /// Returns whether the cluster may have lost blobs or message text of acknowledged deltas, which
+    /// only a sync with the write role uploads.
+    pub fn has_unoffered_content(&self) -> bool {
+        self.has_unoffered_content
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut output = vec![FORMAT_VERSION];
         write_varint(&mut output, self.generation);
@@ -96,9 +106,14 @@ impl SyncState {
         write_varint(&mut output, self.redaction_offset);
         write_varint(&mut output, self.blob_loss_count);
         write_varint(&mut output, self.blob_recovery_count);
-        if (self.restoration_hash, self.log_timeline) != (0, self.timeline) {
+        if (self.restoration_hash, self.log_timeline) != (0, self.timeline)
+            || self.has_unoffered_content
+        {
             write_varint(&mut output, self.restoration_hash);
             write_varint(&mut output, self.log_timeline);
+        }
+        if self.has_unoffered_content {
+            write_varint(&mut output, 1);
         }
         output
     }
@@ -122,6 +137,7 @@ impl SyncState {
             true => (0, state.timeline),
             false => (reader.read_varint()?, reader.read_varint()?),
         };
+        state.has_unoffered_content = !reader.is_empty() && reader.read_varint()? != 0;
         reader.expect_end().map(|()| state)
     }
 
@@ -139,6 +155,7 @@ impl SyncState {
         }
         if self.cluster == ExpectedCluster::Any || matches!(other.cluster, Id(_)) {
             (self.cluster, self.timeline) = (other.cluster, other.timeline);
+            self.has_unoffered_content = other.has_unoffered_content;
         }
         (self.log_timeline, self.confirmed_log) = (other.log_timeline, other.confirmed_log);
         self.downloaded.advance_to(other.downloaded);
@@ -211,6 +228,7 @@ impl SyncState {
             generation: self.generation + 1,
             cluster: ExpectedCluster::Id(cluster),
             timeline: self.timeline,
+            has_unoffered_content: self.has_unoffered_content,
             ..Self::default()
         };
     }

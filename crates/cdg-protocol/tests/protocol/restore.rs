@@ -1,7 +1,7 @@
 //! Other clusters, new timelines and migrated stores.
 
 use bytes::Bytes;
-use cdg_delta::{Chunk, FileMode, Operation, RunBody};
+use cdg_delta::{BlobId, Chunk, FileMode, Operation, RunBody};
 use cdg_graph::ActorId;
 use cdg_protocol::client::{Cause, MemoryStore, Progress, ReplicaStore, SyncError, SyncState};
 use cdg_protocol::store::WriteBatch;
@@ -160,8 +160,8 @@ fn restored_delta_keeps_its_uploader_and_names_who_restored_it() {
     }
 }
 
-#[test]
-fn new_timeline_makes_a_replica_offer_its_blobs_although_its_cursor_matches() {
+/// Returns a restored cluster that has lost only a blob, the replica that holds it, and its ID.
+fn restore_without_blob() -> (World, usize, BlobId) {
     let (mut world, mut writer) = (World::new(), Writer::new(1));
     let author = world.add_replica();
     let blob = world.replicas[author]
@@ -176,9 +176,30 @@ fn new_timeline_makes_a_replica_offer_its_blobs_although_its_cursor_matches() {
     world.save_run(author, writer.write_run(operation, RunBody::default()));
     world.sync_replica(author).unwrap();
     let (mut backup, mut batch) = (world.nodes[0].shards.clone(), WriteBatch::default());
-    batch.delete_range("a", "d");
+    batch.delete_range("A", "d");
     (0..SHARD_COUNT).for_each(|shard| backup.apply(shard, &batch));
     world.restore_backup(&backup);
+    (world, author, blob)
+}
+
+#[test]
+fn blobs_are_offered_although_a_reader_saw_the_new_timeline_first() {
+    let (mut world, mut replica, blob) = restore_without_blob();
+    for token in ["reader:read", "reader:read", WRITER_TOKEN] {
+        replica = world.add_replica_with(THREAD, token, world.replicas[replica].store.clone());
+        world.sync_replica(replica).unwrap();
+    }
+    let reader = world.add_replica();
+    world.sync_replica(reader).unwrap();
+    assert_eq!(
+        world.replicas[reader].store.read_blob(&blob),
+        Ok(Some("image".into()))
+    );
+}
+
+#[test]
+fn new_timeline_makes_a_replica_offer_its_blobs_although_its_cursor_matches() {
+    let (mut world, author, blob) = restore_without_blob();
     for is_first_sync in [true, false] {
         let report = world.sync_replica(author).unwrap();
         assert_eq!(
