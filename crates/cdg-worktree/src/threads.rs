@@ -5,6 +5,7 @@
 //! blobs/          the blobs of the threads of one project
 //! blobs.json      the name of that project
 //! blobs-HASH/     those of each other project, because a blob's redaction belongs to its project
+//! pruned/HASH     the name of a pruned thread, which no new thread may take
 //! stores/KEY/
 //!   thread.json   its name
 //!   unclaimed     exists from `cdg init` until the host has confirmed that the name is free
@@ -239,10 +240,10 @@ impl LocalThread {
         Ok(thread)
     }
 
-    /// Registers a new thread, under a free name if this repository has one called `name`.
+    /// Registers a new thread, under a free name if this repository has or had one called `name`.
     pub(crate) fn start(repository_directory: &Path, name: &str) -> Result<Self> {
         let mut thread = Self::new(repository_directory, &generate_id(), name);
-        if Self::find(repository_directory, name)?.is_some() {
+        if Self::find(repository_directory, name)?.is_some() || thread.is_name_pruned(name) {
             thread.select_free_name();
         }
         create_private_directory(&thread.get_directory())?;
@@ -250,6 +251,23 @@ impl LocalThread {
         File::create(&marker).add_context("create", &marker)?;
         thread.save_description()?;
         Ok(thread)
+    }
+
+    /// Call this before pruning. A new thread of this name and commit would count as a concurrent
+    /// start, and merge the earlier edits into the files that have replaced them.
+    pub(crate) fn reserve_name(&self) -> Result<()> {
+        let name = self.get_name();
+        write_json_file(&self.get_reservation_path(name), &name)
+    }
+
+    /// Returns whether this thread's repository has pruned a thread called `name`.
+    pub fn is_name_pruned(&self, name: &str) -> bool {
+        self.get_reservation_path(name).exists()
+    }
+
+    fn get_reservation_path(&self, name: &str) -> PathBuf {
+        let hash = BlobId::compute(name.as_bytes()).to_string();
+        self.repository_directory.join(format!("pruned/{hash:.32}"))
     }
 
     pub(crate) fn select_free_name(&mut self) {

@@ -397,9 +397,10 @@ pub fn format_pending_transcripts(byte_count: u64) -> String {
 
 pub fn format_rename_notice(thread: &LocalThread) -> Option<String> {
     let (requested, name) = (thread.get_requested_name()?, thread.get_name());
-    Some(format!(
-        "An unrelated thread is named {requested}, so this one is {name}."
-    ))
+    Some(match thread.is_name_pruned(requested) {
+        true => format!("Thread {requested} was pruned here, so this is a new one, {name}."),
+        false => format!("An unrelated thread is named {requested}, so this one is {name}."),
+    })
 }
 
 pub fn print_checkout(printer: &mut Printer, report: &CheckoutReport) -> io::Result<()> {
