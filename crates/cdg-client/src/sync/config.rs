@@ -3,6 +3,8 @@
 use std::env;
 use std::path::PathBuf;
 
+use cdg_delta::BlobId;
+
 use super::{Cause, SyncError};
 use crate::Login;
 
@@ -109,6 +111,22 @@ impl ServerConfig {
                 .push((advertised.to_owned(), reachable.to_owned()));
         }
         Ok(config)
+    }
+
+    /// Identifies these settings and the present state of `ca_file`, without revealing the token.
+    pub fn compute_digest(&self) -> BlobId {
+        let Self {
+            servers,
+            token,
+            ca_file,
+            address_map,
+            is_plaintext,
+            proxy,
+            no_proxy,
+        } = self;
+        let ca_time = (ca_file.as_ref()).and_then(|path| path.metadata().ok()?.modified().ok());
+        let route = (servers, address_map, proxy, no_proxy);
+        BlobId::compute(format!("{:?}", (route, token, ca_file, ca_time, is_plaintext)).as_bytes())
     }
 
     pub(super) fn get_reachable_address<'a>(&'a self, advertised: &'a str) -> &'a str {

@@ -29,6 +29,7 @@ use crate::layout::{Layout, get_repository_directory};
 use crate::record::read_content;
 use crate::setup::find_checkout;
 use crate::state_files::{create_private_directory, lock_file};
+use crate::watch::replacement::can_replace_watcher;
 use crate::worktree::{Worktree, parse_thread_name};
 
 const SETTINGS_FILE_NAME: &str = "automatic.json";
@@ -240,7 +241,7 @@ impl Layout {
 
 /// Starts a watcher that outlives the hook and its agent, unless one is running.
 fn start_watcher(layout: &Layout, settings: &AutomaticSettings) -> Result<()> {
-    if layout.is_watched()? {
+    if layout.is_watched()? && !can_replace_watcher(layout, None) {
         return Ok(());
     }
     let program = std::env::current_exe().add_context("find", "cdg")?;

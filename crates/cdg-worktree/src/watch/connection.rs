@@ -77,6 +77,14 @@ impl Connection {
         self.failure.0.is_some()
     }
 
+    /// Returns whether it has no connection, or the host has refused its sync.
+    pub fn is_blocked(&self) -> bool {
+        match &self.state {
+            State::Live(live) if live.is_connected => live.has_finished_sync && !live.has_succeeded,
+            _ => self.has_failed(),
+        }
+    }
+
     /// Returns whether the host may lack a delta of the store.
     pub fn is_uploading(&self) -> bool {
         match &self.state {

@@ -8,12 +8,14 @@ mod directory;
 mod inotify;
 mod notifier;
 pub(crate) mod removals;
+pub(crate) mod replacement;
 
 use std::collections::{HashMap, HashSet};
 
 use std::time::{Duration, Instant};
 
 use cdg_client::sync::ServerConfig;
+use cdg_delta::BlobId;
 
 use crate::automatic::Recording;
 use crate::error::{Error, Result};
@@ -22,6 +24,7 @@ use crate::record::{BlockedFile, BranchStatus};
 use crate::threads::LocalThread;
 use connection::Connection;
 use directory::DirectoryWatcher;
+use replacement::{BlockedMarker, request_exit};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// How often the watcher looks for new directories, and for those that have changed threads.
@@ -35,6 +38,8 @@ const MAX_UPLOAD_COUNT: usize = 8;
 /// How long a file must stay absent, empty or new before that is recorded. Editors pass through
 /// such states while they save.
 const SETTLE_DELAY: Duration = Duration::from_secs(1);
+/// How long a watcher waits for the exit of the one that it replaces.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pause after a failed step.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -61,7 +66,7 @@ type Reporter<'a> = &'a mut dyn FnMut(WatchEvent<'_>);
 /// Watches the repository of `layout` until the process ends or its last directory is removed.
 /// `servers` is as in [`ServerConfig::find`], and a new login takes effect at once.
 /// With `idle_timeout`, it also returns after that long with nothing to do, or at once if another
-/// watcher is running or the repository is disabled. Every step is crash-safe,
+/// watcher is running or replaces it, or the repository is disabled. Every step is crash-safe,
 /// so it needs no signal handler.
 pub fn watch_repository(
     layout: &Layout,
@@ -70,10 +75,15 @@ pub fn watch_repository(
     report: Reporter<'_>,
 ) -> Result<()> {
     let mut lock = layout.try_acquire_lock(LockKind::Watch)?;
-    if lock.is_none() {
+    let is_replacement = lock.is_none() && request_exit(layout, servers);
+    let start_time = Instant::now();
+    while lock.is_none() {
         // Hooks and `cdg status` hold the lock for a moment to test it.
         std::thread::sleep(DIRECTORY_CHECK_INTERVAL);
         lock = layout.try_acquire_lock(LockKind::Watch)?;
+        if !is_replacement || start_time.elapsed() >= REPLACEMENT_TIMEOUT {
+            break;
+        }
     }
     let _lock = match lock {
         Some(lock) => lock,
@@ -84,6 +94,7 @@ pub fn watch_repository(
             layout.acquire_lock(LockKind::Watch)?
         }
     };
+    let mut marker = BlockedMarker::new(layout);
     // `cdg status` reports a failure.
     crate::hooks::repair_settings(layout.get_root()).ok();
     if let Err(error) = layout.collect_blobs() {
@@ -92,6 +103,7 @@ pub fn watch_repository(
     let mut watcher = RepositoryWatcher {
         layout,
         server: ServerConfig::find(servers)?,
+        server_digest: None,
         directories: Vec::new(),
         connections: HashMap::new(),
         downloading_threads: HashSet::new(),
@@ -114,8 +126,14 @@ pub fn watch_repository(
             {
                 break;
             }
+            if marker.is_exit_requested() {
+                break;
+            }
             layouts.sort_by_key(|other| other.get_root() != layout.get_root());
             watcher.update_server(servers);
+            let is_blocked =
+                idle_timeout.is_some() && watcher.connections.values().any(Connection::is_blocked);
+            marker.set_digest(watcher.server_digest.filter(|_| is_blocked));
             watcher.update_directories(&layouts, report);
             next_check_time = Instant::now() + DIRECTORY_CHECK_INTERVAL;
         }
@@ -149,6 +167,7 @@ struct RepositoryWatcher<'a> {
     /// The directory in which the watcher started.
     layout: &'a Layout,
     server: Option<ServerConfig>,
+    server_digest: Option<BlobId>,
     directories: Vec<DirectoryWatcher>,
     /// By thread key.
     connections: HashMap<String, Connection>,
@@ -164,10 +183,8 @@ struct RepositoryWatcher<'a> {
 impl RepositoryWatcher<'_> {
     fn update_server(&mut self, servers: Option<&str>) {
         if let Ok(Some(new)) = ServerConfig::find(servers)
-            && self
-                .server
-                .as_ref()
-                .is_none_or(|old| (&old.servers, &old.token) != (&new.servers, &new.token))
+            && let digest = new.compute_digest()
+            && self.server_digest.replace(digest) != Some(digest)
         {
             (self.server, self.next_thread_check_time) = (Some(new), Instant::now());
             self.connections.clear();
@@ -257,7 +274,8 @@ impl RepositoryWatcher<'_> {
                 .values()
                 .filter(|connection| !connection.has_failed())
                 .count();
-            let needs_upload = is_idle || unsynced.iter().any(|unsynced| unsynced.thread == thread);
+            let is_unsynced = unsynced.iter().any(|unsynced| unsynced.thread == thread);
+            let needs_upload = is_idle || is_unsynced;
             let key = thread.get_key();
             let is_due = (self.connection_times.get(key))
                 .is_none_or(|time| time.elapsed() >= THREAD_SYNC_INTERVAL);
@@ -266,7 +284,7 @@ impl RepositoryWatcher<'_> {
             }
             if is_idle && synced_threads.contains(&thread) {
                 self.layout.prune_thread(&thread)?;
-            } else if (needs_upload || is_due)
+            } else if (is_unsynced || is_due)
                 && healthy_count < self.directories.len() + MAX_UPLOAD_COUNT
             {
                 self.downloading_threads
