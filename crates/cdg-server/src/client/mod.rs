@@ -3,6 +3,7 @@
 
 mod admission;
 mod connection;
+mod eviction;
 mod link_admission;
 mod outbox;
 mod rate_limiter;
@@ -26,6 +27,7 @@ use tokio::sync::Semaphore;
 pub(crate) use websocket::upgrade_connection;
 
 use self::connection::Connection;
+use self::eviction::EvictionQueue;
 use self::link_admission::{LinkAdmission, MAX_EXTENSION_COUNT};
 use self::reader::ReceiveBudgets;
 use crate::admin::AdminService;
@@ -78,6 +80,7 @@ struct ConnectionSlots {
     admitted: Arc<Semaphore>,
     excess: Arc<Semaphore>,
     excess_sessions: Semaphore,
+    evictions: EvictionQueue,
     links: Arc<Semaphore>,
     link_extensions: Arc<Semaphore>,
     streams: Arc<Semaphore>,
@@ -95,6 +98,7 @@ impl ConnectionSlots {
             admitted: Semaphore::new(limits.max_connections.get() as usize).into(),
             excess: Semaphore::new(MAX_EXCESS_CONNECTIONS).into(),
             excess_sessions: Semaphore::new(MAX_EXCESS_SESSION_COUNT),
+            evictions: EvictionQueue::default(),
             links: Semaphore::new(MAX_LINK_COUNT).into(),
             link_extensions: Semaphore::new(MAX_EXTENSION_COUNT).into(),
             streams: Semaphore::new(limits.max_connections.get() as usize + EXTRA_STREAM_COUNT)
@@ -155,10 +159,10 @@ impl ClientContext {
         Some(Connection {
             id: self.slots.allocate_id(),
             remote_address,
-            is_admitted,
+            is_admitted: is_admitted.into(),
             context: self.clone(),
             outbox: Arc::default(),
-            slot: Some(slot),
+            slot: Some(slot).into(),
             link,
         })
     }
