@@ -66,7 +66,7 @@ pub fn is_superseded(timeline: u64, known_timeline: u64) -> bool {
 }
 
 /// Returns whether a restore is known to lie between the two timelines.
-pub(crate) fn is_other_restore(timeline: u64, other_timeline: u64) -> bool {
+pub fn is_other_restore(timeline: u64, other_timeline: u64) -> bool {
     get_rank(timeline) != get_rank(other_timeline)
 }
 

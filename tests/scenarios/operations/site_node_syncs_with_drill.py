@@ -1,8 +1,8 @@
 """A site node must not pass its clients to a restore drill on the machine of a removed member.
 
 The documents forbid a drill only at the address of a member. The client names only the site node.
-With `direct` there is no site node, and the client keeps its original CDG_SERVER; that variant
-depends on the order in which the client dials, and failed 2 of 8 runs.
+With `direct` there is no site node, and the client keeps its original CDG_SERVER. It dials a
+random server first, so it syncs 40 times.
 --control runs the drill at an unused address.
 """
 
@@ -40,10 +40,12 @@ def compute_results():
         addresses=[allocate_address() if IS_CONTROL else address],
         restore_options=["--backup", ROOT / "backup", "--previous-dir", cluster.directory],
     )
-    write_message(cluster, variables, "second")
+    texts = ["second"] * (40 if "direct" in sys.argv else 1)
+    for text in texts:
+        write_message(cluster, variables, text)
     stop_nodes(drill)
     cluster.require_health()
-    expected = ["first", "second"]
+    expected = ["first", *texts]
     return {"new store": expected, "alice": expected}, {
         "new store": cluster.read_messages(THREAD, variables=variables),
         "alice": cluster.read_messages(THREAD, "alice", variables),

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use super::connection::SocketEvent;
 use super::network::Network;
 use super::origin_lookup::OriginLookup;
+use super::restore_check::RestoreCheck;
 use super::{
     Cause, ServerConfig, StateHashReport, SyncError, SyncReport, SyncStatus, SyncTimeout, Until,
 };
@@ -79,12 +80,14 @@ impl SyncDriver {
             rand::random(),
         ));
         let origin_lookup = OriginLookup::new(config.clone());
+        let restore_check = RestoreCheck::new(config.clone());
         let network = Network::new(config)?;
         let (waker, shared) = (network.get_waker(), Arc::<Mutex<SharedState>>::default());
         let worker = Worker {
             client,
             network,
             origin_lookup,
+            restore_check,
             store: Box::new(store),
             shared: shared.clone(),
             callbacks: HashMap::new(),
@@ -251,6 +254,7 @@ struct Worker {
     client: SyncClient,
     network: Network,
     origin_lookup: OriginLookup,
+    restore_check: RestoreCheck,
     store: Box<dyn ReplicaStore + Send>,
     shared: Arc<Mutex<SharedState>>,
     callbacks: HashMap<u64, (RequestKind, SyncCallback)>,
@@ -304,6 +308,9 @@ impl Worker {
             if let Some(origin) = self.origin_lookup.poll_result() {
                 self.client.set_timeline_origin(origin);
             }
+            if let Some(timeline) = self.restore_check.get_accepted_timeline() {
+                self.client.set_accepted_restore(timeline);
+            }
             self.client.advance(now_ms, &mut *self.store);
             self.publish_status();
             self.run_outputs();
@@ -335,6 +342,15 @@ impl Worker {
             && status.bytes_received != previous.bytes_received
         {
             self.origin_lookup.start_request(address);
+        }
+        if let Some(SyncError::Unavailable(Cause::UnconfirmedRestore {
+            timeline,
+            known_timeline,
+            ..
+        })) = status.last_error
+            && status.bytes_received != previous.bytes_received
+        {
+            self.restore_check.start_check(timeline, known_timeline);
         }
         if let Some(error) = status
             .last_error

@@ -10,6 +10,7 @@ mod network;
 mod origin_lookup;
 mod requests;
 pub mod resolver;
+mod restore_check;
 mod tls;
 
 pub use cdg_protocol::client::{Cause, SyncError, SyncReport, SyncStatus, SyncTimeout, Until};

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_protocol::timeline::TimelineOrigin;
+use serde::de::DeserializeOwned;
 
 use super::{RequestClient, ServerConfig};
 
@@ -25,10 +26,9 @@ impl OriginLookup {
     /// Asks `address` in the background, unless a request is pending. The next refusal repeats a failed one.
     pub fn start_request(&mut self, address: &str) {
         if self.task.is_none() {
-            let mut config = self.config.clone();
-            config.servers = vec![address.to_owned()];
+            let (config, address) = (self.config.clone(), address.to_owned());
             let thread = std::thread::Builder::new().name("cdg-status".into());
-            self.task = thread.spawn(move || fetch_origin(config)).ok();
+            self.task = thread.spawn(move || fetch_origin(config, &address)).ok();
         }
     }
 
@@ -37,10 +37,19 @@ impl OriginLookup {
     }
 }
 
-fn fetch_origin(config: ServerConfig) -> Option<TimelineOrigin> {
-    let mut client = RequestClient::new(config, STATUS_TIMEOUT).ok()?;
+pub(super) fn fetch_status<T: DeserializeOwned>(
+    mut config: ServerConfig,
+    address: &str,
+    timeout: Duration,
+) -> Option<T> {
+    config.servers = vec![address.to_owned()];
+    let mut client = RequestClient::new(config, timeout).ok()?;
     let response = client.send_admin(Bytes::from_static(STATUS_REQUEST)).ok()?;
-    let status: serde_json::Value = serde_json::from_slice(&response).ok()?;
+    serde_json::from_slice(&response).ok()
+}
+
+fn fetch_origin(config: ServerConfig, address: &str) -> Option<TimelineOrigin> {
+    let status: serde_json::Value = fetch_status(config, address, STATUS_TIMEOUT)?;
     Some(TimelineOrigin {
         timeline: status["timeline"].as_u64()?,
         restore_id: status["restore_id"].as_u64()?,

@@ -92,6 +92,15 @@ pub enum Cause {
     )]
     SupersededCluster { address: String, thread: ThreadName },
     #[error(
+        "{address} belongs to a restore of the cluster, and another configured server may still run \
+         the original: list only one of the two in CDG_SERVER, or stop the other"
+    )]
+    UnconfirmedRestore {
+        address: String,
+        timeline: u64,
+        known_timeline: u64,
+    },
+    #[error(
         "the cluster has lost deltas of this thread, and another thread may have taken its name: \
          run `cdg sync` in its checkout, and then open the store again"
     )]

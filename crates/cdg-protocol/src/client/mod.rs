@@ -170,6 +170,7 @@ pub struct SyncClient {
     has_background_download: bool,
     may_adopt_cluster: bool,
     timeline_origin: Option<TimelineOrigin>,
+    accepted_restore: Option<u64>,
     piece_bytes: usize,
     /// The incomplete items of the last session, for the next one to continue.
     reassembly: Reassembly,
@@ -205,6 +206,7 @@ impl SyncClient {
             has_background_download: false,
             may_adopt_cluster: false,
             timeline_origin: None,
+            accepted_restore: None,
             piece_bytes: config.piece_bytes.clamp(1, MAX_PIECE_BYTES),
             reassembly: Reassembly::default(),
             blob_download: BlobDownload::default(),
@@ -270,6 +272,12 @@ impl SyncClient {
     /// Makes later sessions rank `origin.timeline` by its restore.
     pub fn set_timeline_origin(&mut self, origin: TimelineOrigin) {
         self.timeline_origin = Some(origin);
+    }
+
+    /// Makes later sessions refuse each restore that is new to the store, except that of `timeline`, with
+    /// [`Cause::UnconfirmedRestore`]. Without this call, they accept all.
+    pub fn set_accepted_restore(&mut self, timeline: u64) {
+        self.accepted_restore = Some(timeline);
     }
 
     /// Starts or stops live sync, which reconnects by itself.
@@ -495,6 +503,7 @@ impl SyncClient {
             let mut session = Session::open(socket, self.thread.clone(), inbox, self.piece_bytes);
             session.may_adopt_cluster = self.may_adopt_cluster;
             session.timeline_origin = self.timeline_origin;
+            session.accepted_restore = self.accepted_restore;
             session.earlier_blob_results = self.blob_results.take();
             session.uploader.was_interrupted =
                 self.was_upload_interrupted || self.transport.refusal_start_ms.is_some();

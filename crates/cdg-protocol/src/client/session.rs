@@ -11,7 +11,7 @@ use super::socket::{Socket, Transport};
 use super::transcripts::TranscriptFetcher;
 use super::uploader::Uploader;
 use super::{Cause, ReplicaStore, SyncError, SyncStatus};
-use crate::timeline::TimelineOrigin;
+use crate::timeline::{TimelineOrigin, is_other_restore};
 use crate::wire::negotiation::ClusterHash;
 use crate::wire::{
     BlobRedaction, ClientFrame, Delegation, Delivery, FailoverHint, FetchRequest, OpenRequest,
@@ -36,6 +36,8 @@ pub struct Session {
     pub may_adopt_cluster: bool,
     /// See [`super::SyncClient::set_timeline_origin`].
     pub timeline_origin: Option<TimelineOrigin>,
+    /// See [`super::SyncClient::set_accepted_restore`].
+    pub accepted_restore: Option<u64>,
     /// Set when the session opens.
     pub cluster: Option<ClusterIdentity>,
     /// What a cluster has told earlier sessions, until this one opens.
@@ -78,6 +80,7 @@ impl Session {
             is_open: false,
             may_adopt_cluster: false,
             timeline_origin: None,
+            accepted_restore: None,
             cluster: None,
             earlier_blob_results: None,
             has_reused_blob_results: false,
@@ -262,6 +265,12 @@ impl Session {
                     let cause = Cause::SupersededCluster { address, thread };
                     return Err(SyncError::Unavailable(cause).into());
                 }
+                ServerFrame::Opened(SessionInfo { cluster, .. })
+                | ServerFrame::CursorMismatch { cluster, .. }
+                    if let Some(cause) = self.find_restore_refusal(cluster) =>
+                {
+                    return Err(SyncError::Unavailable(cause).into());
+                }
                 // Entries of another log are discarded, and the next session asks about the store alone.
                 ServerFrame::Opened(SessionInfo { cluster, .. })
                 | ServerFrame::CursorMismatch { cluster, .. }
@@ -378,6 +387,16 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    fn find_restore_refusal(&self, cluster: ClusterIdentity) -> Option<Cause> {
+        let known_timeline = self.inbox.stored.find_predecessor_of(cluster)?;
+        (is_other_restore(self.accepted_restore?, cluster.timeline) && !self.may_adopt_cluster)
+            .then(|| Cause::UnconfirmedRestore {
+                address: self.socket.address.clone(),
+                timeline: cluster.timeline,
+                known_timeline,
+            })
     }
 
     /// A full inbox takes no further entries, but its commit may still need the content of blobs.

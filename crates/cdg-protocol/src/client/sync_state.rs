@@ -188,6 +188,17 @@ impl SyncState {
                 .any(|known| is_superseded(cluster.timeline, known))
     }
 
+    /// Returns the store's timeline, if `cluster` is a later restore that it has not met.
+    pub(super) fn find_predecessor_of(&self, cluster: ClusterIdentity) -> Option<u64> {
+        let is_later = |known| {
+            is_other_restore(known, cluster.timeline) && is_superseded(known, cluster.timeline)
+        };
+        (self.cluster == ExpectedCluster::Id(cluster.id)
+            && is_later(self.timeline)
+            && is_later(self.log_timeline))
+        .then_some(self.timeline)
+    }
+
     /// Makes the next sync download every blob that the store needs and lacks. Returns false if it
     /// would already do so.
     pub fn request_missing_blobs(&mut self) -> bool {
