@@ -1,5 +1,7 @@
 //! What a merge needs from git, and from the repository's other directories and threads.
 
+mod git_bases;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -28,51 +30,6 @@ impl Layout {
 }
 
 impl Worktree {
-    /// Reads from git what merging `source` into `target`, the directory's head, needs to know.
-    pub fn read_git_bases(&mut self, target: &[DeltaId], source: &[DeltaId]) -> Result<GitBases> {
-        let mut bases = GitBases::new();
-        let changes = self
-            .get_document()
-            .list_unmerged_git_changes(source, target)?;
-        let Some(repository) = self
-            .get_layout()
-            .open_repository()
-            .filter(|_| !changes.is_empty())
-        else {
-            return Ok(bases);
-        };
-        let target_commit = match repository.is_borrowed() {
-            true => self.find_last_commit(target)?,
-            false => Some("HEAD".into()),
-        };
-        for change in changes {
-            let find_base = |other: &Option<Arc<str>>| {
-                repository.find_merge_base(&change.record.commit, other.as_ref()?)
-            };
-            let commit = match (
-                find_base(&target_commit),
-                find_base(&change.record.previous_commit),
-            ) {
-                (Some(first), Some(second))
-                    if repository.find_merge_base(&first, &second).as_ref() == Some(&first) =>
-                {
-                    second
-                }
-                (Some(commit), _) | (None, Some(commit)) => commit,
-                (None, None) => continue,
-            };
-            let entries = change
-                .files
-                .iter()
-                .flat_map(|diff| diff.old.iter().chain(&diff.new));
-            let paths = BTreeSet::from_iter(entries.map(|entry| entry.path.to_string()));
-            let files = repository.read_paths(&commit, &paths)?.into_iter();
-            let files = files.map(|(path, file)| (path, file.map(|file| (file.mode, file.bytes))));
-            bases.insert(change.delta, files.collect());
-        }
-        Ok(bases)
-    }
-
     /// Opens the other directories whose pending changes a merge of `branch` needs.
     pub fn open_source_directories(&self, branch: &str) -> Result<Vec<Self>> {
         let mut sources = Vec::new();

@@ -3,17 +3,21 @@
 //! The first hook in one makes it a fork, on a branch with the directory's name. A hook never
 //! waits for the recorder, so if that is busy, the branch is created when the spool is first recorded.
 
+mod start_version;
+
 use std::fs::{self, File};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
+use self::start_version::CommittedStart;
 use crate::capture::Capture;
+use crate::clock::get_time_ms;
 use crate::disk::STATE_DIRECTORY_NAME;
 use crate::error::{IoContext, Result};
 use crate::git::Repository;
 use crate::hooks::event::{EventKind, HookEvent};
 use crate::layout::{Directory, Layout, LockKind, acquire_setup_lock};
-use crate::record::{Timeouts, find_first_import};
+use crate::record::{Recorder, Timeouts, append_import_message, find_first_import};
 use crate::setup::load_commit;
 use crate::worktree::Worktree;
 
@@ -97,8 +101,8 @@ impl Layout {
     }
 }
 
-/// Starts from the thread's first import, because a git worktree lacks the parent's uncommitted
-/// edits. If its `HEAD` is another commit, the first scan records the difference.
+/// Starts from the thread's first import or a [`CommittedStart`], because a git worktree lacks the
+/// parent's uncommitted edits. The first scan records how its `HEAD` differs from that.
 fn create_fork(
     parent: &Layout,
     root: &Path,
@@ -194,25 +198,44 @@ impl Worktree {
         if !layout.is_nested() || self.load_state()?.has_joined() {
             return Ok(());
         }
-        let mut parent_state = None;
-        if let Some(parent) = layout.find_parent()? {
+        let (parent_layout, mut parent_state) = (layout.find_parent()?, None);
+        if let Some(parent) = parent_layout.clone() {
             let mut parent = Worktree::from_store(parent, self.get_store().clone())?;
             parent.drain_spool(Timeouts::SETTLED)?;
             parent_state = Some(parent.load_state()?);
         }
-        let head = self.replica.get_head()?;
-        let import = find_first_import(self.get_document(), &head)?;
-        let mut recorder = self.open_recorder()?;
+        self.replica.refresh()?;
+        let (head, document) = (self.replica.get_head()?, self.replica.get_document());
+        let import = find_first_import(document, &head)?;
+        let parent =
+            (parent_layout.as_ref()).zip(parent_state.as_ref().map(|state| &state.base[..]));
+        // The import is always a valid start, so an unreadable commit must not stop the recording.
+        let start = parent.zip(import.as_ref()).and_then(|(parent, import)| {
+            CommittedStart::find(document, &self.capture, parent, import).ok()?
+        });
+        let store = self.get_store().clone();
+        let mut recorder = Recorder::open(&self.capture, &mut self.replica, &self.author)?;
         if !recorder.get_state().has_joined() && !recorder.is_copy()? {
-            recorder.start_branch(
-                layout.get_first_branch(),
-                import.into_iter().map(|(delta, _)| delta).collect(),
-            )?;
-            recorder.update_state(|state| {
-                parent_state
-                    .iter()
-                    .for_each(|parent| state.inherit_conversations(parent))
+            let version = match &start {
+                Some(start) => start.version.clone(),
+                None => import.into_iter().map(|(delta, _)| delta).collect(),
+            };
+            recorder.start_branch(layout.get_first_branch(), version)?;
+            recorder.write_at_base(get_time_ms(), |transaction, state| {
+                if let Some(parent) = &parent_state {
+                    state.inherit_conversations(parent);
+                }
+                if let Some(CommittedStart { record, .. }) = &start {
+                    let message = append_import_message(transaction, &record.commit)?;
+                    transaction.add_git_record(record.clone(), Some(message))?;
+                }
+                Ok(())
             })?;
+            if let Some(start) = start {
+                // After a crash, an index that is ahead of the branch would hide the commit's files.
+                store.flush()?;
+                start.update_index(&self.capture)?;
+            }
             recorder.save_checkpoint(true)?;
         }
         Ok(())

@@ -76,6 +76,12 @@ fn list_lines(content: Option<&FileContent>) -> Vec<&str> {
 }
 
 impl Capture {
+    /// Returns the commit of `HEAD` at the last scan.
+    pub(crate) fn get_scanned_head(&self) -> Result<Option<String>> {
+        let state: Option<GitState> = self.database.get_value(GIT_STATE_KEY)?;
+        Ok(state.unwrap_or_default().head)
+    }
+
     /// Lists the stashes that git had at the last scan.
     pub(crate) fn list_scanned_stashes(&self) -> Result<Vec<String>> {
         let state: Option<GitState> = self.database.get_value(GIT_STATE_KEY)?;

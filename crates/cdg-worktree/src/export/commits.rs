@@ -178,7 +178,11 @@ fn list_thread_commits(
             let branch = document.get_run_structure(delta)?.branch;
             // The merge of another branch can add commits, but removes none.
             let is_merged = ancestry.iter().all(|(name, _)| *name != branch);
-            if previous == commit || (is_merged && !repository.is_ancestor(previous, commit)?) {
+            // The thread has no record of when it reached the commit at which a worktree starts.
+            if previous == commit
+                || document.is_start_record(version, delta)?
+                || (is_merged && !repository.is_ancestor(previous, commit)?)
+            {
                 continue;
             }
         }

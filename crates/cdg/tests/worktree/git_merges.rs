@@ -500,3 +500,45 @@ fn merges_in_both_directions_keep_one_copy_of_a_stashed_file_that_the_fork_renam
         }
     }
 }
+
+#[test]
+fn a_worktree_brings_back_its_commit_after_the_parent_has_dropped_it() {
+    for command in ["git reset -q --hard HEAD~", "git switch -qc other HEAD~"] {
+        let checkout = create_feature(true);
+        let nested = run_subagent(&checkout, "HEAD", &["sed -i s/^30$/thirty/ numbers"]);
+        run_calls(&checkout, &[command]);
+        assert_eq!(merge_task(&checkout), [""; 0]);
+        let script = "stat -c '%a %n' *; cksum *";
+        assert_eq!(checkout.run_shell(script), nested.run_shell(script));
+    }
+}
+
+#[test]
+fn a_merge_without_the_repository_has_a_revert_in_a_worktree_of_a_commit_of_the_thread() {
+    let checkout = create_repository();
+    checkout.init_thread();
+    for command in [
+        "sed -i s/^10$/ten/ numbers",
+        "sed -i s/^30$/thirty/ numbers",
+    ] {
+        run_calls(&checkout, &[command]);
+        checkout.commit_all();
+    }
+    run_subagent(&checkout, "HEAD", &["git revert --no-edit HEAD"]);
+    (checkout
+        .open_replica()
+        .write_at(None, |transaction| transaction.merge_branch("task")))
+    .unwrap();
+    checkout.run_cdg("switch main");
+    assert_eq!(list_changed_lines(&checkout), "-thirty +30");
+}
+
+#[test]
+fn a_committed_file_that_a_worktree_removes_before_its_first_scan_is_removed_by_the_merge() {
+    let checkout = create_feature(true);
+    let nested = run_subagent(&checkout, "HEAD", &[]);
+    nested.run_shell("rm feature.txt");
+    run_calls(&nested, &["sed -i s/^30$/thirty/ numbers"]);
+    assert_eq!(merge_task(&checkout), [""; 0]);
+    assert!(!checkout.root.join("feature.txt").exists());
+}

@@ -4,6 +4,7 @@
 //!
 //! - Where git only returned the source to a commit that a side already had, the base changes likewise.
 //!   A stash or an older commit is thus not merged as a deletion, nor a shared commit as new work.
+//! - Where git took a commit that the source started at out of the target, the base changes likewise.
 //! - Once git has brought the changes of the source into the target, they are part of the base.
 
 use cdg_delta::{BlobId, FileId};
@@ -38,7 +39,10 @@ impl GitWrite {
 pub(super) struct BaseFinder<'a, S> {
     pub document: &'a mut Document<S>,
     pub sides: MergeSides,
+    /// The version that the base is read from. The source contains it.
+    pub base_clock: Clock,
     pub target: &'a [DeltaId],
+    pub source: &'a [DeltaId],
     pub target_changes: &'a [GitChange],
     pub source_changes: &'a [GitChange],
     pub git_bases: &'a GitBases,
@@ -75,14 +79,29 @@ impl<S: Source> BaseFinder<'_, S> {
         target: &Option<FileVersion>,
         [target_writes, source_writes]: [&[GitWrite]; 2],
     ) -> Result<Option<FileVersion>> {
-        let mut steps = Vec::new();
+        let (shared_version, mut steps) = (base.clone(), Vec::new());
+        for write in target_writes {
+            let delta = self.target_changes[write.change_index].delta;
+            if let Some(commit) = self.read_git_base(delta, write)
+                && (self.is_own_change(self.target, delta)?
+                    || self.is_inherited_reset(0, group, write)?)
+            {
+                let reverted = revert_changes([&commit, &write.old, &write.new]);
+                base = move_base([&base, &write.old, &reverted]);
+            }
+        }
         for write in source_writes {
             let delta = self.source_changes[write.change_index].delta;
+            if self.document.index.graph.includes(self.base_clock, delta) {
+                continue;
+            }
             let branch = self.document.get_run_structure(delta)?.branch;
             if self.ancestry.iter().any(|(name, _)| *name == branch) {
                 steps.push((delta, Step::Git(write)));
             } else if let Some(merge) = self.find_accepting_merge(group, write)? {
                 steps.push((merge, Step::MergedGit(write)));
+            } else if self.is_inherited_reset(1, group, write)? {
+                steps.push((delta, Step::MergedGit(write)));
             }
         }
         if steps.is_empty() && target_writes.is_empty() {
@@ -100,7 +119,7 @@ impl<S: Source> BaseFinder<'_, S> {
         let shared_clock = intersect_clocks(&mut self.document.index.graph, &sides)?;
         let shared_changes = self.document.list_group_changes(group, shared_clock);
         // Each earlier version of the source, with its base and its step.
-        let mut history = vec![(base.clone(), base.clone(), None)];
+        let mut history = vec![(shared_version, base.clone(), None)];
         let mut imported_count = 0;
         for (id, step) in steps {
             let version = match step {
@@ -243,7 +262,7 @@ impl<S: Source> BaseFinder<'_, S> {
     }
 
     /// Returns whether each version of `group` from `write` to `version` has the change of `write`.
-    fn is_never_undone(
+    pub(super) fn is_never_undone(
         &mut self,
         group: &FileGroup,
         write: &GitWrite,
@@ -276,23 +295,26 @@ impl<S: Source> BaseFinder<'_, S> {
                 .any(|change| (change.delta..=change.last_delta).contains(&id))
         };
         let mut edits = self.document.list_group_changes(group, self.sides.source);
-        edits.retain(|&(id, _)| !index.graph.includes(self.sides.target, id) && !is_by_git(id));
+        edits.retain(|&(id, _)| !index.graph.includes(self.base_clock, id) && !is_by_git(id));
         edits.sort_by_cached_key(|&(id, _)| index.get_order_key(id));
         edits.split_off(edits.len().saturating_sub(MAX_COMPARED_VERSION_COUNT))
     }
 
     /// Returns the file of `write` in the commit that [`GitBases`] describes, if that is known.
     fn read_shared_commit(&mut self, write: &GitWrite) -> Result<Option<Option<FileVersion>>> {
-        let change = &self.source_changes[write.change_index];
-        let Some(files) = self.git_bases.get(&change.delta) else {
-            return self.infer_shared_commit(write);
-        };
+        match self.read_git_base(self.source_changes[write.change_index].delta, write) {
+            None => self.infer_shared_commit(write),
+            file => Ok(file),
+        }
+    }
+
+    /// Returns the file of `write` that [`GitBases`] has for the git change `delta`, if it has one.
+    fn read_git_base(&self, delta: DeltaId, write: &GitWrite) -> Option<Option<FileVersion>> {
+        let files = self.git_bases.get(&delta)?;
         let versions = write.new.iter().chain(&write.old);
         for FileVersion { path, .. } in versions.clone() {
-            let (mode, bytes) = match files.get(&**path) {
-                Some(Some(file)) => file,
-                Some(None) => continue,
-                None => return self.infer_shared_commit(write),
+            let Some((mode, bytes)) = files.get(&**path)? else {
+                continue;
             };
             let blob = Content::Blob(BlobId::compute(bytes));
             let content = match str::from_utf8(bytes) {
@@ -301,13 +323,13 @@ impl<S: Source> BaseFinder<'_, S> {
                 }
                 _ => blob,
             };
-            return Ok(Some(Some(FileVersion {
+            return Some(Some(FileVersion {
                 path: path.clone(),
                 mode: *mode,
                 content,
-            })));
+            }));
         }
-        Ok(Some(None))
+        Some(None)
     }
 
     /// As [`Self::read_shared_commit`], from the thread alone. The change that a branch began with
@@ -315,7 +337,16 @@ impl<S: Source> BaseFinder<'_, S> {
     fn infer_shared_commit(&mut self, write: &GitWrite) -> Result<Option<Option<FileVersion>>> {
         let GitChange { delta, record, .. } = &self.source_changes[write.change_index];
         let clock = self.document.get_clock(&[*delta])?;
-        for marker in self.ancestry.iter().filter_map(|(_, marker)| *marker) {
+        // The first scan of a worktree has the previous commit of its start.
+        let follows_start = self.source_changes[..write.change_index]
+            .iter()
+            .any(|start| {
+                start.is_start
+                    && start.record.previous_commit != record.previous_commit
+                    && self.document.index.graph.includes(clock, start.delta)
+            });
+        let markers = self.ancestry.iter().filter_map(|(_, marker)| *marker);
+        for marker in markers.filter(|_| !follows_start) {
             let marker_clock = self.document.get_clock(&[marker])?;
             let files = self.document.index.diff_files(marker_clock, clock);
             if files.iter().all(|files| files.is_empty()) {

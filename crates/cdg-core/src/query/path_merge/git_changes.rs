@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_delta::{FileMode, GitRecord, Operation};
+use cdg_delta::{Certainty, FileMode, GitRecord, Operation};
 use cdg_graph::DeltaId;
 
+use crate::index::Index;
 use crate::{Document, FileDiff, HistoryFilter, MAIN_BRANCH, Result, Source};
 
 pub struct GitChange {
@@ -17,11 +18,24 @@ pub struct GitChange {
     pub last_delta: DeltaId,
     /// Without splices.
     pub files: Vec<FileDiff>,
+    /// The result of [`Document::is_start_record`].
+    pub is_start: bool,
 }
 
 /// For a [`GitChange`] of a merge's source, its paths in the latest ancestor of its commit that the
 /// source or the target had before. `None` stands for an absent file. Unknown ones are left out.
+///
+/// A start of the source has an empty entry if the target has its commit. If git has dropped the commit
+/// of a start from the target, those changes have their paths in the latest ancestor that is left.
 pub type GitBases = BTreeMap<DeltaId, BTreeMap<String, Option<(FileMode, Bytes)>>>;
+
+impl Index {
+    /// Returns whether `delta` belongs to a change by git.
+    pub(crate) fn is_git_write(&self, delta: DeltaId) -> bool {
+        let cause = self.get_cause(delta);
+        (self.git_records.iter()).any(|(record, _)| self.get_cause(*record) == cause)
+    }
+}
 
 impl<S: Source> Document<S> {
     /// Lists the changes by git that `version` has and `other` lacks, ancestors first.
@@ -37,17 +51,39 @@ impl<S: Source> Document<S> {
             if cause == delta || self.index.graph.includes(other_clock, delta) {
                 continue;
             }
-            let last = self.list_recent_history(version, HistoryFilter::Cause(cause), None, 1)?;
-            let last_delta = last.first().copied().unwrap_or(delta);
+            let last_delta = self.find_last_git_write(version, delta)?;
             let files = self.list_changed_files(&[delta], &[last_delta])?;
             changes.push(GitChange {
                 delta,
                 record,
                 last_delta,
                 files,
+                is_start: last_delta == delta && self.is_start_record(version, delta)?,
             });
         }
         Ok(changes)
+    }
+
+    /// Returns the last delta in `version` of the change that begins with the git `record`.
+    fn find_last_git_write(&mut self, version: &[DeltaId], record: DeltaId) -> Result<DeltaId> {
+        let filter = HistoryFilter::Cause(self.index.get_cause(record));
+        // A later fork or merge may have this change as its inferred cause.
+        Ok((self.list_history(version, filter)?.into_iter())
+            .rfind(|&id| self.index.get_certainty(id) == Certainty::Exact)
+            .unwrap_or(record))
+    }
+
+    /// Returns whether the git change of `record` follows a fork marker and has no files in `version`.
+    /// It then states that its commit has the changes of the version at which the branch starts.
+    pub fn is_start_record(&mut self, version: &[DeltaId], record: DeltaId) -> Result<bool> {
+        let [parent] = self
+            .get_run_structure(self.index.get_cause(record))?
+            .parents[..]
+        else {
+            return Ok(false);
+        };
+        Ok(self.get_run_structure(parent)?.operation == Operation::Fork
+            && self.find_last_git_write(version, record)? == record)
     }
 
     /// Lists the branch of `version`, the branch that it was forked from, and so on, each with its fork

@@ -5,6 +5,7 @@
 //! did. Such files get a three-way merge, and the writes that turn the union into its result.
 
 mod bases;
+mod committed_versions;
 mod file_version;
 mod git_changes;
 mod groups;
@@ -58,30 +59,27 @@ fn has_unshared_merge_splices(index: &Index, file: &FileRecord, sides: MergeSide
     })
 }
 
-/// Returns whether both `sides` have written `register`, and one only has the value that git wrote in
-/// their common ancestors.
-fn repeats_git_write<T: PartialEq>(
+/// Returns whether both `sides` have written `register`, and one only has the value of a write in their
+/// common ancestors that `is_selected`.
+fn repeats_shared_write<T: PartialEq>(
     index: &Index,
     register: &Register<T>,
     sides: MergeSides,
     shared_clock: Clock,
+    is_selected: impl Fn(DeltaId) -> bool,
 ) -> bool {
     let graph = &index.graph;
     let [target, source] = [sides.target, sides.source].map(|clock| {
         let writes = register.list_writes(graph, clock).into_iter();
         Vec::from_iter(writes.filter(|(id, _)| !graph.includes(shared_clock, *id)))
     });
-    let is_by_git = |id: DeltaId| {
-        (index.git_records.iter())
-            .any(|(record, _)| index.get_cause(*record) == index.get_cause(id))
-    };
     !target.is_empty()
         && !source.is_empty()
         && register
             .list_writes(graph, shared_clock)
             .into_iter()
             .any(|(id, shared)| {
-                is_by_git(*id)
+                is_selected(*id)
                     && target
                         .iter()
                         .chain(&source)
@@ -150,14 +148,22 @@ impl<S: Source> Document<S> {
         let common_records = target_files
             .intersection(&source_files)
             .map(|&file| &index.files[file]);
+        let is_by_git = |id| index.is_git_write(id);
         let rewritten_records = common_records.filter(|record| {
+            let get_mode = |clock| Some(record.mode.get_winner(&index.graph, clock)?.1);
+            let has_distinct_modes = get_mode(sides.target) != get_mode(sides.source);
             has_unshared_merge_splices(index, record, sides)
-                || repeats_git_write(index, &record.path, sides, shared_clock)
-                || repeats_git_write(index, &record.mode, sides, shared_clock)
-                || repeats_git_write(index, &record.blob, sides, shared_clock)
+                || repeats_shared_write(index, &record.path, sides, shared_clock, is_by_git)
+                // Competing modes are no conflict, so their IDs would decide.
+|| repeats_shared_write(index, &record.mode, sides, shared_clock, |id| is_by_git(id) || has_distinct_modes)
+                || repeats_shared_write(index, &record.blob, sides, shared_clock, is_by_git)
         });
-        let rewritten_files = FxHashSet::from_iter(rewritten_records.map(|record| record.id));
-        let records = source_files.into_iter().map(|file| &index.files[file]);
+        let mut rewritten_files = FxHashSet::from_iter(rewritten_records.map(|record| record.id));
+        let has_dropped_commit =
+            (git_bases.keys()).any(|&id| index.graph.includes(sides.target, id));
+        let numbers =
+            (source_files.iter()).chain(target_files.iter().filter(|_| has_dropped_commit));
+        let records = numbers.map(|&file| &index.files[file]);
         let records = records.filter(|record| {
             has_new_git_change
                 || !record.removals.is_empty()
@@ -167,10 +173,20 @@ impl<S: Source> Document<S> {
         if files.is_empty() {
             return Ok(Vec::new());
         }
-        let base = self.find_common_version(sides)?;
-        let versions = [target, source, &base];
+        let mut base = self.find_common_version(sides)?;
         let target_changes = self.list_unmerged_git_changes(target, source)?;
         let source_changes = self.list_unmerged_git_changes(source, target)?;
+        for start in (source_changes.iter())
+            .filter(|change| change.is_start && git_bases.contains_key(&change.delta))
+        {
+            if self.contains_version(&[start.delta], &base)? {
+                // Git has brought these changes to the target, with other IDs.
+                let diffs = self.list_changed_files(&base, &[start.delta])?.into_iter();
+                rewritten_files.extend(diffs.filter_map(|diff| Some(diff.new.or(diff.old)?.file)));
+                base = start.delta.into();
+            }
+        }
+        let versions = [target, source, &base];
         let git_paths = self.list_git_paths(target_changes.iter().chain(&source_changes));
         let groups = self.group_files(files, versions, &git_paths)?;
         let writes = (self.list_git_writes(&groups, &target_changes)?.into_iter())
@@ -197,7 +213,9 @@ impl<S: Source> Document<S> {
         let contents = targets?.into_iter().zip(sources?).zip(bases?);
         let mut finder = BaseFinder {
             ancestry: self.list_branch_ancestry(source, target)?,
+            base_clock: self.get_clock(&base)?,
             document: self,
+            source,
             sides,
             target,
             target_changes: &target_changes,

@@ -1,6 +1,6 @@
-//! Selects git's writes that can have brought a change of the source into the target.
+//! Finds which of git's writes have reached the files of a side, and can have brought it a change.
 
-use cdg_delta::Operation;
+use cdg_delta::{Operation, RunHeader};
 use cdg_graph::DeltaId;
 
 use super::bases::{BaseFinder, GitWrite, MAX_COMPARED_VERSION_COUNT};
@@ -26,32 +26,86 @@ impl<S: Source> BaseFinder<'_, S> {
 
     /// Returns whether `write` is on another branch, and the target's merge of that branch undid it.
     fn is_left_out(&mut self, group: &FileGroup, write: &GitWrite) -> Result<bool> {
-        let (document, delta) = (
-            &mut *self.document,
-            self.target_changes[write.change_index].delta,
+        let delta = self.target_changes[write.change_index].delta;
+        let Some(marker) = self.find_first_merge(self.target, delta)? else {
+            return Ok(false);
+        };
+        let changes = self.document.list_group_changes(group, self.sides.target);
+        let merge_writes = changes.into_iter().map(|(id, _)| id).filter(|&id| {
+            id.actor == marker.id.actor && self.document.index.get_cause(id) == marker.cause
+        });
+        let last_write = merge_writes.fold(marker.id, DeltaId::max);
+        let merged = self.read_group(group, &[last_write])?;
+        Ok(contains_changes([&write.new, &write.old, &merged])
+            || (write.new.is_none() && merged.is_some()))
+    }
+
+    /// Returns whether `write` undid changes that its worktree had started with, and `side` received both
+    /// in one merge. That side then contains the changes, although its files have never had them.
+    pub(super) fn is_inherited_reset(
+        &mut self,
+        side: usize,
+        group: &FileGroup,
+        write: &GitWrite,
+    ) -> Result<bool> {
+        let (version, changes) = [
+            (self.target, self.target_changes),
+            (self.source, self.source_changes),
+        ][side];
+        let (delta, graph) = (
+            changes[write.change_index].delta,
+            &self.document.index.graph,
         );
-        let ancestry = document.list_branch_ancestry(self.target, &[])?;
+        let Some(start) = (changes.iter())
+            .rfind(|change| change.is_start && graph.is_ancestor(change.delta, delta))
+        else {
+            return Ok(false);
+        };
+        let Some(marker) = self.find_first_merge(version, delta)? else {
+            return Ok(false);
+        };
+        let (merged, previous): (Vec<_>, Vec<_>) = (marker.parents.iter())
+            .partition(|&&tip| self.document.index.graph.is_ancestor(delta, tip));
+        let shared = self.document.intersect_versions(&previous, &[delta])?;
+        Ok(!shared.is_empty()
+            && contains_changes([&write.old, &write.new, &self.read_group(group, &shared)?])
+            && !contains_changes([
+                &write.old,
+                &write.new,
+                &self.read_group(group, &[start.delta])?,
+            ])
+            && self.is_never_undone(group, write, &merged)?)
+    }
+
+    /// Returns whether `delta` is on the branch of `version`, or on one from which that was forked.
+    pub(super) fn is_own_change(&mut self, version: &[DeltaId], delta: DeltaId) -> Result<bool> {
+        let branch = self.document.get_run_structure(delta)?.branch;
+        let ancestry = self.document.list_branch_ancestry(version, &[])?;
+        Ok(ancestry.iter().any(|(name, _)| *name == branch))
+    }
+
+    /// Returns the marker of the merge that brought `delta` from another branch into `version`.
+    fn find_first_merge(
+        &mut self,
+        version: &[DeltaId],
+        delta: DeltaId,
+    ) -> Result<Option<RunHeader>> {
+        let document = &mut *self.document;
+        let ancestry = document.list_branch_ancestry(version, &[])?;
         let is_own = |branch: &str| ancestry.iter().any(|(name, _)| **name == *branch);
         if is_own(&document.get_run_structure(delta)?.branch) {
-            return Ok(false);
+            return Ok(None);
         }
-        for marker in document.list_history(self.target, HistoryFilter::ForksAndMerges)? {
+        for marker in document.list_history(version, HistoryFilter::ForksAndMerges)? {
             if !document.index.graph.is_ancestor(delta, marker) {
                 continue;
             }
             let header = document.get_run_structure(marker)?;
             if header.operation != Operation::Fork && is_own(&header.branch) {
-                let changes = document.list_group_changes(group, self.sides.target);
-                let merge_writes = changes.into_iter().map(|(id, _)| id).filter(|&id| {
-                    id.actor == marker.actor && document.index.get_cause(id) == header.cause
-                });
-                let last_write = merge_writes.fold(marker, DeltaId::max);
-                let merged = self.read_group(group, last_write)?;
-                return Ok(contains_changes([&write.new, &write.old, &merged])
-                    || (write.new.is_none() && merged.is_some()));
+                return Ok(Some(header));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Returns whether `write` kept `HEAD` and returned the file to an earlier version, as a stash does.
@@ -67,18 +121,22 @@ impl<S: Source> BaseFinder<'_, S> {
         let latest = changes.iter().rev().take(MAX_COMPARED_VERSION_COUNT);
         let imports = self.document.list_imports(&[change.delta])?;
         for id in (imports.iter().map(|(id, _)| *id)).chain(latest.map(|(id, _)| *id)) {
-            if self.read_group(group, id)? == write.new {
+            if self.read_group(group, &[id])? == write.new {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    fn read_group(&mut self, group: &FileGroup, id: DeltaId) -> Result<Option<FileVersion>> {
+    fn read_group(
+        &mut self,
+        group: &FileGroup,
+        version: &[DeltaId],
+    ) -> Result<Option<FileVersion>> {
         let files = group.files.iter().copied().map(Some);
         Ok(self
             .document
-            .read_file_versions(&[id], files)?
+            .read_file_versions(version, files)?
             .into_iter()
             .flatten()
             .next())
