@@ -10,8 +10,9 @@ use rustc_hash::FxHashMap;
 
 use super::anchors::AnchoredRange;
 use super::lines::Lines;
+use super::path_merge::decode_tree_conflict;
 use super::text_conflicts::three_way::{diff_lines, split_lines};
-use crate::index::Index;
+use crate::index::{FileRecord, Index};
 use crate::tree::FileState;
 use crate::{Document, Result, Source};
 
@@ -69,6 +70,26 @@ fn may_be_duplicates(index: &Index, files: [FileId; 2], removal: DeltaId) -> boo
         })
 }
 
+/// If git wrote `deleter`, lists the records in `clock` of the merges of `file` in which only one side has
+/// it. Such a merge may have left the deletion out, by inserting a copy of the text.
+pub(super) fn list_git_merges(
+    index: &Index,
+    file: &FileRecord,
+    clock: Clock,
+    deleter: DeltaId,
+) -> impl Iterator<Item = DeltaId> {
+    let (graph, is_by_git) = (&index.graph, index.is_git_write(deleter));
+    let has_deleter =
+        move |side: &Frontier| side.iter().any(|&tip| graph.is_ancestor(deleter, tip));
+    let records = file.conflict_records.iter().filter(move |(id, record)| {
+        is_by_git
+            && decode_tree_conflict(record).is_none()
+            && graph.includes(clock, *id)
+            && has_deleter(&record.sides[0]) != has_deleter(&record.sides[1])
+    });
+    records.map(|(id, _)| *id)
+}
+
 /// The renamed and the removed files, by each path that they have had.
 pub(super) type FormerPaths = FxHashMap<Arc<str>, Vec<FileId>>;
 
@@ -83,14 +104,13 @@ struct Replacement {
 }
 
 impl<S: Source> Document<S> {
-    /// Returns the file and the range at `clock` of the copy that replaced the text of `comment`, which
-    /// is deleted at `offset` of `state`. The tree must be at `clock`.
+    /// Returns the file and the range at `clock` of the copy that replaced all or part of the text of
+    /// `comment` in `state`. The tree must be at `clock`.
     pub(super) fn find_comment_copy(
         &mut self,
         clock: Clock,
         state: &FileState,
         comment: AnchoredRange,
-        mut offset: u32,
         former_paths: &FormerPaths,
     ) -> Result<Option<(FileState, Range<u32>)>> {
         let last_path = state.entry.path.clone();
@@ -105,7 +125,7 @@ impl<S: Source> Document<S> {
         let mut visited_merges = Vec::new();
         while !range.is_empty()
             && let Some(replacement) =
-                self.find_replacement(clock, &state, delta, offset, former_paths)?
+                self.find_replacement(clock, &state, delta, (start_clock, &range), former_paths)?
             && !visited_merges.contains(&replacement.delta)
         {
             visited_merges.push(replacement.delta);
@@ -135,7 +155,7 @@ impl<S: Source> Document<S> {
                 break;
             };
             (state, delta, start_clock) = (replacement.copy, replacement.delta, merged_clock);
-            (range, offset) = (merged_range, current.start);
+            range = merged_range;
             if self.tree.find_claim(state.entry.file).is_some() {
                 if !current.is_empty() {
                     return Ok(Some((state, current)));
@@ -302,25 +322,52 @@ impl<S: Source> Document<S> {
         redirections
     }
 
-    /// Finds the first merge after `previous` that removed `state`, or deleted its text at `offset`.
+    /// Returns whether `removal`, which no merge has recorded, removed the first of `states` as a duplicate
+    /// of the second. Both then had one text, or the removal repeats the cause of the file's creation, as
+    /// it does when a directory and its copy have both recorded that file.
+    fn is_duplicate_removal(
+        &mut self,
+        states: [&FileState; 2],
+        removal: DeltaId,
+        clock: Clock,
+    ) -> Result<bool> {
+        if let FileId::Created(creation) = states[0].entry.file
+            && self.index.get_cause(removal) == self.index.get_cause(creation)
+            && self.index.get_certainty(removal) == Certainty::Inferred
+        {
+            return Ok(true);
+        }
+        if states[0].entry.blob.is_some() {
+            return Ok(false);
+        }
+        let removal_clock = self.get_clock(&[removal])?;
+        let [removed, kept] = states.map(|state| {
+            self.map_weave(state, &[clock], |index, weave, _| {
+                Ok(weave.read_text(&index.graph, removal_clock)?)
+            })
+        });
+        Ok(removed? == kept?)
+    }
+
+    /// Finds the first merge after `previous` that removed `state`, or deleted text of `anchor`, which
+    /// is a range and its version.
     fn find_replacement(
         &mut self,
         clock: Clock,
         state: &FileState,
         previous: DeltaId,
-        offset: u32,
+        anchor: (Clock, &Range<u32>),
         former_paths: &FormerPaths,
     ) -> Result<Option<Replacement>> {
         let file = state.entry.file;
         if let Some((delta, copy)) = self.find_duplicate_removal(clock, state, former_paths) {
-            let is_valid = copy.entry.blob.is_none()
-                && self
-                    .find_remaining_copy(clock, state, former_paths)
-                    .is_some();
             // A merge copies the edits of the removed file after the removal, and before its record.
             let merges = (self.index.files.find_record(copy.entry.file).into_iter())
                 .flat_map(|record| record.list_writing_merges(&self.index.graph, clock, delta));
             let merge = merges.min_by_key(|&id| self.index.get_order_key(id));
+            let is_valid = copy.entry.blob.is_none()
+                && (self.find_remaining_copy(clock, state, former_paths)).is_some()
+                && (merge.is_some() || self.is_duplicate_removal([state, &copy], delta, clock)?);
             return Ok(is_valid.then(|| Replacement {
                 copy,
                 delta: merge.unwrap_or(delta),
@@ -336,21 +383,26 @@ impl<S: Source> Document<S> {
         }
         let redirections = self.list_redirections(clock, state);
         self.map_weave(state, &[clock], |index, weave, _| {
-            let (graph, mut merges) = (&index.graph, Vec::new());
+            let (graph, mut deleters) = (&index.graph, Vec::new());
             let record = index
                 .files
                 .find_record(file)
                 .expect("the file has a record");
-            weave.visit_range_fragments(graph, clock, offset..offset, |fragment| {
+            let Some(range) = map_range(weave, graph, anchor, clock)? else {
+                return Ok(None);
+            };
+            weave.visit_range_fragments(graph, clock, range, |fragment| {
                 if (fragment.span.origin).is_none_or(|origin| graph.is_ancestor(origin, previous)) {
                     let ids = fragment.deleters.iter().map(|deleter| deleter.id);
-                    let later_ids = ids.filter(|&id| !graph.is_ancestor(id, previous));
-                    merges.extend(
-                        later_ids.flat_map(|id| record.list_writing_merges(graph, clock, id)),
-                    );
+                    deleters.extend(ids.filter(|&id| !graph.is_ancestor(id, previous)));
                 }
             })?;
-            let first = merges.into_iter().min_by_key(|&id| index.get_order_key(id));
+            let writing_merges =
+                (deleters.iter()).flat_map(|&id| record.list_writing_merges(graph, clock, id));
+            let git_merges =
+                (deleters.iter()).flat_map(|&id| list_git_merges(index, record, clock, id));
+            let first = (writing_merges.min_by_key(|&id| index.get_order_key(id)))
+                .or_else(|| git_merges.min_by_key(|&id| index.get_order_key(id)));
             let merge = record
                 .conflict_records
                 .iter()

@@ -11,12 +11,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::anchors::AnchoredRange;
+use super::comment_copies::list_git_merges;
 use crate::cache::ChunkPart;
 use crate::index::Index;
 use crate::tree::FileState;
 use crate::{Document, Error, FileReader, Result, Source, Unit};
 
-const COMMENT_INDEX_NAME: &str = "comments-3";
+const COMMENT_INDEX_NAME: &str = "comments-4";
 /// A diff keeps the punctuation and the common words of text that is replaced by unrelated text.
 /// Text counts as replaced if less than one in this many of its characters remain in words.
 const MAX_LENGTH_PER_KEPT_CHARACTER: u64 = 4;
@@ -39,7 +40,7 @@ pub struct Comment {
 struct CommentLocation {
     range: Range<u32>,
     deleted_text: Option<String>,
-    /// Whether a merge may have deleted the start of the text as a duplicate.
+    /// Whether a merge may have replaced some of the text by a copy.
     may_have_copy: bool,
 }
 
@@ -90,21 +91,34 @@ impl FileReader<'_> {
                 && kept_count * MAX_LENGTH_PER_KEPT_CHARACTER < comment.length.into()))
     }
 
-    /// Returns whether a merge has deleted text at `offset` that the author of `comment` had.
-    fn has_merge_deletion(&mut self, comment: &AnchoredRange, offset: u32) -> Result<bool> {
+    /// Returns whether the character before the empty range of `comment` is deleted.
+    fn is_anchor_deleted(&mut self, comment: &AnchoredRange) -> Result<bool> {
+        let (graph, clock) = (&self.index.graph, self.clock);
+        let Some(offset) = comment.offset.checked_sub(1) else {
+            return Ok(false);
+        };
+        let anchors = [(comment.get_parent_clock(graph), offset)];
+        let positions = self.get_weave().map_anchors(graph, &anchors, clock)?;
+        Ok(matches!(positions[..], [Some((_, false))]))
+    }
+
+    /// Returns whether a merge has deleted, or may have copied, text in `range` that the author of `comment` had.
+    fn has_merge_deletion(&mut self, comment: &AnchoredRange, range: Range<u32>) -> Result<bool> {
         let (graph, clock, mut is_found) = (&self.index.graph, self.clock, false);
-        let record = self.index.files.find_record(self.state.entry.file);
+        let index = self.index;
+        let record = index.files.find_record(self.state.entry.file);
         let Some(record) = record.filter(|record| !record.conflict_records.is_empty()) else {
             return Ok(false);
         };
         self.get_weave()
-            .visit_range_fragments(graph, clock, offset..offset, |fragment| {
+            .visit_range_fragments(graph, clock, range, |fragment| {
                 is_found |= (fragment.span.origin)
                     .is_none_or(|origin| graph.is_ancestor(origin, comment.delta))
                     && fragment.deleters.iter().any(|deleter| {
                         !graph.is_ancestor(deleter.id, comment.delta)
                             && record
                                 .list_writing_merges(graph, clock, deleter.id)
+                                .chain(list_git_merges(index, record, clock, deleter.id))
                                 .next()
                                 .is_some()
                     });
@@ -141,8 +155,8 @@ impl FileReader<'_> {
                 locations.insert(
                     comment.delta,
                     CommentLocation {
-                        may_have_copy: !range.is_empty()
-                            && self.has_merge_deletion(&comment, range.start)?,
+                        may_have_copy: (!range.is_empty() || self.is_anchor_deleted(&comment)?)
+                            && self.has_merge_deletion(&comment, range.clone())?,
                         range,
                         deleted_text: None,
                     },
@@ -314,15 +328,13 @@ impl<S: Source> Document<S> {
                 let mut location = locations.remove(&comment).expect("the comment was located");
                 let (mut offset, mut length) = offsets.convert_to_units(location.range.clone());
                 if location.may_have_copy
-                    && let Some((copy, mut range)) = self.find_comment_copy(
-                        clock,
-                        state,
-                        anchor,
-                        location.range.start,
-                        &former_paths,
-                    )?
+                    && let Some((copy, mut range)) =
+                        self.find_comment_copy(clock, state, anchor, &former_paths)?
                     && (location.deleted_text.is_some()
-                        || (copy.entry.file == state.entry.file && range.end == location.range.end))
+                        || anchor.length == 0
+                        || (copy.entry.file == state.entry.file
+                            && range.start <= location.range.start
+                            && range.end >= location.range.end))
                 {
                     location.deleted_text.take_if(|_| !range.is_empty());
                     if anchor.length == 0 {

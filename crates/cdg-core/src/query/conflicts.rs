@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cdg_delta::{FileId, Operation};
+use cdg_delta::{FileId, FileMode, Operation};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -209,6 +209,15 @@ impl ConflictFinder<'_> {
         (!self.has_later_change(record, &latest_sides)).then_some(sides)
     }
 
+    /// Finds competing modes of which one has replaced the file by a symbolic link.
+    pub(super) fn find_type_conflict(self, record: &FileRecord) -> Option<Vec<DeltaId>> {
+        let sides = self.find_competing_writes(&record.mode)?;
+        let writes = record.mode.list_writes(&self.index.graph, self.clock);
+        (writes.iter().any(|(_, mode)| *mode == FileMode::Symlink)
+            && !self.has_later_change(record, &sides))
+        .then_some(sides)
+    }
+
     fn has_later_change(self, record: &FileRecord, deltas: &[DeltaId]) -> bool {
         self.index
             .list_file_changes(record, self.clock)
@@ -257,7 +266,8 @@ impl ConflictFinder<'_> {
                     (
                         ConflictKind::EditRemove,
                         (self.find_recorded_conflict(record, ConflictKind::EditRemove))
-                            .or_else(|| self.find_edit_remove(record)),
+                            .or_else(|| self.find_edit_remove(record))
+                            .or_else(|| self.find_type_conflict(record)),
                     ),
                     (
                         ConflictKind::Binary,

@@ -69,6 +69,13 @@ impl<S: Source> Document<S> {
         Ok(upstream_branches.all(|branch| *branch != source_branch))
     }
 
+    /// Returns whether the competing modes of `file` at `clock` are listed as a conflict.
+    pub(super) fn has_type_conflict(&self, file: FileId, clock: Clock) -> bool {
+        let record = self.index.files.find_record(file);
+        (record.and_then(|record| self.create_finder(clock, None).find_type_conflict(record)))
+            .is_some()
+    }
+
     /// Gives each of `files` whose mode one side has only repeated the removal or the mode of the other.
     pub(super) fn override_repeated_modes(
         &mut self,
@@ -97,13 +104,15 @@ impl<S: Source> Document<S> {
                 let entry = self.tree.compute_state(file, &self.index)?.entry;
                 Some((self.tree.paths.list_claimants(&entry.path).to_vec(), entry))
             }));
-            self.check_out(&union)?;
+            let clock = self.check_out(&union)?;
             for (claimants, entry) in changes {
                 let Some(mut state) = self.tree.find_claim(entry.file).cloned() else {
                     continue;
                 };
                 if claimants.contains(&entry.file) {
-                    if std::mem::replace(&mut state.entry.mode, entry.mode) != entry.mode {
+                    if std::mem::replace(&mut state.entry.mode, entry.mode) != entry.mode
+                        || self.has_type_conflict(entry.file, clock)
+                    {
                         writes.push(plan_mode_write(state));
                     }
                 } else if (claimants.iter()).all(|&file| self.tree.find_claim(file).is_some()) {

@@ -125,6 +125,11 @@ impl<S: Source> Document<S> {
                 .filter(|_| index.graph.includes(clock, run.get_id()))
                 // A merge's conflict record changes no file, and only borrows a cause.
                 && index.files[file].conflict_records.iter().all(|(id, _)| *id != run.get_id())
+                // Its other writes borrow the same cause, which has not made them.
+                && (run.certainty == Certainty::Exact
+                    || (index.files[file].list_writing_merges(&index.graph, clock, run.get_id()))
+                        .next()
+                        .is_none())
             {
                 let find_path = || {
                     Some(

@@ -344,7 +344,7 @@ fn a_version_inside_a_merge_ignores_its_later_record() {
 
 #[test]
 fn a_comment_follows_the_text_that_a_merge_inserts_again() {
-    for seed in [811, 8724] {
+    for seed in [811, 2584, 6286, 8724] {
         check_seed(seed);
     }
 }
@@ -356,11 +356,17 @@ fn a_comment_of_a_removed_file_does_not_follow_a_later_rename_to_its_path() {
     }
 }
 
-mod open_bugs {
-    #[test]
-    #[should_panic(expected = "the comments differ from the model")]
-    fn a_comment_of_a_renamed_and_removed_file_stays() {
-        super::check_seed(3485);
+#[test]
+fn a_comment_of_a_renamed_and_removed_file_stays() {
+    for seed in [3485, 7771, 9129, 14580] {
+        check_seed(seed);
+    }
+}
+
+#[test]
+fn a_comment_follows_the_copy_of_a_part_of_its_text() {
+    for seed in [9621, 9978] {
+        check_seed(seed);
     }
 }
 

@@ -226,7 +226,7 @@ pub fn get_written_path(operation: &Operation) -> Option<Arc<str>> {
     }
 }
 
-fn get_written_mode(operation: &Operation) -> Option<FileMode> {
+pub fn get_written_mode(operation: &Operation) -> Option<FileMode> {
     match operation {
         Operation::CreateFile { mode, .. } | Operation::SetMode { mode, .. } => Some(*mode),
         _ => None,
@@ -498,12 +498,18 @@ impl Version<'_> {
                 || (kept.len() < length as usize
                     && new_count > kept_count
                     && 4 * kept_count < length as usize);
-            let copy = (is_deleted && !is_hidden)
-                .then(|| self.find_comment_copy(file, delta, offset, length));
-            let (start, end, is_deleted) = match copy.flatten() {
+            let copy = (!is_hidden).then(|| self.find_comment_copy(file, delta, offset, length));
+            let (start, end, is_deleted) = match (copy.flatten())
+                .filter(|copy| is_deleted || (copy.0 <= start && copy.1 >= end))
+            {
                 Some((start, end)) => (start, end, start == end),
                 None => (start, end, is_deleted),
             };
+            // An empty range follows the copy of the character before it.
+            let anchor = offset.checked_sub(1).filter(|_| length == 0 && !is_hidden);
+            let anchor_copy =
+                anchor.and_then(|anchor| self.find_comment_copy(file, delta, anchor, 1));
+            let (start, end) = anchor_copy.map_or((start, end), |(_, end)| (end, end));
             let old_text = file
                 .characters
                 .iter()

@@ -64,12 +64,17 @@ impl Version<'_> {
             )
         };
         let (start, end) = (offset as usize, (offset + length) as usize);
-        let deleters = Vec::from_iter(
-            list_characters(delta)
-                .get(start..end)?
-                .iter()
-                .flat_map(|character| character.deleters.iter().copied()),
-        );
+        list_characters(delta).get(start..end)?;
+        // A merge that replaces a line also copies the characters that only the other side had deleted.
+        let (first_position, last_position) = file.map_range(delta, offset, length);
+        let (mut position, mut deleters) = (0, Vec::new());
+        for character in &file.characters {
+            if delta.has_visible(character) && (first_position..=last_position).contains(&position)
+            {
+                deleters.extend(character.deleters.iter().copied());
+            }
+            position += u64::from(character.deleters.is_empty());
+        }
         let merge = self.find_deleting_merge(file, &deleters)?;
         let [old, new] = [delta, merge].map(read_text);
         let (offset, length) = find_range_copy(&old, &new, start, end).or_else(|| {

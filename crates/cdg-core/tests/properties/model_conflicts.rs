@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_core::{Conflict, ConflictKind};
-use cdg_delta::Operation;
+use cdg_delta::{FileMode, Operation};
 use cdg_graph::DeltaId;
 
 use crate::model::{
-    File, Version, get_written_blob, get_written_path, is_change, is_removal, is_splice,
+    File, Version, get_written_blob, get_written_mode, get_written_path, is_change, is_removal,
+    is_splice,
 };
 
 fn find_competing_writes<T: PartialEq>(writes: Vec<(DeltaId, T)>) -> Option<Vec<DeltaId>> {
@@ -89,7 +90,10 @@ impl Version<'_> {
             .model
             .list_maximal(&self.list_file_deltas(file.id, is_removal));
         let edit_remove = self.find_concurrent_changes(&removals, changes.clone());
-        let edit_remove = edit_remove.filter(|sides| {
+        let modes = Some(self.list_writes(file.id, get_written_mode))
+            .filter(|writes| writes.iter().any(|write| write.1 == FileMode::Symlink));
+        let candidates = [edit_remove, modes.and_then(find_competing_writes)];
+        let edit_remove = candidates.into_iter().flatten().find(|sides| {
             !changes.iter().any(|&change| {
                 self.descends_from_all(change, sides) && !self.is_merge_splice(file, change)
             })

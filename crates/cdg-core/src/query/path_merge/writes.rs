@@ -1,6 +1,6 @@
 //! The writes that turn the union of two versions into the result of a [`PathMerge`].
 
-use cdg_delta::{ConflictRecord, FileId, Operation, Origin};
+use cdg_delta::{ConflictRecord, FileId, FileMode, Operation, Origin};
 use cdg_graph::{Clock, Frontier};
 
 use super::PathMerge;
@@ -140,6 +140,11 @@ impl<S: Source> WritePlanner<'_, S> {
             [path_side, mode_side.or(Some(0)), content_side],
             kept > other && self.is_visible(other),
         );
+        if mode_side.is_none()
+            && (merge.sides.iter().flatten()).any(|side| side.mode == FileMode::Symlink)
+        {
+            writes.add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
+        }
         let is_text = merge
             .sides
             .iter()
@@ -283,7 +288,10 @@ impl<S: Source> WritePlanner<'_, S> {
             || is_contested
             || mode.is_some_and(|side| {
                 side.mode != entry.mode
-                    || ends_conflict(ConflictKind::EditRemove, removal_count > 0)
+                    || ends_conflict(
+                        ConflictKind::EditRemove,
+                        removal_count > 0 || self.document.has_type_conflict(file, self.clock),
+                    )
             })
         {
             entry.mode = mode.map_or(entry.mode, |side| side.mode);
