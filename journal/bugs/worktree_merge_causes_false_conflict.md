@@ -4,6 +4,6 @@
 - Finder: a model that checked the fixes of merges
 - Symptom: The owner committed a binary file and merged a worktree. A fork's or guest's replacement of it was then a conflict. With `line`, a clone of the worktree's branch deletes a committed line while the worktree merges `main`; the line returns with a conflict.
 - Cause: The merge by path repeated the blob of the file that it kept. With `line`, the merge deletes git's copy, which the clone has edited.
-- Fix: The blob is repeated only to end a conflict. `line` is open. It rose from 8 to 12 of 12 threads with the fix of `worktree_merge_undoes_guest_change`, which was kept because guests on `main` are more common. Concurrent merges must agree on one copy, so either copy's editors are affected. Not built: moving a concurrent edit to the kept copy at a sync.
+- Fix: The blob is repeated only to end a conflict. `line` is fixed where the branch [starts at the committed version](../worktree-start-version.md), so that there is no copy. `line uncommitted` is open. Concurrent merges must agree on one copy, so either copy's editors are affected. That of `main` stays, because guests are more common there. Not built: moving a concurrent edit to the kept copy at a sync.
 - Test: the scenario
 - Scenario: keep

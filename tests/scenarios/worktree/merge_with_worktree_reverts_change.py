@@ -3,6 +3,7 @@
 With `remove` or `line`, a fork deletes a file or line that the owner committed in the thread, and
 merges a worktree; the control merges it through `main`. With `mode`, a guest clears a committed
 executable bit while the owner merges a worktree; the control omits that merge.
+With `uncommitted`, the commit omits an earlier edit of the owner.
 """
 
 import sys
@@ -25,10 +26,12 @@ def compute_results():
             {"other.py": "first = 1\n"}, f"owner-{index}", f"guest-{index}", f"shop/task-{index}"
         )
         owner.send_hook("UserPromptSubmit", prompt="Prepare")
+        if "uncommitted" in sys.argv:
+            owner.run_write_call("notes.txt", "Check the totals\n")
         owner.run_shell_call(
             "echo 'exec app' > run.sh; chmod +x app.py; sed -i '9i debug_line()' app.py"
         )
-        owner.run_shell("git add -A; git commit -qm second")
+        owner.run_shell("git add -A -- . ':!notes.txt'; git commit -qm second")
         sync_directories(owner, peer)
         worktree, query = create_subagent_worktree(owner, "fix"), QUERY
         worktree.run_edit_call("other.py", "first", "second")

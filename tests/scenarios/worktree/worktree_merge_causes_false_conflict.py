@@ -3,6 +3,7 @@
 `fork`, `sibling` or `guest` replaces a binary file that the owner committed in the thread, while
 the owner merges a worktree that never changed it. With `line`, a clone of the worktree's branch
 deletes a committed line while the worktree merges `main`. --control omits that merge.
+With `uncommitted`, the commit omits an earlier edit of the owner.
 """
 
 import sys
@@ -24,8 +25,10 @@ def compute_results():
             {"other.py": "first = 1\n"}, f"owner-{index}", f"guest-{index}", f"shop/task-{index}"
         )
         owner.send_hook("UserPromptSubmit", prompt="Prepare")
+        if "uncommitted" in sys.argv:
+            owner.run_write_call("notes.txt", "Check the totals\n")
         owner.run_shell_call(r"printf '\xff1' > logo.png; sed -i '9i debug_line()' app.py")
-        owner.run_shell("git add -A; git commit -qm second")
+        owner.run_shell("git add -A -- . ':!notes.txt'; git commit -qm second")
         sync_directories(owner, peer)
         worktree = create_subagent_worktree(owner, "fix")
         worktree.run_edit_call("other.py", "first", "second")

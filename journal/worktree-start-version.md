@@ -1,0 +1,32 @@
+# Where the branch of a git worktree starts
+
+## Problem
+
+A subagent's worktree started at the thread's import, and its first scan recorded every commit since then as a git change. The thread's own
+committed edits thus existed twice, with different IDs, and a deletion, rename or mode named only one copy. Rules in the merge by path repaired
+some topologies. In a comparison of 112 random histories of an owner, a guest, forks and worktrees with git's merges, 12 still differed.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More rules for the base | The rule of [another checkout's commit](bugs/merge_of_sibling_worktree_revives_line.md) fixed three scenarios, but 11 of 112 histories with copies still differed. A sync has no repository, so no such rule helps a guest. |
+| Start at the parent's head, and let git delete the uncommitted edits | Not built. No operation undeletes, so each merge would replace the parent's uncommitted text by copies. |
+| Start at the parent's latest version whose changes are all in the commit | Chosen: 0 of 112 differed. There is no such version if the commit omits an earlier edit, so the first option stays for that case. |
+
+The search removes the latest change of each differing file, with its descendants, up to 256 times. The commit is the merge base of the two
+`HEAD`s, so a teammate's commit that equals an undone edit is not matched. A git change without files after the fork marker names the commit.
+Release 0.3 reads it as an ordinary git change.
+
+## What the first version broke
+
+The old and the new binary ran 157 random histories with commits, stashes, resets, reverts, amends, `git merge` and exports. They differed in 15,
+and the new one was worse in 5:
+
+| History | Repair |
+| --- | --- |
+| The parent created, committed and removed a file. The search missed it, because neither the import nor the head had it. | Every path that a file has had is compared. |
+| The worktree reset the commit, an older fork merged it, and the owner merged the fork, which deleted the commit. | A side that received the start and its reset in one merge never had those changes, so the base loses them. |
+| A worktree with a copy of a later commit merged one that started at a version, which revived a line. | That version is the base if the target has its commit. |
+| An export after an amend dropped a deletion. | Exports ignore the record of the start, as the parent has none. |
+| The worktree reset the commit and merged `main`, which did not bring it back. | The base follows a target that drops the commit. [Open](bugs/reset_worktree_misses_commit_of_parent.md) if `main` has no later delta. |
