@@ -1,8 +1,8 @@
 # A random workflow carries another checkout's git change
-- Status: open
+- Status: fixed
 - Scripts: none
 - Finder: a model that ran new workflow seeds
 - Symptom: In seed 1700252, a copy that had edited a file received an upstream line, after the original took that file from `origin/main` and renamed it. The seed fails at 7e03cc13 too.
-- Cause: Not diagnosed.
-- Fix: None attempted.
-- Test: `random_workflows::the_seed_of_an_open_bug_still_fails`, an expected failure
+- Cause: The file was also committed before a scan. Newly committed content counts as git's if another branch has it, but `find_moved_file` lacked that exception.
+- Fix: Both use `list_unmerged_objects`.
+- Test: `git_discards::a_file_of_another_branch_that_is_committed_and_renamed_is_no_edit`, and the seed in `random_workflows`

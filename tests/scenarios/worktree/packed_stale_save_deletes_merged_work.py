@@ -1,7 +1,7 @@
 """A stale save by a rename must keep a merged line after a commit and `git gc`, or with
 `unstage`, after `git add` and `git reset`.
 
---control only commits.
+With `earlier_command`, `git diff` precedes the save. --control only commits.
 """
 
 import sys
@@ -14,6 +14,8 @@ def compute_results():
     owner = create_repository("owner")
     owner.run_shell(f"cdg init --thread {THREAD}; cdg fork ../fork")
     owner.run_shell("sed -i '24a fork = 1' ../fork/app.py; cdg merge fork; sleep 0.1")
+    if "earlier_command" in sys.argv:
+        owner.run_shell("git diff; sleep 0.1")
     owner.write_file("app.py.tmp", SOURCE_TEXT.replace("value_2 ", "typed "))
     commands = "git add -u; git reset" if "unstage" in sys.argv else "git commit -am work; git gc"
     owner.run_shell("mv app.py.tmp app.py; sleep 0.1")

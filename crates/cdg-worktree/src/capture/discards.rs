@@ -2,6 +2,7 @@
 //! git has no content for a partly restored file, and `git clean` writes nothing in its directory.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +19,10 @@ use crate::platform::list_git_commands;
 pub(super) const COMMAND_TIME_KEY: &str = "git_command_time";
 /// The start of the last git command of any program, and the end of the first scan after it.
 const OVERLAP_TIMES_KEY: &str = "git_overlap_times";
+/// When the access time of git's `info/attributes` was reset, if all earlier writes have been scanned.
+const ATTRIBUTES_TIME_KEY: &str = "git_attributes_time";
 
-/// When a scan last found changes, or a checkout last wrote a file.
+/// When a scan last found changes or read a file, or a checkout last wrote a file.
 const KNOWN_FILE_TIME_KEY: &str = "known_file_time";
 
 /// Why git may have made a change.
@@ -40,6 +43,36 @@ impl Capture {
 
     pub(super) fn load_known_file_time(&self) -> Result<u64> {
         Ok((self.database.get_value(KNOWN_FILE_TIME_KEY)?).unwrap_or_default())
+    }
+
+    /// Call this only if a scan has spooled every file that git has written.
+    pub(super) fn reset_attributes_time(&self) -> Result<()> {
+        let reset_time = self
+            .get_checkout()
+            .and_then(Repository::reset_attributes_time);
+        self.database.set_value(ATTRIBUTES_TIME_KEY, &reset_time)
+    }
+
+    /// Returns whether git is known not to have read its attributes since [`Self::reset_attributes_time`].
+    pub(super) fn has_unread_attributes(&self) -> Result<bool> {
+        let reset_time = self.database.get_value(ATTRIBUTES_TIME_KEY)?.flatten();
+        let times = self
+            .get_checkout()
+            .and_then(Repository::read_attributes_times);
+        Ok(reset_time.is_some_and(|reset_time| times == Some((reset_time, UNIX_EPOCH))))
+    }
+
+    /// Computes [`DiskState::paths_before_git`].
+    pub(super) fn list_paths_before_git(&self, state: &DiskState) -> Result<HashSet<String>> {
+        let reset_time = self.database.get_value(ATTRIBUTES_TIME_KEY)?.flatten();
+        let (Some(repository), Some(old), Some(reset_time)) =
+            (self.get_checkout(), &state.old_git, reset_time)
+        else {
+            return Ok(HashSet::new());
+        };
+        let paths = state.changes.iter().map(|change| change.path.as_str());
+        let paths = repository.select_paths_before_git(paths, old, reset_time);
+        Ok(paths.into_iter().map(str::to_owned).collect())
     }
 
     /// Call this inside the transaction that spools the complete scan `state`.
@@ -111,6 +144,7 @@ impl Capture {
                     true => has_removal || renamed_paths.contains(path),
                     false => {
                         state.created_paths.contains(path)
+                            || state.paths_before_git.contains(path)
                             || (renamed_paths.contains(path) && repository.may_be_renamed(path))
                             || !repository.is_created_since(path, old)
                             || (!is_stashed

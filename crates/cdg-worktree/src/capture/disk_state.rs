@@ -26,6 +26,8 @@ pub struct DiskState {
     pub(super) created_paths: HashSet<String>,
     /// The files that have their recorded bytes on disk, and only a new stored form.
     pub(super) reconverted_paths: HashSet<String>,
+    /// The changed files that were created before git can have written any since the previous scan.
+    pub(super) paths_before_git: HashSet<String>,
     /// The hash of each changed file's content at the previous scan.
     pub(super) old_blobs: BTreeMap<String, BlobId>,
     /// A time after the creation of every file that was recorded or received.

@@ -574,12 +574,18 @@ impl Capture {
         let borrowed = files
             .iter_mut()
             .map(|(path, content)| (*path, &mut **content));
+        // A checkout's own read of the attributes must not count as that of the user's git.
+        let should_reset_time =
+            matches!(conversion, Conversion::Smudge) && self.has_unread_attributes()?;
         let mut report = repository.convert_files(settings, conversion, borrowed.collect())?;
         let results = files
             .iter()
             .zip(inputs)
             .map(|((path, content), input)| (*path, content.bytes != input));
         self.check_filters(conversion, results, &mut report)?;
+        if should_reset_time {
+            self.reset_attributes_time()?;
+        }
         Ok(report)
     }
 

@@ -104,6 +104,7 @@ pub fn extract_git_change(
         ref mut changes,
         ref created_paths,
         ref reconverted_paths,
+        ref paths_before_git,
         ref old_blobs,
         ..
     } = *state
@@ -126,6 +127,7 @@ pub fn extract_git_change(
     let is_candidate = |change: &&FileChange| match change.content {
         _ if renamed_paths.contains(&change.path) => false,
         Some(_) if reconverted_paths.contains(&change.path) => false,
+        Some(_) if paths_before_git.contains(&change.path) => false,
         Some(_) => {
             repository.is_created_since(&change.path, old)
                 && (old != new || repository.has_run_since_write(&change.path))
@@ -232,6 +234,16 @@ pub fn extract_git_change(
     Ok(Some((change, files)))
 }
 
+/// Returns whether the changed file at `path` has the content that git's index had at the last scan,
+/// as after `git restore`. Returns `None` if either content is absent or unknown.
+fn has_staged_content(repository: &Repository, state: &DiskState, path: &str) -> Option<bool> {
+    let index = (state.changes).binary_search_by_key(&path, |change| &change.path);
+    let content = state.changes[index.ok()?].content.as_ref()?;
+    let objects = repository.list_staged_objects(&[path].into(), state.old_git.as_ref()?);
+    let object = objects.ok()?.remove(path)?;
+    Some(object == compute_object_id(&content.bytes, object.len()))
+}
+
 /// Lists the old and new paths of the recorded files that were renamed, or whose mode was changed in place.
 /// Git does neither, although such a file may be newer than git's last scanned state.
 pub(super) fn list_renamed_paths(repository: &Repository, state: &DiskState) -> HashSet<String> {
@@ -247,7 +259,9 @@ pub(super) fn list_renamed_paths(repository: &Repository, state: &DiskState) -> 
         {
             paths.insert(path.clone());
             // Git may have removed all but one of several equal files.
-            if let [source] = sources[..] {
+            if let [source] = sources[..]
+                && has_staged_content(repository, state, source) != Some(true)
+            {
                 paths.insert(source.clone());
             }
         }
@@ -542,17 +556,25 @@ impl<'a> Evidence<'a> {
             .iter()
             .map(|(change, _)| change.path.as_str())
             .filter(|path| !created_files.is_empty() && !created_paths.contains(*path));
-        let recent_objects = self.list_recent_objects(&Vec::from_iter(old_paths), &[])?;
+        let recent_objects = self.list_recent_objects(&Vec::from_iter(old_paths.clone()), &[])?;
+        let committed_paths = old_paths.filter(|path| {
+            self.committed_entries
+                .get(*path)
+                .and_then(get_object)
+                .is_some()
+        });
+        let unmerged_objects = self.list_unmerged_objects(&Vec::from_iter(committed_paths))?;
         let find_moved_file = |path: &String| {
             let trees = [&self.head_entries, &self.merged_entries].into_iter();
             let objects = trees
                 .filter_map(|tree| get_object(tree.get(path)?))
                 .chain(recent_objects.get(path).into_iter().flatten());
-            // Content that was just committed is an edit. A commit of the move may have followed.
+            // Content that was just committed is an edit, unless another branch has it. A commit of
+            // the move may have followed.
             let is_edit = |object| {
                 self.committed_entries.get(path).is_some_and(|entry| {
                     get_object(entry).is_none_or(|committed| committed == object)
-                })
+                }) && (unmerged_objects.get(path)).is_none_or(|objects| !objects.contains(object))
             };
             objects
                 .filter(|object| !is_edit(*object))
@@ -896,12 +918,13 @@ impl<'a> Evidence<'a> {
         }
 
         let mut objects = self.list_recent_objects(&other_paths, &[])?;
-        objects.extend(self.repository.list_recent_objects(
-            &["--not", self.head],
-            &[],
-            &committed_paths,
-        )?);
+        objects.extend(self.list_unmerged_objects(&committed_paths)?);
         Ok(objects)
+    }
+
+    /// Lists the objects of `paths` in the recent commits that `head` does not contain.
+    fn list_unmerged_objects(&self, paths: &[&str]) -> Result<HashMap<String, Vec<String>>> {
+        (self.repository).list_recent_objects(&["--not", self.head], &[], paths)
     }
 
     fn list_recent_objects(

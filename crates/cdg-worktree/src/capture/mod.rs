@@ -189,6 +189,7 @@ impl Capture {
         let removed_paths = Vec::from_iter(removals.map(|change| change.path.clone()));
         let mount = Mount::read(self.layout.get_root());
         let emptied_paths = self.extract_emptied_files(&mut state, &mount)?;
+        state.paths_before_git = self.list_paths_before_git(&state)?;
         let git_change = self.extract_git_change(&mut state)?;
         (state.inspected_paths).retain(|path| !state.unsettled_paths.contains(path));
         sync_files(&self.open_root()?, &state.inspected_paths)
@@ -224,6 +225,9 @@ impl Capture {
                 database.append_entry(time_ms, &observation, &state.changes)?;
             }
             append_event.map_or(Ok(()), |append_event| append_event())?;
+            if state.is_complete && state.unsettled_paths.is_empty() {
+                self.reset_attributes_time()?;
+            }
             self.save_index(state)
         })
     }

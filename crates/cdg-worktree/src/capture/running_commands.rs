@@ -272,7 +272,7 @@ impl RunningCommands {
             let script = input
                 .rsplit_once("\ndescription: ")
                 .map_or(input.as_str(), |parts| parts.0);
-            (split_commands(script)
+            (split_commands(&script.replace("2>&1", ""))
                 .filter(|command| !is_brief(command))
                 .last())
             .is_some_and(|command| is_in_place_editor(command) && has_file_argument(command, path))

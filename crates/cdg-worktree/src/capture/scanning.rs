@@ -759,7 +759,10 @@ impl Capture {
     pub(super) fn save_index(&self, mut state: DiskState) -> Result<()> {
         self.save_excluded_entries(&state)?;
         self.save_hidden_edits(&state)?;
-        if !state.changes.is_empty() || state.has_git_activity() {
+        if !state.changes.is_empty()
+            || !state.inspected_paths.is_empty()
+            || state.has_git_activity()
+        {
             self.save_known_file_time()?;
         }
         if state.is_complete {

@@ -117,9 +117,13 @@ impl Repository {
                 (convert_to_ms(creation_time)?, self.read_lock_time_ms());
             let max_time_ms =
                 convert_to_ms(write_time)?.min(command_time_ms + MAX_REMOVAL_DELAY_MS);
-            // A save by a rename can start in the timer tick in which a command ends.
+            // A save by a rename can start in the timer tick in which a command ends. One that lists
+            // the untracked files, such as `git status`, restores no hunk.
+            let has_listed = (self.get_listing_time_ms())
+                .is_some_and(|time_ms| (command_time_ms..=creation_time_ms).contains(&time_ms));
             Some(
-                [command_time_ms, creation_time_ms, lock_time_ms, max_time_ms].is_sorted()
+                !has_listed
+                    && [command_time_ms, creation_time_ms, lock_time_ms, max_time_ms].is_sorted()
                     && creation_time + TIMESTAMP_LAG < write_time,
             )
         };

@@ -16,13 +16,13 @@ const CLOCK_FILE_NAME: &str = "current_time";
 const MAX_TIMESTAMP_LAG: Duration = Duration::from_millis(50);
 
 /// Lives as long as a git command of cdg. After a failure, that command counts as the user's.
-pub(super) struct OwnCommandGuard<'a> {
-    repository: &'a Repository,
+pub(super) struct OwnCommandGuard {
+    repository: Repository,
     /// Has a shared lock, so that no concurrent process takes this command for the user's.
     file: File,
 }
 
-impl Drop for OwnCommandGuard<'_> {
+impl Drop for OwnCommandGuard {
     fn drop(&mut self) {
         if let Some(time) = self.repository.read_config_access_time() {
             self.file.set_modified(time).ok();
@@ -31,7 +31,7 @@ impl Drop for OwnCommandGuard<'_> {
 }
 
 impl Repository {
-    fn get_time_path(&self, name: &str) -> PathBuf {
+    pub(super) fn get_time_path(&self, name: &str) -> PathBuf {
         self.get_common_directory().join("cdg").join(name)
     }
 
@@ -55,7 +55,7 @@ impl Repository {
             .filter(|time| Some(*time) != self.read_saved_time(OWN_TIME_FILE_NAME))
     }
 
-    pub(super) fn begin_own_command(&self) -> Option<OwnCommandGuard<'_>> {
+    pub(super) fn begin_own_command(&self) -> Option<OwnCommandGuard> {
         let file = self.open_time_file(OWN_TIME_FILE_NAME)?;
         if file.try_lock().is_ok()
             && let Some(time) = self.read_unsaved_time()
@@ -65,7 +65,7 @@ impl Repository {
         }
         file.lock_shared().ok()?;
         Some(OwnCommandGuard {
-            repository: self,
+            repository: self.clone(),
             file,
         })
     }

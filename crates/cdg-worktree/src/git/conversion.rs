@@ -16,6 +16,7 @@ use super::{Repository, Settings, TreeEntry, create_error, join_fields, split_fi
 use crate::disk::content::FileContent;
 use crate::disk::{is_recordable_path, join_path, list_ancestors};
 use crate::error::{IoContext, Result};
+use crate::platform::read_without_access_time;
 
 pub const ATTRIBUTES_FILE_NAME: &str = ".gitattributes";
 /// The first three can change a file that has no carriage return.
@@ -68,7 +69,7 @@ impl Repository {
             {
                 return Some(true);
             }
-            let text = match fs::read(file) {
+            let text = match read_without_access_time(&file) {
                 Ok(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
                 Err(error) if error.kind() == std::io::ErrorKind::NotFound => return None,
                 Err(_) => return Some(true),
@@ -78,9 +79,7 @@ impl Repository {
         let Some(outer_files) = settings.attribute_files.clone() else {
             return true;
         };
-        let mut outer_files = outer_files
-            .into_iter()
-            .chain([self.get_common_directory().join("info/attributes")]);
+        let mut outer_files = outer_files.into_iter().chain([self.get_attributes_path()]);
         let mut paths =
             list_ancestors(path).map(|directory| join_path(directory, ATTRIBUTES_FILE_NAME));
         outer_files.any(|file| mentions_transformation(file) == Some(true))
@@ -148,7 +147,7 @@ impl Repository {
             });
         let rule = format!("\n{} filter={filter}\n", quote_path(&pattern));
         let directory = self.get_common_directory().join("info");
-        let attributes_path = directory.join("attributes");
+        let attributes_path = self.get_attributes_path();
         let append_rule = || {
             fs::create_dir_all(&directory)?;
             let mut file = File::options()

@@ -12,6 +12,7 @@ mod objects;
 mod replays;
 mod scratch;
 mod settings;
+mod write_times;
 
 use std::fs;
 use std::io::Write;

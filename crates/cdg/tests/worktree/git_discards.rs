@@ -261,6 +261,94 @@ fn a_committed_replacement_of_an_uncommitted_line_reaches_the_owner() {
     assert!(checkouts[0].read_file("list.txt").ends_with("30\nfinal\n"));
 }
 
+/// Runs each of `commands` in a guest, after both checkouts have edited `list.txt`. With `is_edit`,
+/// the owner must receive the result. Otherwise its files must not change.
+fn check_guest_commands(commands: &[&str], is_edit: bool) {
+    let (_cluster, origin) = create_origin();
+    origin.run_shell("seq 30 > list.txt; git add .; git commit -qm list");
+    let failures = commands.iter().enumerate().filter(|(index, command)| {
+        let checkouts = create_pair(&origin, &index.to_string());
+        let [owner, guest] = &checkouts;
+        owner.run_shell("sed -i '2a owner' list.txt");
+        sync_all(&checkouts);
+        guest.run_shell("echo guest >> list.txt; echo draft > draft.txt");
+        sync_all(&checkouts);
+        let old_files = read_files(owner);
+        guest.run_shell(&format!("sleep 0.05; {}", command.replace("cdg", BINARY)));
+        let expected = if is_edit {
+            read_files(guest)
+        } else {
+            old_files
+        };
+        sync_all(&checkouts);
+        read_files(owner) != expected
+    });
+    assert_eq!(Vec::from_iter(failures), []);
+}
+
+#[test]
+fn a_save_before_the_first_git_command_is_an_edit() {
+    let commands = [
+        "sed -i /owner/d list.txt; sleep 0.05; git status",
+        "sed -i '/[a-z]/d' list.txt; sleep 0.05; git status; git diff; git add .",
+        "git log; sed -i /owner/d list.txt",
+        "mv notes.txt moved.txt; cdg sync; sleep 0.05; sed -i '' moved.txt; sleep 0.05
+         mv moved.txt notes.txt; git status",
+    ];
+    check_guest_commands(&commands, true);
+}
+
+#[test]
+fn a_write_by_git_without_an_update_of_its_index_is_no_edit() {
+    let commands = [
+        "git restore --source HEAD list.txt; sleep 0.05; git status",
+        "git checkout-index -f list.txt; sleep 0.05; git status",
+        // A scan of another worktree resets this access time too.
+        "git restore --source HEAD list.txt; touch -ad @0 .git/info/attributes; git status",
+    ];
+    check_guest_commands(&commands, false);
+}
+
+#[test]
+fn a_save_directly_after_git_status_is_no_partial_restore() {
+    let command = "touch notes.txt; git status; sed -i /guest/d list.txt; sleep 0.05
+                   sed '15a later' list.txt > ../saved; cat ../saved > list.txt";
+    // Only some saves start in the timer tick in which git ends.
+    check_guest_commands(&[command; 6], true);
+}
+
+#[test]
+fn a_move_of_a_file_that_was_rewritten_before_the_last_scan_is_an_edit() {
+    let command = "mv notes.txt moved.txt; cdg sync; sleep 0.05; sed -i '' moved.txt; git diff
+                   cdg sync; sleep 0.05; mv moved.txt notes.txt; git status";
+    check_guest_commands(&[command], true);
+}
+
+#[test]
+fn a_restore_of_the_old_path_of_a_renamed_file_is_no_edit() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    checkouts[1].run_shell("echo guest >> notes.txt");
+    sync_all(&checkouts);
+    let expected = read_files(&checkouts[0]);
+    checkouts[1].run_shell("sleep 0.05; mv notes.txt moved.txt; git restore notes.txt");
+    sync_all(&checkouts);
+    assert_eq!(read_files(&checkouts[0]), expected);
+}
+
+#[test]
+fn a_removal_directly_after_an_export_is_an_edit() {
+    let commands = ["cdg export git; rm draft.txt", "cdg export git; rm new.py"];
+    check_guest_commands(&commands, true);
+}
+
+#[test]
+fn a_file_of_another_branch_that_is_committed_and_renamed_is_no_edit() {
+    let command = "git checkout origin/topic -- notes.txt; git commit -qm notes
+                   mv notes.txt moved.txt";
+    check_guest_commands(&[command], false);
+}
+
 #[test]
 fn a_restore_of_only_the_mode_is_told_from_chmod() {
     let (_cluster, origin) = create_origin();

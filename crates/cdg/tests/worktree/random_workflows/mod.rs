@@ -303,15 +303,10 @@ fn a_remote_edit_that_git_carries_to_another_branch_keeps_its_prompt() {
     run_seed(&cluster.get_endpoint(), 1500792).unwrap_or_else(|steps| panic!("{steps}"));
 }
 
-/// An expected failure: see journal/bugs/workflow_carries_line_of_other_checkout.md.
 #[test]
-fn the_seed_of_an_open_bug_still_fails() {
+fn a_checked_out_file_that_is_committed_and_renamed_reaches_no_other_checkout() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
-    let steps = run_seed(&cluster.get_endpoint(), 1700252).unwrap_err();
-    assert!(
-        steps.starts_with("carried by another checkout's git"),
-        "{steps}"
-    );
+    run_seed(&cluster.get_endpoint(), 1700252).unwrap_or_else(|steps| panic!("{steps}"));
 }
 
 #[test]
