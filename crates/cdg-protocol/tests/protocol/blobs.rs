@@ -6,6 +6,7 @@ use cdg_delta::{
     redact_blob,
 };
 use cdg_protocol::client::{MemoryStore, ReplicaStore, SyncError};
+use cdg_protocol::host::read_next_blobs;
 use cdg_protocol::store::WriteBatch;
 use cdg_protocol::wire::{
     BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobReceipt, BlobRedaction, BlobResult, ClientFrame,
@@ -457,6 +458,71 @@ fn send_redaction(world: &mut World, range: BlobRange) {
         send_operations(world, vec![redaction.into()]),
         [BlobResult::Done]
     );
+}
+
+#[test]
+fn unfinished_upload_stores_no_redacted_range() {
+    let secret = "k3Zq8-für-N5tXb1LrY";
+    // The second copy spans two pieces.
+    let filler = "é".repeat(BLOB_PIECE_BYTES / 2 - 7);
+    let text = format!("{filler}{secret}").repeat(6);
+    let (content, id) = (text.as_bytes(), BlobId::compute(text.as_bytes()));
+    for (is_text, has_gap) in [(false, false), (false, true), (true, false), (true, true)] {
+        let measure = |text: &str| if is_text { text.chars().count() } else { text.len() } as u32;
+        let ranges = Vec::from_iter(text.match_indices(secret).map(|(start, _)| BlobRange {
+            blob: id,
+            is_text,
+            offset: measure(&text[..start]),
+            length: measure(secret),
+        }));
+        let mut world = World::new();
+        ranges
+            .iter()
+            .for_each(|&range| send_redaction(&mut world, range));
+        for index in u32::from(has_gap)..4 {
+            send_operations(&mut world, vec![BlobOperation::new_put(id, content, index)]);
+        }
+        for shard in 0..SHARD_COUNT {
+            let shards = &mut world.nodes[world.leader].shards;
+            for blob in read_next_blobs(shards, shard, "project", None, usize::MAX).unwrap() {
+                assert!(!blob.content.iter().any(u8::is_ascii_alphanumeric));
+            }
+        }
+        let replica = add_file(&mut world, THREAD, &Bytes::from(text.clone()));
+        world.sync_replica(replica).unwrap();
+        assert!(
+            read_stored_blob(&mut world, id) == redact_blob(id, content, &ranges).map(Bytes::from)
+        );
+    }
+}
+
+#[test]
+fn piece_that_was_redacted_at_the_offsets_of_another_copy_is_requested_again() {
+    let content = "é".repeat(BLOB_PIECE_BYTES).into_bytes();
+    let (mut world, id) = (World::new(), BlobId::compute(&content));
+    let ranges = [0, 40_000].map(|offset| BlobRange {
+        is_text: true,
+        ..create_byte_range(id, offset)
+    });
+    let expected = redact_blob(id, &content, &ranges).unwrap();
+    ranges
+        .iter()
+        .for_each(|&range| send_redaction(&mut world, range));
+    for (copy, index) in [(&expected, 0), (&content, 1), (&content, 0)] {
+        send_operations(&mut world, vec![BlobOperation::new_put(id, copy, index)]);
+    }
+    let results = send_operations(
+        &mut world,
+        Vec::from_iter(BlobOperation::new_finish(id, &content)),
+    );
+    assert_eq!(
+        results,
+        [BlobResult::Missing {
+            stored_piece_count: 1
+        }]
+    );
+    assert!(upload_content(&mut world, id, &content));
+    assert!(read_stored_blob(&mut world, id) == Some(expected.into()));
 }
 
 #[test]

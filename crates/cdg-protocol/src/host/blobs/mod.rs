@@ -9,7 +9,6 @@ mod format1;
 mod storage;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::mem;
 use std::sync::Arc;
 
 use cdg_delta::BlobId;
@@ -340,6 +339,15 @@ impl Host {
         self.start_waiting_writes(shard);
     }
 
+    /// Makes a running task start again, after the earlier ones.
+    fn requeue_blob_task(&mut self, shard: ShardId, id: u64) {
+        let lock = &mut self.shards[shard as usize].blobs;
+        let index = lock.waiting_writes.partition_point(|&other| other < id);
+        lock.waiting_writes.insert(index, id);
+        lock.running_write_count -= 1;
+        self.start_waiting_writes(shard);
+    }
+
     fn start_waiting_writes(&mut self, shard: ShardId) {
         while let lock = &mut self.shards[shard as usize].blobs
             && let Some(&id) = lock.waiting_writes.front()
@@ -355,7 +363,7 @@ impl Host {
 
     fn run_blob_task(&mut self, shard: ShardId, id: u64) {
         let task = self.blobs.tasks.get_mut(&id).expect("the task is pending");
-        let (operations, project) = (mem::take(&mut task.operations), task.project.clone());
+        let (operations, project) = (task.operations.clone(), task.project.clone());
         let requester = self.blobs.requests[&task.request].requester;
         let queue = match requester {
             Requester::Client { connection, .. } => Some(get_request_queue(connection)),
@@ -384,8 +392,8 @@ impl Host {
                 _ if !is_upload => Ok(()),
                 // Its step was admitted as a whole.
                 (Requester::Migration, _) => Ok(()),
-                (Requester::Client { is_node: true, .. }, Ok((_, batch))) => {
-                    host.admit_migrated_bytes(shard, batch.get_byte_count())
+                (Requester::Client { is_node: true, .. }, Ok(outcome)) => {
+                    host.admit_migrated_bytes(shard, outcome.batch.get_byte_count())
                 }
                 _ => host.check_bulk_capacity(shard),
             };
@@ -395,9 +403,14 @@ impl Host {
             };
             let batch;
             (task.results, batch) = match admission.and(outcome) {
-                Ok(outcome) => outcome,
+                Ok(outcome) if outcome.has_dropped_piece && task.access == Access::Shared => {
+                    task.access = Access::Exclusive;
+                    return host.requeue_blob_task(shard, id);
+                }
+                Ok(outcome) => (outcome.results, outcome.batch),
                 Err(refusal) => return host.fail_blob_task(id, &refusal.to_string()),
             };
+            task.operations = Vec::new();
             if batch.operations.is_empty() {
                 host.finish_blob_task(id);
             } else {

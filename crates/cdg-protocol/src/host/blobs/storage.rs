@@ -1,7 +1,8 @@
 //! The blobs of one project in one shard.
 //!
 //! ```text
-//! 'A' project 0 blob index        the chaining value of a piece of an unfinished blob
+//! 'A' project 0 blob index        the chaining value of a piece of an unfinished blob, and its scalar range
+//!                                 as two varints if the blob has redacted text
 //! 'B' project 0 'k' blob          the timeline on which all files of this manifest part were stored
 //! 'B' project 0 'm' blob          record = state varint(piece count, or 0 while unfinished)
 //! 'B' project 0 'p' blob index    a compressed piece; the index has two bytes, big-endian
@@ -14,7 +15,7 @@
 //! A copy that was redacted before its upload does not hash to its ID. Every later uploader must
 //! therefore send its own copy, the *candidate*, and the blob is served only while all are equal.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -29,8 +30,8 @@ use crate::wire::blobs::{
     REDACTION_PAGE_BYTES, REMOVAL_ID_PREFIX, compress_piece, decompress_piece, merge_piece_hashes,
 };
 use crate::wire::{
-    BlobKind, BlobOperation, BlobPiece, BlobReceipt, BlobRedaction, BlobResult, MAX_PIECE_BYTES,
-    ReceiptKeys,
+    BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobPiece, BlobReceipt, BlobRedaction, BlobResult,
+    MAX_PIECE_BYTES, ReceiptKeys,
 };
 
 pub const UNFINISHED_BOUNDS: (&[u8], &[u8]) = (b"A", b"B");
@@ -100,22 +101,66 @@ pub struct BlobScope {
     pub timeline: u64,
 }
 
+/// The effects of the operations of a job.
+pub struct BlobOutcome {
+    /// They hold once `batch` is committed.
+    pub results: Vec<BlobResult>,
+    pub batch: WriteBatch,
+    /// Whether a piece was not stored, because it can be redacted only after the preceding one.
+    pub has_dropped_piece: bool,
+}
+
+/// What is stored about a piece of an unfinished blob, as it was uploaded.
+struct PieceRecord {
+    hash: [u8; 32],
+    /// The offsets at which the ranges of redacted text were applied.
+    scalars: Option<Range<u64>>,
+}
+
+impl PieceRecord {
+    fn encode(&self) -> Vec<u8> {
+        let mut value = self.hash.to_vec();
+        if let Some(scalars) = &self.scalars {
+            write_varint(&mut value, scalars.start);
+            write_varint(&mut value, scalars.end);
+        }
+        value
+    }
+
+    fn decode(value: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(value);
+        Ok(Self {
+            hash: reader.read_array()?,
+            scalars: match reader.is_empty() {
+                true => None,
+                false => Some(reader.read_varint()?..reader.read_varint()?),
+            },
+        })
+    }
+}
+
 impl BlobScope {
-    /// The results hold once the batch is committed. No operation sees the writes of another.
+    /// No operation sees the writes of another, apart from the scalar ranges of pieces.
     pub fn execute_operations(
         &self,
         reader: &mut dyn ShardReader,
         operations: Vec<BlobOperation>,
-    ) -> Result<(Vec<BlobResult>, WriteBatch), ReadError> {
+    ) -> Result<BlobOutcome, ReadError> {
         let mut storage = BlobStorage {
             scope: self,
             reader,
             batch: WriteBatch::default(),
+            end_offsets: BTreeMap::new(),
+            has_dropped_piece: false,
         };
         let results = operations
             .into_iter()
             .map(|operation| storage.execute_operation(operation));
-        Ok((results.collect::<Result<_, _>>()?, storage.batch))
+        Ok(BlobOutcome {
+            results: results.collect::<Result<_, _>>()?,
+            batch: storage.batch,
+            has_dropped_piece: storage.has_dropped_piece,
+        })
     }
 
     fn build_key(&self, kind: u8, suffix: &[u8]) -> Vec<u8> {
@@ -248,6 +293,9 @@ struct BlobStorage<'a> {
     scope: &'a BlobScope,
     reader: &'a mut dyn ShardReader,
     batch: WriteBatch,
+    /// The ends of the scalar ranges in `batch`, by blob and piece index.
+    end_offsets: BTreeMap<(BlobId, u32), u64>,
+    has_dropped_piece: bool,
 }
 
 const MISSING: BlobResult = BlobResult::Missing {
@@ -336,15 +384,82 @@ impl BlobStorage<'_> {
         piece.ok_or_else(|| ReadError(format!("blob {id} lacks piece {index}")))
     }
 
-    /// Reads the chaining values of an unfinished blob, up to its first missing piece.
+    fn read_piece_record(
+        &mut self,
+        id: BlobId,
+        index: u32,
+    ) -> Result<Option<PieceRecord>, ReadError> {
+        let value = self.read_value(&self.scope.build_hash_key(id, index))?;
+        Ok(value.as_deref().map(PieceRecord::decode).transpose()?)
+    }
+
+    /// Reads the chaining values of an unfinished blob, up to its first piece that is missing, or that
+    /// was redacted at the offsets of another uploader's copy.
     fn read_piece_hashes(&mut self, id: BlobId) -> Result<Vec<[u8; 32]>, ReadError> {
-        let mut hashes = Vec::new();
-        while let Some(value) =
-            self.read_value(&self.scope.build_hash_key(id, hashes.len() as u32))?
+        let (mut hashes, mut end_offset) = (Vec::new(), Some(0));
+        while let Some(piece) = self.read_piece_record(id, hashes.len() as u32)?
+            && (piece.scalars.as_ref()).is_none_or(|scalars| Some(scalars.start) == end_offset)
         {
-            hashes.push(Reader::new(&value).read_array()?);
+            hashes.push(piece.hash);
+            end_offset = piece.scalars.map(|scalars| scalars.end);
         }
         Ok(hashes)
+    }
+
+    /// Stores piece `index` of an unfinished upload, without the blob's redacted ranges.
+    fn write_unfinished_piece(
+        &mut self,
+        id: BlobId,
+        record: Record,
+        index: u32,
+        mut piece: BlobPiece,
+    ) -> Result<(), ReadError> {
+        let key = self
+            .scope
+            .build_piece_key(id, record.get_upload_index() + index);
+        let mut scalars = None;
+        if record.state != State::Intact {
+            let mut ranges = self.read_ranges(id)?;
+            let has_text = ranges.iter().any(|range| range.is_text);
+            let mut start_offset = has_text.then_some(0);
+            if has_text && index > 0 {
+                if let Some(&offset) = self.end_offsets.get(&(id, index - 1)) {
+                    start_offset = Some(offset);
+                } else if let Some(previous) = self.read_piece_record(id, index - 1)? {
+                    start_offset = previous.scalars.map(|scalars| scalars.end);
+                } else {
+                    // `finish_blob` asks for the piece again.
+                    self.has_dropped_piece = true;
+                    return Ok(());
+                }
+                // Release 0.3 stored no offsets, so only `finish_blob` redacts an upload that it began.
+                ranges.retain(|_| start_offset.is_some());
+            }
+            let mut offsets = PieceOffsets {
+                byte_count: u64::from(index) * BLOB_PIECE_BYTES as u64,
+                scalar_count: start_offset.unwrap_or(0),
+            };
+            let content = decompress_piece(&piece.compressed)?;
+            if let Some(redacted) = offsets.redact_next_piece(id, &content, &ranges) {
+                piece.compressed = compress_piece(&redacted);
+            }
+            if let Some(start_offset) = start_offset {
+                scalars = Some(start_offset..offsets.scalar_count);
+                self.end_offsets.insert((id, index), offsets.scalar_count);
+            }
+            // The overwritten piece may show a range, and no later step would find it.
+            self.batch.purge |= self
+                .read_value(&key)?
+                .is_some_and(|old| old != piece.compressed);
+        }
+        let piece_record = PieceRecord {
+            hash: piece.hash,
+            scalars,
+        };
+        self.batch
+            .put(self.scope.build_hash_key(id, index), piece_record.encode());
+        self.batch.put(key, piece.compressed);
+        Ok(())
     }
 
     fn put_piece(&mut self, id: BlobId, mut piece: BlobPiece) -> Result<BlobResult, ReadError> {
@@ -352,11 +467,7 @@ impl BlobStorage<'_> {
         match (piece.index, record.state) {
             _ if record.is_final() => return Ok(self.issue_receipt(BlobKind::File, id)),
             (Some(index), _) => {
-                self.batch
-                    .put(self.scope.build_hash_key(id, index), piece.hash.to_vec());
-                let index = record.get_upload_index() + index;
-                self.batch
-                    .put(self.scope.build_piece_key(id, index), piece.compressed);
+                self.write_unfinished_piece(id, record, index, piece)?;
                 return Ok(BlobResult::Done);
             }
             (None, State::Intact) if is_verified => {}
@@ -479,6 +590,9 @@ impl BlobStorage<'_> {
                 if !self.rewrite_pieces(id, piece_count, &ranges)? {
                     return Ok(BlobResult::Incomplete);
                 }
+                // Another uploader's copy may have been longer.
+                self.erase_pieces(id, piece_count);
+                return Ok(self.complete_upload(id, record, piece_count, is_verified));
             }
         }
         for index in 0..hashes.len() {
