@@ -296,6 +296,7 @@ impl Uploader {
         }
         // An offer waits while a copy of this store is uploading, so its blobs wait too.
         self.blobs.is_paused = self.is_open && matches!(self.phase, Phase::Offered { .. });
+        self.blobs.is_session_open = self.is_open;
         match self.phase {
             Phase::Starting => self.send_offer(socket, store, SAMPLE_COUNT),
             Phase::Paused { retry_ms } if is_settled && retry_ms <= now_ms => {

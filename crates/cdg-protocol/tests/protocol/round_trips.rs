@@ -7,6 +7,7 @@ use cdg_delta::{FileMode, Operation, RunBody};
 use cdg_protocol::UploaderRecord;
 use cdg_protocol::client::{Cause, MemoryStore, SyncError};
 use cdg_protocol::store::ShardReader;
+use cdg_protocol::wire::Request;
 
 use crate::harness::{SHARD_COUNT, SYNC_TIMEOUT_MS, THREAD, World};
 use crate::writer::Writer;
@@ -42,7 +43,7 @@ fn count_flights_until_upload(world: &mut World, replica: usize) -> usize {
 }
 
 #[test]
-fn save_travels_in_the_first_flight_and_in_the_second_if_it_names_a_new_blob() {
+fn save_travels_in_the_first_flight_and_in_the_third_if_it_names_a_new_blob() {
     let mut world = create_single_address_world();
     let (replica, mut writer) = restart_synced_replica(&mut world);
 
@@ -67,7 +68,7 @@ fn save_travels_in_the_first_flight_and_in_the_second_if_it_names_a_new_blob() {
             RunBody::default(),
         ),
     );
-    assert_eq!(count_flights_until_upload(&mut world, replica), 2);
+    assert_eq!(count_flights_until_upload(&mut world, replica), 3);
     world.assert_convergence();
 }
 
@@ -83,6 +84,26 @@ fn early_upload_is_not_sent_to_another_cluster() {
         "{result:?}"
     );
     assert!(world.replicas[replica].client.get_status().bytes_sent <= 256);
+}
+
+#[test]
+fn new_blob_of_a_deleted_thread_is_not_stored() {
+    const CONTENT: &[u8] = b"k3Zq8VwN5tXb1LrY";
+    let mut world = create_single_address_world();
+    let (replica, mut writer) = restart_synced_replica(&mut world);
+    let thread = THREAD.parse().unwrap();
+    world
+        .send_request("root:admin", Request::DeleteThread { thread })
+        .unwrap();
+    let operation = Operation::CreateFile {
+        path: "a".into(),
+        mode: FileMode::Regular,
+        blob: Some(world.replicas[replica].store.insert_blob(CONTENT.into())),
+    };
+    world.save_run(replica, writer.write_run(operation, RunBody::default()));
+    world.sync_replica(replica).unwrap_err();
+    world.advance_time(1000);
+    assert!(!has_stored_bytes(&mut world, CONTENT));
 }
 
 #[test]

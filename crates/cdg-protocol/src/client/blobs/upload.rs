@@ -57,6 +57,9 @@ pub struct BlobUpload {
     /// Whether the cluster has had the blobs before, so that one that nobody holds is no error.
     pub is_restoring: bool,
     pub is_paused: bool,
+    /// Whether the host has accepted the session. A node stores content without knowing its thread,
+    /// which may be deleted, so none is sent before that.
+    pub is_session_open: bool,
     /// The results of earlier uploads.
     pub known_results: BlobResults,
     /// Whether a receipt may be invalid, as after a rotation of the cluster secret.
@@ -169,7 +172,10 @@ impl BlobUpload {
                 };
                 mem::swap(&mut self.steps, later_steps);
             }
-            let Some(step) = self.steps.pop_front_if(|_| !self.is_paused) else {
+            let can_run = |step: &mut Step| {
+                !self.is_paused && (self.is_session_open || !matches!(step, Step::Put { .. }))
+            };
+            let Some(step) = self.steps.pop_front_if(can_run) else {
                 return Ok(None);
             };
             if let Some(operation) = self.run_step(store, step)? {
