@@ -68,6 +68,7 @@ impl Layout {
         let locks = self.try_lock_stores()?;
         let is_unchanged = locks.is_some() && self.read_log_fingerprints()? == fingerprints;
         if is_unchanged {
+            Store::copy_erased_digests(&directory.join(name), &staging_directory)?;
             let exchange = |parent: File| {
                 rename_with_flags(&parent, STAGING_DIRECTORY_NAME, name, RenameFlags::EXCHANGE)?;
                 parent.sync_all()

@@ -259,6 +259,24 @@ impl Store {
         Some(blob_store.get_directory().join(DIGEST_DIRECTORY))
     }
 
+    /// Gives the blob store in `target` the digests of the one in `source`. Neither may be open.
+    pub fn copy_erased_digests(source: &Path, target: &Path) -> Result<()> {
+        let [source, target] = [source, target].map(|path| path.join(DIGEST_DIRECTORY));
+        let copy_files = || {
+            if !source.try_exists()? {
+                return Ok(());
+            }
+            fs::create_dir_all(&target)?;
+            for entry in fs::read_dir(&source)? {
+                let name = entry?.file_name();
+                fs::copy(source.join(&name), target.join(&name))?;
+                fs::File::open(target.join(name))?.sync_all()?;
+            }
+            (target.ancestors().take(2)).try_for_each(|path| fs::File::open(path)?.sync_all())
+        };
+        copy_files().add_context("copy", &source)
+    }
+
     pub fn read_erased_digests(&self) -> ErasedDigests {
         let entries = self
             .get_digest_directory()
