@@ -296,6 +296,32 @@ impl Repository {
         Ok(damaged_generations)
     }
 
+    /// Lists the generations before `verified_generation` that have an unreadable page, each with the error.
+    pub fn verify_older_generations(
+        &self,
+        verified_generation: u64,
+    ) -> Result<Vec<(u64, ServerError)>, ServerError> {
+        let (mut intact_digests, mut failures) = (HashSet::new(), Vec::new());
+        for generation in self.list_generations()?.into_iter().rev() {
+            let manifest = self.read_intact_manifest(generation)?;
+            for page in manifest
+                .iter()
+                .flat_map(|manifest| &manifest.shards)
+                .flatten()
+            {
+                if generation != verified_generation
+                    && !intact_digests.contains(&page.digest.0)
+                    && let Err(error) = self.read_page(page.digest)
+                {
+                    failures.push((generation, error));
+                    break;
+                }
+                intact_digests.insert(page.digest.0);
+            }
+        }
+        Ok(failures)
+    }
+
     fn list_page_digests(&self) -> Result<Vec<[u8; 32]>, ServerError> {
         let mut digests = Vec::new();
         for prefix in 0..=u8::MAX {

@@ -68,6 +68,9 @@ pub struct BackupReport {
     /// The kept generations that cannot be restored, because their manifest is damaged.
     #[serde(skip)]
     pub damaged_generations: Vec<u64>,
+    /// The kept generations that have an unreadable page, each with the error.
+    #[serde(skip)]
+    pub page_failures: Vec<(u64, ServerError)>,
 }
 
 struct ShardWriter<'a> {
@@ -113,6 +116,7 @@ pub fn create_backup(
     repository.write_manifest(report.generation, source, shards)?;
     let keep_count = resolve_keep_count(directory, keep_count, generation_count)?;
     report.damaged_generations = repository.prune_generations(keep_count)?;
+    report.page_failures = repository.verify_older_generations(report.generation)?;
     Ok(report)
 }
 

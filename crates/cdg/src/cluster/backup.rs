@@ -30,6 +30,13 @@ pub fn run_backup(arguments: Arguments) -> Result<()> {
     for generation in &report.damaged_generations {
         eprintln!("warning: generation {generation} cannot be restored: its manifest is damaged");
     }
+    for (generation, error) in &report.page_failures {
+        let causes = Vec::from_iter(anyhow::Chain::new(error).map(ToString::to_string));
+        eprintln!(
+            "warning: generation {generation} cannot be restored: {}",
+            causes.join(": ")
+        );
+    }
     if arguments.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
