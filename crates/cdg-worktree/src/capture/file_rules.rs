@@ -9,6 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::Capture;
@@ -122,6 +123,7 @@ impl Capture {
             }
         }
         self.request_excluded_entries(&mut index)?;
+        self.migrate_private_files(&mut index, &rules.settings)?;
         self.add_sparse_ignore_rules(&mut index, &listing.absent_paths)?;
         self.admit_unfiltered_files(&listing.visible_paths)?;
         let added_paths =
@@ -175,6 +177,32 @@ impl Capture {
             .unwrap_or_default())
     }
 
+    fn note_nested_checkouts(&self, untracked_paths: &BTreeSet<String>) -> Result<()> {
+        let paths = untracked_paths.iter().filter(|path| path.ends_with('/'));
+        let checkouts = Vec::from_iter(paths.filter_map(|path| self.identify_file(path)));
+        self.database
+            .set_value(PREEXISTING_CHECKOUTS_KEY, &checkouts)
+    }
+
+    /// Notes the filtered files and nested checkouts once in a database that has cached rules but lacks
+    /// them, as those of release 0.3 do.
+    fn migrate_private_files(
+        &self,
+        index: &mut IndexEditor<'_>,
+        settings: &Settings,
+    ) -> Result<()> {
+        let has_value =
+            |key| -> Result<bool> { Ok(self.database.get_value::<IgnoredAny>(key)?.is_some()) };
+        if has_value(PREEXISTING_CHECKOUTS_KEY)? || !has_value(RULES_KEY)? {
+            return Ok(());
+        }
+        self.note_filtered_files(index, settings)?;
+        let paths = self
+            .get_checkout()
+            .map(|repository| repository.list_untracked_paths());
+        self.note_nested_checkouts(&paths.transpose()?.unwrap_or_default())
+    }
+
     /// Notes the untracked files, apart from those that the directory's `previous` thread recorded.
     pub fn note_preexisting_paths(&self, previous: Option<&Capture>) -> Result<()> {
         let Some(repository) = self.get_checkout() else {
@@ -182,13 +210,12 @@ impl Capture {
         };
         let mut index = IndexEditor::new(&previous.unwrap_or(self).database);
         let mut paths = BTreeSet::new();
-        let (checkouts, untracked_paths): (Vec<_>, Vec<_>) =
-            (repository.list_untracked_paths()?.into_iter()).partition(|path| path.ends_with('/'));
-        let checkouts =
-            Vec::from_iter(checkouts.iter().filter_map(|path| self.identify_file(path)));
-        self.database
-            .set_value(PREEXISTING_CHECKOUTS_KEY, &checkouts)?;
-        for path in untracked_paths {
+        let untracked_paths = repository.list_untracked_paths()?;
+        self.note_nested_checkouts(&untracked_paths)?;
+        for path in untracked_paths
+            .into_iter()
+            .filter(|path| !path.ends_with('/'))
+        {
             if index.get_entry(&path)?.is_none() && !is_ignored_by_default(&path) {
                 paths.insert(path);
             }

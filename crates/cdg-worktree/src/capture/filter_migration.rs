@@ -10,7 +10,7 @@ use crate::disk::index::{DirectoryRecord, IndexEntry};
 use crate::disk::join_path;
 use crate::disk::scan::Scope;
 use crate::error::Result;
-use crate::git::Conversion;
+use crate::git::{Conversion, Settings};
 use crate::layout::LockKind;
 
 impl Capture {
@@ -20,7 +20,14 @@ impl Capture {
 
     /// Lists the indexed files that have a filter, until [`Self::finish_filter_migration`].
     pub fn list_unmigrated_filtered_paths(&self) -> Result<Vec<String>> {
-        let (Some(repository), true) = (&self.repository, self.may_have_unfiltered_files()?) else {
+        match self.may_have_unfiltered_files()? {
+            true => self.list_indexed_filtered_paths(&self.get_settings()?),
+            false => Ok(Vec::new()),
+        }
+    }
+
+    pub(super) fn list_indexed_filtered_paths(&self, settings: &Settings) -> Result<Vec<String>> {
+        let Some(repository) = &self.repository else {
             return Ok(Vec::new());
         };
         let mut paths = Vec::new();
@@ -29,7 +36,7 @@ impl Capture {
             paths.extend(names.map(|name| join_path(&directory, &name)));
         }
         paths.retain(|path| self.has_file(path));
-        repository.select_filtered_paths(&self.get_settings()?, paths)
+        repository.select_filtered_paths(settings, paths)
     }
 
     /// Returns the paths of those `files`, in their stored form, whose checkout differs from the disk.

@@ -257,7 +257,7 @@ impl Capture {
         (!content.bytes.is_empty()).then(|| IndexEntry::new(&content).disk_digest)
     }
 
-    fn read_disk_file(&self, path: &str) -> Option<FileContent> {
+    pub(super) fn read_disk_file(&self, path: &str) -> Option<FileContent> {
         let (directory, metadata) = self.open_root().ok()?.find_file(path)?;
         directory.read_file(split_path(path).1, &metadata).ok()
     }

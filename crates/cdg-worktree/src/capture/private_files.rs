@@ -11,10 +11,11 @@ use super::disk_state::DiskState;
 use super::file_rules::{ADMITTED_PATHS_KEY, FileIdentity};
 use super::index_editor::IndexEditor;
 use crate::disk::ignore_rules::is_ignored_by_default;
+use crate::disk::index::IndexEntry;
 use crate::disk::scan::Scan;
 use crate::disk::{list_ancestors, split_path};
 use crate::error::Result;
-use crate::git::{Conversion, ConversionReport};
+use crate::git::{Conversion, ConversionReport, Settings};
 
 /// The files and directories that scans have left out, and that existed at the last complete one.
 const EXCLUDED_ENTRIES_KEY: &str = "excluded_entries";
@@ -59,6 +60,28 @@ impl Capture {
 
     pub(super) fn list_filtered_paths(&self) -> Result<BTreeSet<String>> {
         self.load_paths(FILTERED_PATHS_KEY)
+    }
+
+    /// Notes each indexed file that has a filter, and whose stored form differs from the disk.
+    pub(super) fn note_filtered_files(
+        &self,
+        index: &mut IndexEditor<'_>,
+        settings: &Settings,
+    ) -> Result<()> {
+        if !settings.has_filters {
+            return Ok(());
+        }
+        let (known_paths, mut new_paths) = (self.list_filtered_paths()?, Vec::new());
+        for path in self.list_indexed_filtered_paths(settings)? {
+            if !known_paths.contains(&path)
+                && let Some(entry) = index.get_entry(&path)?
+                && (self.read_disk_file(&path))
+                    .is_none_or(|content| IndexEntry::new(&content).blob != entry.blob)
+            {
+                new_paths.push(path);
+            }
+        }
+        self.add_paths(FILTERED_PATHS_KEY, new_paths)
     }
 
     pub(super) fn inherit_private_paths(&self, other: &Capture) -> Result<()> {

@@ -77,8 +77,13 @@ impl Capture {
         for change in &state.changes {
             samples.remove(&change.path);
         }
-        let unignored_paths = &self.list_preexisting_paths()? | &self.list_filtered_paths()?;
-        for path in (state.ignored_paths.iter()).filter(|path| !is_staging_path(path)) {
+        let mut filtered_paths = self.list_filtered_paths()?;
+        let unignored_paths = &self.list_preexisting_paths()? | &filtered_paths;
+        // No scan has read a filtered file that was noted by a migration, or by another directory.
+        filtered_paths.retain(|path| !samples.contains_key(path));
+        for path in (state.ignored_paths.iter().chain(&filtered_paths))
+            .filter(|path| !is_staging_path(path))
+        {
             // Ignored files, which builds create by the thousand, get only half of the samples.
             let is_ignored = !unignored_paths.contains(path);
             if samples.len() >= MAX_SAMPLE_COUNT / (1 + usize::from(is_ignored))
