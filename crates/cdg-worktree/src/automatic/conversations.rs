@@ -149,6 +149,8 @@ fn join_conversation(
     root: &Path,
     settings: &AutomaticSettings,
 ) -> Result<()> {
+    let directory = get_repository_directory(root)?;
+    let migration = run_with_timeout(LOCK_TIMEOUT, || settings.migrate_file(&directory));
     let name = format_conversation_name(context.agent, context.session);
     let new_phase = match context.event_name {
         "UserPromptSubmit" | "PreToolUse" => Some(Phase::InTurn),
@@ -169,7 +171,7 @@ fn join_conversation(
         phase = new_phase.unwrap_or(phase);
     }
     save_conversation(&layout, &name, phase)?;
-    start_watcher(&layout, settings)
+    start_watcher(&layout, settings).and(migration)
 }
 
 pub(super) fn format_conversation_name(agent: Agent, session: &str) -> String {

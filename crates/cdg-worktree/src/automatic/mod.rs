@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
@@ -33,11 +34,16 @@ use crate::watch::replacement::can_replace_watcher;
 use crate::worktree::{Worktree, parse_thread_name};
 
 const SETTINGS_FILE_NAME: &str = "automatic.json";
+const SETTINGS_VERSION: u32 = 2;
+/// A watcher reads the settings five times a second.
+const WATCHER_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 const AGENTS: [Agent; 2] = [Agent::Claude, Agent::Codex];
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Recording {
+    /// A watcher of release 0.3, which would take the events of running hooks, exits at this name.
+    #[serde(rename = "enabled_2", alias = "enabled")]
     Enabled(AutomaticSettings),
     /// No hook records anything, until `cdg enable`, `cdg init` or `cdg hook install`.
     Disabled,
@@ -45,11 +51,31 @@ pub(crate) enum Recording {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AutomaticSettings {
+    /// It is 0 in a file of release 0.3 or earlier.
+    #[serde(default)]
+    version: u32,
     project: String,
     idle_timeout_seconds: u64,
     enabled_time_ms: u64,
     /// The entry in `repositories.json`. It is outdated after the repository is moved or copied.
     registered_path: Option<PathBuf>,
+}
+
+impl AutomaticSettings {
+    /// Rewrites the file of an earlier release, and waits until that release's watcher has exited.
+    fn migrate_file(&self, repository_directory: &Path) -> Result<()> {
+        if self.version >= SETTINGS_VERSION {
+            return Ok(());
+        }
+        Recording::update_registry(repository_directory, None)?;
+        let start_time = Instant::now();
+        if let Some(layout) = Layout::list_active(repository_directory)?.pop() {
+            while layout.is_watched()? && start_time.elapsed() < WATCHER_EXIT_TIMEOUT {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Recording {
@@ -82,6 +108,7 @@ impl Recording {
         {
             if let Self::Enabled(settings) = &mut recording {
                 settings.registered_path = Some(repository_directory.to_owned());
+                settings.version = SETTINGS_VERSION;
             }
             write_json_file(&repository_directory.join(SETTINGS_FILE_NAME), &recording)?;
         }
@@ -124,12 +151,16 @@ pub fn enable_repository(
         uninstall_hooks(&root, agent)?;
     }
     let settings = AutomaticSettings {
+        version: SETTINGS_VERSION,
         project: project.clone(),
         idle_timeout_seconds,
         enabled_time_ms: get_time_ms(),
         registered_path: None,
     };
     let repository_directory = get_repository_directory(&root)?;
+    if let Ok(Some(Recording::Enabled(previous))) = Recording::load(&repository_directory) {
+        previous.migrate_file(&repository_directory)?;
+    }
     exclude_unrecorded_files(&repository_directory)?;
     Recording::Enabled(settings).save(&repository_directory)?;
     Ok(project)
