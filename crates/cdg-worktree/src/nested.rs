@@ -37,7 +37,7 @@ pub fn select_layout(
     let outer_directory = layout.get_root().parent().filter(|_| layout.is_nested());
     let parent = outer_directory.and_then(|directory| Layout::discover(directory).ok());
     let parent = parent.as_ref().unwrap_or(layout);
-    if !path.starts_with(parent.get_root()) {
+    if !path.starts_with(parent.get_root()) && !parent.owns_agent_worktree(path)? {
         let others = Layout::list_active(layout.get_repository_directory())?.into_iter();
         let other = others
             .filter(|other| other.is_related_to(layout) && path.starts_with(other.get_root()))
@@ -73,6 +73,28 @@ pub fn select_layout(
 }
 
 impl Layout {
+    /// Returns whether `path` is in a worktree of Claude Code that has no thread, or is a fork of this
+    /// checkout. Those of a conversation in a linked worktree are in the main checkout too.
+    pub(crate) fn owns_agent_worktree(&self, path: &Path) -> Result<bool> {
+        let is_root = |root: &&Path| {
+            root.parent()
+                .is_some_and(|parent| parent.ends_with(".claude/worktrees"))
+        };
+        let Some(root) = path.ancestors().find(is_root) else {
+            return Ok(false);
+        };
+        let repositories = Repository::open(self.get_root()).zip(Repository::open(root));
+        if !repositories.is_some_and(|(own, other)| own.shares_objects_with(&other)) {
+            return Ok(false);
+        }
+        Ok(match Layout::load(root)? {
+            Some(layout) => {
+                (layout.find_parent()?).is_some_and(|parent| parent.get_root() == self.get_root())
+            }
+            None => true,
+        })
+    }
+
     /// Returns whether a call of an agent in `other` may be recorded in this directory, with its prompt.
     pub(crate) fn is_related_to(&self, other: &Layout) -> bool {
         let [project, other_project] =

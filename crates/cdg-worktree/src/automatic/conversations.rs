@@ -78,7 +78,9 @@ pub(crate) fn prepare_hook<'a>(
 ) -> Result<Vec<&'a Path>> {
     for &directory in &candidates {
         match find_recording(directory)? {
-            Some((root, Recording::Enabled(_))) if is_foreign_call(context, &root)? => {}
+            Some((root, Recording::Enabled(_)))
+                if is_foreign_call(context, &root)?
+                    || is_owned_by_candidate(context, &root, &candidates)? => {}
             Some((root, Recording::Enabled(settings))) => {
                 if let Err(error) = join_conversation(context, &root, &settings) {
                     // A deferred prompt can wait for its thread, but a tool call needs a scan now.
@@ -115,6 +117,28 @@ fn is_foreign_call(context: &HookContext<'_>, root: &Path) -> Result<bool> {
     }
     let name = format_conversation_name(context.agent, context.session);
     Ok(find_conversation(root, &name)?.is_none())
+}
+
+/// Returns whether the worktree at `root` belongs to another of `candidates`, which has the conversation.
+fn is_owned_by_candidate(
+    context: &HookContext<'_>,
+    root: &Path,
+    candidates: &[&Path],
+) -> Result<bool> {
+    let name = format_conversation_name(context.agent, context.session);
+    for directory in candidates
+        .iter()
+        .filter(|directory| !directory.starts_with(root))
+    {
+        if let Ok(layout) = Layout::discover(directory)
+            && !root.starts_with(layout.get_root())
+            && layout.owns_agent_worktree(root)?
+            && read_conversation(&layout, &name)?.is_some()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Before an agent in `current` edits `path` in another git worktree of its enabled repository, gives
