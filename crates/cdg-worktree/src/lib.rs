@@ -52,6 +52,7 @@ mod worktree;
 pub use agent_trace::build_agent_trace;
 pub use automatic::{
     disable_repository, enable_repository, find_enabled_project, find_project, list_setup_warnings,
+    record_removed_directories,
 };
 pub use capture::Warning;
 pub use disk::content::encode_mode;

@@ -15,7 +15,7 @@ use crate::hooks::{
     Agent, find_missing_program, get_user_directory, list_settings_paths, read_user_settings,
     repair_settings,
 };
-use crate::layout::Layout;
+use crate::layout::{Layout, get_repository_directory};
 use crate::state_files::list_names;
 use crate::threads::HostStatus;
 
@@ -43,9 +43,13 @@ pub fn list_setup_warnings(start: &Path) -> Result<Vec<String>> {
         let (name, user_settings) = (agent.get_name(), read_user_settings(agent)?);
         let is_recorded = |session: &str| {
             let file_name = format_conversation_name(agent, session);
-            layout
-                .as_ref()
-                .is_some_and(|layout| get_conversation_directory(layout).join(file_name).exists())
+            let has_file =
+                |layout: &Layout| get_conversation_directory(layout).join(&file_name).exists();
+            // Claude Code moves a transcript here when it removes the conversation's worktree.
+            let list_layouts = || Layout::list_all(&get_repository_directory(&root)?);
+            layout.iter().any(has_file)
+                || list_layouts()
+                    .is_ok_and(|layouts| layouts.iter().any(|listed| has_file(&listed.layout)))
         };
         if !user_settings["hooks"]
             .to_string()

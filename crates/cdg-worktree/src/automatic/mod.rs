@@ -243,6 +243,19 @@ pub fn find_enabled_project(start: &Path) -> Result<Option<String>> {
     })
 }
 
+/// For a directory without a thread in an enabled repository, records the spools of removed directories.
+/// Returns the state of any other directory, from which all threads can be reached.
+pub fn record_removed_directories(start: &Path) -> Result<Option<Layout>> {
+    let Some((root, Recording::Enabled(_))) = find_recording(start)? else {
+        return Ok(None);
+    };
+    let directory = get_repository_directory(&root)?;
+    Layout::retire_inactive(&directory)?;
+    Ok(Layout::list_all(&directory)?
+        .pop()
+        .map(|listed| listed.layout))
+}
+
 /// Returns the root of the git checkout or fork that contains `start`, and its repository's setting.
 fn find_recording(start: &Path) -> Result<Option<(PathBuf, Recording)>> {
     for root in crate::layout::resolve_path(start)?.ancestors() {

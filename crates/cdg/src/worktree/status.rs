@@ -9,7 +9,7 @@ use anyhow::Result;
 use cdg_graph::Frontier;
 use cdg_worktree::{
     BlockedFile, BranchStatus, Error, LocalThread, Warning, find_enabled_project,
-    list_setup_warnings,
+    list_setup_warnings, record_removed_directories,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -17,6 +17,7 @@ use serde_json::json;
 use super::output::{FormatArguments, Printer, Style, format_count};
 
 const MAX_SECTION_LENGTH: usize = 20;
+const UNSYNCED_TITLE: &str = "Other threads that are not uploaded (use `cdg sync`)";
 const SETUP_TITLE: &str = "Set-up warnings";
 
 #[derive(clap::Args)]
@@ -73,12 +74,21 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
         &project,
     ) {
         (Err(Error::NotInitialized(_)), Some(project)) => {
-            let status =
+            let mut status =
                 json!({ "thread": null, "project": project, "setup_warnings": setup_warnings });
+            let unsynced = match record_removed_directories(".".as_ref())? {
+                Some(other) => LocalThread::list_unsynced(other.get_repository_directory())?,
+                None => Vec::new(),
+            };
+            let names = Vec::from_iter(unsynced.iter().map(|unsynced| unsynced.thread.get_name()));
+            if !names.is_empty() {
+                status["unsynced_threads"] = json!(names);
+            }
             return arguments.format.print_result(&status, |printer| {
                 printer.print_line(format!(
                     "The next agent conversation starts a thread in project {project}"
                 ))?;
+                print_section(printer, UNSYNCED_TITLE, names.iter())?;
                 print_section(printer, SETUP_TITLE, setup_warnings.iter())
             });
         }
@@ -184,11 +194,7 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
         }
     ))?;
     print_section(printer, SETUP_TITLE, status.setup_warnings.iter())?;
-    print_section(
-        printer,
-        "Other threads that are not uploaded (use `cdg sync`)",
-        status.unsynced_threads.iter(),
-    )?;
+    print_section(printer, UNSYNCED_TITLE, status.unsynced_threads.iter())?;
     print_section(
         printer,
         "Other directories with unrecorded changes (use `cdg sync`)",

@@ -10,7 +10,9 @@ use cdg_client::Store;
 use cdg_client::sync::{
     Cause, ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until,
 };
-use cdg_worktree::{CheckoutReport, Layout, LocalThread, Worktree, start_sync_driver};
+use cdg_worktree::{
+    CheckoutReport, Layout, LocalThread, Worktree, record_removed_directories, start_sync_driver,
+};
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 
@@ -187,7 +189,13 @@ pub fn run_sync(arguments: SyncArguments) -> Result<()> {
 }
 
 fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
-    let mut worktree = Worktree::open(super::discover_layout()?)?;
+    let mut worktree = match super::discover_layout() {
+        Err(error @ cdg_worktree::Error::NotInitialized(_)) => {
+            let other = record_removed_directories(".".as_ref())?.ok_or(error)?;
+            return sync_without_thread(&other, arguments);
+        }
+        layout => Worktree::open(layout?)?,
+    };
     let sync_store = |store: &Store| arguments.sync_store(store);
     let (old_name, old_branch) = (
         worktree.get_layout().get_thread().to_owned(),
@@ -277,7 +285,24 @@ fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
             escape_controls(&error.format_chain())
         );
     }
-    let failure_count = previous_threads
+    check_previous_threads(&previous_threads)
+}
+
+/// Syncs all threads of the repository of `other`, for a current directory that has none.
+fn sync_without_thread(other: &Layout, arguments: &SyncArguments) -> Result<()> {
+    let threads = sync_threads(other, other.list_threads()?, arguments)?;
+    let result = json!({ "thread": null, "previous_threads": threads });
+    arguments.format.print_result(&result, |printer| {
+        printer.print_line("This directory has no thread yet.")?;
+        (threads.iter()).try_for_each(|thread| printer.print_line(thread.format_outcome()))
+    })?;
+    other.erase_redacted_copies()?;
+    other.collect_blobs()?;
+    check_previous_threads(&threads)
+}
+
+fn check_previous_threads(threads: &[PreviousThread]) -> Result<()> {
+    let failure_count = threads
         .iter()
         .filter(|thread| thread.error.is_some() && !thread.is_deleted)
         .count();
@@ -315,14 +340,20 @@ fn sync_previous_threads(
     current: &Layout,
     arguments: &SyncArguments,
 ) -> Result<Vec<PreviousThread>> {
+    let mut threads = current.list_threads()?;
+    threads.retain(|thread| thread != current.get_local_thread());
+    sync_threads(current, threads, arguments)
+}
+
+fn sync_threads(
+    current: &Layout,
+    local_threads: Vec<LocalThread>,
+    arguments: &SyncArguments,
+) -> Result<Vec<PreviousThread>> {
     let unsynced = LocalThread::list_unsynced(current.get_repository_directory())?;
 
     let (mut threads, mut unchanged_threads) = (Vec::new(), Vec::new());
-    for thread in current
-        .list_threads()?
-        .iter()
-        .filter(|thread| *thread != current.get_local_thread())
-    {
+    for thread in &local_threads {
         let should_prune = arguments.prune || current.is_thread_idle(thread)?;
         // Before pruning, a sync also confirms that a restored host has not lost any delta.
         if should_prune
