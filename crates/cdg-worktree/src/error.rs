@@ -108,6 +108,15 @@ impl Error {
         }
     }
 
+    pub fn is_missing_blob(&self) -> bool {
+        use cdg_core::Error::MissingBlob;
+        matches!(
+            self,
+            Self::Document(MissingBlob(_))
+                | Self::Replica(cdg_client::Error::Document(MissingBlob(_)))
+        )
+    }
+
     /// Returns whether a write failed for lack of space.
     pub fn is_disk_full(&self) -> bool {
         use cdg_client::StoreError;

@@ -208,7 +208,15 @@ fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
         // The second sync reports a failure, after the changes are saved.
         worktree.sync_thread(sync_store).ok();
     }
-    for path in worktree.record_after_writes(WRITE_TIMEOUT)? {
+    let unsettled_paths = match worktree.record_after_writes(WRITE_TIMEOUT) {
+        // Damage has removed the base of an edited file.
+        Err(error) if error.is_missing_blob() => {
+            worktree.sync_thread(sync_store).context(error)?;
+            worktree.record_after_writes(WRITE_TIMEOUT)?
+        }
+        result => result?,
+    };
+    for path in unsettled_paths {
         eprintln!(
             "warning: {} is still being written; a later sync will send it",
             escape_controls(path)
