@@ -30,3 +30,6 @@ and the new one was worse in 5:
 | A worktree with a copy of a later commit merged one that started at a version, which revived a line. | That version is the base if the target has its commit. |
 | An export after an amend dropped a deletion. | Exports ignore the record of the start, as the parent has none. |
 | The worktree reset the commit and merged `main`, which did not bring it back. | The base follows a target that drops the commit. [Open](bugs/reset_worktree_misses_commit_of_parent.md) if `main` has no later delta. |
+
+In a longer run, that last rule also applied to later merges, and so revived a file that the worktree had removed again. It now applies only to a
+write that no merge of the source has followed, and not to the target's own writes because of a worktree that it has merged.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_core::{FileDiff, GitBases, GitChange};
-use cdg_delta::{BlobId, FileMode, GitRecord};
+use cdg_delta::{BlobId, FileMode};
 use cdg_graph::{DeltaId, Frontier};
 
 use crate::capture::Capture;
@@ -117,14 +117,12 @@ impl Worktree {
                 .iter()
                 .zip(changes.iter().map(|change| &*change.record.commit)),
         );
-        for (change, branch) in changes
-            .iter()
-            .zip(&branches)
-            .filter(|(change, _)| !change.is_start)
-        {
+        let mut merged_starts = Vec::new();
+        for (change, branch) in changes.iter().zip(&branches) {
             match ancestry.iter().any(|(name, _)| name == branch) {
-                true if repository.is_borrowed() => {}
+                true if change.is_start || repository.is_borrowed() => {}
                 true => heads.push((change, "HEAD")),
+                false if change.is_start => merged_starts.push(change.delta),
                 false => heads.push((change, last_commits[branch])),
             }
         }
@@ -135,13 +133,14 @@ impl Worktree {
                 .or_insert_with(|| repository.find_merge_base(first, second))
                 .clone()
         };
-        for GitRecord {
-            commit,
-            previous_commit: import_commit,
-            ..
-        } in starts.iter().map(|start| &*start.record)
-        {
-            for &(change, head) in &heads {
+        for start in starts {
+            let (commit, import_commit) = (&start.record.commit, &start.record.previous_commit);
+            // A worktree that the target has merged says nothing about the target's own changes.
+            let is_merged = merged_starts.contains(&start.delta);
+            for &(change, head) in heads
+                .iter()
+                .filter(|(_, head)| !is_merged || *head != "HEAD")
+            {
                 let is_dropped = |shared: &String| **shared != **commit;
                 if let Entry::Vacant(entry) = bases.entry(change.delta)
                     && let Some(mut shared) = find_base(commit, head).filter(is_dropped)

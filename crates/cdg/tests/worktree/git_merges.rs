@@ -542,3 +542,29 @@ fn a_committed_file_that_a_worktree_removes_before_its_first_scan_is_removed_by_
     assert_eq!(merge_task(&checkout), [""; 0]);
     assert!(!checkout.root.join("feature.txt").exists());
 }
+
+#[test]
+fn a_worktree_that_has_reset_its_commit_merges_it_from_the_parent_only_once() {
+    let checkout = create_feature(true);
+    let nested = run_subagent(&checkout, "HEAD", &["git reset -q --hard HEAD~"]);
+    run_calls(&checkout, &["echo 1 > first.txt"]);
+    nested.run_cdg("merge main");
+    run_calls(&nested, &["rm feature.txt"]);
+    run_calls(&checkout, &["echo 2 > second.txt"]);
+    nested.run_cdg("merge main");
+    assert!(nested.root.join("moved.txt").exists());
+    assert!(!nested.root.join("feature.txt").exists());
+}
+
+#[test]
+fn a_fork_does_not_bring_back_a_dropped_commit_at_which_a_merged_worktree_started() {
+    let checkout = create_feature(true);
+    checkout.run_cdg("fork ../other");
+    run_subagent(&checkout, "HEAD", &["echo 1 > first.txt"]);
+    assert_eq!(merge_task(&checkout), [""; 0]);
+    run_calls(&checkout, &["git reset -q --hard HEAD~"]);
+    checkout.run_shell("echo 2 > ../other/second.txt");
+    checkout.run_cdg("merge other");
+    assert!(checkout.root.join("second.txt").exists());
+    assert!(!checkout.root.join("feature.txt").exists());
+}

@@ -83,6 +83,7 @@ impl<S: Source> BaseFinder<'_, S> {
         for write in target_writes {
             let delta = self.target_changes[write.change_index].delta;
             if let Some(commit) = self.read_git_base(delta, write)
+                && self.follows_base(delta)?
                 && (self.is_own_change(self.target, delta)?
                     || self.is_inherited_reset(0, group, write)?)
             {
@@ -195,6 +196,15 @@ impl<S: Source> BaseFinder<'_, S> {
             history.push((version, base.clone(), Some(id)));
         }
         Ok(base)
+    }
+
+    /// Returns whether `delta` descends from the base, so that no merge of the source has followed it.
+    fn follows_base(&mut self, delta: DeltaId) -> Result<bool> {
+        let (clock, mut is_descendant) = (self.document.get_clock(&[delta])?, true);
+        (self.document.index.graph).diff_clocks(clock, self.base_clock, |_, count, base_count| {
+            is_descendant &= count >= base_count
+        });
+        Ok(is_descendant)
     }
 
     /// Returns whether the version `delta` has the files of its first import.
