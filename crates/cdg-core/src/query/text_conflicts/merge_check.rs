@@ -70,6 +70,8 @@ struct FileChecker<'a> {
     is_criss_cross: bool,
     /// As for [`find_duplicates`].
     is_git_copy: &'a dyn Fn(DeltaId) -> bool,
+    /// Returns whether git or a merge wrote a delta, which may thus replace text by a copy.
+    is_rewrite: &'a dyn Fn(DeltaId) -> bool,
 }
 
 /// Converts an offset in a text without `deletions` to one in the text that still has them.
@@ -195,6 +197,7 @@ impl FileChecker<'_> {
         });
         let [base, target, source] =
             replacements.map(|list| apply_replacements(lines, &window, list));
+        let is_base_unchanged = self.base_text == Some(&base);
         let base = self.base_text.unwrap_or(&base);
         if (source == base && target == lines.text) || (target == base && source == lines.text) {
             return Ok(());
@@ -235,17 +238,21 @@ impl FileChecker<'_> {
                 -i64::from(*deleted_count),
             );
             for mismatch in mismatches {
-                if let Some(expected) = mismatch.expected.filter(|_| self.base_text.is_some()) {
+                let Range { start, end } = result_lines.get_range(&mismatch.lines);
+                // The duplicates at both ends belong to the range.
+                let range =
+                    restore_offset(start, &deletions)..restore_offset(end + 1, &deletions) - 1;
+                // Where no text is a copy, the IDs prove that the line diff has matched the wrong lines.
+                if let Some(expected) = mismatch.expected.filter(|_| self.base_text.is_some())
+                    && (!(mismatch.is_misaligned && is_base_unchanged)
+                        || self.has_rewrite(range.clone())?)
+                {
                     let repairs =
                         list_repairs(&result_lines, mismatch.lines, &expected, &side_lines);
                     shift += repairs.iter().map(Repair::get_length_change).sum::<i64>();
                     check.repairs.extend(repairs);
                     continue;
                 }
-                let Range { start, end } = result_lines.get_range(&mismatch.lines);
-                // The duplicates at both ends belong to the range.
-                let range =
-                    restore_offset(start, &deletions)..restore_offset(end + 1, &deletions) - 1;
                 let (effects, _) = find_nearest_effects(
                     graph,
                     &edits,
@@ -267,6 +274,19 @@ impl FileChecker<'_> {
             .sum::<u32>();
         check.duplicates.extend(duplicates);
         Ok(())
+    }
+
+    /// Returns whether a rewrite that only one side has inserted or deleted text in `range`.
+    fn has_rewrite(&mut self, range: Range<u32>) -> Result<bool> {
+        let (graph, mut is_found) = (self.graph, false);
+        self.weave
+            .visit_range_fragments(graph, self.clock, range, |fragment| {
+                let deletions = fragment.deleters.iter().map(|deleter| deleter.id);
+                is_found = is_found
+                    || (deletions.chain(fragment.span.origin))
+                        .any(|id| !graph.includes(self.base, id) && (self.is_rewrite)(id));
+            })?;
+        Ok(is_found)
     }
 
     fn list_insertions(&mut self, range: Range<u32>) -> Result<Insertions> {
@@ -386,6 +406,15 @@ impl<S: Source> Document<S> {
                 length: range.end,
                 base_text: Some(base_text),
                 is_git_copy: &|delta| has_exact_cause(index, delta, &git_causes),
+                is_rewrite: &|delta| {
+                    let mut files = index.files.find_record(state.entry.file).into_iter();
+                    index.is_git_write(delta)
+                        || files.any(|file| {
+                            file.list_writing_merges(graph, clock, delta)
+                                .next()
+                                .is_some()
+                        })
+                },
                 is_criss_cross: has_own_merge(sides.target, sides.source)
                     && has_own_merge(sides.source, sides.target),
             };
@@ -452,6 +481,7 @@ impl<S: Source> Document<S> {
                 clock,
                 base_text: None,
                 is_git_copy: &|delta| has_exact_cause(index, delta, &git_causes),
+                is_rewrite: &|_| false,
                 is_criss_cross: false,
             };
             checker.check_file(state, sorted_sides)

@@ -109,6 +109,8 @@ pub(in crate::query) struct Mismatch {
     /// The side and the index of each line of the three-way merge, or `None` if that conflicts, or
     /// has fewer copies of a line than both sides and the merged text.
     pub expected: Option<Vec<(usize, usize)>>,
+    /// Whether `lines` has a shared line, which the three-way merge has aligned with another one.
+    pub is_misaligned: bool,
 }
 
 /// Returns whether `result` has fewer copies of some line than each of `texts`.
@@ -164,7 +166,8 @@ pub(super) fn find_mismatches(
     if is_equal(&expected, &merged) {
         return Vec::new();
     }
-    let boundaries = list_shared_lines().into_iter().filter_map(|line| {
+    let shared_lines = list_shared_lines();
+    let boundaries = shared_lines.iter().filter_map(|line| {
         let (second, index) = matches[line.sides[0]]?;
         (second == line.sides[1]).then_some((index, line.merged, line.sides))
     });
@@ -191,7 +194,14 @@ pub(super) fn find_mismatches(
                             || has_lost_line([first, second, merged], result)))
                 },
             );
-            mismatches.push(Mismatch { lines, expected });
+            let index = shared_lines.partition_point(|line| line.merged < lines.start);
+            let is_misaligned =
+                (shared_lines.get(index)).is_some_and(|line| line.merged < lines.end);
+            mismatches.push(Mismatch {
+                lines,
+                expected,
+                is_misaligned,
+            });
         }
         starts = (ends.0 + 1, ends.1 + 1, ends.2.map(|end| end + 1));
     }
