@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cdg_delta::{ConflictRecord, FileId};
 use cdg_graph::{Clock, DeltaId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
 use super::later_edits::ConflictSides;
@@ -59,6 +59,17 @@ impl<S: Source> Document<S> {
         conflicts: &[Conflict],
         unit: Unit,
     ) -> Result<Vec<ConflictDetail>> {
+        self.build_conflict_details(version, conflicts, unit, false)
+    }
+
+    /// With `joins_sides`, the sides of an overlap are those of [`Self::group_sides`].
+    pub(super) fn build_conflict_details(
+        &mut self,
+        version: &[DeltaId],
+        conflicts: &[Conflict],
+        unit: Unit,
+        joins_sides: bool,
+    ) -> Result<Vec<ConflictDetail>> {
         let mut ids = Vec::from_iter(
             conflicts
                 .iter()
@@ -95,7 +106,9 @@ impl<S: Source> Document<S> {
                 }
             }));
             details.extend(match group[0].offset {
-                Some(_) => self.add_conflict_texts(version, group, &group_details, unit)?,
+                Some(_) => {
+                    self.add_conflict_texts(version, group, group_details, unit, joins_sides)?
+                }
                 None => group_details,
             });
         }
@@ -127,21 +140,79 @@ impl<S: Source> Document<S> {
             .cloned()
     }
 
+    /// Lists the deltas that are in a conflict of `file` in one of the versions of the merge `record`.
+    fn list_conflicting_deltas(
+        &mut self,
+        file: FileId,
+        record: &ConflictRecord,
+    ) -> Result<FxHashSet<DeltaId>> {
+        let mut deltas = FxHashSet::default();
+        for version in &record.sides {
+            if let Some(entry) = self.find_entry(version, file)? {
+                for conflict in
+                    self.list_conflicts(version, Some(&entry.path), None, Unit::Scalar)?
+                {
+                    deltas.extend(conflict.deltas.iter());
+                }
+            }
+        }
+        Ok(deltas)
+    }
+
+    /// Groups the deltas of `sides`, in order. Those that only one version of the merge `record` has
+    /// are one group, apart from the `conflicting_deltas` of that version.
+    fn group_sides(
+        &self,
+        record: &ConflictRecord,
+        sides: &[ConflictSide],
+        conflicting_deltas: &FxHashSet<DeltaId>,
+    ) -> Vec<Vec<DeltaId>> {
+        let (mut groups, mut indexes) = (vec![Vec::new(); sides.len()], [None; 2]);
+        for (mut index, &ConflictSide { delta, .. }) in sides.iter().enumerate() {
+            let [is_in_target, is_in_source] = (record.sides.each_ref()).map(|version| {
+                version
+                    .iter()
+                    .any(|&tip| self.index.graph.is_ancestor(delta, tip))
+            });
+            if is_in_target != is_in_source && !conflicting_deltas.contains(&delta) {
+                index = *indexes[usize::from(is_in_source)].get_or_insert(index);
+            }
+            groups[index].push(delta);
+        }
+        groups.retain(|group| !group.is_empty());
+        groups
+    }
+
     /// Returns `details` with the lines and the texts of `overlaps`, which are in one file.
     fn add_conflict_texts(
         &mut self,
         version: &[DeltaId],
         overlaps: &[Conflict],
-        details: &[ConflictDetail],
+        mut details: Vec<ConflictDetail>,
         unit: Unit,
+        joins_sides: bool,
     ) -> Result<Vec<ConflictDetail>> {
         let (clock, state) = self.open_text_file(version, &overlaps[0].path)?;
         let (mut ancestor_lists, mut merge_bases) = (Vec::new(), FxHashMap::default());
-        for overlap in overlaps {
+        let mut conflicting_deltas = FxHashMap::default();
+        for (overlap, detail) in overlaps.iter().zip(&mut details) {
+            let mut groups = Vec::from_iter(overlap.deltas.iter().map(|&delta| vec![delta]));
             let mut merge_base = Clock::default();
             if let Some((id, record)) =
                 self.find_joining_merge(state.entry.file, clock, &overlap.deltas)
             {
+                if joins_sides && groups.len() > 2 {
+                    let branch = self.get_run_structure(id)?.branch;
+                    detail.sides.sort_by_key(|side| side.branch != branch);
+                    let deltas = match conflicting_deltas.entry(id) {
+                        Entry::Occupied(entry) => entry.into_mut(),
+                        Entry::Vacant(entry) => {
+                            entry.insert(self.list_conflicting_deltas(state.entry.file, &record)?)
+                        }
+                    };
+                    groups = self.group_sides(&record, &detail.sides, deltas);
+                    (detail.sides).retain(|side| groups.iter().any(|group| group[0] == side.delta));
+                }
                 merge_base = match merge_bases.entry(id) {
                     Entry::Occupied(entry) => *entry.get(),
                     Entry::Vacant(entry) => {
@@ -159,13 +230,13 @@ impl<S: Source> Document<S> {
                 Ok(self.index.graph.join_clocks(clock, merge_base))
             };
             let union_clock = get_clock(&overlap.deltas)?;
-            let clocks = overlap.deltas.iter().map(|&id| get_clock(&[id]));
+            let clocks = groups.iter().map(|group| get_clock(group));
             let mut clocks = clocks.collect::<Result<Vec<_>>>()?;
             clocks.insert(0, intersect_clocks(&mut self.index.graph, &clocks)?);
-            ancestor_lists.push((&overlap.deltas, clocks, union_clock));
+            ancestor_lists.push((groups, clocks, union_clock));
         }
         self.map_weave(&state, &[clock], |index, weave, offsets| {
-            let (graph, mut details) = (&index.graph, details.to_vec());
+            let (graph, mut details) = (&index.graph, details.clone());
             let offsets = offsets.get_map(weave, graph, clock, unit)?;
             let ranges = overlaps.iter().map(|overlap| {
                 offsets.convert_to_scalars(overlap.offset.unwrap_or(0), overlap.length.unwrap_or(0))

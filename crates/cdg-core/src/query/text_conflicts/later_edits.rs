@@ -21,7 +21,8 @@ enum EditScope {
 
 pub(super) struct ConflictSides<'a> {
     pub graph: &'a Graph,
-    pub deltas: &'a [DeltaId],
+    /// The conflicting deltas of each side.
+    pub deltas: &'a [Vec<DeltaId>],
     /// One for each of `deltas`.
     pub clocks: &'a [Clock],
     pub union_clock: Clock,
@@ -62,7 +63,8 @@ impl ConflictSides<'_> {
             let clocks = self.clocks.iter();
             return EditScope::Sides(clocks.map(|&side| self.graph.includes(side, id)).collect());
         }
-        let flags = (self.deltas.iter()).map(|&side| self.graph.is_ancestor(side, id));
+        let flags = (self.deltas.iter())
+            .map(|side| side.iter().any(|&delta| self.graph.is_ancestor(delta, id)));
         let flags = Vec::from_iter(flags);
         if flags.contains(&true) && flags.contains(&false) {
             EditScope::Sides(flags)

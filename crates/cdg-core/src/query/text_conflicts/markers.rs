@@ -125,7 +125,7 @@ impl<S: Source> Document<S> {
         }
         let (mut text, mut blocks, mut end) = (String::new(), Vec::new(), 0);
         let conflicts = self.list_conflicts(version, Some(path), None, Unit::Scalar)?;
-        let details = self.describe_conflicts(version, &conflicts, Unit::Scalar)?;
+        let details = self.build_conflict_details(version, &conflicts, Unit::Scalar, true)?;
         let latest_delta = version
             .iter()
             .max_by_key(|&&id| self.index.get_order_key(id));
