@@ -59,14 +59,13 @@ fn has_unshared_merge_splices(index: &Index, file: &FileRecord, sides: MergeSide
     })
 }
 
-/// Returns whether both `sides` have written `register`, and one only has the value of a write in their
-/// common ancestors that `is_selected`.
-fn repeats_shared_write<T: PartialEq>(
+/// Returns whether both `sides` have written `register`, and one only has the value that git wrote in
+/// their common ancestors.
+fn repeats_git_write<T: PartialEq>(
     index: &Index,
     register: &Register<T>,
     sides: MergeSides,
     shared_clock: Clock,
-    is_selected: impl Fn(DeltaId) -> bool,
 ) -> bool {
     let graph = &index.graph;
     let [target, source] = [sides.target, sides.source].map(|clock| {
@@ -79,12 +78,22 @@ fn repeats_shared_write<T: PartialEq>(
             .list_writes(graph, shared_clock)
             .into_iter()
             .any(|(id, shared)| {
-                is_selected(*id)
+                index.is_git_write(*id)
                     && target
                         .iter()
                         .chain(&source)
                         .any(|(_, value)| value == shared)
             })
+}
+
+/// Returns whether `sides` have written different modes, between which the union would choose by ID.
+fn has_competing_modes(index: &Index, file: &FileRecord, sides: MergeSides) -> bool {
+    let [target, source] =
+        [sides.target, sides.source].map(|clock| file.mode.list_writes(&index.graph, clock));
+    target.iter().any(|(id, mode)| {
+        (source.iter())
+            .any(|other| *mode != other.1 && sides.joins_deltas(&index.graph, &[*id, other.0]))
+    })
 }
 
 /// Sets `is_copy` for each new file of the source at a path from which a rename in the source, other than
@@ -148,15 +157,12 @@ impl<S: Source> Document<S> {
         let common_records = target_files
             .intersection(&source_files)
             .map(|&file| &index.files[file]);
-        let is_by_git = |id| index.is_git_write(id);
         let rewritten_records = common_records.filter(|record| {
-            let get_mode = |clock| Some(record.mode.get_winner(&index.graph, clock)?.1);
-            let has_distinct_modes = get_mode(sides.target) != get_mode(sides.source);
             has_unshared_merge_splices(index, record, sides)
-                || repeats_shared_write(index, &record.path, sides, shared_clock, is_by_git)
-                // Competing modes are no conflict, so their IDs would decide.
-|| repeats_shared_write(index, &record.mode, sides, shared_clock, |id| is_by_git(id) || has_distinct_modes)
-                || repeats_shared_write(index, &record.blob, sides, shared_clock, is_by_git)
+                || has_competing_modes(index, record, sides)
+                || repeats_git_write(index, &record.path, sides, shared_clock)
+                || repeats_git_write(index, &record.mode, sides, shared_clock)
+                || repeats_git_write(index, &record.blob, sides, shared_clock)
         });
         let mut rewritten_files = FxHashSet::from_iter(rewritten_records.map(|record| record.id));
         let has_dropped_commit =
