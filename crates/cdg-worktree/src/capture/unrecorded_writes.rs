@@ -20,7 +20,7 @@ use crate::disk::handle::Metadata;
 use crate::disk::{join_path, split_path};
 use crate::error::Result;
 use crate::hooks::event::{Agent, ToolCall};
-use crate::hooks::shell_paths::list_directories;
+use crate::hooks::shell_paths::{list_directories, list_edited_arguments};
 use crate::platform::is_open_for_writing;
 
 /// How many entries a hook inspects in the ignored directories that the input does not name.
@@ -77,7 +77,27 @@ impl Capture {
             call.unrecorded_path =
                 self.find_unnamed_removal(agent, &call.directory, start_time_ms, input)?;
         }
+        if call.unrecorded_path.is_none() {
+            call.unrecorded_path = self.find_edited_argument(&call.directory, input)?;
+        }
         Ok(())
+    }
+
+    /// Returns an unrecorded file that `input` edits in place. A denied call may quote it without changing it.
+    fn find_edited_argument(&self, current_directory: &str, input: &str) -> Result<Option<String>> {
+        let bases = list_directories(self.layout.get_root().join(current_directory), input);
+        for argument in list_edited_arguments(input) {
+            let path =
+                (bases.iter().rev()).find_map(|base| base.join(&argument).canonicalize().ok());
+            if let Some(path) = path.filter(|path| path.is_file())
+                && !self.is_recorded_elsewhere(&path)?
+                && (self.layout.get_thread_path(&path))
+                    .map_or(Ok(true), |path| self.is_ignored(&path))?
+            {
+                return Ok(Some(argument.to_string_lossy().into_owned()));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns an ignored or filtered file that an inspected `call` may have written.
