@@ -60,7 +60,7 @@ impl<'a> Transcript<'a> {
     /// Opens the transcript of the event's conversation, if it exists, and indexes its new lines.
     pub fn open(database: &'a Database, event: &HookEvent) -> Result<Option<Self>> {
         let agent = event.conversation.agent;
-        let path = find_subagent_file(event, "jsonl").or_else(|| event.transcript.clone());
+        let path = find_subagent_file(event, "jsonl").or_else(|| find_main_file(event));
         let Some(path) = path.filter(|path| path.is_file()) else {
             return Ok(None);
         };
@@ -222,6 +222,19 @@ pub fn find_workflow_run(event: &HookEvent) -> Option<String> {
         .then(|| name.to_owned())
 }
 
+/// Finds the transcript of the event's session. Claude Code moves it between the directories of
+/// `projects` when it enters or leaves a worktree.
+pub fn find_main_file(event: &HookEvent) -> Option<PathBuf> {
+    let path = event.transcript.as_ref()?;
+    let find_moved_file = || {
+        let projects = (path.ancestors().nth(2))
+            .filter(|parent| parent.ends_with("projects") && !path.exists())?;
+        let (name, entries) = (path.file_name()?, fs::read_dir(projects).ok()?);
+        (entries.flatten().map(|entry| entry.path().join(name))).find(|other| other.is_file())
+    };
+    Some(find_moved_file().unwrap_or_else(|| path.clone()))
+}
+
 /// Finds `SESSION/subagents/**/agent-ID.EXTENSION` beside the main transcript `SESSION.jsonl`.
 fn find_subagent_file(event: &HookEvent, extension: &str) -> Option<PathBuf> {
     fn search(directory: &Path, name: &str, remaining_depth: u32) -> Option<PathBuf> {
@@ -240,10 +253,6 @@ fn find_subagent_file(event: &HookEvent, extension: &str) -> Option<PathBuf> {
         .subagent
         .as_ref()
         .filter(|id| !id.contains('/'))?;
-    let directory = event
-        .transcript
-        .as_ref()?
-        .with_extension("")
-        .join("subagents");
+    let directory = find_main_file(event)?.with_extension("").join("subagents");
     search(&directory, &format!("agent-{subagent}.{extension}"), 2)
 }

@@ -12,7 +12,9 @@ use crate::error::Result;
 use crate::hooks::Agent;
 use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
 use crate::hooks::notification::compute_schedule_digest;
-use crate::hooks::transcript::{CallContext, Transcript, find_workflow_run, list_spawning_calls};
+use crate::hooks::transcript::{
+    CallContext, Transcript, find_main_file, find_workflow_run, list_spawning_calls,
+};
 
 /// A longer message is saved as several chunks.
 const MAX_MESSAGE_CHUNK_BYTES: usize = limits::MAX_RUN_BYTES / 4;
@@ -116,7 +118,7 @@ impl SessionWriter<'_, '_> {
         // Claude Code raises the hook when it queues the prompt, which the model may never receive.
         let is_queued = is_claude
             && event.turn.is_some()
-            && event.transcript.as_ref().is_some_and(|path| path.is_file())
+            && find_main_file(event).is_some_and(|path| path.is_file())
             && (self.sessions.prompts.iter()).any(|prompt| {
                 prompt.conversation == event.conversation && prompt.turn == event.turn
             });
