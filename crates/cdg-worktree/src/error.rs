@@ -22,6 +22,10 @@ pub enum Error {
     #[error("the store of thread {0:?} is empty; run `cdg sync` to download it")]
     EmptyStore(String),
     #[error(
+        "{0:?} lacks a change of the current thread, because a running tool call names it; start the next thread after that call has ended"
+    )]
+    UnwrittenChange(String),
+    #[error(
         "a program may be removing the directory {0:?}; to record the removal of its files, run `cdg status` there"
     )]
     RunningRemoval(PathBuf),

@@ -17,6 +17,7 @@ use rayon::prelude::*;
 use crate::capture::Capture;
 use crate::clock::get_time_ms;
 use crate::disk::index::IndexEntry;
+use crate::disk::write::WriteError;
 use crate::disk::{STATE_DIRECTORY_NAME, is_recordable_path};
 use crate::error::{Error, IoContext, Result};
 use crate::git::{DETACHED_HEAD, Repository, TreeEntry};
@@ -59,6 +60,12 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     let directory = Directory::prepare(&root)?;
     let lock = acquire_setup_lock(&directory.repository_directory)?;
     crate::automatic::exclude_unrecorded_files(&directory.repository_directory)?;
+    if let Some(layout) = previous
+        .as_ref()
+        .filter(|layout| layout.get_thread() != thread)
+    {
+        write_postponed_files(&mut Worktree::open(layout.clone())?)?;
+    }
     let commit = repository.resolve_commit("HEAD")?;
     let thread = select_thread(&directory, thread, commit.as_deref())?;
     let mut worktree = Worktree::open(directory.join_thread(thread, MAIN_BRANCH, None)?)?;
@@ -129,6 +136,17 @@ fn select_thread(directory: &Directory, name: &str, commit: Option<&str>) -> Res
         }
     }
     LocalThread::start(&directory.repository_directory, name)
+}
+
+/// Writes the files that a checkout has skipped for a tool call, since the next thread starts from the disk.
+fn write_postponed_files(worktree: &mut Worktree) -> Result<()> {
+    let reason = WriteError::InUse.to_string();
+    if (worktree.list_blocked_files()?.iter()).all(|file| file.reason != reason) {
+        return Ok(());
+    }
+    let mut files = worktree.update_files()?.blocked_files.into_iter();
+    (files.find(|file| file.reason == reason))
+        .map_or(Ok(()), |file| Err(Error::UnwrittenChange(file.path)))
 }
 
 fn is_unused_thread(thread: &LocalThread) -> Result<bool> {
