@@ -1,7 +1,9 @@
 """A Codex call whose `workdir` is an enabled repository does not bring its conversation there.
 
-The conversation is in another repository. With `outer`, it is in the directory around the enabled
-one, and is recorded. --control runs the call in the conversation's own directory.
+The conversation is in another repository, or with `outer` in the directory around the enabled one.
+It is recorded with `outer`, or if its repository is `enabled`, but never if that is `disabled`.
+With `claude`, that agent has entered the enabled repository. --control runs a call that must not
+be recorded in the conversation's own directory.
 """
 
 import json
@@ -15,9 +17,17 @@ def compute_results():
     shop, is_outer = Checkout("work/shop", {"tax.py": "RATE = 7\n"}), "outer" in sys.argv
     other = Checkout("work") if is_outer else Checkout("private", {"notes.txt": "notes\n"})
     shop.enable_recording()
+    if "enabled" in sys.argv:
+        other.enable_recording()
+    if "disabled" in sys.argv:
+        other.run_shell("git init -q && cdg disable")
+    is_recorded = "enabled" in sys.argv or (is_outer and "disabled" not in sys.argv)
+    agent = "claude" if "claude" in sys.argv else "codex"
+    if agent == "claude":
+        other.environment["CLAUDE_PROJECT_DIR"] = str(other.root)
     Session(shop).submit_prompt("Set the rate")
     call = {
-        "cwd": str(other.root if IS_CONTROL and not is_outer else shop.root),
+        "cwd": str(other.root if IS_CONTROL and not is_recorded else shop.root),
         "tool_name": "Bash",
         "tool_input": {"command": "grep takeover tax.py"},
         "tool_use_id": "call_1",
@@ -28,8 +38,10 @@ def compute_results():
         ("PostToolUse", call | {"tool_response": ""}),
     ):
         payload = {"session_id": "other", "turn_id": "1", "hook_event_name": event} | fields
-        other.run_process([CDG, "hook", "codex", "--if-enabled"], input=json.dumps(payload))
-    return {"is_recorded": is_outer}, {"is_recorded": "takeover" in shop.run_shell("cdg log --all")}
+        other.run_process([CDG, "hook", agent, "--if-enabled"], input=json.dumps(payload))
+    return {"is_recorded": is_recorded}, {
+        "is_recorded": "takeover" in shop.run_shell("cdg log --all")
+    }
 
 
 run_comparison(compute_results)

@@ -79,7 +79,7 @@ pub(crate) fn prepare_hook<'a>(
     for &directory in &candidates {
         match find_recording(directory)? {
             Some((root, Recording::Enabled(_)))
-                if is_foreign_call(context, &root)?
+                if is_foreign_event(context, &root)?
                     || is_owned_by_candidate(context, &root, &candidates)? => {}
             Some((root, Recording::Enabled(settings))) => {
                 if let Err(error) = join_conversation(context, &root, &settings) {
@@ -102,21 +102,23 @@ pub(crate) fn prepare_hook<'a>(
     Ok(Vec::new())
 }
 
-/// Returns whether the call in the checkout at `root` belongs to a conversation that is neither in that
-/// repository nor in a directory around it.
-fn is_foreign_call(context: &HookContext<'_>, root: &Path) -> Result<bool> {
-    let Some(directory) =
-        (context.find_outer_directory(root)).filter(|outer| !root.starts_with(outer))
+/// Returns whether the event in the checkout at `root` must not bring its conversation there: that one is
+/// in a disabled repository, or is a Codex conversation outside all enabled ones and not around `root`.
+fn is_foreign_event(context: &HookContext<'_>, root: &Path) -> Result<bool> {
+    let directory = match context.agent {
+        Agent::Claude => std::env::var_os("CLAUDE_PROJECT_DIR").map(PathBuf::from),
+        Agent::Codex => context.find_outer_directory(root),
+    };
+    let Some(directory) = directory.filter(|outer| !outer.starts_with(root) && outer.exists())
     else {
         return Ok(false);
     };
-    if let Some((other_root, _)) = find_recording(&directory)?
-        && get_repository_directory(&other_root)? == get_repository_directory(root)?
-    {
-        return Ok(false);
-    }
+    let is_foreign = match find_recording(&directory)? {
+        Some((_, recording)) => matches!(recording, Recording::Disabled),
+        None => context.agent == Agent::Codex && !root.starts_with(&directory),
+    };
     let name = format_conversation_name(context.agent, context.session);
-    Ok(find_conversation(root, &name)?.is_none())
+    Ok(is_foreign && find_conversation(root, &name)?.is_none())
 }
 
 /// Returns whether the worktree at `root` belongs to another of `candidates`, which has the conversation.
