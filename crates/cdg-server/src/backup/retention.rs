@@ -10,7 +10,8 @@ use crate::config::{read_toml_file, write_toml_file};
 
 /// The name holds the version of the format.
 const FILE_NAME: &str = "retention-1.toml";
-const DEFAULT_KEEP_COUNT: usize = 7;
+/// A smaller requested count applies only to its own run.
+const MIN_DEFAULT_KEEP_COUNT: usize = 7;
 
 #[derive(Serialize, Deserialize)]
 struct Retention {
@@ -29,11 +30,12 @@ pub(super) fn resolve_keep_count(
         write_toml_file(&path, &Retention { keep })?;
         return Ok(keep.get());
     }
-    match path
+    let count = match path
         .try_exists()
         .map_err(ServerError::wrap_file("read", &path))?
     {
-        true => Ok(read_toml_file::<Retention>(&path)?.keep.get()),
-        false => Ok(generation_count.max(DEFAULT_KEEP_COUNT)),
-    }
+        true => read_toml_file::<Retention>(&path)?.keep.get(),
+        false => generation_count,
+    };
+    Ok(count.max(MIN_DEFAULT_KEEP_COUNT))
 }

@@ -14,7 +14,7 @@ pub struct Arguments {
     /// The backup directory. Only what changed since its last generation is downloaded
     directory: PathBuf,
     /// Number of generations to keep [default: the last one given for this directory, or else
-    /// as many as it has, and at least 7]
+    /// as many as it has; never fewer than 7]
     #[arg(long)]
     keep: Option<NonZeroUsize>,
     /// Print JSON
