@@ -1,0 +1,20 @@
+"""A person's removal in a fork is recorded, although its thread was pruned while it had moved.
+
+--control does not prune.
+"""
+
+from support.case import IS_CONTROL, run_comparison
+from support.directories import THREAD, Directory, create_repository, start_cluster
+
+
+def compute_results():
+    start_cluster()
+    owner, moved = create_repository("owner", {"notes.txt": "notes\n"}), Directory("moved")
+    owner.run_shell(f"cdg init --thread {THREAD}; cdg fork ../fork; cdg sync")
+    owner.run_shell("cdg init --thread shop/next; mv ../fork ../moved")
+    owner.run_shell("cdg sync" if IS_CONTROL else "cdg sync --prune")
+    moved.run_shell("rm notes.txt; cdg sync")
+    return {"exists": False}, {"exists": (moved.root / "notes.txt").exists()}
+
+
+run_comparison(compute_results)
