@@ -128,7 +128,7 @@ impl Capture {
         let has_times = repository.has_command_times();
         let old_time_ms = self.load_command_time(state)?;
         let has_run = old != new || old_time_ms != Some(state.command_time_ms);
-        let (has_git_clean, has_removal) = (commands.has_git_clean(), commands.has_removal());
+        let has_git_clean = commands.has_git_clean();
         let removals = state.changes.iter().filter(|file| file.content.is_none());
         let is_later_removal = has_times
             && old_time_ms.is_some()
@@ -141,7 +141,7 @@ impl Capture {
             let is_stashed = old.branch.is_some() && stashed_paths.contains(path);
             let is_edit = state.written_paths.contains(path)
                 || match is_removed {
-                    true => has_removal || renamed_paths.contains(path),
+                    true => commands.has_removal(path) || renamed_paths.contains(path),
                     false => {
                         state.created_paths.contains(path)
                             || state.paths_before_git.contains(path)

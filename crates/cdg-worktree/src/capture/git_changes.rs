@@ -155,8 +155,11 @@ pub fn extract_git_change(
             evidence.has_reset |= was_cleaned;
             if !evidence.has_logged_checkout {
                 candidates.retain(|change| {
-                    !commands.has_staged_edit(&change.path)
-                        && !evidence.is_undone_by_call(change, commands)
+                    // A program that names the file may only read it.
+                    let is_staged_edit = commands.has_staged_edit(&change.path)
+                        && (commands.has_replacement()
+                            || !has_staged_content(repository, old, change));
+                    !is_staged_edit && !evidence.is_undone_by_call(change, commands)
                 });
             }
             let created = Vec::from_iter(
@@ -234,14 +237,13 @@ pub fn extract_git_change(
     Ok(Some((change, files)))
 }
 
-/// Returns whether the changed file at `path` has the content that git's index had at the last scan,
-/// as after `git restore`. Returns `None` if either content is absent or unknown.
-fn has_staged_content(repository: &Repository, state: &DiskState, path: &str) -> Option<bool> {
-    let index = (state.changes).binary_search_by_key(&path, |change| &change.path);
-    let content = state.changes[index.ok()?].content.as_ref()?;
-    let objects = repository.list_staged_objects(&[path].into(), state.old_git.as_ref()?);
-    let object = objects.ok()?.remove(path)?;
-    Some(object == compute_object_id(&content.bytes, object.len()))
+/// Returns whether `change` is known to have the content that git's index had in `old`, as after `git restore`.
+fn has_staged_content(repository: &Repository, old: &GitState, change: &FileChange) -> bool {
+    change.content.as_ref().is_some_and(|content| {
+        let objects = repository.list_staged_objects(&[change.path.as_str()].into(), old);
+        (objects.unwrap_or_default().values())
+            .any(|object| *object == compute_object_id(&content.bytes, object.len()))
+    })
 }
 
 /// Lists the old and new paths of the recorded files that were renamed, or whose mode was changed in place.
@@ -251,6 +253,11 @@ pub(super) fn list_renamed_paths(repository: &Repository, state: &DiskState) -> 
     for (path, blob) in &state.old_blobs {
         old_paths.entry(blob).or_default().push(path);
     }
+    let is_restored = |path: &String| {
+        let index = (state.changes).binary_search_by_key(&path, |change| &change.path);
+        (index.ok().zip(state.old_git.as_ref()))
+            .is_some_and(|(index, old)| has_staged_content(repository, old, &state.changes[index]))
+    };
     for FileChange { path, content } in &state.changes {
         if let Some(content) = content
             && repository.may_be_renamed(path)
@@ -260,7 +267,7 @@ pub(super) fn list_renamed_paths(repository: &Repository, state: &DiskState) -> 
             paths.insert(path.clone());
             // Git may have removed all but one of several equal files.
             if let [source] = sources[..]
-                && has_staged_content(repository, state, source) != Some(true)
+                && !is_restored(source)
             {
                 paths.insert(source.clone());
             }
@@ -527,7 +534,7 @@ impl<'a> Evidence<'a> {
                     }
                     None => {
                         (commands.has_checkout_of(path) || commands.has_uncommitted_merge())
-                            && !commands.has_removal()
+                            && !commands.has_removal(path)
                             && !commands.has_move()
                     }
                 };
@@ -885,7 +892,10 @@ impl<'a> Evidence<'a> {
                 && !commands.has_file_argument(&change.path)
         });
         let paths = BTreeSet::from_iter(removals.map(|(change, _)| change.path.as_str()));
-        if paths.is_empty() || commands.has_commit_without_merge() || commands.has_removal() {
+        if paths.is_empty()
+            || commands.has_commit_without_merge()
+            || paths.iter().any(|path| commands.has_removal(path))
+        {
             return Ok(Vec::new());
         }
         let mut merged_paths = Vec::new();

@@ -141,6 +141,24 @@ fn selects_path(command: &str, path: &str) -> bool {
     })
 }
 
+/// Returns whether `command` runs `rm`, and its operands do not rule out `path`.
+fn may_remove_path(command: &str, path: &str) -> bool {
+    let words = command.split_whitespace().skip_while(|word| *word != "rm");
+    let mut operands = (words.skip(1)).filter(|word| !word.starts_with('-') && !word.contains('>'));
+    let may_match = |operand: &str| {
+        let operand = operand.replace(['"', '\''], "");
+        let name = split_path(operand.trim_end_matches('/')).1;
+        match name.strip_prefix('*') {
+            Some(suffix) if !may_match_path(suffix, "") => path.contains(suffix),
+            _ => may_match_path(name, path),
+        }
+    };
+    mentions_name(command, "rm")
+        && (mentions_name(command, "xargs")
+            || operands.clone().next().is_none()
+            || operands.any(may_match))
+}
+
 /// Returns whether `command` is a `git stash` that changes files.
 fn is_writing_stash(command: &str) -> bool {
     parse_git_command(command).is_some_and(|(name, arguments)| {
@@ -168,6 +186,13 @@ impl RunningCommands {
         self.0.iter().flat_map(|input| split_commands(input))
     }
 
+    /// Returns whether `predicate` accepts a command. In it, a `$` stands for the arguments of a
+    /// command substitution, or the rest of a quoted path.
+    fn has_expanded_command(&self, predicate: impl Fn(&str) -> bool) -> bool {
+        (self.0.iter())
+            .any(|input| split_commands(&input.replace(['`', '('], "$;")).any(&predicate))
+    }
+
     pub(super) fn has_git_clean(&self) -> bool {
         (self.list_commands()).any(|command| find_git_subcommand(command) == Some("clean"))
     }
@@ -185,10 +210,8 @@ impl RunningCommands {
 
     /// Returns whether a git command may replace uncommitted work in `path`.
     pub(super) fn has_overwriting_command(&self, path: &str) -> bool {
-        self.0.iter().any(|input| {
-            // The `$` stands for the arguments of a command substitution, or the rest of a quoted path.
-            split_commands(&input.replace(['`', '('], "$;"))
-                .any(|command| may_restore_path(command, path) || is_writing_stash(command))
+        self.has_expanded_command(|command| {
+            may_restore_path(command, path) || is_writing_stash(command)
         })
     }
 
@@ -238,8 +261,9 @@ impl RunningCommands {
         (self.list_commands()).any(|command| mentions_name(command, "mv"))
     }
 
-    pub(super) fn has_removal(&self) -> bool {
-        (self.list_commands()).any(|command| mentions_name(command, "rm"))
+    /// Returns whether a call has an `rm` that may remove `path`.
+    pub(super) fn has_removal(&self, path: &str) -> bool {
+        self.has_expanded_command(|command| may_remove_path(command, path))
     }
 
     /// Returns whether a command other than git names the file at `path`.
@@ -247,7 +271,7 @@ impl RunningCommands {
         (self.0.iter()).any(|input| has_file_argument(input, path))
     }
 
-    fn has_only_editing_subcommands(&self) -> bool {
+    pub(super) fn has_only_editing_subcommands(&self) -> bool {
         (self.list_commands().filter_map(find_git_subcommand))
             .all(|name| EDITING_SUBCOMMANDS.contains(&name))
     }
@@ -258,6 +282,13 @@ impl RunningCommands {
         (self.0.iter())
             .any(|input| has_file_argument(input, path) && split_commands(input).any(is_staging))
             && self.has_only_editing_subcommands()
+    }
+
+    /// Returns whether a call has a program that can replace a file, as git does.
+    pub(super) fn has_replacement(&self) -> bool {
+        self.has_move()
+            || (self.list_commands())
+                .any(|command| is_in_place_editor(command) || mentions_name(command, "perl"))
     }
 
     /// Returns whether a call replaces `path`, and then runs only commands that neither write files
@@ -284,4 +315,31 @@ fn has_file_argument(input: &str, path: &str) -> bool {
     split_commands(input).any(|command| {
         mentions_name(command, split_path(path).1) && find_git_subcommand(command).is_none()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_removal_explains_only_the_paths_that_its_operands_may_match() {
+        for (command, expected) in [
+            ("rm -f a 'src/new file.py' 2>/dev/null", true),
+            ("git rm -r /home/shop/src/", true),
+            ("rm src/*.py", true),
+            ("rm -r *", true),
+            ("rm a $(ls)", true),
+            ("find . -exec rm {} +", true),
+            ("ls | xargs -I% rm %", true),
+            ("rm -rf build /tmp/output src/other.py 2>/dev/null", false),
+            ("rm -rf *.egg-info $HOME/cache", false),
+        ] {
+            let commands = RunningCommands(vec![format!("Bash\ncommand: {command}")]);
+            assert_eq!(
+                commands.has_removal("src/new file.py"),
+                expected,
+                "{command}"
+            );
+        }
+    }
 }

@@ -621,7 +621,12 @@ impl Capture {
         };
         let commands = match state.changes.is_empty() && settled.changes.is_empty() {
             true => RunningCommands::default(),
-            false => RunningCommands(self.database.list_running_commands()?),
+            false => {
+                // A denied call matters only if git has run, so most hooks read no transcript.
+                let has_git_run = state.has_git_activity()
+                    || self.load_command_time(state)? != Some(state.command_time_ms);
+                RunningCommands(self.database.list_running_commands(has_git_run)?)
+            }
         };
         state.known_file_time_ms = self.load_known_file_time()?;
         let was_cleaned = self.was_cleaned(repository, state, &commands)?;
@@ -739,7 +744,7 @@ impl Capture {
         if !paths.is_empty() && commands.has_git_clean() {
             return Ok(true);
         }
-        let is_possible = !paths.is_empty() && !commands.has_removal();
+        let is_possible = !paths.is_empty() && !paths.iter().any(|path| commands.has_removal(path));
         let Some((times, removal)) = state.removal_times.filter(|_| is_possible) else {
             return Ok(false);
         };

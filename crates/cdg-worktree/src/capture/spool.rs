@@ -11,9 +11,12 @@ use super::database::Database;
 use super::event_files::EventId;
 use super::git_changes::GitChange;
 use super::large_values::remove_files;
+use super::running_commands::RunningCommands;
+use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent, decode_mode, encode_mode};
 use crate::error::{Error, Result};
 use crate::hooks::event::{EventKind, HookEvent, StatedEdit, ToolEffect};
+use crate::hooks::transcript::Transcript;
 use crate::json::{decode_json, encode_json};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -340,7 +343,8 @@ impl Database {
     }
 
     /// Lists the input of each shell call that has an opening hook, and has not ended.
-    pub(super) fn list_running_commands(&self) -> Result<Vec<String>> {
+    /// With `omits_denied_calls`, it reads their transcripts, which alone report a denial.
+    pub(super) fn list_running_commands(&self, omits_denied_calls: bool) -> Result<Vec<String>> {
         let (entries, mut running) = (
             self.query_entries("1", [])?,
             Vec::<(&HookEvent, &str, i64)>::new(),
@@ -363,10 +367,23 @@ impl Database {
                 }),
             }
         }
-        running
-            .into_iter()
-            .map(|(.., sequence)| self.read_text(sequence))
-            .collect()
+        let mut inputs = Vec::new();
+        for (event, call_id, sequence) in running {
+            let mut commands = RunningCommands(vec![self.read_text(sequence)?]);
+            // The recorder reports an unreadable transcript.
+            let has_failed = || {
+                let transcript = Transcript::open(self, event).ok()??;
+                transcript.has_failed(call_id, get_time_ms()).ok()
+            };
+            // A denied call explains no edit, but an interrupted one may have run its git commands.
+            if !(omits_denied_calls
+                && commands.has_only_editing_subcommands()
+                && has_failed() == Some(true))
+            {
+                inputs.append(&mut commands.0);
+            }
+        }
+        Ok(inputs)
     }
 
     /// Returns the time of the opening hook of a call that has not ended.
