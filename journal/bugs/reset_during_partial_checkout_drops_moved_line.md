@@ -4,5 +4,5 @@
 - Finder: a model that fixed checkouts, with seed 1600021 of the random workflows, which fails intermittently
 - Symptom: A teammate moves a committed line to another file. After a guest's `git reset --hard` and a sync, neither of its files has the line. The teammate and git keep it.
 - Cause: A running call had delayed the update of the first file. The reset removed the line from the second, and the delayed deletion followed.
-- Fix: None attempted. The guest's new branch would have to undo the part of a remote change that its disk never showed.
-- Test: the scenario of the same name, an expected failure
+- Fix: Partial. After a guest's reset, `discard_delayed_updates` records that git has also reset each delayed file that has its committed content. `git restore .` leaves the same state as `git restore` of the second file, after which the delayed deletion must follow. After a stash, discarding it would double the line at `git stash pop`. In the owner's checkout it would remove a teammate's change from the shared branch, also after a mixed reset and a restore of one file.
+- Test: the scenario of the same name, an expected failure with `restore`

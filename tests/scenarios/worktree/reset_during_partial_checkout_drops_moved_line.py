@@ -1,7 +1,10 @@
 """A committed line that the owner has moved must stay in one file after a guest's reset.
 
 An edit call delays the update of the line's old file. --control syncs again before the reset.
+With `restore`, the guest runs `git restore .` instead.
 """
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
@@ -18,7 +21,7 @@ def compute_results():
     guest.run_tool_call("Edit", tool_input, lambda: guest.run_shell("cdg sync", check=False))
     if IS_CONTROL:
         sync_directories(guest)
-    guest.run_shell("git reset --hard; cdg sync")
+    guest.run_shell(f"git {'restore .' if 'restore' in sys.argv else 'reset --hard'}; cdg sync")
     return 1, guest.run_shell("cat app.py other.py").stdout.count(LINE)
 
 

@@ -53,6 +53,8 @@ pub struct GitChange {
     pub moved_paths: BTreeMap<String, String>,
     /// Whether a command that discards or replaces changes is known to have run.
     pub has_reset: bool,
+    /// Whether the last movement of `HEAD` is a reset, and there is no new stash.
+    pub ends_with_reset: bool,
     /// By path, the lines of edits that git stashed, or committed and replaced, before a scan saw them.
     pub unscanned_edits: BTreeMap<String, Vec<String>>,
     /// The changes in the next spool entry by which git may have discarded uncommitted work.
@@ -232,6 +234,9 @@ pub fn extract_git_change(
         matches_commit,
         edited_paths,
         has_reset,
+        ends_with_reset: old.stashes == new.stashes
+            && (repository.list_movements(old, new)?.last())
+                .is_some_and(|last| last.has_only_resets),
         ..change
     };
     Ok(Some((change, files)))

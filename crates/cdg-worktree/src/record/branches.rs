@@ -336,6 +336,13 @@ impl Recorder<'_> {
         );
         self.retain_written_files(entry, change, &mut files)?;
         if change.left_git_branch.is_none() && self.state.branches.deferred.is_none() {
+            if change.ends_with_reset
+                && change.matches_commit
+                && !files.is_empty()
+                && !self.is_owner()
+            {
+                self.discard_delayed_updates(&change.commit, &mut files)?;
+            }
             self.add_discards(entry, change, &mut files)?;
         }
         let record = change.create_record();
@@ -378,6 +385,32 @@ impl Recorder<'_> {
         }
         self.record_git_files(files, &record, entry.time_ms)?;
         self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
+    }
+
+    /// Adds to `files` each file that has its content of `commit` and awaits a remote change. The hard
+    /// reset that wrote `files` has discarded the rest of that change, such as the other half of a move.
+    fn discard_delayed_updates(&mut self, commit: &str, files: &mut Files) -> Result<()> {
+        let (document, mut paths) = (self.replica.get_document(), BTreeSet::new());
+        for (path, base) in &self.state.path_bases {
+            if document
+                .contains_version(&self.state.base, base)
+                .unwrap_or(false)
+            {
+                paths.insert(path.clone());
+            }
+        }
+        if let Some(repository) = self.capture.get_checkout().filter(|_| !paths.is_empty())
+            && repository.resolve_commit(commit)?.is_some()
+        {
+            for (path, committed) in repository.read_paths(commit, &paths)? {
+                let recorded = read_content(document, self.state.get_base(&path), &path)?;
+                if committed.is_some() && *files.get(&path).unwrap_or(&recorded) == committed {
+                    self.state.path_bases.remove(&path);
+                    files.insert(path, committed);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Drops the files whose later edit is better explained without git.
