@@ -36,6 +36,8 @@ impl<S: Source> Transaction<'_, S> {
         )
         .inspect_err(|_| self.commit.version = target)?;
         self.clock = check.clock;
+        // A refused or empty edit has cached its file's length before the merge.
+        self.pending_texts.clear();
         self.write_check(&check)?;
         self.merge_check = Some(check);
         Ok(true)

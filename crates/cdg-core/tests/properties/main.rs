@@ -371,6 +371,11 @@ fn a_comment_follows_the_copy_of_a_part_of_its_text() {
 }
 
 #[test]
+fn a_merge_after_an_edit_without_deltas_uses_the_merged_length() {
+    check_seed(5028);
+}
+
+#[test]
 fn document_matches_model() {
     let read_setting =
         |name, default| std::env::var(name).map_or(default, |value| value.parse::<u64>().unwrap());
