@@ -1,7 +1,10 @@
 """An isolated subagent of a conversation in a linked worktree is on that conversation's thread.
 
 Claude Code creates its worktree in the main checkout. --control runs the conversation there.
+With `initialized`, `cdg init` starts the threads.
 """
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.conversations import Checkout, Session, has_prompt
@@ -9,12 +12,17 @@ from support.conversations import Checkout, Session, has_prompt
 
 def compute_results():
     main = Checkout("shop", {"tax.py": "RATE = 7\n"})
-    main.enable_recording()
+    if "initialized" in sys.argv:
+        main.run_shell("cdg init --thread shop/main")
+    else:
+        main.enable_recording()
     earlier = Session(main)
     earlier.submit_prompt("Explain the tax")
     earlier.end_session()
     main.run_shell("git worktree add -q ../feature")
     checkout = main if IS_CONTROL else Checkout("feature")
+    if "initialized" in sys.argv:
+        checkout.run_shell("cdg init --thread shop/feature")
     checkout.environment["CLAUDE_PROJECT_DIR"] = str(checkout.root)
     session, nested = Session(checkout), Checkout("shop/.claude/worktrees/agent-a1")
     session.submit_prompt("Add the rates")

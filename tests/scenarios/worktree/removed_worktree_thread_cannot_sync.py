@@ -1,7 +1,10 @@
 """A checkout without a thread reports and uploads the thread of a removed worktree.
 
-That conversation ran without a server. With --control, the checkout has a thread.
+That conversation ran without a server. With --control, the checkout has a thread. With
+`disabled`, `cdg disable` precedes the sync.
 """
+
+import sys
 
 from support.case import CDG, IS_CONTROL, run_comparison
 from support.conversations import Checkout, Session
@@ -20,6 +23,8 @@ def compute_results():
     session.end_session()
     main.run_shell("git worktree remove --force ../feature")
     is_listed = thread in main.run_cdg("status").get("unsynced_threads", [])
+    if "disabled" in sys.argv:
+        main.run_shell("cdg disable")
     main.environment |= cluster.variables
     main.run_process([CDG, "sync"], check=False)
     return (True, ["Add the rates", "Done."]), (is_listed, cluster.read_messages(thread)[1:])

@@ -76,7 +76,7 @@ pub(crate) fn prepare_hook<'a>(
     context: &HookContext<'_>,
     candidates: Vec<&'a Path>,
 ) -> Result<Vec<&'a Path>> {
-    for &directory in &candidates {
+    for (index, &directory) in candidates.iter().enumerate() {
         match find_recording(directory)? {
             Some((root, Recording::Enabled(_)))
                 if is_foreign_event(context, &root)?
@@ -95,8 +95,9 @@ pub(crate) fn prepare_hook<'a>(
                 return Ok(vec![directory]);
             }
             Some((_, Recording::Disabled)) => return Ok(Vec::new()),
-            None if context.is_user_hook => {}
-            None => return Ok(candidates),
+            None if context.is_user_hook
+                || is_owned_by_candidate(context, directory, &candidates)? => {}
+            None => return Ok(candidates[index..].to_vec()),
         }
     }
     Ok(Vec::new())
@@ -121,7 +122,8 @@ fn is_foreign_event(context: &HookContext<'_>, root: &Path) -> Result<bool> {
     Ok(is_foreign && find_conversation(root, &name)?.is_none())
 }
 
-/// Returns whether the worktree at `root` belongs to another of `candidates`, which has the conversation.
+/// Returns whether the worktree at `root` belongs to another of `candidates`, which has the conversation
+/// or its own hooks.
 fn is_owned_by_candidate(
     context: &HookContext<'_>,
     root: &Path,
@@ -135,7 +137,7 @@ fn is_owned_by_candidate(
         if let Ok(layout) = Layout::discover(directory)
             && !root.starts_with(layout.get_root())
             && layout.owns_agent_worktree(root)?
-            && read_conversation(&layout, &name)?.is_some()
+            && (!context.is_user_hook || read_conversation(&layout, &name)?.is_some())
         {
             return Ok(true);
         }

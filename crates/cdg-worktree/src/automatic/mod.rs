@@ -243,10 +243,10 @@ pub fn find_enabled_project(start: &Path) -> Result<Option<String>> {
     })
 }
 
-/// For a directory without a thread in an enabled repository, records the spools of removed directories.
+/// For a directory without a thread, after `cdg enable` or `cdg disable`, records the spools of removed ones.
 /// Returns the state of any other directory, from which all threads can be reached.
 pub fn record_removed_directories(start: &Path) -> Result<Option<Layout>> {
-    let Some((root, Recording::Enabled(_))) = find_recording(start)? else {
+    let Some((root, _)) = find_recording(start)? else {
         return Ok(None);
     };
     let directory = get_repository_directory(&root)?;
