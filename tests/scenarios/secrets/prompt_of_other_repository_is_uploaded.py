@@ -1,9 +1,9 @@
 """A Codex call whose `workdir` is an enabled repository does not bring its conversation there.
 
-The conversation is in another repository, or with `outer` in the directory around the enabled one.
-It is recorded with `outer`, or if its repository is `enabled`, but never if that is `disabled`.
-With `claude`, that agent has entered the enabled repository. --control runs a call that must not
-be recorded in the conversation's own directory.
+The conversation is in another repository, inside the enabled one with `inner`, or with `outer`
+in the directory around it. It is recorded with `outer`, or if its repository is `enabled`, but
+never if that is `disabled`. With `claude`, that agent has entered the enabled repository.
+--control runs a call that must not be recorded in the conversation's own directory.
 """
 
 import json
@@ -16,6 +16,8 @@ from support.conversations import Checkout, Session
 def compute_results():
     shop, is_outer = Checkout("work/shop", {"tax.py": "RATE = 7\n"}), "outer" in sys.argv
     other = Checkout("work") if is_outer else Checkout("private", {"notes.txt": "notes\n"})
+    if "inner" in sys.argv:
+        other = Checkout("work/shop/notes", {"notes.txt": "notes\n"})
     shop.enable_recording()
     if "enabled" in sys.argv:
         other.enable_recording()

@@ -46,14 +46,13 @@ impl HookContext<'_> {
         self.event_name == "UserPromptSubmit"
     }
 
-    /// For a call of Codex, returns the directory of its conversation if that is outside `root`. The hook
-    /// runs there, while its payload names the `workdir` of the call.
-    fn find_outer_directory(&self, root: &Path) -> Option<PathBuf> {
+    /// For a call of Codex, returns the directory of its conversation. The hook runs there, while its
+    /// payload names the `workdir` of the call.
+    fn find_codex_directory(&self) -> Option<PathBuf> {
         let is_call = self.agent == Agent::Codex && self.event_name.ends_with("ToolUse");
-        let directory = (is_call && self.is_user_hook)
+        (is_call && self.is_user_hook)
             .then(std::env::current_dir)?
-            .ok()?;
-        (!directory.starts_with(root)).then_some(directory)
+            .ok()
     }
 }
 
@@ -108,10 +107,9 @@ pub(crate) fn prepare_hook<'a>(
 fn is_foreign_event(context: &HookContext<'_>, root: &Path) -> Result<bool> {
     let directory = match context.agent {
         Agent::Claude => std::env::var_os("CLAUDE_PROJECT_DIR").map(PathBuf::from),
-        Agent::Codex => context.find_outer_directory(root),
+        Agent::Codex => context.find_codex_directory(),
     };
-    let Some(directory) = directory.filter(|outer| !outer.starts_with(root) && outer.exists())
-    else {
+    let Some(directory) = directory.filter(|own| own != root && own.exists()) else {
         return Ok(false);
     };
     let is_foreign = match find_recording(&directory)? {
@@ -195,7 +193,7 @@ fn join_conversation(
         None => return Ok(()),
     };
     // The end of an outer conversation's turn does not reach this directory.
-    if context.find_outer_directory(layout.get_root()).is_none() {
+    if (context.find_codex_directory()).is_none_or(|own| own.starts_with(layout.get_root())) {
         phase = new_phase.unwrap_or(phase);
     }
     save_conversation(&layout, &name, phase)?;
