@@ -4,6 +4,7 @@
 //! concurrently, other chunks are adjacent in each of their versions.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use cdg_delta::{Run, TextRange};
 use cdg_graph::{Clock, DeltaId, Frontier};
@@ -35,6 +36,22 @@ fn list_chunks(run: &Run) -> impl Iterator<Item = MessageChunk<'_>> {
         text,
         start_byte: 0,
     })
+}
+
+/// Converts scalar `ranges` of the text of adjacent `chunks` to ranges of their deltas.
+fn locate_ranges(chunks: &[MessageChunk], ranges: &[Range<u32>]) -> Vec<TextRange> {
+    let (mut matches, mut offset) = (Vec::new(), 0);
+    for chunk in chunks {
+        let end = offset + chunk.get_text().chars().count() as u32;
+        let skipped_count = chunk.text[..chunk.start_byte].chars().count() as u32;
+        matches.extend(clip_ranges(ranges, offset..end).map(|range| TextRange {
+            delta: chunk.delta,
+            offset: skipped_count + range.start,
+            length: range.len() as u32,
+        }));
+        offset = end;
+    }
+    matches
 }
 
 /// Visits the chunks of `runs` at each clock of `chains`, and each run with the `margin_bytes`
@@ -104,16 +121,20 @@ fn visit_concurrent_chunks(
     }
 }
 
+/// Lists the ranges of deltas that hold the text of `message`, in the order of that text.
+fn list_message_stream(index: &Index, message: DeltaId) -> Vec<(DeltaId, u32)> {
+    let mut ranges = Vec::from_iter(index.list_message_ranges(message, None));
+    ranges[1..].sort_by_key(|&(id, _)| index.get_order_key(id));
+    ranges
+}
+
 impl<S: Source> Document<S> {
     /// Lists, for each message and comment, the ranges of deltas that hold its text.
     pub(super) fn list_text_streams(&self) -> Vec<Vec<(DeltaId, u32)>> {
         let (index, mut streams) = (&self.index, Vec::new());
         for (actor, length) in index.graph.list_actors() {
             for &sequence in index.runs.list_messages(actor, 0..length) {
-                let mut ranges =
-                    Vec::from_iter(index.list_message_ranges(DeltaId { actor, sequence }, None));
-                ranges[1..].sort_by_key(|&(id, _)| index.get_order_key(id));
-                streams.push(ranges);
+                streams.push(list_message_stream(index, DeltaId { actor, sequence }));
             }
         }
         let comments = index.comments.values().flatten();
@@ -195,6 +216,37 @@ impl<S: Source> Document<S> {
         Ok((missing_count > 0).then_some(SearchGap::MissingMessages(missing_count)))
     }
 
+    /// Locates the occurrences of `pattern` in `message` in the other messages with its external ID whose
+    /// text is a prefix of its own. One that ends inside an occurrence would no longer be hidden.
+    fn locate_in_truncated_aliases(
+        &mut self,
+        message: DeltaId,
+        pattern: &str,
+    ) -> Result<Vec<TextRange>> {
+        let (header, mut matches) = (self.get_run_header(message)?, Vec::new());
+        let Some(external_id) = header.get_external_id() else {
+            return Ok(matches);
+        };
+        self.update_external_ids()?;
+        let aliases = self.list_external_messages(external_id, None, Some(message))?;
+        if aliases.is_empty() {
+            return Ok(matches);
+        }
+        let join_text = |runs: &[Run]| {
+            String::from_iter(runs.iter().flat_map(list_chunks).map(|chunk| chunk.text))
+        };
+        let text = join_text(&self.load_stream(&list_message_stream(&self.index, message))?);
+        let ranges = find_occurrences(&text, pattern);
+        for alias in aliases {
+            let runs = self.load_stream(&list_message_stream(&self.index, alias))?;
+            if text.starts_with(&join_text(&runs)) {
+                let chunks = Vec::from_iter(runs.iter().flat_map(list_chunks));
+                matches.extend(locate_ranges(&chunks, &ranges));
+            }
+        }
+        Ok(matches)
+    }
+
     pub(super) fn search_messages(
         &mut self,
         pattern: &str,
@@ -202,22 +254,20 @@ impl<S: Source> Document<S> {
     ) -> Result<()> {
         let mut matches = Vec::new();
         let gap = self.visit_messages(pattern.len(), |message, chunks, text| {
-            let (ranges, mut offset) = (find_occurrences(text, pattern), 0);
+            let ranges = find_occurrences(text, pattern);
             if ranges.is_empty() {
                 return;
             }
             occurrences.messages.insert(message);
-            for chunk in chunks {
-                let end = offset + chunk.get_text().chars().count() as u32;
-                let skipped_count = chunk.text[..chunk.start_byte].chars().count() as u32;
-                matches.extend(clip_ranges(&ranges, offset..end).map(|range| TextRange {
-                    delta: chunk.delta,
-                    offset: skipped_count + range.start,
-                    length: range.len() as u32,
-                }));
-                offset = end;
-            }
+            matches.extend(locate_ranges(chunks, &ranges));
         })?;
+        for &message in &occurrences.messages {
+            match self.locate_in_truncated_aliases(message, pattern) {
+                // `gap` reports the pending text.
+                Err(Error::MissingTranscript(_)) if gap.is_some() => {}
+                result => matches.extend(result?),
+            }
+        }
         matches.sort_unstable();
         matches.dedup();
         occurrences.redaction.ranges.append(&mut matches);
