@@ -2,7 +2,7 @@
 
 other_path: it returns at another path.
 whole: the whole file was erased. The copy must stay on disk, and not be recorded as an empty file.
-warning: the same, but `cdg status` only has to name it.
+warning: the copy may be the last one, so it must stay on disk, and `cdg status` must name it.
 With --control, the returning copy has one more byte.
 """
 
@@ -12,7 +12,7 @@ import sys
 from support.case import IS_CONTROL, run_comparison, wait_until
 from support.directories import SECRET, create_shared_checkouts, sync_directories
 
-IS_WHOLE = "whole" in sys.argv or "warning" in sys.argv
+IS_WHOLE = "whole" in sys.argv
 PATH = "copy.bin" if IS_WHOLE or "other_path" in sys.argv else "data.bin"
 CONTENT = b"\xff\0" + random.Random(1).randbytes(4000) + SECRET.encode()
 
@@ -26,9 +26,10 @@ def compute_results():
     copy = CONTENT + b"\0" * IS_CONTROL
     (owner.root / PATH).write_bytes(copy)
     if "warning" in sys.argv:
-        output = owner.run_shell("cdg sync; cdg status 2>&1").stdout
+        output = owner.run_shell(f"cdg redact --text {SECRET} --allow; cdg sync; cdg status 2>&1")
+        warning = f"{PATH} {'is empty' if IS_WHOLE else 'has placeholders'} in the thread"
         is_kept = (owner.root / PATH).read_bytes() == copy
-        return (True, not IS_CONTROL), (is_kept, f"{PATH} is empty in the thread" in output)
+        return (True, not IS_CONTROL), (is_kept, warning in output.stdout)
     expected = [copy.replace(SECRET.encode(), b"*" * len(SECRET))] * 2
     if IS_WHOLE:
         expected = [copy, copy if IS_CONTROL else None]

@@ -342,10 +342,9 @@ impl<'a> Recorder<'a> {
             is_checkout: matches!(origin, Origin::Git(_)),
         };
         self.assign_origins(&group, &mut updates)?;
-        let unredacted_paths = match origin {
-            Origin::Disk(..) => self.check_redacted_blobs(&updates)?,
-            Origin::Git(_) => Vec::new(),
-        };
+        if matches!(origin, Origin::Disk(..)) {
+            self.report_redacted_blobs(&updates)?;
+        }
         let suffixed_paths = list_suffixed_paths(self.replica.get_document(), &base, &updates)?;
         let layout = self.capture.get_layout();
         let mut state = self.state.clone();
@@ -370,13 +369,7 @@ impl<'a> Recorder<'a> {
                                 .iter()
                                 .map(|change| (change.path.clone(), version.clone())),
                         ),
-                        BaseKind::Directory => {
-                            state.base = version.clone();
-                            // The next checkout compares every file that has its own base.
-                            for path in unredacted_paths {
-                                state.path_bases.insert(path, version.clone());
-                            }
-                        }
+                        BaseKind::Directory => state.base = version.clone(),
                     }
                     state.add_to_batch(layout, batch);
                     Ok::<_, crate::Error>(refusals)

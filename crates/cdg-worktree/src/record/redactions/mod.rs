@@ -50,25 +50,29 @@ impl Recorder<'_> {
         Ok(changes)
     }
 
-    /// Returns the binary files of `updates` that equal the original of a blob with redacted ranges. The
-    /// thread shows them with placeholders, although no new redaction arrives. For a blob that is erased
-    /// as a whole it only warns, because a checkout would empty what may be the last copy of the file.
-    pub(super) fn check_redacted_blobs(&self, updates: &[FileUpdate]) -> Result<Vec<String>> {
-        let (store, mut paths) = (self.replica.get_store(), Vec::new());
+    /// Warns of each binary file of `updates` that equals the original of a redacted blob, and so differs
+    /// from the thread's file. It is not rewritten, because it may be the last intact copy.
+    pub(super) fn report_redacted_blobs(&self, updates: &[FileUpdate]) -> Result<()> {
+        let store = self.replica.get_store();
         if store.get_redaction_count()? == 0 {
-            return Ok(paths);
+            return Ok(());
         }
         let files = updates.iter().filter_map(|update| update.new.as_ref());
         for (path, content) in files.filter(|(_, content)| content.as_mergeable_text().is_none()) {
             let blob = BlobId::compute(&content.bytes);
-            if store.is_blob_redacted(blob)? {
-                let warning = format!("{path} is empty in the thread: its content was redacted");
-                self.capture.get_database().add_warning(&warning, 1)?;
+            let effect = if store.is_blob_redacted(blob)? {
+                "is empty"
             } else if !store.list_blob_ranges(blob)?.is_empty() {
-                paths.push(path.clone());
-            }
+                "has placeholders"
+            } else {
+                continue;
+            };
+            let warning = format!(
+                "{path} {effect} in the thread, because its content was redacted; a later redaction overwrites this copy"
+            );
+            self.capture.get_database().add_warning(&warning, 1)?;
         }
-        Ok(paths)
+        Ok(())
     }
 
     /// Returns whether the file at `path` may still have text on disk that is redacted in its base.
