@@ -71,7 +71,8 @@ impl Repository {
         let mut files = Vec::from_iter(paths.filter_map(|path| {
             let metadata = self.root.join(path).symlink_metadata().ok()?;
             let time = metadata.created().ok()?;
-            (time >= reset_time).then_some((path, time))
+            // Git reads no attributes to write a symlink.
+            (metadata.is_file() && time >= reset_time).then_some((path, time))
         }));
         let Some((change_time, access_time)) = self.read_attributes_times() else {
             return Vec::new();
