@@ -4,5 +4,5 @@
 - Finder: a model that fixed checkouts
 - Symptom: A teammate's change that a person had discarded returns, and the edit is shared.
 - Cause: Without `-u`, the command writes nothing in `.git`.
-- Fix: Partial: an agent's command is recognized. For a person, `git log` and a stale save by a rename leave the same state, and need the opposite answer.
+- Fix: Partial: an agent's command is recognized. For a person, `git diff` and a stale save by a rename leave the same state, including the access time of `info/attributes`, and need the opposite answer.
 - Test: the scenario of the same name, an expected failure
