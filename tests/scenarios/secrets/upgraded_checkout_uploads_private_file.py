@@ -1,8 +1,8 @@
 """A checkout that release 0.3 initialized must keep private files local after the upgrade.
 
 `filter`: a filtered file is renamed and edited. `nested`: an older untracked repository loses
-`.git`. Both happen after a sync by the current release. --control initializes with the current
-release.
+`.git`. Both happen after a sync by the current release, or with `unscanned` before it.
+--control initializes with the current release.
 """
 
 import sys
@@ -31,7 +31,8 @@ def compute_results():
         return [path for path, text in read_cluster_files(cluster).items() if SECRET in text]
 
     checkout.run_shell(f"{initial_binary} init --thread {THREAD}; {initial_binary} sync")
-    checkout.run_shell("cdg hook install; cdg sync; echo 1 > new.txt; cdg sync")
+    if "unscanned" not in sys.argv:
+        checkout.run_shell("cdg hook install; cdg sync; echo 1 > new.txt; cdg sync")
     assert not list_leaked_paths()
     checkout.run_shell(f"{trigger}; cdg sync")
     return [], list_leaked_paths()
