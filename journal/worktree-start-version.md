@@ -33,3 +33,7 @@ and the new one was worse in 5:
 
 In a longer run, that last rule also applied to later merges, and so revived a file that the worktree had removed again. It now applies only to a
 write that no merge of the source has followed, and not to the target's own writes because of a worktree that it has merged.
+
+A model that checked the change found three more regressions: [discarded edits](bugs/worktree_inherits_discarded_edits.md), since which the search
+continues to the earliest version with the same files, [sparse worktrees](bugs/sparse_worktree_merge_removes_files.md) and
+[the subject of an export](bugs/worktree_export_has_earlier_subject.md).

@@ -93,6 +93,8 @@ impl CommittedStart {
                     None => index.remove_entry(path)?,
                 }
             }
+            // The next scan then removes the entries outside a sparse checkout again.
+            capture.invalidate_rules()?;
             index.save()
         })
     }

@@ -110,10 +110,24 @@ pub fn run_export(command: ExportCommand) -> Result<()> {
     }
 }
 
-/// Returns the first line of the first prompt, as a commit subject.
+/// Returns the first line of the first prompt, as a commit subject. The prompts that a git worktree
+/// started with belong to earlier commits.
 fn find_first_prompt(worktree: &mut Worktree, version: &Frontier) -> Result<Option<String>> {
     let document = worktree.get_document();
+    let (ancestry, mut starts) = (document.list_branch_ancestry(version, &[])?, Vec::new());
+    for (record, _) in document.list_git_records(version)? {
+        let header = document.get_run_structure(record)?;
+        if header.cause != record
+            && ancestry.iter().any(|(branch, _)| *branch == header.branch)
+            && document.is_start_record(version, record)?
+        {
+            starts.push(record);
+        }
+    }
     for id in document.list_message_ids(version)? {
+        if document.contains_version(&starts, &[id])? {
+            continue;
+        }
         if let Operation::Message {
             role: Role::User, ..
         } = document.get_run_structure(id)?.operation

@@ -1,10 +1,12 @@
 //! Finds the version that a git commit has saved. `git commit` changes no file, so it has no record.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cdg_delta::{BlobId, Certainty, FileMode};
 use cdg_graph::{DeltaId, Frontier};
 
+use crate::index::FileRecord;
 use crate::{Document, Result, Source};
 
 /// How many changes one search removes from a version before it returns no result.
@@ -21,6 +23,41 @@ struct VersionSearch<'a, S> {
 }
 
 impl<S: Source> VersionSearch<'_, S> {
+    /// Removes the latest changes until each changed file equals that in `files`, or else in the import.
+    /// `expected_files` collects those files, which must also match in later calls.
+    fn rewind_files(
+        &mut self,
+        files: &BTreeMap<String, FileDigest>,
+        expected_files: &mut BTreeMap<Arc<str>, FileDigest>,
+    ) -> Result<bool> {
+        loop {
+            let (previous_count, document) = (self.removed_count, &mut *self.document);
+            let diffs = document.list_changed_files(&[self.import], &self.version)?;
+            for entry in (diffs.iter()).flat_map(|diff| diff.old.iter().chain(&diff.new)) {
+                let expected = match files.get(&*entry.path) {
+                    Some(&digest) => digest,
+                    None => document.compute_file_digest(&[self.import], &entry.path)?,
+                };
+                expected_files.insert(entry.path.clone(), expected);
+            }
+            // A file of the commit may have been created, and then renamed or removed.
+            let (clock, index) = (document.get_clock(&self.version)?, &document.index);
+            for record in index.files.list_records() {
+                for path in record.path.list_past_values(&index.graph, clock) {
+                    expected_files.extend(files.get(&**path).map(|&digest| (path.clone(), digest)));
+                }
+            }
+            for (path, &expected) in expected_files.iter() {
+                if !self.rewind_path(path, expected)? {
+                    return Ok(false);
+                }
+            }
+            if self.removed_count == previous_count {
+                return Ok(true);
+            }
+        }
+    }
+
     /// Removes the latest changes of `path` from the version until its file is `expected`.
     /// Returns whether that succeeded.
     fn rewind_path(&mut self, path: &str, expected: FileDigest) -> Result<bool> {
@@ -44,11 +81,22 @@ impl<S: Source> VersionSearch<'_, S> {
             Some(_) => None,
             None => document.find_file(&[self.import], path)?,
         };
-        let (clock, index) = (document.get_clock(&self.version)?, &document.index);
-        let records = index.files.list_records().iter().filter(|record| {
+        self.find_last_selected_change(|record| {
             (current.iter().chain(&imported)).any(|entry| entry.file == record.id)
                 || (current.is_none() && record.path.list_values().any(|value| **value == *path))
-        });
+        })
+    }
+
+    /// Returns the last change after the import of a file that `is_selected`.
+    fn find_last_selected_change(
+        &mut self,
+        is_selected: impl Fn(&&FileRecord) -> bool,
+    ) -> Result<Option<DeltaId>> {
+        let (clock, index) = (
+            self.document.get_clock(&self.version)?,
+            &self.document.index,
+        );
+        let records = index.files.list_records().iter().filter(is_selected);
         let changes = records.flat_map(|record| {
             let removals = record.removals.list_past_writes(&index.graph, clock);
             (index.list_file_changes(record, clock)).chain(removals.map(|(id, ())| *id))
@@ -87,8 +135,9 @@ impl<S: Source> VersionSearch<'_, S> {
 }
 
 impl<S: Source> Document<S> {
-    /// Returns the latest ancestor of `version` in which each file that has changed since `import` equals
-    /// that of a commit. `files` are those in which that commit differs from `import`.
+    /// Returns the earliest ancestor of `version` in which each file that has changed since `import` equals
+    /// that of a commit, among those with most of the commit's files. `files` are those
+    /// in which that commit differs from `import`.
     pub fn find_committed_version(
         &mut self,
         import: DeltaId,
@@ -96,36 +145,20 @@ impl<S: Source> Document<S> {
         files: &BTreeMap<String, FileDigest>,
     ) -> Result<Option<Frontier>> {
         let mut search = self.start_version_search(import, version);
-        loop {
-            let previous_count = search.removed_count;
-            let diffs = (search.document).list_changed_files(&[import], &search.version)?;
-            let mut expected_files = BTreeMap::new();
-            for entry in (diffs.iter()).flat_map(|diff| diff.old.iter().chain(&diff.new)) {
-                let expected = match files.get(&*entry.path) {
-                    Some(&digest) => digest,
-                    None => (search.document).compute_file_digest(&[import], &entry.path)?,
-                };
-                expected_files.insert(entry.path.clone(), expected);
+        let (mut expected_files, mut earliest) = (BTreeMap::new(), None);
+        // A later match also contains the edits that were made and discarded after the commit.
+        while search.rewind_files(files, &mut expected_files)? {
+            earliest = Some(search.version.clone());
+            let Some(change) = search.find_last_selected_change(|_| true)? else {
+                break;
+            };
+            search.removed_count += 1;
+            if search.removed_count > MAX_REMOVED_CHANGE_COUNT {
+                break;
             }
-            // A file of the commit may have been created, and then renamed or removed.
-            let (clock, index) = (
-                search.document.get_clock(&search.version)?,
-                &search.document.index,
-            );
-            for record in index.files.list_records() {
-                for path in record.path.list_past_values(&index.graph, clock) {
-                    expected_files.extend(files.get(&**path).map(|&digest| (path.clone(), digest)));
-                }
-            }
-            for (path, expected) in expected_files {
-                if !search.rewind_path(&path, expected)? {
-                    return Ok(None);
-                }
-            }
-            if search.removed_count == previous_count {
-                return Ok(Some(search.version));
-            }
+            search.remove_change(change)?;
         }
+        Ok(earliest)
     }
 
     /// Returns whether `target` has the last change in `version` after which the file at `path` was `file`.

@@ -1,0 +1,45 @@
+"""A worktree must not inherit edits that were made and discarded after its commit.
+
+merge: the owner merges a fork and stashes that; the worktree then merges the fork.
+fork: a fork keeps an attempt that the owner then undoes; the fork merges the worktree.
+With `earlier`, the owner commits another edit after the discard.
+--control creates the worktree before those edits.
+"""
+
+import sys
+
+from support.case import IS_CONTROL, run_comparison
+from support.directories import THREAD, create_fork, create_old_repository, create_subagent_worktree
+
+
+def compute_results():
+    owner = create_old_repository("owner")
+    owner.run_shell(f"echo .claude >> .git/info/exclude; cdg init --thread {THREAD}")
+    owner.run_edit_call("app.py", "value_2 ", "committed ")
+    owner.run_shell("git commit -qam work")
+
+    def run_subagent():
+        if "earlier" in sys.argv:
+            owner.run_edit_call("app.py", "value_8 ", "later ")
+            owner.run_shell("git commit -qam later")
+        worktree = create_subagent_worktree(owner, "task")
+        worktree.run_write_call("task.py", "task = 1\n")
+        return worktree
+
+    worktree = run_subagent() if IS_CONTROL else None
+    if "fork" in sys.argv:
+        owner.run_write_call("attempt.py", "attempt = 1\n")
+        fork = create_fork(owner, "fork")
+        owner.run_shell_call("rm attempt.py")
+        worktree = worktree or run_subagent()
+        fork.run_shell("cdg merge task")
+        return "attempt = 1\n", fork.read_file("attempt.py")
+    create_fork(owner, "fork").run_edit_call("app.py", "value_20 ", "attempt ")
+    owner.run_shell("cdg merge fork")
+    owner.run_shell_call("git stash")
+    worktree = worktree or run_subagent()
+    worktree.run_shell("cdg merge fork")
+    return 1, worktree.read_file("app.py").count("attempt")
+
+
+run_comparison(compute_results)
