@@ -34,6 +34,9 @@ const READING_PROGRAMS: [&str; 11] = [
     "cat", "cd", "diff", "echo", "grep", "head", "ls", "pwd", "sleep", "tail", "wc",
 ];
 
+/// The programs other than `sed`, `mv` and `install` that can replace a file instead of writing into it.
+const REPLACING_PROGRAMS: [&str; 4] = ["patch", "perl", "rsync", "sponge"];
+
 #[derive(Default)]
 pub struct RunningCommands(pub(super) Vec<String>);
 
@@ -141,22 +144,28 @@ fn selects_path(command: &str, path: &str) -> bool {
     })
 }
 
-/// Returns whether `command` runs `rm`, and its operands do not rule out `path`.
+/// Returns whether `command` runs `rm`, `unlink` or `find -name PATTERN -delete`, and its operands
+/// do not rule out `path`.
 fn may_remove_path(command: &str, path: &str) -> bool {
-    let words = command.split_whitespace().skip_while(|word| *word != "rm");
-    let mut operands = (words.skip(1)).filter(|word| !word.starts_with('-') && !word.contains('>'));
-    let may_match = |operand: &str| {
+    let words = Vec::from_iter(command.split_whitespace());
+    let may_match = |operand: &&str| {
         let operand = operand.replace(['"', '\''], "");
         let name = split_path(operand.trim_end_matches('/')).1;
-        match name.strip_prefix('*') {
-            Some(suffix) if !may_match_path(suffix, "") => path.contains(suffix),
-            _ => may_match_path(name, path),
+        match name.contains('*') && !may_match_path(&name.replace('*', "_"), "") {
+            true => name.split('*').all(|literal| path.contains(literal)),
+            false => may_match_path(name, path),
         }
     };
-    mentions_name(command, "rm")
-        && (mentions_name(command, "xargs")
-            || operands.clone().next().is_none()
-            || operands.any(may_match))
+    if words.contains(&"-delete") {
+        return (words.windows(2)).any(|pair| pair[0] == "-name" && may_match(&pair[1]));
+    }
+    let arguments = words
+        .iter()
+        .skip_while(|word| !["rm", "unlink"].contains(word));
+    let mut operands =
+        (arguments.skip(1)).filter(|word| !word.starts_with('-') && !word.contains('>'));
+    let has_unknown_operands = mentions_name(command, "xargs") || operands.clone().next().is_none();
+    (has_unknown_operands && mentions_name(command, "rm")) || operands.any(may_match)
 }
 
 /// Returns whether `command` is a `git stash` that changes files.
@@ -287,8 +296,15 @@ impl RunningCommands {
     /// Returns whether a call has a program that can replace a file, as git does.
     pub(super) fn has_replacement(&self) -> bool {
         self.has_move()
-            || (self.list_commands())
-                .any(|command| is_in_place_editor(command) || mentions_name(command, "perl"))
+            || self.list_commands().any(|command| {
+                // `install` is also a subcommand of package managers.
+                let command = command.trim_start_matches("command:").trim_start();
+                is_in_place_editor(command)
+                    || command.starts_with("install ")
+                    || REPLACING_PROGRAMS
+                        .iter()
+                        .any(|name| mentions_name(command, name))
+            })
     }
 
     /// Returns whether a call replaces `path`, and then runs only commands that neither write files
@@ -332,6 +348,12 @@ mod tests {
             ("find . -exec rm {} +", true),
             ("ls | xargs -I% rm %", true),
             ("rm -rf build /tmp/output src/other.py 2>/dev/null", false),
+            ("find . -name 'new*' -delete", true),
+            ("unlink 'src/new file.py'", true),
+            (
+                "find . -name 'old*' -delete -o -name '*.pyc' -delete",
+                false,
+            ),
             ("rm -rf *.egg-info $HOME/cache", false),
         ] {
             let commands = RunningCommands(vec![format!("Bash\ncommand: {command}")]);
