@@ -18,6 +18,8 @@ struct Entry {
 
 #[derive(Default)]
 pub struct KnownLengths {
+    /// Whether the caller has texts from `read_files`, whose lengths are not in `entries`.
+    pub has_unmeasured_texts: bool,
     /// The latest entries come first.
     entries: VecDeque<Entry>,
     /// For each path, the redaction count at its last read of a head, and the first head of each

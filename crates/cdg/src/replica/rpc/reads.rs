@@ -82,6 +82,7 @@ impl Session {
         })?;
         // A length does not update the offsets that the caller took from an earlier text.
         if parameters.get_version()?.is_none()
+            && !self.known_lengths.has_unmeasured_texts
             && self
                 .known_lengths
                 .find_length(&path, &version, unit)
@@ -142,6 +143,7 @@ impl Session {
     }
 
     pub fn read_files(&mut self, parameters: &Parameters) -> Result<JsonObject> {
+        self.known_lengths.has_unmeasured_texts = true;
         let ((spool, files), version) = self.read_paths(parameters, |document, version| {
             let spool = Spool::new(document.get_source().get_directory());
             let entries = document.list_files(version)?;
