@@ -1,15 +1,17 @@
 //! Replaces a watcher that cannot sync by one with other settings, such as a new `CDG_TOKEN`.
 //!
 //! A watcher with an idle timeout has the environment of the hook that started it. While it cannot
-//! sync, `REPOSITORY/watcher.blocked` has the digest of its settings. A new watcher with other settings
-//! removes that file, and the old one then exits.
+//! sync, `REPOSITORY/watcher.blocked` has the digest of its settings. A new watcher that has synced with
+//! other settings removes that file, and the old one then exits.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::PathBuf;
 
+use cdg_client::Store;
 use cdg_client::sync::ServerConfig;
 use cdg_delta::BlobId;
 
+use super::connection::sync_store;
 use crate::layout::Layout;
 
 fn get_marker_path(layout: &Layout) -> PathBuf {
@@ -27,7 +29,22 @@ pub(crate) fn can_replace_watcher(layout: &Layout, servers: Option<&str>) -> boo
 
 /// Returns whether this call has told the running watcher to exit.
 pub(super) fn request_exit(layout: &Layout, servers: Option<&str>) -> bool {
-    can_replace_watcher(layout, servers) && fs::remove_file(get_marker_path(layout)).is_ok()
+    let path = get_marker_path(layout);
+    // The lock limits the attempts to one at a time, because each hook starts one during an outage.
+    can_replace_watcher(layout, servers)
+        && File::open(&path).is_ok_and(|marker| {
+            marker.try_lock().is_ok()
+                && can_sync_thread(layout, servers)
+                && fs::remove_file(&path).is_ok()
+        })
+}
+
+fn can_sync_thread(layout: &Layout, servers: Option<&str>) -> bool {
+    ServerConfig::from_environment(servers).is_ok_and(|config| {
+        let sync_once = |store: &Store| sync_store(store, &config).map(drop);
+        let mut thread = layout.get_local_thread().clone();
+        thread.sync_with_claim(sync_once, sync_once).is_ok()
+    })
 }
 
 /// The running watcher's side of the file.
