@@ -59,8 +59,7 @@ impl Replication {
             .membership
             .list_peers()
             .find_map(|(node, member)| self.plan_member_update(node, member))
-            .or_else(|| self.plan_target_replacements())
-            .or_else(|| self.plan_move_to_added_node());
+            .or_else(|| self.plan_target_replacements());
         if let Some(membership) = update {
             self.propose_membership(membership);
         }
@@ -96,40 +95,6 @@ impl Replication {
             }
         }
         updated
-    }
-
-    /// Moves one replica of a shard that refuses uploads from a node without space to a newer node.
-    ///
-    /// It waits for all other moves, which may free that space. Only nodes that joined after all those
-    /// without space are eligible, so replicas cannot circulate in a cluster that is nearly full.
-    fn plan_move_to_added_node(&self) -> Option<Membership> {
-        let (current, peers) = (&*self.context.membership, &self.context.peers);
-        let is_low = |node: &NodeId| peers.has_any_condition(*node, Condition::LowDiskSpace);
-        let newest_low_node = current.members.keys().copied().rfind(is_low)?;
-        let is_eligible = |node| node > newest_low_node && peers.is_reachable(node);
-        current.list_peers().find(|&(node, _)| is_eligible(node))?;
-        let mut shards = (0..self.context.config.shard_count).map(|shard| {
-            let voters = &self.groups[shard as usize].get_replicas().voters;
-            (shard, current.get_target(shard), voters)
-        });
-        let is_settled = shards.clone().all(|(_, target, voters)| {
-            voters.len() <= target.len()
-                && (target.iter()).all(|node| voters.contains(node) || is_low(node))
-        });
-        let mut updated = is_settled.then(|| current.clone())?;
-        let is_changed = shards.any(|(shard, target, _)| {
-            let low_nodes = Vec::from_iter(target.iter().copied().filter(is_low));
-            if 2 * low_nodes.len() > target.len() {
-                for node in low_nodes {
-                    updated.replace_target(shard, node, is_eligible);
-                    if updated.get_target(shard) != target {
-                        return true;
-                    }
-                }
-            }
-            false
-        });
-        is_changed.then_some(updated)
     }
 
     fn plan_member_update(&self, node: NodeId, member: &Member) -> Option<Membership> {

@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use std::time::Duration;
 
@@ -14,7 +13,6 @@ use cdg_protocol::wire::negotiation::{
 };
 use cdg_protocol::wire::{BlobResult, Response, ServerEncoder, ServerFrame};
 use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
-use parking_lot::Mutex;
 use rustls::server::Acceptor;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest, WriteHalf};
 use tokio::net::TcpStream;
@@ -42,17 +40,15 @@ const HTTP2_PREFACE_START: u8 = b'P';
 const MAX_TLS_BUFFER_BYTES: usize = 320 << 10;
 const MAX_INLINE_BYTES_PER_WRITE: usize = 256 * 1024;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a client waits for the slot of the one that it has evicted.
-const EVICTION_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Connection {
     pub(super) id: ConnectionId,
     pub(super) remote_address: SocketAddr,
     /// False when the node already has `max_connections` connections.
-    pub(super) is_admitted: AtomicBool,
+    pub(super) is_admitted: bool,
     pub(super) context: Arc<ClientContext>,
     pub(super) outbox: Arc<Outbox>,
-    pub(super) slot: Mutex<Option<OwnedSemaphorePermit>>,
+    pub(super) slot: Option<OwnedSemaphorePermit>,
     /// The link of which this connection is a stream.
     pub(super) link: Option<Arc<LinkAdmission>>,
 }
@@ -164,7 +160,7 @@ impl Connection {
     }
 
     async fn serve_link(&mut self, link: Stream, is_encrypted: bool) -> io::Result<()> {
-        let admission = LinkAdmission::new(self.slot.get_mut().take());
+        let admission = LinkAdmission::new(self.slot.take());
         let link = admission.limit_input(link, self.context.slots.link_extensions.clone());
         let start_connection = |stream, payloads| {
             let (context, address, admission) =
@@ -245,7 +241,7 @@ impl Connection {
             Backend::Site(upstream) => {
                 Box::pin(upstream.report_wait(&self.outbox, upstream.verify_token(&token))).await?;
                 let is_admin =
-                    !self.is_admitted() && Box::pin(upstream.has_admin_role(&token)).await?;
+                    !self.is_admitted && Box::pin(upstream.has_admin_role(&token)).await?;
                 Grant::new_permanent(Arc::new(match is_admin {
                     true => Identity::new_admin(""),
                     false => Identity {
@@ -259,12 +255,7 @@ impl Connection {
             link.mark_verified(&context.slots.links);
         }
         // Nodes have this role too, so a full node does not stop the others from verifying tokens.
-        let is_admin = grant.identity.has_role(ALL_PROJECTS, AccessRole::Admin);
-        let is_evictable = !is_admin && self.link.is_none();
-        if !self.is_admitted() && is_evictable {
-            Box::pin(self.replace_oldest_client()).await;
-        }
-        if !self.is_admitted() && !is_admin {
+        if !self.is_admitted && !grant.identity.has_role(ALL_PROJECTS, AccessRole::Admin) {
             return Err(context.create_full_refusal().into());
         }
         let mut forwarder =
@@ -276,31 +267,13 @@ impl Connection {
             identity: grant.identity.clone(),
             outbox: self.outbox.clone(),
             forwarder: forwarder.into(),
-            is_admitted: self.is_admitted(),
+            is_admitted: self.is_admitted,
         };
         tokio::select! {
             biased;
             // The client reconnects, and that authentication reports the precise reason.
             () = grant.wait_until_invalid() => Err(create_retry_refusal("the token must be verified again").into()),
-            () = context.slots.evictions.wait_for_eviction(self.id), if is_evictable => Err(context.create_full_refusal().into()),
             result = client.exchange_frames(reader) => result,
-        }
-    }
-
-    fn is_admitted(&self) -> bool {
-        self.is_admitted.load(Ordering::Relaxed)
-    }
-
-    /// Takes the slot of the oldest client, if that may be evicted. A waiting task gets a free slot
-    /// before any new connection does.
-    async fn replace_oldest_client(&self) {
-        let slots = &self.context.slots;
-        if slots.evictions.evict_oldest_client()
-            && let Ok(Ok(slot)) =
-                timeout(EVICTION_TIMEOUT, slots.admitted.clone().acquire_owned()).await
-        {
-            *self.slot.lock() = Some(slot);
-            self.is_admitted.store(true, Ordering::Relaxed);
         }
     }
 

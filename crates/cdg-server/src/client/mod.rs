@@ -3,7 +3,6 @@
 
 mod admission;
 mod connection;
-mod eviction;
 mod link_admission;
 mod outbox;
 mod rate_limiter;
@@ -27,7 +26,6 @@ use tokio::sync::Semaphore;
 pub(crate) use websocket::upgrade_connection;
 
 use self::connection::Connection;
-use self::eviction::EvictionQueue;
 use self::link_admission::{LinkAdmission, MAX_EXTENSION_COUNT};
 use self::reader::ReceiveBudgets;
 use crate::admin::AdminService;
@@ -80,7 +78,6 @@ struct ConnectionSlots {
     admitted: Arc<Semaphore>,
     excess: Arc<Semaphore>,
     excess_sessions: Semaphore,
-    evictions: EvictionQueue,
     links: Arc<Semaphore>,
     link_extensions: Arc<Semaphore>,
     streams: Arc<Semaphore>,
@@ -98,7 +95,6 @@ impl ConnectionSlots {
             admitted: Semaphore::new(limits.max_connections.get() as usize).into(),
             excess: Semaphore::new(MAX_EXCESS_CONNECTIONS).into(),
             excess_sessions: Semaphore::new(MAX_EXCESS_SESSION_COUNT),
-            evictions: EvictionQueue::default(),
             links: Semaphore::new(MAX_LINK_COUNT).into(),
             link_extensions: Semaphore::new(MAX_EXTENSION_COUNT).into(),
             streams: Semaphore::new(limits.max_connections.get() as usize + EXTRA_STREAM_COUNT)
@@ -159,10 +155,10 @@ impl ClientContext {
         Some(Connection {
             id: self.slots.allocate_id(),
             remote_address,
-            is_admitted: is_admitted.into(),
+            is_admitted,
             context: self.clone(),
             outbox: Arc::default(),
-            slot: Some(slot).into(),
+            slot: Some(slot),
             link,
         })
     }
