@@ -172,7 +172,7 @@ impl Layout {
         if !store.try_lock_exclusively()? || store.has_unconfirmed_data()? {
             return Ok(false);
         }
-        thread.reserve_name()?;
+        let reservation = thread.reserve_name();
         let request_path = self.get_collection_request_path();
         File::create(&request_path).add_context("create", &request_path)?;
         // After the first rename, an interrupted deletion cannot leave a partial store in use.
@@ -181,6 +181,8 @@ impl Layout {
         }
         drop(store);
         remove_discarded_directories(repository_directory)?;
+        // A full disk has space only now.
+        reservation.or_else(|_| thread.reserve_name())?;
         Ok(true)
     }
 }
