@@ -35,6 +35,8 @@ pub struct IndexUpdates {
     pub delegations: Vec<(String, String)>,
     /// Each call with an error as its result, and the time of that result.
     pub failures: Vec<(String, i64)>,
+    /// Each prompt that the model has received during a turn, and the time of its record.
+    pub queued_prompts: Vec<(String, i64)>,
     pub malformed_count: u32,
 }
 
@@ -54,7 +56,12 @@ impl Cursor {
                 self.context.queued_prompt = None;
                 self.context.reply.clear();
             }
-            Record::QueuedPrompt(text) => self.context.queued_prompt = Some(locate_text(&text)),
+            Record::QueuedPrompt { text, time_ms } => {
+                self.context.queued_prompt = Some(locate_text(&text));
+                updates
+                    .queued_prompts
+                    .push((text, time_ms.unwrap_or(i64::MAX)));
+            }
             Record::Output {
                 response,
                 text,
@@ -88,8 +95,8 @@ impl Cursor {
             Record::Delegation { call, subagent } => updates.delegations.push((subagent, call)),
             Record::ToolResult => self.has_tool_result = true,
             Record::ShellCommand => self.context = CallContext::default(),
-            Record::Failure {
-                calls,
+            Record::AnnotatedResult {
+                failed_calls,
                 time_ms,
                 instruction,
             } => {
@@ -99,7 +106,7 @@ impl Cursor {
                 }
                 self.has_tool_result = true;
                 let time_ms = time_ms.unwrap_or_default();
-                (updates.failures).extend(calls.into_iter().map(|call| (call, time_ms)));
+                (updates.failures).extend(failed_calls.into_iter().map(|call| (call, time_ms)));
             }
             Record::Boundary => self.context.reply.clear(),
             Record::Skipped => {}

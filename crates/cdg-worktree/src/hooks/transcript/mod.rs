@@ -22,6 +22,9 @@ use crate::error::{IoContext, Result};
 use cursor::{Cursor, IndexUpdates};
 use records::{Record, parse_record};
 
+/// The record of a queued prompt can have the time of its submission, which precedes its hook by at most this.
+const MAX_HOOK_DELAY_MS: i64 = 5000;
+
 pub struct TranscriptText {
     /// Equal for every tool call that follows this text.
     pub id: String,
@@ -95,6 +98,13 @@ impl<'a> Transcript<'a> {
         Ok(failure_time_ms.is_some_and(|failure_time_ms| failure_time_ms <= time_ms as i64))
     }
 
+    /// Returns whether the model has received, during a turn, the prompt with `digest` whose hook ran at `time_ms`.
+    pub fn has_queued_prompt(&self, digest: &str, time_ms: u64) -> Result<bool> {
+        let key = self.format_key(&format!("queued/{digest}"));
+        let record_time_ms = self.database.get_value::<i64>(&key)?;
+        Ok(record_time_ms >= Some(time_ms as i64 - MAX_HOOK_DELAY_MS))
+    }
+
     fn format_key(&self, name: &str) -> String {
         format!(
             "transcript/{}/{name}",
@@ -108,8 +118,8 @@ impl<'a> Transcript<'a> {
             let mut line = vec![0; location.length];
             self.file.read_exact_at(&mut line, location.offset).ok()?;
             let (Record::Prompt(text)
-            | Record::QueuedPrompt(text)
-            | Record::Failure {
+            | Record::QueuedPrompt { text, .. }
+            | Record::AnnotatedResult {
                 instruction: Some((text, _)),
                 ..
             }
@@ -174,6 +184,11 @@ impl<'a> Transcript<'a> {
             for (call_id, time_ms) in &updates.failures {
                 self.database
                     .set_value(&self.format_key(&format!("failed/{call_id}")), time_ms)?;
+            }
+            for (text, time_ms) in &updates.queued_prompts {
+                let digest = compute_digest(masking::mask_credentials(text).trim());
+                self.database
+                    .set_value(&self.format_key(&format!("queued/{digest}")), time_ms)?;
             }
             for (subagent, call_id) in &updates.delegations {
                 let key = format_delegation_key(subagent);

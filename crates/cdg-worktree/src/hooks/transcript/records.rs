@@ -15,7 +15,10 @@ use crate::hooks::notification::parse_notification;
 pub enum Record {
     Prompt(String),
     /// The model receives it during a turn. Only its hook shows that a person has written it.
-    QueuedPrompt(String),
+    QueuedPrompt {
+        text: String,
+        time_ms: Option<i64>,
+    },
     /// A person's `!` command starts a turn. It may hold the content of an ignored file.
     ShellCommand,
     /// Assistant text, which may be empty, followed by the IDs of tool calls.
@@ -27,9 +30,9 @@ pub enum Record {
         time_ms: Option<i64>,
     },
     ToolResult,
-    /// The result of calls of Claude Code that failed, or were denied or interrupted.
-    Failure {
-        calls: Vec<String>,
+    /// The result of calls of Claude Code that have an instruction, failed, or were denied or interrupted.
+    AnnotatedResult {
+        failed_calls: Vec<String>,
         time_ms: Option<i64>,
         /// What the person has typed with a denial, and the ID of the turn.
         instruction: Option<(String, String)>,
@@ -125,24 +128,28 @@ fn parse_claude_record(record: &Object<'_>) -> Option<Record> {
             time_ms: None,
         }
     } else if blocks.iter().any(|block| block.kind == "tool_result") {
-        let failures = blocks
-            .into_iter()
-            .filter(|block| block.is_error == Some(true));
-        match Vec::from_iter(failures.filter_map(|block| block.tool_use_id)) {
-            calls if calls.is_empty() => Record::ToolResult,
-            calls => Record::Failure {
-                instruction: parse_field::<String>(record.user_feedback)
-                    .filter(|text| !text.trim().is_empty())
-                    .zip(parse_field(record.prompt_id)),
-                calls,
-                time_ms: parse_time_ms(record),
-            },
-        }
+        parse_tool_result(record, &blocks)
     } else if is_generated {
         Record::Skipped
     } else {
         create_prompt(join_text(blocks))
     })
+}
+
+fn parse_tool_result(record: &Object<'_>, blocks: &[Object<'_>]) -> Record {
+    let failures = blocks.iter().filter(|block| block.is_error == Some(true));
+    let failed_calls = Vec::from_iter(failures.filter_map(|block| block.tool_use_id.clone()));
+    let instruction = parse_field::<String>(record.user_feedback)
+        .filter(|text| !text.trim().is_empty())
+        .zip(parse_field(record.prompt_id));
+    if failed_calls.is_empty() && instruction.is_none() {
+        return Record::ToolResult;
+    }
+    Record::AnnotatedResult {
+        failed_calls,
+        time_ms: parse_time_ms(record),
+        instruction,
+    }
 }
 
 /// Parses the attachment by which the model receives a prompt during a turn.
@@ -160,7 +167,10 @@ fn parse_queued_prompt(line: &[u8]) -> Option<Record> {
     let text = join_text(parse_blocks(Some(attachment.prompt))?);
     parse_notification(&text)
         .is_none()
-        .then_some(Record::QueuedPrompt(text))
+        .then_some(Record::QueuedPrompt {
+            text,
+            time_ms: parse_time_ms(&record),
+        })
 }
 
 fn parse_time_ms(record: &Object<'_>) -> Option<i64> {

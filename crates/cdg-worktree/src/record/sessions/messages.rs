@@ -147,6 +147,14 @@ impl SessionWriter<'_, '_> {
         if self.find_turn_start(event)?.is_some() {
             return Ok(());
         }
+        for mut link in std::mem::take(&mut self.sessions.pending_links) {
+            if link.tasks.iter().any(|other| Some(&**other) == task) {
+                self.complete_link(&mut link)?;
+            }
+            if !link.ancestors.is_complete() {
+                self.sessions.pending_links.push_back(link);
+            }
+        }
         let message = match task.and_then(|task| self.sessions.find_task(event, task)) {
             Some(prompt) => prompt,
             None => self.append_message(
@@ -171,8 +179,24 @@ impl SessionWriter<'_, '_> {
             && self.find_turn_start(event)?.is_none())
     }
 
+    /// Notes the queued prompts of the event's turn that the model has received.
+    fn note_received_prompts(&mut self, event: &HookEvent) -> Result<()> {
+        for prompt in &mut self.sessions.prompts {
+            if prompt.is_queued
+                && prompt.conversation == event.conversation
+                && prompt.turn == event.turn
+                && let Some(digest) = &prompt.digest
+                && let Some(transcript) = open_transcript(self.capture.get_database(), event)?
+            {
+                prompt.is_queued = !transcript.has_queued_prompt(digest, prompt.time_ms)?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn write_final_reply(&mut self, event: &HookEvent, text: &str) -> Result<()> {
         if !text.is_empty() && !self.is_internal_subagent(event)? {
+            self.note_received_prompts(event)?;
             let parent = self.find_ancestors(event)?.root;
             let id = parent.map(|parent| format!("{parent}:{}", compute_digest(text)));
             self.append_message(event, Role::Assistant, text, parent, id.as_deref())?;
@@ -210,6 +234,11 @@ impl SessionWriter<'_, '_> {
         for task in tasks.into_iter().flatten() {
             if let Some(prompt) = self.find_call_root(event, call)? {
                 self.sessions.add_task(event, task, prompt);
+            }
+            if let Some(link) = (self.sessions.pending_links.iter_mut())
+                .rfind(|link| link.ancestors.missing_call.as_ref() == Some(&call.id))
+            {
+                link.tasks.push(task.clone());
             }
         }
         Ok(())
@@ -289,6 +318,7 @@ impl SessionWriter<'_, '_> {
                 time_ms,
                 message: reply.unwrap_or(message),
                 ancestors,
+                tasks: Vec::new(),
             };
             push_recent(&mut self.sessions.pending_links, link);
         }
@@ -300,6 +330,7 @@ impl SessionWriter<'_, '_> {
             event,
             message,
             ancestors,
+            tasks,
             ..
         } = link;
         let old_root = ancestors.root;
@@ -314,6 +345,9 @@ impl SessionWriter<'_, '_> {
                 .set_author(event.conversation.agent.get_name());
             self.transaction
                 .set_message_parent(*message, parent, Certainty::Exact)?;
+        }
+        if let Some(root) = ancestors.root.filter(|root| Some(*root) != old_root) {
+            (tasks.iter()).for_each(|task| self.sessions.add_task(event, task, root));
         }
         *message = reply.unwrap_or(*message);
         Ok(())

@@ -140,6 +140,9 @@ pub struct PendingLink {
     /// The call or, once that is known, the assistant text before it.
     pub message: DeltaId,
     pub ancestors: Ancestors,
+    /// The IDs of the tasks that the call has started, which have the same root.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tasks: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
