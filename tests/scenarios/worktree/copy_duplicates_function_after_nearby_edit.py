@@ -1,8 +1,10 @@
 """A checkout that is copied with an unrecorded function must keep it exactly once (W8).
 
 As copy_duplicates_pending_function, but the original edits a line of the previous function.
-With --control the checkout is synced before it is copied.
+With `next`, it edits the next one. With --control the checkout is synced before it is copied.
 """
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import Directory, create_repository, start_cluster, sync_directories
@@ -18,7 +20,8 @@ def compute_results():
     original.run_shell("cdg init --thread shop/task; cdg sync")
     original.write_file("a.rs", "".join(FUNCTIONS))
     original.run_shell("cdg sync; " * IS_CONTROL + "cp -a . ../copy")
-    original.replace_text("a.rs", "setup();", "setup(); // note")
+    text = "last() {\n  setup();" if "next" in sys.argv else "setup();"
+    original.replace_text("a.rs", text, f"{text} // note")
     sync_directories(*[original, Directory("copy")] * 3)
     return 1, original.read_file("a.rs").count("fn second")
 

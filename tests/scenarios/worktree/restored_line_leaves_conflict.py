@@ -1,0 +1,24 @@
+"""Saving one side of a sync conflict must clear it.
+
+The owner deletes the line before the guest's edit, and then saves the guest's text.
+--control saves the owner's text.
+"""
+
+from support.case import IS_CONTROL, run_comparison
+from support.directories import SOURCE_TEXT, create_shared_checkouts, sync_directories
+
+
+def compute_results():
+    own = SOURCE_TEXT.replace("value_5 = compute(5)\n", "")
+    remote = SOURCE_TEXT.replace("value_6", "renamed")
+    owner, guest = create_shared_checkouts()
+    owner.write_file("app.py", own)
+    guest.write_file("app.py", remote)
+    sync_directories(guest, owner)
+    assert owner.read_json("cdg conflicts")["conflicts"]
+    owner.write_file("app.py", own if IS_CONTROL else remote)
+    sync_directories(owner)
+    return 0, len(owner.read_json("cdg conflicts")["conflicts"])
+
+
+run_comparison(compute_results)
