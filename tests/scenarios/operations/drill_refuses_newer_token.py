@@ -1,0 +1,26 @@
+"""A restore drill at a listed address must not fail a sync with the real cluster.
+
+The token is newer than the drill's backup. The client dials a random server first, so it syncs 40
+times. --control runs the drill at an address that the client does not list.
+"""
+
+from support.case import IS_CONTROL, ROOT, run_comparison
+from support.local_cluster import Cluster
+
+THREAD = "web/task"
+
+
+def compute_results():
+    cluster = Cluster(node_count=1)
+    cluster.write_messages(THREAD, ["first"], "alice")
+    cluster.run_command("backup", ROOT / "backup")
+    variables = cluster.variables | cluster.create_token("alice", "web=write")
+    options = ["--backup", ROOT / "backup", "--previous-dir", cluster.directory]
+    drill = Cluster("drill", node_count=1, restore_options=options)
+    if not IS_CONTROL:
+        variables["CDG_SERVER"] += f",{drill.addresses[1]}"
+    results = {str(cluster.read_messages(THREAD, "alice", variables)) for _ in range(40)}
+    return {str(["first"])}, results
+
+
+run_comparison(compute_results)
