@@ -1,0 +1,8 @@
+# Current offsets are refused after another thread's redaction
+- Status: open
+- Scripts: `fresh_stat_offsets_are_refused`
+- Finder: a model that checked the fix of [stat_file_admits_stale_offsets](stat_file_admits_stale_offsets.md)
+- Symptom: A client called `read_files`, and another thread redacted a shared file. Each write in `utf8` with an offset from a new `stat_file` was then `out_of_range`, until the client read the file.
+- Cause: A regression of that fix: after `read_files`, a length no longer confirms offsets.
+- Fix: None. A client whose offsets come from the earlier text sends the same sequence of requests, and accepting its write changes other characters. The refusal names its remedy.
+- Test: `tests/scenarios/secrets/fresh_stat_offsets_are_refused.py`, an expected failure
