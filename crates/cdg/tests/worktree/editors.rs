@@ -290,6 +290,7 @@ const NEOVIM_SCRIPT: &str = r#"
 local id = vim.lsp.start_client({ cmd = { vim.env.CDG, "lsp" }, flags = { debounce_text_changes = 0 } })
 vim.lsp.buf_attach_client(0, id)
 assert(vim.wait(60000, function() return (vim.lsp.get_client_by_id(id) or {}).initialized end))
+vim.o.writebackup = false -- The scenario save_during_open_loses_editor covers a rename.
 vim.api.nvim_feedkeys("ggO# é\27", "tx", false)
 vim.cmd("write")
 for line, character in pairs({ [0] = 2, [1] = 7 }) do
