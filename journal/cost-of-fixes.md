@@ -79,3 +79,19 @@ The first method. The storm's times were not kept; all 300 state hashes were equ
 | `cdg merge`, median | 132 to 143 | 135 to 167 |
 | `cdg status`, median | 48 to 71 | 74 to 85 |
 | `cdg blame` after 300 calls | 1,246 to 1,325 | 1,607 to 2,663 |
+
+## At 4c5ae54a
+
+The first method, without the storm.
+
+| Milliseconds, range of the three runs | 7acc18d | 4c5ae54a |
+| --- | --- | --- |
+| `Edit` hook, median | 9.7 to 12.3 | 16.2 to 21.5 |
+| `Edit` hook, p99 | 13.5 to 16.4 | 26.4 to 37.2 |
+| `Bash` hook, median | 19.3 to 22.7 | 28.2 to 35.9 |
+| Prompt hook, median | 18.3 to 22.2 | 26.5 to 35.0 |
+| First hook in a worktree, median | 34 to 39 | 70 to 87 |
+| `cdg fork`, median | 521 to 562 | 527 to 657 |
+| `cdg merge`, median | 126 to 140 | 133 to 168 |
+| `cdg status`, median | 67 to 71 | 80 to 91 |
+| `cdg blame` after 300 calls | 1,100 to 1,374 | 1,476 to 2,281 |
