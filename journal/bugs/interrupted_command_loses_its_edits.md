@@ -1,8 +1,8 @@
-# An interrupted command lost its edits
-- Status: fixed
+# An interrupted command loses its edits
+- Status: open
 - Scripts: `interrupted_command_loses_its_edits`
 - Finder: a model that checked the fixes of hooks
-- Symptom: Without a watcher, a file that a command wrote before Escape had no prompt. No release has this bug.
-- Cause: [The fix for escaped calls](escaped_call_takes_edit_of_person.md) compared the interruption with the time of the scan.
-- Fix: It is compared with the change times of the files too.
-- Test: the scenario of the same name
+- Symptom: Without a watcher, a file that a command wrote before Escape has no prompt.
+- Cause: [The fix for escaped calls](escaped_call_takes_edit_of_person.md) compares the interruption with the time of the scan.
+- Fix: Comparing the files' change times was tried and undone: a denied call then took a save during its dialog, which [can delete a teammate's change](command_during_dialog_deletes_owner_work.md).
+- Test: the scenario of the same name, an expected failure

@@ -13,7 +13,7 @@ def compute_results():
     session.send_hook("PreToolUse", **call)
     command = "echo 'LIMIT = 100' >> tax.py; sleep 0.1"
     if not IS_CONTROL:
-        checkout.run_shell(command)
+        checkout.run_shell(f"{command}; cdg status")
     result = {"type": "tool_result", "tool_use_id": "t1", "is_error": True}
     session.append_record("user", message={"content": [result]})
     if IS_CONTROL:

@@ -8,7 +8,6 @@ use cdg_graph::DeltaId;
 use super::statement::count_edit_texts;
 use crate::capture::running_commands::is_reading_call;
 use crate::capture::spool::{CallInput, SpoolEntry};
-use crate::disk::handle::Metadata;
 use crate::error::Result;
 use crate::hooks::Agent;
 use crate::hooks::event::{EventKind, ToolEffect};
@@ -18,9 +17,6 @@ use crate::record::{Cause, Recorder};
 
 /// After this time, a call without a closing hook more probably belongs to a killed agent.
 const MAX_RUNNING_TIME_MS: u64 = 15 * 60 * 1000;
-
-/// A file's change time can precede the change by this.
-const CLOCK_GRANULARITY_MS: u64 = 20;
 
 /// What the hooks say about whether a call ran when the change was made.
 #[derive(Clone, Copy, PartialEq)]
@@ -144,19 +140,6 @@ impl Recorder<'_> {
         Ok(false)
     }
 
-    /// Returns a time by which all `paths` of `entry` had changed.
-    fn read_last_change_time(&self, paths: &[String], entry: &SpoolEntry) -> u64 {
-        let times = paths.iter().filter_map(|path| {
-            let path = self.capture.get_layout().get_root().join(path);
-            // A removal has changed the nearest directory that remains.
-            let metadata = path
-                .ancestors()
-                .find_map(|path| Metadata::read(path).ok())?;
-            Some(metadata.get_change_time_ms() + CLOCK_GRANULARITY_MS)
-        });
-        times.max().unwrap_or(entry.time_ms)
-    }
-
     pub(super) fn list_candidates(
         &self,
         entry: &SpoolEntry,
@@ -175,13 +158,7 @@ impl Recorder<'_> {
                 continue;
             }
             let (mut execution, paths) = follow_call(open, entry.time_ms, later);
-            if execution == Execution::Open
-                && open.has_failed(self.capture, entry.time_ms)?
-                && open.has_failed(
-                    self.capture,
-                    self.read_last_change_time(&changed_paths, entry),
-                )?
-            {
+            if execution == Execution::Open && open.has_failed(self.capture, entry.time_ms)? {
                 execution = Execution::Doubtful;
             }
             let is_shell = open.call.effect == ToolEffect::WritesAnyPath;
