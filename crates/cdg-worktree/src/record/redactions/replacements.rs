@@ -96,7 +96,8 @@ impl Recorder<'_> {
     pub(super) fn restore_reused_characters(&mut self) -> Result<()> {
         let (branch, base) = (self.replica.get_branch().to_owned(), &self.state.base);
         let document = self.replica.get_document();
-        if self.state.branches.is_deferred() {
+        let root = self.capture.get_layout().get_root();
+        if self.state.branches.is_deferred() || matches!(root.try_exists(), Ok(false)) {
             return Ok(());
         }
         let mut edits = Vec::new();
