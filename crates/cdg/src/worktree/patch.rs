@@ -118,7 +118,8 @@ impl PatchBuilder {
                 ));
             }
         }
-        patches.sort_by(|left, right| left.path.cmp(&right.path));
+        // Git applies patches in order, so a removal precedes the file that takes its path.
+        patches.sort_by_key(|patch| (patch.path.clone(), patch.status != "deleted"));
         Ok(patches)
     }
 
