@@ -1,5 +1,8 @@
 # Adding nodes to a full cluster does not restore all uploads
 - Status: open
+- Kind: crashes and hangs
+- Known issue: After the disks of three nodes have filled, adding nodes does not restore the uploads of threads that keep two replicas on disks that stay full
+- Advice: Enlarge the disks, or run `cdg cluster remove-node --drain` for those nodes
 - Scripts: `added_nodes_do_not_restore_uploads`
 - Finder: a model that reran the earlier reproductions
 - Symptom: After the disks of three nodes had filled, adding three nodes did not restore uploads within 150 s in 1 of 43 runs. Release 0.3 failed none of 10. A model that tested the core once saw a new node refuse uploads for 30 s.

@@ -1,5 +1,8 @@
 # A call's removal or undo by an unknown program counts as git's
 - Status: open
+- Kind: wrong answers
+- Known issue: If a guest's agent removes a teammate's uncommitted file by a script, in a call that also runs git, that counts as `git clean`, and the guest leaves its branch
+- Advice: Remove it with `rm`
 - Scripts: `agent_edit_before_git_add_detaches_guest`
 - Finder: a model that checked fixes
 - Symptom: A guest's call removes a teammate's uncommitted file with a script, or returns a file to its staged content after `git diff`, and runs `git add`. The guest leaves its branch.

@@ -1,5 +1,8 @@
 # An append to a file that a power loss has emptied deletes its text
 - Status: open
+- Kind: data loss
+- Known issue: If a power loss empties a file, a person's append to it before the next hook or sync replaces its text in every checkout; the history keeps it
+- Advice: Run `cdg sync` first after a power loss
 - Scripts: `append_to_emptied_file_deletes_text`
 - Finder: a model that checked the fixes of checkouts
 - Symptom: A hook recognized a file that a power loss had emptied. After an append before the next sync, a teammate's file had only the appended line; its 30 lines were at `PATH~ID`, as a conflict.

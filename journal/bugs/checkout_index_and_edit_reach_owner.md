@@ -1,5 +1,8 @@
 # `git checkout-index -f` and an edit count as a stale save
 - Status: open
+- Kind: wrong answers
+- Known issue: A person's `git checkout-index -f` and an edit before the next scan count as a stale save, so a teammate's discarded change returns
+- Advice: Add `-u`, or use `git restore`
 - Scripts: `checkout_index_and_edit_reach_owner`
 - Finder: a model that fixed checkouts
 - Symptom: A teammate's change that a person had discarded returns, and the edit is shared.

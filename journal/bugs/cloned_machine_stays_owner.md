@@ -1,5 +1,8 @@
 # A checkout on a machine that is cloned with its machine ID stays an owner
 - Status: open
+- Kind: data loss
+- Known issue: A checkout on a machine that is cloned with its `/etc/machine-id` and its MAC addresses, if it has any, stays an owner: its `git stash` moves the original off its branch, and removes that work from clones
+- Advice: Give the clone a new machine ID before it runs cdg
 - Scripts: `cloned_machine_stays_owner`
 - Finder: the model that fixed the wider bug; a model that listed the known issues reproduced it
 - Symptom: `git stash -u` in the copy moved the original off `main`, and deleted a file in a clone. The scenario mounts the copied disk at the same path in another mount namespace; it does not boot a second machine.

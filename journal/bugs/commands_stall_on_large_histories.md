@@ -1,5 +1,7 @@
 # Commands give no answer on large or unusual histories
 - Status: open
+- Kind: crashes and hangs
+- Known issue: On very large or unusual histories, `redact --text`, `list_conflicts`, `export agent-trace`, `blame` and `clone` gave no answer within 10 to 40 s of CPU time
 - Scripts: `commands_stall_on_large_histories`
 - Finder: a model that read the project's documents and test records
 - Symptom: On very large or unusual histories, `redact --text`, `list_conflicts`, `export agent-trace`, `blame` and `clone` gave no answer within 10 to 40 s of CPU time.

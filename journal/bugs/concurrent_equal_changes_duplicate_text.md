@@ -1,5 +1,7 @@
 # Concurrent equal changes and moves duplicate text
 - Status: open
+- Kind: wrong answers
+- Known issue: Text can be duplicated if two directories make one change and delete adjacent lines, or move the same lines to different files
 - Scripts: `concurrent_equal_changes_duplicate_text`
 - Finder: a model that read the project's documents and test records
 - Symptom: Text can be duplicated if two directories make one change and delete adjacent lines, or move the same lines to different files.

@@ -1,5 +1,8 @@
 # Concurrent merges by path double the text that they restore
 - Status: open
+- Kind: wrong answers
+- Known issue: If two RPC replicas at once merge a branch in which git removed lines, such as a worktree of an older commit, those lines are doubled
+- Advice: Merge on one replica
 - Scripts: `concurrent_path_merges_duplicate_text`
 - Finder: a model that checked the fixes of merges
 - Symptom: Two RPC replicas merge a worktree of an older commit, with no sync between. Each line that the worktree lacked then exists twice. The union of two equal merges differed from one in 9 of 57 random histories; a checked merge of the two differed in none. Working directories check what they receive, and keep one copy.

@@ -1,5 +1,8 @@
 # A copied checkout doubles or reorders a pending function that one side edits
 - Status: open
+- Kind: wrong answers
+- Known issue: A checkout that is copied with an unsynced function doubles it if one side edits a nearby function with equal lines. If one side edits the unsynced function, that line can be repeated below it
+- Advice: Sync before copying
 - Scripts: `copy_duplicates_function_after_nearby_edit`, `copy_moves_line_of_pending_function`
 - Finder: a model that checked the fixes of copies
 - Symptom: A checkout was copied with an unrecorded function. After an edit of the previous, similar function, or a new line inside the pending one, the function existed twice, or that line was below it.

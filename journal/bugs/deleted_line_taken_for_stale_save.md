@@ -1,5 +1,8 @@
 # Deleting a teammate's line together with another edit counts as a stale save
 - Status: open
+- Kind: wrong answers
+- Known issue: A save that deletes a teammate's new line and has another edit gets that line back, with a warning, if it is the first save since the line arrived, or also undoes the edits since
+- Advice: Use `cdg lsp`, or delete the line again
 - Scripts: `deleted_line_taken_for_stale_save`
 - Finder: a model that fixed stale saves
 - Symptom: A save that deletes a teammate's new line and has another edit gets that line back, with a warning, if it is the first save since the line arrived, or also undoes the edits since.

@@ -1,5 +1,8 @@
 # Current offsets are refused after another thread's redaction
 - Status: open
+- Kind: other
+- Known issue: After another thread redacts a shared file, a write in `utf8` or `utf16` at a `version` is `out_of_range` although its offsets are current, if they come from another process, or from `stat_file` after an earlier `read_files`
+- Advice: Call `read_file`, and repeat the write
 - Scripts: `fresh_stat_offsets_are_refused`
 - Finder: a model that checked the fix of [stat_file_admits_stale_offsets](stat_file_admits_stale_offsets.md)
 - Symptom: A client called `read_files`, and another thread redacted a shared file. Each write in `utf8` with an offset from a new `stat_file` was then `out_of_range`, until the client read the file.

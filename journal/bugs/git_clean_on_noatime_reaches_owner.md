@@ -1,5 +1,8 @@
 # A guest's `git clean` on a `noatime` mount removes the owner's file
 - Status: open
+- Kind: data loss
+- Known issue: On a `noatime` mount, a person's `git clean` of a file that only this checkout has changed removes it in every checkout; the history keeps it
+- Advice: Mount with `relatime`
 - Scripts: `git_clean_on_noatime_reaches_owner`
 - Finder: a model that compared the documents with each other
 - Symptom: On a `noatime` mount, a person's `git clean` of a file that only this checkout has changed removes it in every checkout; the history keeps it.

@@ -1,5 +1,8 @@
 # A guest's `git restore -p` and an edit deleted the owner's hunk
 - Status: open
+- Kind: data loss
+- Known issue: If a guest runs `git restore -p` outside an agent's call, and edits the file before a scan, by a rename, within 20 ms, or with another git command, the owner loses the hunk too; the history keeps it
+- Advice: Run `cdg status` before the edit
 - Scripts: `guest_partial_restore_and_edit_delete_owner_work`
 - Finder: a model that tested the clients
 - Symptom: The guest discarded one of the owner's two hunks, and appended a line before a scan.

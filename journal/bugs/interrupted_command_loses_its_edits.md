@@ -1,5 +1,8 @@
 # An interrupted command loses its edits
 - Status: open
+- Kind: wrong answers
+- Known issue: If Escape interrupts a command before a scan, the text that it wrote has no prompt, unless its input holds it
+- Advice: Keep `cdg watch` running
 - Scripts: `interrupted_command_loses_its_edits`
 - Finder: a model that checked the fixes of hooks
 - Symptom: Without a watcher, a file that a command wrote before Escape has no prompt.

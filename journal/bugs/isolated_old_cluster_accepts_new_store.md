@@ -1,5 +1,8 @@
 # Old nodes that cannot reach the restored cluster acknowledge new stores
 - Status: open
+- Kind: data loss
+- Known issue: If old nodes return after a restore and reach no restored node at a member's address, they acknowledge the deltas of a store that has not synced since; the restored cluster lacks them until that store syncs with it. Likewise, a new store, or one that reaches no other server, syncs with a restore drill that its `CDG_SERVER` lists, and then refuses the real cluster
+- Advice: Stop and disable the old nodes before a restore. Run drills at addresses that no client lists; return with `cdg sync --adopt-cluster`
 - Scripts: `isolated_old_cluster_accepts_new_store`
 - Finder: the model that fixed the wider bug; a model that listed the known issues reproduced it
 - Symptom: A quorum of old nodes returned after a restore at new addresses. A new store whose `CDG_SERVER` listed both clusters got an acknowledgement from them, and the restored cluster lacked its message.

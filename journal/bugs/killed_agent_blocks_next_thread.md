@@ -1,5 +1,8 @@
 # A killed agent delays the next thread
 - Status: open
+- Kind: other
+- Known issue: If an agent is killed while an `Edit` waits, and a merge or sync changes that file, `cdg init` of the next thread fails for up to 15 minutes
+- Advice: Repeat it later
 - Scripts: `killed_agent_blocks_next_thread`
 - Finder: a model that checked the fixes of hooks
 - Symptom: After Claude Code is killed at an `Edit`'s permission dialog and a merge changes that file, `cdg init` fails for up to 15 minutes. No release has this bug.

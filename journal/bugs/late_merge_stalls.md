@@ -1,5 +1,7 @@
 # A merge stalls in a thread with many forks
 - Status: open
+- Kind: crashes and hangs
+- Known issue: The time of a merge grows with all edits of its files since the fork began. With about 80 forks that edit the same files of a thread of 7M deltas, one `merge_branch` took 9 s
 - Scripts: `late_merge_stalls`
 - Finder: a model that read the project's documents and test records
 - Symptom: With about 80 forks that edit the same files of a thread of 7M deltas, one `merge_branch` took 9 s.

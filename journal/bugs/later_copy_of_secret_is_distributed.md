@@ -1,5 +1,8 @@
 # A later copy of a redacted secret is distributed
 - Status: open
+- Kind: security
+- Known issue: A later copy of a redacted secret can reach other replicas before the cluster erases it. After `--thread-only`, one in a binary file stays
+- Advice: Rotate the secret, and redact it in the whole project
 - Scripts: `later_copy_of_secret_is_distributed`
 - Finder: a model that read the project's documents and test records
 - Symptom: A later copy of a redacted secret reaches other replicas before it is erased, and stays after `--path` or `--thread-only`.

@@ -1,5 +1,8 @@
 # A merge loses a file that git restored after a rename
 - Status: open
+- Kind: data loss
+- Known issue: After `mv FILE COPY` and `git restore .`, a merge can omit the edits of `FILE`, if it was merged and stashed before; `COPY` has the text
+- Advice: Copy with `cp`
 - Scripts: `merge_after_second_rename_and_restore`
 - Finder: a model that checked fixes
 - Symptom: After `mv FILE COPY` and `git restore .`, a merge can omit `FILE` or its edits, if it is also renamed before or after, or was merged and stashed; `COPY` has the text.

@@ -1,5 +1,8 @@
 # Merging a worktree reverts a change of what it only received from a commit
 - Status: open
+- Kind: wrong answers
+- Known issue: If a commit of the thread omits an earlier edit, the owner's merge of a worktree of that commit can undo a guest's concurrent `chmod` of a committed mode
+- Advice: Sync before merging
 - Scripts: `merge_with_worktree_reverts_change`
 - Finder: a model that checked the fixes of merges
 - Symptom: A fork deletes a file or line that the owner committed in the thread, and merges a worktree of that commit. It returns without a conflict. With `mode`, the owner's merge undoes a guest's concurrent `chmod -x`.

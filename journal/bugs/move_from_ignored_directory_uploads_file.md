@@ -1,5 +1,8 @@
 # A file that is moved out of an ignored directory is uploaded
 - Status: open
+- Kind: security
+- Known issue: A file that is moved out of an ignored directory is uploaded if, before the next scan, it or that directory changes again, or a recorded file is removed
+- Advice: Ignore private files by name instead
 - Scripts: `move_from_ignored_directory_uploads_file`
 - Finder: a model that checked the fixes
 - Symptom: A file that is moved out of an ignored directory is uploaded, although one that a rule ignored by name is not.

@@ -1,5 +1,8 @@
 # Without a connection, a repeated `external_id` writes a second message while the first one's text is pending
 - Status: open
+- Kind: wrong answers
+- Known issue: While message text that 0.2 or 0.3 wrote is pending, a repeated `external_id` writes a second message without a connection, and a new one waits for that text with a connection
+- Advice: Complete the sync first
 - Scripts: `offline_external_id_duplicated`
 - Finder: a model that checked the fix of `pending_external_id_duplicated`
 - Symptom: After an interrupted files-first sync, `append_message` in a process that is not connected creates a message whose external ID an ancestor has.

@@ -1,5 +1,8 @@
 # A node with the old configuration revokes a new administrator token
 - Status: open
+- Kind: other
+- Known issue: In a cluster of five nodes, if the only node with a new administrator token fails, and one with the old token restarts or leaves a partition, the new token is refused
+- Advice: Restart the nodes with the new configuration
 - Scripts: `old_configuration_revokes_new_admin_token`
 - Finder: a model that checked the fixes
 - Symptom: In a cluster of five nodes, if the only node with a new administrator token fails, and one with the old token restarts or leaves a partition, the new token is refused.

@@ -1,5 +1,8 @@
 # Merging a worktree of an older commit replaces newer lines by copies
 - Status: open
+- Kind: wrong answers
+- Known issue: Merging a git worktree that is at a commit before the thread's, or was reset to an older one, replaces the newer lines by copies, so a concurrent deletion of them becomes a conflict
+- Advice: Create worktrees at `HEAD`
 - Scripts: `older_worktree_merge_rewrites_untouched_file`
 - Finder: a model that tested clients
 - Symptom: A comment on such a line detaches, a teammate's concurrent deletion of it becomes a conflict, and `cdg log` lists a call that did not change the file. A fork's deletion was dropped.

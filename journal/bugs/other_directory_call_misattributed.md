@@ -1,5 +1,8 @@
 # Some changes of an agent outside its current directory are unlinked
 - Status: open
+- Kind: wrong answers
+- Known issue: A shell command's change outside the agent's current directory has no call if it does not name the file, runs in the background, or that worktree has no thread. A call right after a thread starts, or after a move to another thread's worktree, gets its prompt only from the transcript
+- Advice: Start the agent in that directory
 - Scripts: `other_directory_call_misattributed`
 - Finder: a model that checked fixes
 - Symptom: The change has no call if a shell command does not name the file, runs in the background, or is the first in a worktree without a thread. Without a transcript, a call after a change to another thread's worktree has no prompt.

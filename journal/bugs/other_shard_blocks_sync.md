@@ -1,5 +1,8 @@
 # A thread does not sync while another shard is unavailable
 - Status: open
+- Kind: crashes and hangs
+- Known issue: In a cluster of four or more nodes, while two are down, a thread whose own nodes run may not sync with a user's token, with new blobs or after a blob redaction
+- Advice: Start one of those nodes
 - Scripts: `other_shard_blocks_sync`
 - Finder: a model that compared the documents with each other
 - Symptom: In a cluster of four or more nodes, while two are down, a thread whose own nodes run may not sync with a user's token, with new blobs or after a blob redaction.

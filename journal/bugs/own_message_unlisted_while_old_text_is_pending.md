@@ -1,5 +1,8 @@
 # A list with an external ID needs all pending text of 0.2 or 0.3
 - Status: open
+- Kind: other
+- Known issue: While text that 0.2 or 0.3 wrote is pending, listing a message that has an `external_id` needs that text, and fails offline
+- Advice: Complete the sync first
 - Scripts: `own_message_unlisted_while_old_text_is_pending`
 - Finder: a model that checked recent fixes
 - Symptom: While such text is pending, `list_messages` for one stored message with an external ID is `unavailable` offline.

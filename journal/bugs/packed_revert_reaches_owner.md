@@ -1,5 +1,8 @@
 # A guest's committed revert reached the owner if its object was packed
 - Status: open
+- Kind: data loss
+- Known issue: If a guest runs `git revert -n`, `git commit` with a message that does not state the revert, and `git gc` outside an agent's call and before a scan, the owner loses those lines too; the history keeps them
+- Advice: Run `cdg status` before the commit
 - Scripts: `packed_revert_reaches_owner`
 - Finder: a model that tested checkouts
 - Symptom: `git revert -n`, `git commit` and `git gc`, without hooks or a scan between them, deleted lines in the owner's checkout.

@@ -1,5 +1,8 @@
 # A stale save whose object is packed or unstaged deletes merged work
 - Status: open
+- Kind: data loss
+- Known issue: An outdated buffer that is saved by a rename after a command such as `git diff`, and then committed and packed, or added and unstaged, all between two scans, deletes a teammate's change; the history keeps it
+- Advice: Keep `cdg watch` running
 - Scripts: `packed_stale_save_deletes_merged_work`
 - Finder: a model that checked the fixes of checkouts
 - Symptom: A stale save by a rename, followed by a commit and `git gc`, or by `git add` and `git reset`, deleted a merged line.

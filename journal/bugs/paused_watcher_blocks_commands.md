@@ -1,5 +1,8 @@
 # A paused watcher blocks commands
 - Status: open
+- Kind: crashes and hangs
+- Known issue: While a watcher is paused in the middle of recording, commands that record or write files fail after 1.5 s, as `cdg diff` does and `cdg blame` can; `cdg sync` syncs only saved deltas. On macOS they wait
+- Advice: Resume or kill it
 - Scripts: `paused_watcher_blocks_commands`
 - Finder: a model that tested the clients and checkouts
 - Symptom: A watcher that was paused while it recorded blocked `cdg blame` and `cdg sync --timeout` without end. Commands that record now fail instead.

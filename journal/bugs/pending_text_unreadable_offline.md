@@ -1,5 +1,8 @@
 # Offline reads fail while message text is pending
 - Status: open
+- Kind: other
+- Known issue: After a files-first or interrupted download, blame and reads of messages fail offline
+- Advice: Complete the sync first
 - Scripts: `pending_text_unreadable_offline`
 - Finder: a model that read the project's documents and test records
 - Symptom: After a files-first or interrupted download, blame and reads of messages fail offline.

@@ -1,5 +1,7 @@
 # Blame in a plain clone names a wrong prompt
 - Status: open
+- Kind: wrong answers
+- Known issue: Blame in a plain git clone can name a wrong prompt, or none, for text that was retyped, moved or committed in part
 - Scripts: `plain_clone_blames_other_prompt`
 - Finder: a model that read the project's documents and test records
 - Symptom: Blame in a plain git clone can name a wrong prompt, or none, for text that was retyped, moved or committed in part.

@@ -1,5 +1,8 @@
 # A clone without git skips a tracked file under a later rule
 - Status: open
+- Kind: data loss
+- Known issue: A clone without git skips, with a warning, the edits of an ignored file that git still tracks, if the rule or the file's path is newer than the thread
+- Advice: Run `cdg add`
 - Scripts: `plain_clone_drops_edit_of_tracked_file`
 - Finder: a model that checked fixes
 - Symptom: A clone without git skips, with a warning, the edits of an ignored file that git still tracks, if the rule or the file's path is newer than the thread.

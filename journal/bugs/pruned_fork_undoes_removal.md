@@ -1,5 +1,8 @@
 # A removal in a moved fork is undone after pruning
 - Status: open
+- Kind: wrong answers
+- Known issue: If a thread is pruned while its fork has moved, a file that a person removes there before the next command returns
+- Advice: Remove it again
 - Scripts: `pruned_fork_undoes_removal`
 - Finder: a model that tested the operator's tools
 - Symptom: A file that a person removed in a moved fork returned at its first sync after the thread was pruned.

@@ -1,5 +1,8 @@
 # Redacting an old secret corrupts the value that replaced it
 - Status: open
+- Kind: data loss
+- Known issue: Redacting an old secret puts asterisks into a replacement that the search cannot see, such as an unsynced one, if they share 8 or more characters other than a key's label or the connection string around a password, the secret was typed, or no checkout wrote the replacement
+- Advice: Sync the replacement first, and check the file after the redaction
 - Scripts: `redaction_corrupts_replacement`
 - Finder: a model that tested secrets
 - Symptom: After a leaked value was replaced and then redacted, the new value had `*` in place of its punctuation, on disk and in every replica.

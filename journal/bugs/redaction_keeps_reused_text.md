@@ -1,5 +1,8 @@
 # A redaction keeps the parts of a secret that an edit reused
 - Status: open
+- Kind: security
+- Known issue: `cdg redact --text` keeps the part of a secret that a later edit reused or that was imported, even in a removed file; it exits 1 and names the file
+- Advice: Replace the credential
 - Scripts: `redaction_keeps_reused_text`
 - Finder: a model that checked the fixes of redaction
 - Symptom: After a passphrase's spaces became hyphens, or a committed URL with a password got a new host, those words stayed. Release 0.3 erased them, so this is a regression.

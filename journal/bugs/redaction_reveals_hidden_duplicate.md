@@ -1,5 +1,8 @@
 # A redaction reveals a hidden duplicate of a message
 - Status: open
+- Kind: security
+- Known issue: An unsynced message with the `external_id` of a redacted one keeps its text and is listed, after `cdg redact --message`, or after `--text` if it ends inside the secret
+- Advice: Redact that message too, after all replicas have synced
 - Scripts: `redaction_reveals_hidden_duplicate`
 - Finder: a model that tested the core
 - Symptom: Two stores recorded one message with the same external ID. After a redaction, the list showed the other copy: with all but the secret's last character if its stream had stopped there, or whole if it was unsynced during `cdg redact --message`.

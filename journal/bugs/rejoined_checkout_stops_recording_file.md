@@ -1,5 +1,8 @@
 # A rejoined checkout stops recording an older uncommitted file
 - Status: open
+- Kind: data loss
+- Known issue: After a checkout loses its state and joins again, an uncommitted file that predates the thread is skipped with a warning, although the thread has it
+- Advice: Run `cdg add`
 - Scripts: `rejoined_checkout_stops_recording_file`
 - Finder: a model that checked fixes
 - Symptom: After a checkout loses its state and joins again, an uncommitted file that predates the thread is skipped with a warning, although the thread has it.

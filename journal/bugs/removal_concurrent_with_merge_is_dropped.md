@@ -1,5 +1,8 @@
 # A merge drops a concurrent removal of a duplicate file
 - Status: open
+- Kind: wrong answers
+- Known issue: If a fork merges its parent branch and both have added an equal file, a teammate's concurrent removal of it can be dropped without a conflict
+- Advice: Sync before removing
 - Scripts: `removal_concurrent_with_merge_is_dropped`
 - Finder: a model that tested the engine
 - Symptom: `main` and a fork added an equal file. One user merged the fork while another removed the file. It returned without a conflict in half of the runs.

@@ -1,5 +1,8 @@
 # A merge over RPC undoes a concurrent `chmod`
 - Status: open
+- Kind: wrong answers
+- Known issue: If a merge over RPC keeps one of two equal files, it can undo a teammate's concurrent `chmod` of that file without a conflict
+- Advice: Sync before merging
 - Scripts: `repeated_mode_undoes_concurrent_chmod`
 - Finder: a model that checked the fixes of merges
 - Symptom: A program merges a fork with an equal file while a user makes that file executable. If the program syncs and writes before the user's next sync, the mode can be undone without a conflict.

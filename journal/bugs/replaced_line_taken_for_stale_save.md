@@ -1,5 +1,8 @@
 # Replacing a merged line counts as a stale save
 - Status: open
+- Kind: wrong answers
+- Known issue: Replacing a line that a merge or a teammate has just inserted by an unrelated one keeps both, with a warning
+- Advice: Use `cdg lsp`, or delete the line again
 - Scripts: `replaced_line_taken_for_stale_save`
 - Finder: a model that checked the fixes of checkouts
 - Symptom: Replacing a line that a merge or a teammate has just inserted by an unrelated one keeps both, with a warning.

@@ -1,5 +1,7 @@
 # Replicas with equal deltas differ in a redacted blob
 - Status: open
+- Kind: wrong answers
+- Known issue: After another thread redacts a shared blob, replicas with equal deltas differ until each has synced
 - Scripts: `replicas_differ_in_redacted_blob`
 - Finder: a model that read the project's documents and test records
 - Symptom: After another thread redacts a shared blob, replicas with equal deltas differ until each has synced, and then report no state hash.

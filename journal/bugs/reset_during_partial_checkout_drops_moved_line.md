@@ -1,5 +1,8 @@
 # A reset discards half of a teammate's move of a line
 - Status: open
+- Kind: wrong answers
+- Known issue: If a teammate moves a line between files, and `git restore .`, `git stash` or the owner's `git reset --hard` runs while an agent's call has delayed the update of one, that checkout has the line in neither; git keeps it
+- Advice: Run `cdg sync` before the git command
 - Scripts: `reset_during_partial_checkout_drops_moved_line`
 - Finder: a model that fixed checkouts, with seed 1600021 of the random workflows, which fails intermittently
 - Symptom: A teammate moves a committed line to another file. After a guest's `git reset --hard` and a sync, neither of its files has the line. The teammate and git keep it.

@@ -1,5 +1,8 @@
 # A worktree that has reset its commit does not get it back by a merge
 - Status: open
+- Kind: wrong answers
+- Known issue: After `git reset` drops the commit at which a worktree was created, `cdg merge main` there does not bring it back while `main` has no later delta
+- Advice: Use `git merge`
 - Scripts: `reset_worktree_misses_commit_of_parent`
 - Finder: a model that fixed merges, with a comparison of the old and the new binary
 - Symptom: A worktree of a commit of the thread runs `git reset --hard HEAD~` and `cdg merge main`. If `main` has no delta after the committed version, not even a message, nothing is merged.

@@ -1,5 +1,8 @@
 # A restore drops an additional administrator token
 - Status: open
+- Kind: other
+- Known issue: A restore drops each additional `*=admin` token of the user `admin` that is older than the file `admin.token`
+- Advice: Create it again, under another user name
 - Scripts: `restore_drops_additional_admin_token`
 - Finder: the model that fixed a revived token
 - Symptom: A restore drops each additional `*=admin` token of the user `admin` that is older than the file `admin.token`.

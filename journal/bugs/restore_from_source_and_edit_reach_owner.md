@@ -1,5 +1,8 @@
 # `git restore --source` and an edit count as a stale save
 - Status: open
+- Kind: wrong answers
+- Known issue: A person's `git restore --source` and an edit before the next scan count as a stale save, so a teammate's discarded change returns, with a warning
+- Advice: Run `cdg status` before the edit
 - Scripts: `restore_from_source_and_edit_reach_owner`
 - Finder: a model that checked the fixes of checkouts
 - Symptom: The discarded line of a teammate returned with a warning, and the edit reached the owner.

@@ -1,5 +1,8 @@
 # After a restore, a checkout merges with a program's unrelated thread
 - Status: open
+- Kind: wrong answers
+- Known issue: If a restore loses a checkout's thread, and an unrelated one that only a program writes takes its name, the two are merged
+- Advice: Run `cdg sync` in existing checkouts before creating threads
 - Scripts: `restore_merges_thread_of_program`
 - Finder: a model that checked fixes
 - Symptom: If a restore loses a checkout's thread, and an unrelated one that only a program writes takes its name, the two are merged.

@@ -1,5 +1,8 @@
 # A restore brings back a deleted line that git once hid
 - Status: open
+- Kind: wrong answers
+- Known issue: `cdg restore` brings back a line that was added under `assume-unchanged` and deleted since
+- Advice: Delete the line again
 - Scripts: `restore_revives_deleted_hidden_edit`
 - Finder: a model that checked fixes
 - Symptom: `cdg restore` brings back a line that was added under `assume-unchanged` and deleted since.

@@ -1,5 +1,8 @@
 # A redacted binary file that returns keeps its secret on disk
 - Status: open
+- Kind: wrong answers
+- Known issue: If the very bytes of a redacted binary file return to a checkout, even after `--allow`, it keeps them, with a warning, while others get placeholders or an empty file. A later redaction overwrites that copy too
+- Advice: Keep the copy at an ignored path
 - Scripts: `restored_binary_keeps_secret_on_disk`
 - Finder: a model that tested the core
 - Symptom: The original of a redacted binary file was copied back into a checkout. Every clone got placeholders or an empty file, while that checkout kept the original without a warning.

@@ -1,5 +1,8 @@
 # A guest's revert that is committed with an edit removes the owner's file
 - Status: open
+- Kind: data loss
+- Known issue: If a guest's `git revert -n` removes a file outside an agent's call, and is committed with another edit before a scan and with a message that does not state the revert, the owner can lose the file too if git has packed the resulting tree; the history keeps it
+- Advice: Run `cdg status` before the commit
 - Scripts: `revert_with_other_edit_removes_owner_file`
 - Finder: a model that checked fixes
 - Symptom: If a guest's `git revert -n` removes a file outside an agent's call, and is committed with another edit before a scan, the owner loses the file too; the history keeps it.

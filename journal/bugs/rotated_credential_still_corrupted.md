@@ -1,5 +1,8 @@
 # A redaction misjudges which part of a connection string is secret
 - Status: open
+- Kind: data loss
+- Known issue: An unsynced rotation of only the password still gets asterisks in the rest of the redacted text, if that has percent-encoding, an option such as `Trust Server Certificate` after the password, or words outside a URL or an option, as in prose or an unknown command
+- Advice: Redact the password alone
 - Scripts: `rotated_credential_still_corrupted`
 - Finder: a model that checked fixes
 - Symptom: If a redacted text has a second credential that masking does not recognize, as in `app:PASSWORD@tcp(db)/shop?token=TOKEN`, a checkout whose unsynced edit changed only the first uploads the second again, although the redaction exited 0. If the only synced thread with a redacted connection string was deleted, a never-synced thread that rotated only the password can get asterisks in the rest, as with `?charset=utf8mb4` or spaces.

@@ -1,5 +1,8 @@
 # Safeguards leave deliberate changes unrecorded
 - Status: open
+- Kind: data loss
+- Known issue: A new file is not recorded if a private file of its name was removed since the last scan, or if its directory was once ignored
+- Advice: Run `git add` or `cdg add`
 - Scripts: `safeguard_rejects_deliberate_change`
 - Finder: a model that checked the fixes of checkouts
 - Symptom: A new file is skipped if a private file of its name was removed in the same scan, or if its directory was once ignored. These are regressions from 0.3. Two others are fixed: a new file that starts like an ignored sibling whose name it extends, and a removal in a copy before its first command.

@@ -1,5 +1,8 @@
 # A guest's git command in a script reaches the owner
 - Status: open
+- Kind: data loss
+- Known issue: If a guest's `git clean` removes a file, and another is written at its path before a scan, that replaces the owner's file too; the history keeps it
+- Advice: Run `cdg status` after `git clean`
 - Scripts: `scripted_git_deletes_owner_work`
 - Finder: a model that tested the clients
 - Symptom: A call ran `git clean` in a script after `rm -rf build`, or `git checkout -- .` before `cat FILE; git add -A`. The owner lost its uncommitted work. It still loses a file's text if `git clean` removes the file and another is written at its path before a scan.

@@ -1,5 +1,8 @@
 # A shell call's input is uploaded although it wrote and removed an ignored file
 - Status: open
+- Kind: security
+- Known issue: A shell call's input is uploaded if it passes a plain word to a program that writes and removes an ignored file, and creates another beside it
+- Advice: Pass secrets in the environment
 - Scripts: `shell_input_of_removed_private_file`
 - Finder: a model that tested leads from the code
 - Symptom: `sh deploy/sign.sh SECRET` wrote an ignored key, removed it and created a report beside it. The command was uploaded.

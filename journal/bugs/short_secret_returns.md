@@ -1,5 +1,8 @@
 # A redacted text under 8 bytes stays in a later upload
 - Status: open
+- Kind: security
+- Known issue: A redacted text under 8 bytes or over 256 KiB stays in a later upload; the redaction exits 1
+- Advice: Redact it again after all replicas have synced
 - Scripts: `short_secret_returns`
 - Finder: a model that tested the documented limits
 - Symptom: `cdg redact --text` exited 0 for a text under 8 bytes, which then stayed in a later upload.

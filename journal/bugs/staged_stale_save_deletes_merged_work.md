@@ -1,5 +1,8 @@
 # A stale save that git adds deletes merged work
 - Status: open
+- Kind: data loss
+- Known issue: If git updates its index, an outdated editor buffer is then saved by a rename, and `git add` follows, all between two scans, a teammate's change is deleted as if by `git restore`; the history keeps it
+- Advice: Keep `cdg watch` running
 - Scripts: `staged_stale_save_deletes_merged_work`
 - Finder: a model that tested the clients
 - Symptom: A stale save by rename, followed by `git add` before a scan, deletes a fork's change, and guests leave the branch.

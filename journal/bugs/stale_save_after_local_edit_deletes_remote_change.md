@@ -1,5 +1,8 @@
 # After another program's edit, a stale save deleted a remote change
 - Status: open
+- Kind: data loss
+- Known issue: If another program, such as `sed -i`, edits a file after a teammate's change, saving an outdated editor buffer deletes that change if two of the three edits are adjacent, or after a move or over 9 such edits; the history keeps it
+- Advice: Use `cdg lsp`
 - Scripts: `stale_save_after_local_edit_deletes_remote_change`
 - Finder: a model that tested the clients
 - Symptom: A person ran `sed -i`, and then saved an outdated buffer with `cdg lsp`. A teammate's line was deleted.

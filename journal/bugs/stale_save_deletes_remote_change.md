@@ -1,5 +1,8 @@
 # A stale save with no other edit deletes a remote change
 - Status: open
+- Kind: data loss
+- Known issue: Saving an outdated editor buffer with no other edit deletes a teammate's change in every checkout; the history keeps it
+- Advice: Use `cdg lsp`
 - Scripts: `stale_save_deletes_remote_change`
 - Finder: a model that read the project's documents and test records
 - Symptom: Saving an outdated editor buffer with no other edit deletes a teammate's change in every checkout; the history keeps it.

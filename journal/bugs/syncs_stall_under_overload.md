@@ -1,5 +1,8 @@
 # Syncs stall under overload
 - Status: open
+- Kind: crashes and hangs
+- Known issue: On a node at `max_connections`, a sync times out while other clients keep repeating theirs. On saturated machines some syncs time out too, and a load test of mass reconnection failed 2 of 5 runs
+- Advice: Raise the limit, or add nodes
 - Scripts: `syncs_stall_under_overload`
 - Finder: a model that read the project's documents and test records
 - Symptom: On saturated machines some syncs time out or never finish, and a load test of mass reconnection failed 2 of 5 runs.

@@ -1,5 +1,8 @@
 # A person's save during an agent's `sleep 1` is attributed to the agent
 - Status: open
+- Kind: wrong answers
+- Known issue: A person's save during an agent's shell call that could write, such as `make test`, is attributed to the agent, as `inferred`
+- Advice: Use `cdg lsp`
 - Scripts: `typing_linked_to_shell_call`
 - Finder: a model that tested the documented limits
 - Symptom: A person's save during an agent's shell call is attributed to the agent, as `inferred`.

@@ -1,5 +1,7 @@
 # An undone deletion of one character changes its author
 - Status: open
+- Kind: wrong answers
+- Known issue: With `cdg lsp` and another unsaved edit, deleting one character, undoing that and typing directly after it makes the person its author
 - Scripts: `undone_character_changes_author`
 - Finder: a model that checked the fixes
 - Symptom: With `cdg lsp` and another unsaved edit, deleting one character, undoing that and typing beside it makes the person its author.

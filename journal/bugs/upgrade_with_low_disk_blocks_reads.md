@@ -1,5 +1,8 @@
 # After the upgrade from 0.1 with low disk space, no checkout can be cloned
 - Status: open
+- Kind: crashes and hangs
+- Known issue: After an upgrade from 0.1 with less than half of the disk reserve free, threads cannot be read
+- Advice: Enlarge the disk
 - Scripts: `upgrade_with_low_disk_blocks_reads`
 - Finder: a model that tested the operator's tools
 - Symptom: If nodes of 0.1 are upgraded with less free space than the disk reserve, their blobs are never migrated, and `cdg clone` times out.

@@ -1,5 +1,8 @@
 # A worktree inherits edits that the parent has discarded
 - Status: open
+- Kind: wrong answers
+- Known issue: If you merge a fork, discard that with git and commit other work, merging the fork into a worktree of that commit omits the discarded edits, as it does on `main`
+- Advice: Use `cdg restore --source FORK`
 - Scripts: `worktree_inherits_discarded_edits`
 - Finder: a model that checked the fixes of merges
 - Symptom: The owner committed, made or merged edits, discarded them and created a worktree. A fork with those edits lost them by merging the worktree, and the worktree did not get them by merging the fork.

@@ -3,6 +3,10 @@
 The proxy's rate limit makes that download exceed 2 s on any machine. --control omits the ID.
 """
 
+# /// cases
+# default = { duration_s = 18 }
+# ///
+
 import base64
 import os
 import time

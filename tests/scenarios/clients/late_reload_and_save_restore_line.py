@@ -3,6 +3,10 @@
 --control reports the reload before the second remote change.
 """
 
+# /// cases
+# default = { duration_s = 3, failure = 'got .*teammate = 1' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
 from support.language_client import LanguageClient

@@ -5,6 +5,10 @@ lsp` gets that didChange. The next save inserts the teammate's outdated line aga
 checkout, as typed by the user (exact). --control reports the reload before the second change.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
 from support.language_client import LanguageClient

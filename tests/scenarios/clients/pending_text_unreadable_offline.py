@@ -3,6 +3,10 @@
 The store has run a files-first sync, and the node is down. --control completes the sync first.
 """
 
+# /// cases
+# default = { duration_s = 2, failure = '''got 'unavailable: cannot fetch the text of delta''' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, start_cluster
 from support.local_cluster import RpcError

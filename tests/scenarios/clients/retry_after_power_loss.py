@@ -5,6 +5,10 @@ without a journal flush while edits are saved. The unanswered edit is then retri
 is live sync; --control omits `connect`.
 """
 
+# /// cases
+# default = { duration_s = 6, needs = ["loop devices"] }
+# ///
+
 import fcntl
 import itertools
 import os

@@ -4,6 +4,10 @@ The buffer is not reloaded. The teammate adds a line and deletes it with another
 types that line and saves. --control lets the teammate add another line.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SOURCE_TEXT,

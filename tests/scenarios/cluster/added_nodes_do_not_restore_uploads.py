@@ -5,6 +5,10 @@ The old disks stay full, and each node is added after the previous one has its r
 also drains the old nodes.
 """
 
+# /// cases
+# default = { duration_s = 40, failure = 'got \d+ refused threads' }
+# ///
+
 from concurrent.futures import ThreadPoolExecutor
 
 from support.case import IS_CONTROL, ROOT, run_check, wait_until

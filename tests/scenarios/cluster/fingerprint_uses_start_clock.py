@@ -5,6 +5,10 @@ The thread's host starts with a clock that is a year behind. Its clock is correc
 client connects. --control starts it with the correct clock. Requires libfaketime.
 """
 
+# /// cases
+# default = { duration_s = 37, needs = ["faketime"] }
+# ///
+
 import glob
 import time
 

@@ -4,6 +4,10 @@ keeps shards in which it cannot commit.
 With --control, all packets of node 3 are dropped.
 """
 
+# /// cases
+# default = { duration_s = 53, needs = ["nft"] }
+# ///
+
 import time
 
 from support.case import IS_CONTROL, ROOT, run_checked, run_comparison

@@ -4,6 +4,12 @@ Those two hold the majority of shard 0. `token`: the client has a user's token. 
 binary files. `redaction`: it has redacted a binary file. With --control, only one node dies.
 """
 
+# /// cases
+# blobs = { duration_s = 32, failure = 'got .*sync did not finish within 20000 ms' }
+# redaction = { duration_s = 32, failure = 'got .*sync did not finish within 20000 ms' }
+# token = { duration_s = 32, failure = 'got .*sync did not finish within 20000 ms' }
+# ///
+
 import itertools
 import random
 import sys

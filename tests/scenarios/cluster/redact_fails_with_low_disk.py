@@ -4,6 +4,10 @@ that the cluster refuses.
 --control omits that save.
 """
 
+# /// cases
+# default = { duration_s = 33 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison, wait_until
 from support.network_cluster import Replica
 from support.node_faults import (

@@ -4,6 +4,10 @@ The host's clock is one hour behind. The command is paused while the host redact
 the host is killed. --control leaves the host's clock correct. Requires libfaketime.
 """
 
+# /// cases
+# default = { duration_s = 30, needs = ["faketime"] }
+# ///
+
 import glob
 import os
 import signal

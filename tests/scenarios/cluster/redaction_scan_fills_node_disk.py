@@ -5,6 +5,10 @@ Each node has a disk of 200 MiB, a thread of 105 MiB, and free space above the r
 uses disks of 600 MiB.
 """
 
+# /// cases
+# default = { duration_s = 41 }
+# ///
+
 import time
 
 from support.case import IS_CONTROL, ROOT, run_comparison

@@ -4,6 +4,10 @@ With bob's token and CDG_AUTHOR=alice, a client extends alice's prompt, adds a c
 a conflicting edit. --control uses alice's token, so that no output may name bob.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 import json
 
 from support.case import IS_CONTROL, ROOT, run_comparison

@@ -6,6 +6,10 @@ uploaded again, and redacted again. All nodes have equal clocks that only advanc
 omits the redaction of day 80. Requires libfaketime.
 """
 
+# /// cases
+# default = { duration_s = 31, needs = ["faketime"] }
+# ///
+
 import glob
 import time
 

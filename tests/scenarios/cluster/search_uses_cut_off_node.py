@@ -5,6 +5,10 @@ administrator token must find an indexed prompt, as it does through the second n
 cuts off the third node.
 """
 
+# /// cases
+# default = { duration_s = 28 }
+# ///
+
 import time
 
 from support.case import IS_CONTROL, ROOT, run_check, wait_until

@@ -6,6 +6,11 @@ running `cdg watch` with a user's token must upload binary files within 15 s. --
 member 3.
 """
 
+# /// cases
+# default = { duration_s = 25 }
+# user = { duration_s = 15 }
+# ///
+
 import os
 import subprocess
 import sys

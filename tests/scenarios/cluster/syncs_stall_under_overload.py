@@ -4,6 +4,10 @@ One client repeats one-shot syncs, and keeps the only connection between them. W
 limit is high enough for both clients.
 """
 
+# /// cases
+# default = { duration_s = 32, failure = 'no progress .* max_connections' }
+# ///
+
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from support.case import IS_CONTROL, run_check

@@ -4,6 +4,11 @@ The hooks before the call have recognized the loss. --control syncs before the c
 With `no_hook`, a person appends before any scan.
 """
 
+# /// cases
+# default = { duration_s = 3, needs = ["loop devices"] }
+# no_hook = { duration_s = 3, needs = ["loop devices"], failure = 'got .*: False' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, require_trigger, run_comparison

@@ -5,6 +5,12 @@ it also has one unrecorded edit. With `exhausted`, the space of SQLite's shared 
 filled too. --control does not fill the disk.
 """
 
+# /// cases
+# default = { duration_s = 1, needs = ["loop devices"] }
+# exhausted = { duration_s = 2, needs = ["loop devices"] }
+# pending = { duration_s = 2, needs = ["loop devices"] }
+# ///
+
 import subprocess
 import sys
 import time

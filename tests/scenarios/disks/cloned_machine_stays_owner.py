@@ -6,6 +6,14 @@ With `new_adapter`, the copy also sees another boot ID and network adapter.
 With --control, the checkout is copied with `cp -a` instead.
 """
 
+# /// cases
+# new_adapter = { duration_s = 3, needs = ["loop devices"] }
+# [default]
+# duration_s = 3
+# needs = ["loop devices"]
+# failure = '''got .*'main-.*'follower_text': None'''
+# ///
+
 import shlex
 import shutil
 import subprocess

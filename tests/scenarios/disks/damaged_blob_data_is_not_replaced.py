@@ -3,6 +3,10 @@
 One bit flips in a data file. --control flips none.
 """
 
+# /// cases
+# default = { duration_s = 3, failure = 'checksum mismatch' }
+# ///
+
 import random
 
 from support.case import IS_CONTROL, run_comparison

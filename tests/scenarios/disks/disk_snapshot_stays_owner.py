@@ -4,6 +4,10 @@ The owner's disk image is copied, as when a second machine starts from a snapsho
 then runs in the copy. With --control, the checkout is copied with `cp -a` instead.
 """
 
+# /// cases
+# default = { duration_s = 2, needs = ["loop devices"] }
+# ///
+
 import json
 import shutil
 import subprocess

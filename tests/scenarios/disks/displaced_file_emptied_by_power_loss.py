@@ -5,6 +5,10 @@ the power fails. The file is intact after the restart. With --control, all write
 before the power loss.
 """
 
+# /// cases
+# default = { duration_s = 2, needs = ["loop devices"] }
+# ///
+
 from support.case import IS_CONTROL, run_check
 from support.directories import create_shared_checkouts, start_cluster, sync_directories
 from support.disks import Disk

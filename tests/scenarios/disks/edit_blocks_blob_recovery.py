@@ -5,6 +5,10 @@ A bit flips in the blob log, the user edits an imported file, deletes `watermark
 --control edits the file after the recovery.
 """
 
+# /// cases
+# default = { duration_s = 8 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.local_cluster import Cluster
 from support.user_checkouts import Checkout

@@ -5,6 +5,11 @@ has 256 KiB free (argument `full`), or one fsync fails, each in turn (argument `
 fault then ends. --control omits it.
 """
 
+# /// cases
+# fsync = { duration_s = 11, needs = ["strace", "0.1"] }
+# full = { duration_s = 1, needs = ["strace", "0.1"] }
+# ///
+
 import json
 import shutil
 import subprocess

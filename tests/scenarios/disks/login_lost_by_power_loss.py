@@ -4,6 +4,10 @@ The power fails after `cdg login` has exited with status 0. With --control, all 
 flushed before that.
 """
 
+# /// cases
+# default = { duration_s = 1, needs = ["loop devices"] }
+# ///
+
 from support.case import IS_CONTROL, run_check
 from support.directories import Directory, start_cluster
 from support.disks import Disk

@@ -6,6 +6,11 @@ power before the kernel writes the file back. Nobody edits anything afterwards. 
 --control, all writes are flushed before the power loss.
 """
 
+# /// cases
+# formatted = { duration_s = 2, needs = ["loop devices"] }
+# new = { duration_s = 2, needs = ["loop devices"] }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_check

@@ -5,6 +5,10 @@ the backup machine fails after the command has exited. With --control, all write
 before the power loss.
 """
 
+# /// cases
+# default = { duration_s = 1, needs = ["loop devices"] }
+# ///
+
 from support.case import IS_CONTROL, run_check
 from support.directories import THREAD, start_cluster
 from support.disks import Disk

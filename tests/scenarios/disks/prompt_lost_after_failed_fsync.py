@@ -4,6 +4,10 @@ The fsync of one hook fails, because the pool of a thin volume is full. Space re
 hooks exit 0, and then the power fails. With --control, the pool is never full.
 """
 
+# /// cases
+# default = { duration_s = 1, needs = ["loop devices"] }
+# ///
+
 from support.case import IS_CONTROL, run_check
 from support.directories import THREAD, create_repository
 from support.disks import ThinDisk

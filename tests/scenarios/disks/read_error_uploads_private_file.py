@@ -5,6 +5,12 @@ One `read` of a rule file fails with EIO during `cdg sync`. The argument names t
 (.git/info/attributes, which selects a filter). --control injects no error.
 """
 
+# /// cases
+# attributes = { duration_s = 2, needs = ["strace"] }
+# exclude = { duration_s = 2, needs = ["strace"] }
+# gitignore = { duration_s = 2, needs = ["strace"] }
+# ///
+
 import sys
 import time
 

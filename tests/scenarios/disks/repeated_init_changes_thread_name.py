@@ -4,6 +4,10 @@ The command is killed at each of its fsyncs in turn, and then repeated and synce
 not kill it.
 """
 
+# /// cases
+# default = { duration_s = 1, needs = ["strace"] }
+# ///
+
 import itertools
 import json
 

@@ -4,6 +4,10 @@ A store is synced and closed, its disk is filled, and a new process repeats a wr
 succeed or fail as `storage`, and a read must then work. With --control the disk is not filled.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.local_cluster import Cluster
 from support.stores import fill_file_system, get_outcome, mount_tmpfs, open_replica

@@ -4,6 +4,11 @@ the file's acknowledged text.
 --control flushes all writes before the power loss.
 """
 
+# /// cases
+# default = { duration_s = 2, needs = ["loop devices"] }
+# append = { duration_s = 2, needs = ["loop devices"] }
+# ///
+
 import os
 import sys
 

@@ -6,6 +6,10 @@ disk are durable. After the restart, the line is edited in the `same` checkout o
 `teammate`. With --control, the watcher is only killed at that moment.
 """
 
+# /// cases
+# same = { duration_s = 11, needs = ["strace", "loop devices"] }
+# ///
+
 import signal
 import subprocess
 import sys

@@ -6,6 +6,12 @@ With the argument `conflicts`, RPC `list_conflicts` runs instead, after equal de
 With --control, each replacement follows the previous one.
 """
 
+# /// cases
+# default = { duration_s = 10 }
+# conflicts = { duration_s = 25 }
+# "conflicts typing" = { duration_s = 25, needs = ["faketime"], failure = 'got .*: True' }
+# ///
+
 import glob
 import random
 import resource

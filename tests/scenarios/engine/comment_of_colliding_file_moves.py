@@ -4,6 +4,11 @@
 it before the merge. --control: the fork's file starts at another path.
 """
 
+# /// cases
+# removed = { duration_s = 1 }
+# renamed = { duration_s = 1 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison

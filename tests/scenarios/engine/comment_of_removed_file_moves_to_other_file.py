@@ -5,6 +5,10 @@ fork's file to parser.py, comments on one of its lines, and later removes parser
 happens to have an equal line. --control: the fork's file starts at another path.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Replica
 

@@ -5,6 +5,10 @@ on another replica. The trigger is that the second replica receives the first on
 its own; --control compares with a new replica instead, which has the first one's order.
 """
 
+# /// cases
+# default = { duration_s = 10 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.local_cluster import Cluster
 

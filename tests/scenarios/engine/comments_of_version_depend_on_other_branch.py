@@ -4,6 +4,10 @@ Two branches create an equal file and comment on it, and a merge keeps one copy.
 unrelated file at that path on `main`; --control omits it. Another branch later removes the files.
 """
 
+# /// cases
+# default = { duration_s = 15 }
+# ///
+
 from support import merges
 from support.case import IS_CONTROL
 

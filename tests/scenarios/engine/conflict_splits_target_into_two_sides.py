@@ -3,6 +3,10 @@
 With --control, main makes both of its edits itself.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# ///
+
 import re
 
 from support.case import IS_CONTROL, ROOT, run_check

@@ -6,6 +6,11 @@ the file already has an equal line. The argument `checkouts` uses `cdg fork` and
 of RPC. --control: that other function has a different line.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# checkouts = { duration_s = 10 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_check

@@ -5,6 +5,11 @@ then deletes the unrelated line above it, and leaves the mixed line alone. The a
 uses working directories instead of RPC. --control deletes the line below it.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# checkouts = { duration_s = 2 }
+# ///
+
 import json
 import sys
 

@@ -3,6 +3,10 @@
 --control uses length 1.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.directories import (
     SOURCE_TEXT,

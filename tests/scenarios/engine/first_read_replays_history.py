@@ -6,6 +6,10 @@ saved any. Work is counted in instructions, so the result does not depend on the
 the machine. With --control, the reader waits for its snapshots and keeps them.
 """
 
+# /// cases
+# default = { duration_s = 8, needs = ["valgrind"], failure = 'got \d+ and \d+ instructions' }
+# ///
+
 import shutil
 
 from support.case import IS_CONTROL, ROOT, run_check

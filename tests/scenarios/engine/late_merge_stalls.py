@@ -4,6 +4,10 @@ The file keeps its length. Work is counted in instructions, so the result does n
 speed or load of the machine. With --control, the earlier forks edit another file.
 """
 
+# /// cases
+# default = { duration_s = 30, needs = ["valgrind"], failure = 'got \d+ and \d+ instructions' }
+# ///
+
 import json
 import random
 import shutil

@@ -5,6 +5,10 @@ under its own prompt, the fork records an unrelated prompt, and it is merged aga
 conflict. --control: only `main` creates the file, before the fork.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Replica
 

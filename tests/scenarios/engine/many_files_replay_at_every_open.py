@@ -4,6 +4,10 @@ or every process that opens the version 2 million deltas back replays its whole 
 With --control, the thread has as many files and edits, but all edits are in 70 files.
 """
 
+# /// cases
+# default = { duration_s = 58 }
+# ///
+
 import random
 import time
 

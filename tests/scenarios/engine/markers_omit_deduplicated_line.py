@@ -4,6 +4,10 @@ Two branches replace a line by an equal one, and a third inserts a line beside i
 that equal change on `main`; --control omits it.
 """
 
+# /// cases
+# default = { duration_s = 20 }
+# ///
+
 from support import merges
 from support.case import IS_CONTROL
 

@@ -4,6 +4,10 @@ The trigger is that both branches have created an equal file, of which a first m
 --control creates it only on the fork.
 """
 
+# /// cases
+# default = { duration_s = 6 }
+# ///
+
 from support.case import IS_CONTROL
 from support.merges import run_merge_scenario
 

@@ -5,6 +5,11 @@ keeping the file. `main` creates another file at that path, and merges the fork.
 `checkouts` uses `cdg merge` instead of RPC. --control omits the fork's merge.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# checkouts = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_check

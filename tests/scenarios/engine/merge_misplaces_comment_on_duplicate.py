@@ -5,6 +5,11 @@ Both branches make one change and add one comment at the same range, so both com
 replaced. --control: only `main` makes the change and comments.
 """
 
+# /// cases
+# empty = { duration_s = 1 }
+# partial = { duration_s = 1 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison

@@ -5,6 +5,10 @@ conflict. One then edits the line above it, and the other the line below it. --c
 second edit.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_check
 from support.local_cluster import Cluster
 

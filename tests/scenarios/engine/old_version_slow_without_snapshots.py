@@ -3,6 +3,10 @@
 --control runs `cdg blame` instead of `cdg show`.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, Directory, start_cluster
 

@@ -7,6 +7,12 @@ The result may depend on random IDs, so several threads are tried.
 --control: Bob syncs the merge before the removal.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# checkouts = { duration_s = 8 }
+# upstream = { duration_s = 3, failure = 'got [0-9]+ of 12' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_check

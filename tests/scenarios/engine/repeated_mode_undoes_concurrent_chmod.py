@@ -5,6 +5,10 @@ that file executable in a clone. The program syncs and writes again before the u
 result depends on random IDs, so several threads are tried. --control: it syncs before the merge.
 """
 
+# /// cases
+# default = { duration_s = 2, failure = 'got .*: True' }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.directories import Directory, start_cluster
 

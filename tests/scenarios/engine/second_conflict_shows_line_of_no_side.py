@@ -6,6 +6,11 @@ first replaced line, so the markers must not. The argument `checkouts` uses work
 instead of RPC. --control: `main` adds its line after the first merge.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# checkouts = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_check

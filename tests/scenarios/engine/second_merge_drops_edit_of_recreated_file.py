@@ -5,6 +5,10 @@ keeps the conflicting edit of the fork in the backup. The trigger is that the fo
 file and creates it again with equal text before a second merge; --control omits that.
 """
 
+# /// cases
+# default = { duration_s = 6 }
+# ///
+
 from support.case import IS_CONTROL
 from support.merges import BASE_TEXT, run_merge_scenario
 

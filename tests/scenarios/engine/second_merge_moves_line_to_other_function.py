@@ -3,6 +3,10 @@
 With --control, the first merge has no equal change.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Replica
 

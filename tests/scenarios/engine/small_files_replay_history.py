@@ -5,6 +5,10 @@ full replay, which is the same read in a copy that has only the index snapshot. 
 depend on the speed or load of the machine. With --control, a twentieth of the files have all edits.
 """
 
+# /// cases
+# default = { duration_s = 25, needs = ["valgrind"], failure = 'got \d+ of \d+ instructions' }
+# ///
+
 import shutil
 
 from support.case import IS_CONTROL, ROOT, run_check

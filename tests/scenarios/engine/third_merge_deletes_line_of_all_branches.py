@@ -4,6 +4,10 @@ Two branches make the same two insertions. The trigger is that `main` merges one
 the two insertions; --control merges it after both. Only `edit_file` and `merge_branch` are used.
 """
 
+# /// cases
+# default = { duration_s = 6 }
+# ///
+
 from support.case import IS_CONTROL
 from support.merges import run_merge_scenario
 

@@ -3,6 +3,12 @@
 The argument is `UTF-16`, `UTF-16LE` or `ISO-8859-1`. --control stores the file as UTF-8.
 """
 
+# /// cases
+# ISO-8859-1 = { duration_s = 2 }
+# UTF-16 = { duration_s = 2 }
+# UTF-16LE = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

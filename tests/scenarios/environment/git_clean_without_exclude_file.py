@@ -4,6 +4,11 @@ the owner's new file.
 The argument `person` runs `git clean` outside an agent's call.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# person = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_check

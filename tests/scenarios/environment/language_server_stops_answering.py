@@ -4,6 +4,11 @@ Arguments: `bytes` opens another file that has an encoded surrogate pair (CESU-8
 replaces the executable.
 """
 
+# /// cases
+# bytes = { duration_s = 8, needs = ["nvim"] }
+# upgrade = { duration_s = 2, needs = ["nvim"] }
+# ///
+
 import sys
 
 from support.case import CDG, IS_CONTROL, ROOT, run_check

@@ -2,6 +2,10 @@
 writes reach neither the disk nor the thread.
 """
 
+# /// cases
+# default = { duration_s = 12 }
+# ///
+
 import os
 
 from support.case import CDG, IS_CONTROL, ROOT, run_check

@@ -2,6 +2,10 @@
 and others.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# ///
+
 from support.case import IS_CONTROL, run_check
 from support.directories import clone_repository, create_old_repository, start_cluster
 

@@ -1,5 +1,9 @@
 """Search lowercases instead of case folding, and splits words at combining marks."""
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 import json
 
 from support.case import IS_CONTROL, run_check, wait_until

@@ -2,6 +2,10 @@
 src/, and hooks miss the edits.
 """
 
+# /// cases
+# default = { duration_s = 11 }
+# ///
+
 import time
 
 from support.case import IS_CONTROL, run_check

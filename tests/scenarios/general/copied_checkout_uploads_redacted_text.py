@@ -4,6 +4,10 @@ first sync.
 --control syncs the original checkout instead of its copy.
 """
 
+# /// cases
+# default = { duration_s = 6 }
+# ///
+
 import time
 
 from support.case import IS_CONTROL, run_comparison

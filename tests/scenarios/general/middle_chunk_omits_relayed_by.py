@@ -4,6 +4,10 @@ Bob syncs a shared store while Alice streams a message. The trigger is a further
 uploads herself; --control omits it.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.local_cluster import Cluster
 

@@ -4,6 +4,11 @@ under 0.1, and the release in the argument has migrated its directory.
 --control upgrades from 0.1 directly.
 """
 
+# /// cases
+# "0.2" = { duration_s = 4, needs = ["0.1", "0.2"] }
+# "0.3" = { duration_s = 4, needs = ["0.1", "0.3"] }
+# ///
+
 import json
 import sys
 

@@ -5,6 +5,12 @@ old_cluster: release 0.3 runs the nodes, and reads the result.
 old_writer: release 0.3 writes the messages.
 """
 
+# /// cases
+# current = { duration_s = 4 }
+# old_cluster = { duration_s = 4, needs = ["0.3"] }
+# old_writer = { duration_s = 4, needs = ["0.3"], failure = "got '[0-9]+ messages'", attempts = 10 }
+# ///
+
 import os
 import sys
 

@@ -5,6 +5,10 @@ only that one with `since`, offline. --control lets the current release write th
 `restored`, the current release writes it, and the cluster is restored before the download.
 """
 
+# /// cases
+# default = { duration_s = 8, needs = ["0.3"], failure = "got .unavailable" }
+# ///
+
 import os
 import sys
 

@@ -4,6 +4,10 @@ Two concurrent messages have one external ID, so a list omits the shorter. The t
 longer one's text is pending; --control completes the download.
 """
 
+# /// cases
+# default = { duration_s = 6 }
+# ///
+
 import os
 
 from support.case import IS_CONTROL, run_comparison

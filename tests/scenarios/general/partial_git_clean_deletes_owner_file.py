@@ -5,6 +5,11 @@
 with relatime.
 """
 
+# /// cases
+# noatime = { duration_s = 1 }
+# partial = { duration_s = 5 }
+# ///
+
 import sys
 import time
 

@@ -2,6 +2,10 @@
 once with write access.
 """
 
+# /// cases
+# default = { duration_s = 1, needs = ["0.1"] }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.directories import THREAD, create_repository
 from support.releases import select_release

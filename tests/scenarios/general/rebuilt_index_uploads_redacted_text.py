@@ -5,6 +5,11 @@ The repository has downloaded a redaction, and the fork's files are not updated 
 `database` (capture.sqlite is deleted). --control does neither.
 """
 
+# /// cases
+# database = { duration_s = 5 }
+# moved = { duration_s = 5 }
+# ///
+
 import sys
 import time
 

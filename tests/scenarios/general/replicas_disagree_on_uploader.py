@@ -4,6 +4,10 @@ Two users upload copies of one store, one before a restore and one after it. --c
 restore.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.directories import THREAD, Directory, start_cluster
 

@@ -4,6 +4,10 @@ The trigger is a backup between the message's creation and its chunk. --control 
 before the message.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
 

@@ -4,6 +4,12 @@ A script passes a plain word to another, which writes it to an ignored file, rem
 and creates a report beside it. --control creates no report.
 """
 
+# /// cases
+# [default]
+# duration_s = 1
+# failure = '''got \['Bash\\ncommand: sh deploy/sign\.sh swordfish'\]'''
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, start_cluster
 

@@ -4,6 +4,12 @@ The text has 7 bytes. --control uses 8 bytes. `any_status` requires that after e
 So does `long`, with a text of 100,000 bytes.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# any_status = { duration_s = 27, failure = '''got \['deploy\.sh'\]''' }
+# long = { duration_s = 4 }
+# ///
+
 import random
 import sys
 import time

@@ -5,6 +5,11 @@ two. `return`: node 1 is down for 20 s, node 2 dies, and node 1 returns; --contr
 before node 2 dies.
 """
 
+# /// cases
+# crash = { duration_s = 37, failure = 'got .unavailable: sync did not finish' }
+# return = { duration_s = 56, failure = 'got .unavailable: sync did not finish' }
+# ///
+
 import sys
 import time
 

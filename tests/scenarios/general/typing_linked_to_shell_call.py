@@ -3,6 +3,11 @@
 The person saves a file while the agent runs the arguments. --control saves it after the call.
 """
 
+# /// cases
+# "python3 --version" = { duration_s = 1, failure = 'author claude, certainty inferred' }
+# "sleep 1" = { duration_s = 1 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

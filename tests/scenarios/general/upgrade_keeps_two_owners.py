@@ -6,6 +6,11 @@ unchanged. `two-commits`: it must continue as another thread. --control uses the
 throughout.
 """
 
+# /// cases
+# one-commit = { duration_s = 1, needs = ["0.1"] }
+# two-commits = { duration_s = 1, needs = ["0.1"] }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

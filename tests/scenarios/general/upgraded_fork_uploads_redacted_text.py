@@ -4,6 +4,10 @@ Under the release in the argument, the repository downloads a redaction, and the
 not updated yet. --control runs `cdg sync` in the fork before the upgrade.
 """
 
+# /// cases
+# "0.1" = { duration_s = 9, needs = ["0.1"] }
+# ///
+
 import sys
 import time
 

@@ -5,6 +5,11 @@ chmod: the guest runs `chmod +x` before the upgrade. The owner must stay on `mai
 --control upgrades before the guest joins.
 """
 
+# /// cases
+# chmod = { duration_s = 4, needs = ["0.1"] }
+# stash = { duration_s = 4, needs = ["0.1"] }
+# ///
+
 import json
 import sys
 

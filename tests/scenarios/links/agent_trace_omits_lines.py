@@ -6,6 +6,11 @@ another line of it. `clone`: The file is uncommitted, and the export runs in a `
 current thread. --control runs it in the checkout.
 """
 
+# /// cases
+# clone = { duration_s = 4 }
+# committed = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_check

@@ -3,6 +3,10 @@
 With --control, a call precedes the reply.
 """
 
+# /// cases
+# default = { duration_s = 2, failure = 'got None' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.transcripts import start_session
 

@@ -3,6 +3,10 @@
 --control omits the prompt that it has not received.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.transcripts import start_session
 

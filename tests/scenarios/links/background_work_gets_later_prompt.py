@@ -4,6 +4,13 @@ It is started by `skill` or `workflow`, by a person's `command`, or before `clea
 --control starts it by `Agent`.
 """
 
+# /// cases
+# clear = { duration_s = 2 }
+# command = { duration_s = 2 }
+# skill = { duration_s = 2 }
+# workflow = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

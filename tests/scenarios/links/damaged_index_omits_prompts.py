@@ -4,6 +4,10 @@ or report incomplete coverage.
 --control flips no bit.
 """
 
+# /// cases
+# default = { duration_s = 37 }
+# ///
+
 import json
 import os
 import time

@@ -3,6 +3,10 @@
 With --control it is an ordinary prompt.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.transcripts import read_root_text, start_session
 

@@ -3,6 +3,10 @@
 With --control, the save follows the denial.
 """
 
+# /// cases
+# default = { duration_s = 2, failure = "got 'inferred'" }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.transcripts import start_session
 

@@ -5,6 +5,10 @@ Beside a watcher, a person's later save in that turn is linked to `ls` and the a
 omits the watcher.
 """
 
+# /// cases
+# default = { duration_s = 10 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

@@ -5,6 +5,10 @@ A slow clean filter stands in for any slow scan. --control runs the Edit after t
 returned.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from concurrent.futures import ThreadPoolExecutor
 
 from support.case import IS_CONTROL, ROOT, run_check, wait_until

@@ -7,6 +7,12 @@ a file in a git worktree inside the checkout. --control gives the agent that dir
 current directory.
 """
 
+# /// cases
+# fork = { duration_s = 1 }
+# nested = { duration_s = 1 }
+# sibling = { duration_s = 1 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_check

@@ -5,6 +5,10 @@ agent despite `cdg lsp`; hover there shows the blame of the link, not of the tex
 opens the target.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 from support.language_client import LanguageClient

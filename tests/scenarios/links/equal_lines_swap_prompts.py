@@ -4,6 +4,10 @@ attribute must link to its own call.
 --control adds the second field below the first.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# ///
+
 from support.case import IS_CONTROL, run_check
 from support.conversations import Checkout, Session, has_prompt
 

@@ -3,6 +3,10 @@
 Only the transcript shows its end. With --control a hook reports it too.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.transcripts import start_session
 

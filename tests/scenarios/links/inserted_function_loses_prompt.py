@@ -5,6 +5,11 @@ adjacent lines stay intact. The file lacks `new_string` verbatim, because a form
 its quotes (`formatter`) or the file has CRLF line endings (`crlf`). --control omits both.
 """
 
+# /// cases
+# crlf = { duration_s = 2 }
+# formatter = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -1,5 +1,9 @@
 """A command keeps the edit that it made before Escape interrupted it. --control scans it first."""
 
+# /// cases
+# default = { duration_s = 2, failure = "got 'Changed on disk" }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.transcripts import read_root_text, start_session
 

@@ -1,5 +1,9 @@
 """The text before a call is recorded although its transcript has moved. --control leaves it."""
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.transcripts import start_session
 

@@ -10,6 +10,17 @@ edit the sibling. `early [DELAY_S]`: the edit follows the first prompt of a new 
 DELAY_S. --control omits the variant's trigger.
 """
 
+# /// cases
+# background = { failure = 'got author=joelle certainty=unknown' }
+# competing = { duration_s = 3 }
+# entered = { failure = 'got author=claude certainty=exact' }
+# find = { failure = 'got author=joelle certainty=unknown' }
+# parent = { duration_s = 3 }
+# patch = { duration_s = 3 }
+# person = { duration_s = 3 }
+# threadless = { failure = 'got author=joelle certainty=unknown' }
+# ///
+
 import sys
 import time
 

@@ -5,6 +5,12 @@ the call also states. The watcher scans it; with `recorded`, a command records i
 ends; with `unscanned`, one scan finds both lines. --control appends another line.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# recorded = { duration_s = 3 }
+# unscanned = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

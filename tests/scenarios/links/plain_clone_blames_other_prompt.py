@@ -3,6 +3,12 @@
 The person writes the same line as the thread, without cdg. With --control it is another line.
 """
 
+# /// cases
+# [default]
+# duration_s = 4
+# failure = '''got author=claude certainty=exact messages=\[tool: 'Edit\\nfile_path:'''
+# ///
+
 import time
 
 from support.case import IS_CONTROL, run_check, wait_until

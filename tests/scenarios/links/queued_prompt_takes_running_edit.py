@@ -3,6 +3,11 @@
 With `dequeued`, it starts the next turn. --control omits that prompt's hook.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# dequeued = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -4,6 +4,10 @@ still find the prompt.
 --control leaves the rename out.
 """
 
+# /// cases
+# default = { duration_s = 4 }
+# ///
+
 from support.case import IS_CONTROL, run_check
 from support.conversations import Checkout, Session, has_prompt, summarize_blame
 from support.local_cluster import Cluster

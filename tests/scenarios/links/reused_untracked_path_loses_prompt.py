@@ -2,6 +2,10 @@
 thread. The new text must have the agent's prompt. --control writes to another path.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_check
 from support.conversations import Checkout, Session, has_prompt, summarize_blame
 

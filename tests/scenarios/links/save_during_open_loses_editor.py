@@ -3,6 +3,10 @@
 The editor has then renamed the file to its backup. With --control it has copied it.
 """
 
+# /// cases
+# default = { duration_s = 2, failure = "got 'unknown'" }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SOURCE_TEXT, THREAD, create_repository
 from support.language_client import LanguageClient

@@ -4,6 +4,10 @@ A person's equal prompt is recorded before it is due, and after it has run. --co
 scheduled turn.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 import time
 
 from support.case import IS_CONTROL, run_comparison

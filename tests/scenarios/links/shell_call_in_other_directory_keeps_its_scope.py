@@ -3,6 +3,10 @@
 --control omits the denied call.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, THREAD, create_fork, create_repository
 

@@ -4,6 +4,12 @@ The argument is `crlf` (the agent converts the line endings of its input), `form
 the quotes) or `import` (it moves a new import). --control writes exactly the stated text.
 """
 
+# /// cases
+# crlf = { duration_s = 2 }
+# formatter = { duration_s = 2 }
+# import = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -7,6 +7,12 @@ stashed, and `cdg sync --prune` runs in the next conversation. --control pops th
 same conversation.
 """
 
+# /// cases
+# pruned = { duration_s = 4 }
+# renamed = { duration_s = 3 }
+# unscanned = { duration_s = 3 }
+# ///
+
 import sys
 import time
 

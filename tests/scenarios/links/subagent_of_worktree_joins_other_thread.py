@@ -4,6 +4,11 @@ Claude Code creates its worktree in the main checkout. --control runs the conver
 With `initialized`, `cdg init` starts the threads.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# initialized = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

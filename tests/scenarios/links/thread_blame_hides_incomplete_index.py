@@ -4,6 +4,10 @@ must give the prompt or a warning.
 --control waits for the index.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# ///
+
 import json
 
 from support.case import CDG, IS_CONTROL, run_check

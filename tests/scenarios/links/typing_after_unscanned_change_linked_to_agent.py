@@ -5,6 +5,11 @@ and saves. With `created`, the call creates the file, and the editor opens it.
 --control scans before the typing.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# created = { duration_s = 1 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -5,6 +5,10 @@ restores it with one undo. After the save all of it is the user's, as exact. --c
 it in one change.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 from support.language_client import LanguageClient

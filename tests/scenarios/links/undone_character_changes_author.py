@@ -3,6 +3,11 @@
 The user types before it, or with `after`, after it. --control deletes two characters.
 """
 
+# /// cases
+# default = { duration_s = 3, needs = ["nvim"] }
+# after = { duration_s = 3, needs = ["nvim"], failure = "got 'joelle'" }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

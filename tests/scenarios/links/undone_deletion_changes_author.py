@@ -4,6 +4,10 @@ line must keep its prompt.
 --control leaves out the deletion and the undo.
 """
 
+# /// cases
+# default = { duration_s = 1, needs = ["nvim"] }
+# ///
+
 from support.case import IS_CONTROL, run_check
 from support.conversations import Checkout, Session, has_prompt, summarize_blame
 

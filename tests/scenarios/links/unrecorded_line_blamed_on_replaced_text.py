@@ -4,6 +4,10 @@ The user rewrites an agent's line in an assume-unchanged file. Hover shows the a
 prompt as the exact cause of the user's text. --control omits the flag.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 from support.language_client import LanguageClient

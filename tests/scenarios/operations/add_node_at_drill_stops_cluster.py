@@ -3,6 +3,10 @@
 The documented order is `add-node` first, and then the deployment. --control stops the drill first.
 """
 
+# /// cases
+# default = { duration_s = 8 }
+# ///
+
 import time
 
 from support.case import IS_CONTROL, ROOT, run_comparison

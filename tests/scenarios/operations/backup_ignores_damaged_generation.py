@@ -4,6 +4,10 @@ reported.
 One bit flips in a page of a thread that has since been deleted. --control flips none.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 import random
 
 from support.case import IS_CONTROL, ROOT, run_check

@@ -4,6 +4,10 @@ The operator signs new certificates with the cluster's ca.key, as a new host nam
 node.key requires. node.pem is the usual chain, without the root. --control appends the root.
 """
 
+# /// cases
+# default = { duration_s = 5, needs = ["openssl"] }
+# ///
+
 import shutil
 import time
 

@@ -3,6 +3,10 @@
 One user edits sequentially, and clones the thread into a linked worktree. --control does not prune.
 """
 
+# /// cases
+# default = { duration_s = 3, failure = 'got .*RATE = (89|98)' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.local_cluster import Cluster
 from support.user_checkouts import Checkout

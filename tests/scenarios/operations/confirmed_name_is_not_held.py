@@ -5,6 +5,11 @@ nothing. `reader`: a clone with the role read syncs. `dry_run`: Alice runs `cdg 
 --control omits that contact.
 """
 
+# /// cases
+# dry_run = { duration_s = 4 }
+# reader = { duration_s = 4 }
+# ///
+
 import json
 import sys
 

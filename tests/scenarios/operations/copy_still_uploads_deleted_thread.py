@@ -5,6 +5,10 @@ redactions: the original first redacts four texts offline. restore: a backup fro
 deletion is restored, which passes. --control omits both.
 """
 
+# /// cases
+# redactions = { duration_s = 4 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison

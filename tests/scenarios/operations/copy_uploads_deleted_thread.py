@@ -4,6 +4,10 @@ The checkout is copied before its first sync, as by a backup of a laptop that is
 original syncs, and the thread is deleted. --control takes the copy after that sync.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 import json
 import shutil
 

@@ -6,6 +6,12 @@ page: one bit of a catalog page of release 0.1 is flipped, and `cdg backup` runs
 --control omits the damage.
 """
 
+# /// cases
+# backup = { duration_s = 4 }
+# page = { duration_s = 6, needs = ["0.1"] }
+# restore = { duration_s = 6, needs = ["0.1"] }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_check

@@ -3,6 +3,10 @@
 --control flips a bit of the cluster ID instead.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
 

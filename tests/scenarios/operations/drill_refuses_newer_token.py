@@ -4,6 +4,10 @@ The token is newer than the drill's backup. The client dials a random server fir
 times. --control runs the drill at an address that the client does not list.
 """
 
+# /// cases
+# default = { duration_s = 6, failure = 'got .*unknown or has been revoked' }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
 

@@ -4,6 +4,10 @@ Node 3 is down until it is demoted. Meanwhile the machine of node 2 is lost. --c
 after node 3 has returned.
 """
 
+# /// cases
+# default = { duration_s = 60, failure = 'some shards have no host' }
+# ///
+
 from support.case import run_comparison
 from support.lost_machine import THREAD, lose_machine_during_reboot
 

@@ -4,6 +4,10 @@ The upgraded workstation makes the restore, and the nodes still run 0.3.
 --control runs the current release on the nodes.
 """
 
+# /// cases
+# default = { duration_s = 25, needs = ["0.3"] }
+# ///
+
 import time
 
 from support.case import IS_CONTROL, ROOT, run_comparison

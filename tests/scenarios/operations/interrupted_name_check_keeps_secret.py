@@ -4,6 +4,10 @@ After a restore, Ctrl-C interrupts the first `cdg sync` while it downloads the t
 --control lets that sync finish.
 """
 
+# /// cases
+# default = { duration_s = 12 }
+# ///
+
 import signal
 import time
 

@@ -5,6 +5,10 @@ clusters. Then the old nodes return, while the restored ones are down for a rest
 the old nodes instead, so the upload waits for the restored cluster.
 """
 
+# /// cases
+# default = { duration_s = 4, failure = 'got \[\]' }
+# ///
+
 import signal
 from contextlib import suppress
 

@@ -4,6 +4,10 @@ Node 3 is down until it is demoted. Meanwhile the machine of node 2 is lost, wit
 The operator then replaces node 2. --control loses it after node 3 has returned.
 """
 
+# /// cases
+# default = { duration_s = 60 }
+# ///
+
 from support.case import run_comparison
 from support.lost_machine import THREAD, lose_machine_during_reboot
 

@@ -4,6 +4,10 @@ Bob's files-first replica returns alice's later deltas without their text. Alice
 syncs again. --control: bob does not sync either.
 """
 
+# /// cases
+# default = { duration_s = 47 }
+# ///
+
 import os
 import time
 

@@ -3,6 +3,10 @@
 --control uses the current release on all nodes.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 import threading
 import time
 

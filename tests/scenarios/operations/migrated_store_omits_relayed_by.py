@@ -4,6 +4,11 @@ uploaded it, and that the release in the argument has migrated.
 --control upgrades from 0.1 directly.
 """
 
+# /// cases
+# "0.2" = { duration_s = 2, needs = ["0.1", "0.2"] }
+# "0.3" = { duration_s = 2, needs = ["0.1", "0.3"] }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -5,6 +5,10 @@ Each node gets a certificate from a new authority, and a ca.pem with both author
 trust both. --control replaces only ca.pem before the restarts, and the certificates after them.
 """
 
+# /// cases
+# default = { duration_s = 6, needs = ["openssl"] }
+# ///
+
 import time
 
 from support.case import IS_CONTROL, run_comparison, wait_until

@@ -5,6 +5,10 @@ keep their CDG_SERVER, whose third address still works. Then the two machines re
 kills them instead.
 """
 
+# /// cases
+# default = { duration_s = 10 }
+# ///
+
 import signal
 
 from support.case import IS_CONTROL, ROOT, run_comparison, wait_until

@@ -6,6 +6,10 @@ replacement while it was partitioned, and the partition ends while node 4 is dow
 the restart of node 3.
 """
 
+# /// cases
+# default = { duration_s = 40, failure = 'got .*: True', intermittent = true }
+# ///
+
 import json
 import re
 import sys

@@ -4,6 +4,10 @@ The user stops the watcher, as step 3 says. One more hook of 0.3 starts another 
 binary is replaced. --control omits that hook.
 """
 
+# /// cases
+# default = { duration_s = 15, needs = ["0.3"] }
+# ///
+
 import os
 import signal
 import time

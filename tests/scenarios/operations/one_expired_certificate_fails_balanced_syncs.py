@@ -5,6 +5,11 @@ balancer: HAProxy in TCP mode, with /readyz as its health check. ingress: nginx 
 token. --control gives node 1 a certificate that stays valid.
 """
 
+# /// cases
+# balancer = { duration_s = 13, needs = ["openssl", "faketime", "haproxy"] }
+# ingress = { duration_s = 13, needs = ["openssl", "faketime", "nginx"] }
+# ///
+
 import shutil
 import sys
 import time

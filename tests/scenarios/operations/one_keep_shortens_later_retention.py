@@ -4,6 +4,10 @@ An operator runs it once, so that no generation holds an erased secret. --contro
 run.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
 

@@ -5,6 +5,10 @@ a 3 s deadline, through each running node. The trigger is a user token; --contro
 administrator token.
 """
 
+# /// cases
+# default = { duration_s = 15 }
+# ///
+
 import signal
 import time
 

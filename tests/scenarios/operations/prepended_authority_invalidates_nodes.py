@@ -3,6 +3,10 @@
 The new authority is added at the start of each file. --control adds it at the end.
 """
 
+# /// cases
+# default = { duration_s = 6, needs = ["openssl"] }
+# ///
+
 from support.case import IS_CONTROL, run_comparison, wait_until
 from support.certificates import create_authority
 from support.local_cluster import Cluster

@@ -8,6 +8,13 @@ The checkout has left the thread. The argument selects the state after the resto
   read_only  It lacks the later deltas, and the first sync has a token that cannot upload them.
 """
 
+# /// cases
+# lost = { duration_s = 4 }
+# partial = { duration_s = 4 }
+# read_only = { duration_s = 4 }
+# renamed = { duration_s = 4 }
+# ///
+
 import os
 import sys
 

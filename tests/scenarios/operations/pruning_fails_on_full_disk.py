@@ -1,5 +1,9 @@
 """`cdg sync --prune` must free space on a full disk. --control does not fill the disk."""
 
+# /// cases
+# default = { duration_s = 4 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
 from support.network_cluster import mount_tmpfs

@@ -4,6 +4,10 @@ A files-first replica has restored all deltas of a thread that the checkout has 
 text. --control gives the token the write role.
 """
 
+# /// cases
+# default = { duration_s = 8 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.directories import THREAD, create_repository, start_cluster
 from support.pending_text import append_large_messages, download_files_first

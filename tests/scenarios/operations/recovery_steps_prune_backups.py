@@ -5,6 +5,10 @@ The operator keeps 30 generations, and restores an older one. --control repeats 
 step 6.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
 

@@ -4,6 +4,11 @@
 the redaction.
 """
 
+# /// cases
+# explicit = { duration_s = 4 }
+# idle = { duration_s = 4 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

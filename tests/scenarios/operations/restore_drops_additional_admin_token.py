@@ -3,6 +3,10 @@
 The file `admin.token` gets a new modification time, as by a copy. --control keeps its time.
 """
 
+# /// cases
+# default = { duration_s = 14, failure = 'got False$' }
+# ///
+
 import json
 import time
 

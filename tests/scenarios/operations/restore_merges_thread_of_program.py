@@ -3,6 +3,10 @@
 Only a program has written the second thread. With --control, a checkout creates it.
 """
 
+# /// cases
+# default = { duration_s = 3, failure = '''got \['first.txt', 'second.txt'\]''' }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.directories import THREAD, create_repository, read_cluster_files, start_cluster
 

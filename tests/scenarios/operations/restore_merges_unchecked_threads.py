@@ -7,6 +7,13 @@ one_commit: only the first repository has a commit.
 rpc_free_name: no thread takes the name, so `cdg rpc` must upload the lost one again.
 """
 
+# /// cases
+# no_commit = { duration_s = 3 }
+# one_commit = { duration_s = 3 }
+# rpc = { duration_s = 3 }
+# rpc_free_name = { duration_s = 3 }
+# ///
+
 import json
 import sys
 

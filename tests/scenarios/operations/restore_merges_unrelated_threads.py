@@ -5,6 +5,11 @@ first.
 her thread must follow it to its new name. --control takes the backup after Alice's sync.
 """
 
+# /// cases
+# default = { duration_s = 4 }
+# watch = { duration_s = 6 }
+# ///
+
 import json
 import signal
 import sys

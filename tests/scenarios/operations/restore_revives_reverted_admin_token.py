@@ -4,6 +4,10 @@ A backup runs between steps 1 and 2 of a replacement. The operator later returns
 token. --control takes the backup after step 3.
 """
 
+# /// cases
+# default = { duration_s = 25 }
+# ///
+
 import json
 import re
 import time

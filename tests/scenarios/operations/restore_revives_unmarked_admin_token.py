@@ -4,6 +4,10 @@ The operator takes a backup between steps 1 and 2 of a replacement, before editi
 That token is replaced later, and the backup is restored. --control takes the backup after step 3.
 """
 
+# /// cases
+# default = { duration_s = 25 }
+# ///
+
 import json
 import re
 import time

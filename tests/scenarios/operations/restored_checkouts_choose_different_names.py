@@ -5,6 +5,11 @@ The trigger is a delta without parents that only one checkout has: a redaction (
 first message of a new RPC store (`message`). --control syncs it to both before the restore.
 """
 
+# /// cases
+# message = { duration_s = 8 }
+# redaction = { duration_s = 8 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison

@@ -4,6 +4,10 @@ Bob initializes Alice's lost name at the same commit. After she returns, he runs
 --control takes the backup after Alice's sync, so that Bob becomes a guest.
 """
 
+# /// cases
+# default = { duration_s = 4 }
+# ///
+
 import json
 
 from support.case import IS_CONTROL, ROOT, run_comparison

@@ -3,6 +3,10 @@ before its checkout returns. The trigger is that the program creates a file; --c
 message.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.directories import THREAD, create_repository, read_cluster_files, start_cluster
 

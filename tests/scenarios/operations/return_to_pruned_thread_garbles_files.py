@@ -4,6 +4,11 @@ One user edits sequentially. `explicit` prunes with `cdg sync --prune`; `idle` s
 state files 15 days back, so that a plain `cdg sync` prunes. --control does not prune.
 """
 
+# /// cases
+# explicit = { duration_s = 4 }
+# idle = { duration_s = 4 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

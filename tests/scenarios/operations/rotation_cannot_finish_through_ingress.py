@@ -3,6 +3,10 @@
 --control connects to the nodes directly.
 """
 
+# /// cases
+# default = { duration_s = 1, needs = ["openssl", "nginx"] }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.certificates import create_authority, restart_in_turn, start_ingress
 from support.local_cluster import Cluster

@@ -4,6 +4,11 @@ unclaimed: the store is of the repository's second thread, which was never synce
 claimed: it was synced. --control keeps the cluster.
 """
 
+# /// cases
+# claimed = { duration_s = 3 }
+# unclaimed = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

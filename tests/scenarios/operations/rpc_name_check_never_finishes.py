@@ -4,6 +4,10 @@ A restore loses a checkout's last delta. `cdg rpc` on its store then downloads t
 kB/s, which takes 40 s. --control omits the rate limit.
 """
 
+# /// cases
+# default = { duration_s = 90 }
+# ///
+
 import base64
 import os
 

@@ -4,6 +4,10 @@ The documents require a listed member only when the site node starts. It must th
 restore at the members' addresses. --control keeps one member.
 """
 
+# /// cases
+# default = { duration_s = 25 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
 from support.operations import add_node, request_http

@@ -3,6 +3,10 @@
 --control gives it a valid certificate.
 """
 
+# /// cases
+# default = { duration_s = 12 }
+# ///
+
 import shutil
 import ssl
 import time

@@ -6,6 +6,11 @@ random server first, so it syncs 40 times.
 --control runs the drill at an unused address.
 """
 
+# /// cases
+# default = { duration_s = 15 }
+# direct = { duration_s = 25 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison

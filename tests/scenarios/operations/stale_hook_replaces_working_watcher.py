@@ -5,6 +5,11 @@ hook fires during a short outage. `deleted`: an unrelated earlier thread with an
 deleted. --control omits the outage or the deletion.
 """
 
+# /// cases
+# deleted = { duration_s = 20 }
+# outage = { duration_s = 20 }
+# ///
+
 import sys
 import time
 

@@ -3,6 +3,10 @@
 --control omits the restart.
 """
 
+# /// cases
+# default = { duration_s = 14 }
+# ///
+
 import json
 import time
 

@@ -5,6 +5,11 @@ threads of binary files. Every thread must become readable without an operator. 
 each node three times the disk.
 """
 
+# /// cases
+# blob = { duration_s = 58, needs = ["0.1"] }
+# text = { duration_s = 72, needs = ["0.1"] }
+# ///
+
 import base64
 import os
 import shutil

@@ -4,6 +4,10 @@ upgrade.
 --control stays on release 0.2, which keeps the change.
 """
 
+# /// cases
+# default = { duration_s = 1, needs = ["0.2"] }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
 from support.operations import create_repository, create_user, replace_text

@@ -4,6 +4,10 @@ them under release 0.1.
 --control upgrades before the guest's edit.
 """
 
+# /// cases
+# default = { duration_s = 1, needs = ["0.1"] }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
 from support.operations import create_repository, create_user, run_git

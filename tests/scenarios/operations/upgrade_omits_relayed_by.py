@@ -4,6 +4,10 @@ a sync.
 --control uploads the message after the upgrade from release 0.1.
 """
 
+# /// cases
+# default = { duration_s = 1, needs = ["0.1"] }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.local_cluster import Cluster
 from support.releases import select_release, upgrade_cluster

@@ -4,6 +4,10 @@ Bob edits the file under 0.1. Alice upgrades and syncs before he does. Which sid
 random IDs, so the case uses several threads. --control syncs Bob's edit before the upgrade.
 """
 
+# /// cases
+# default = { duration_s = 11, needs = ["0.1"] }
+# ///
+
 import re
 
 from support.case import IS_CONTROL, ROOT, run_comparison

@@ -6,6 +6,11 @@
 reaches an unrelated cluster that was once restored. --control does not restore that cluster.
 """
 
+# /// cases
+# "0.1" = { duration_s = 1, needs = ["0.1", "0.2"] }
+# "0.2" = { duration_s = 1, needs = ["0.1", "0.2"] }
+# ///
+
 import json
 import sys
 

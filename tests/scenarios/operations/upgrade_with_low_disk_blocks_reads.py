@@ -6,6 +6,11 @@ their reserve, but many times the size of their data. --control frees more than 
 full: the thread is so large that less than half of the reserve is free.
 """
 
+# /// cases
+# default = { duration_s = 40, needs = ["0.1"] }
+# full = { duration_s = 40, needs = ["0.1"], failure = 'sync did not finish' }
+# ///
+
 import os
 import shutil
 import subprocess

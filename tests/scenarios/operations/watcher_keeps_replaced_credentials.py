@@ -5,6 +5,11 @@
 --control starts the first conversation, and so the watcher, after that replacement.
 """
 
+# /// cases
+# authority = { duration_s = 25 }
+# token = { duration_s = 20 }
+# ///
+
 import json
 import shutil
 import sys

@@ -4,6 +4,10 @@
 text. --control makes the file ignored instead.
 """
 
+# /// cases
+# default = { duration_s = 8 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, THREAD, create_repository, read_cluster_files, start_cluster
 

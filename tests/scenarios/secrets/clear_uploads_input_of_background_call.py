@@ -4,6 +4,12 @@ With `unlisted`, the next turn end belongs to another process. With `public`, th
 such file, so its input is recorded. --control omits `/clear`.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# public = { duration_s = 2 }
+# unlisted = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,10 @@
 The reply of a subagent that has raised an earlier hook is. --control omits the compaction.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET
 from support.transcripts import start_session

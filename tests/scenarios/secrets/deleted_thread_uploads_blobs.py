@@ -3,6 +3,10 @@
 --control writes the content as a text file, which needs no blob.
 """
 
+# /// cases
+# default = { duration_s = 8 }
+# ///
+
 import time
 
 from support.case import IS_CONTROL, ROOT, list_files_containing, run_comparison

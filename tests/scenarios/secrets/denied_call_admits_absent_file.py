@@ -2,6 +2,10 @@
 while the file is elsewhere. --control omits the call.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, THREAD, create_repository, read_cluster_files, start_cluster
 

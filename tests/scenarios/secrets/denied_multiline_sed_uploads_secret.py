@@ -1,5 +1,9 @@
 """A denied `sed -i` of an ignored file must not be recorded. --control puts it on one line."""
 
+# /// cases
+# default = { duration_s = 2, failure = 'got True' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET
 from support.transcripts import start_session

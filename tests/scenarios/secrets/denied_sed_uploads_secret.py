@@ -1,5 +1,9 @@
 """The input of a denied `sed -i` is recorded only if its file is. --control denies an `echo`."""
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET
 from support.transcripts import start_session

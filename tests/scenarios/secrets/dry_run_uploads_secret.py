@@ -2,6 +2,10 @@
 upload it. --control runs `cdg status` instead.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import read_cluster_files
 from support.local_cluster import Cluster

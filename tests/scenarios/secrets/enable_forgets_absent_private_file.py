@@ -4,6 +4,10 @@ It is moved out of the checkout during `cdg disable` and `cdg enable`, and then 
 --control omits those two commands.
 """
 
+# /// cases
+# default = { duration_s = 5 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, THREAD, create_repository, read_cluster_files, start_cluster
 

@@ -5,6 +5,10 @@ records it in the old thread and in the new one, which it predates, and uploads 
 omits the earlier conversation.
 """
 
+# /// cases
+# default = { duration_s = 5 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, create_repository, read_cluster_files, start_cluster
 

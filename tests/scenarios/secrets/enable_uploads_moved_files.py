@@ -5,6 +5,12 @@ unrelated file is removed. `twice`: a file is created, and `cdg disable` runs ag
 --control copies the files instead, and disables once.
 """
 
+# /// cases
+# directory = { duration_s = 4 }
+# removal = { duration_s = 4 }
+# twice = { duration_s = 4 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

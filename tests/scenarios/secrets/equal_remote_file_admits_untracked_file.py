@@ -5,6 +5,11 @@ The guest's later password in its own file must stay local. --control gives the 
 other content. With `late_join`, the guest joins after the owner's change.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# late_join = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

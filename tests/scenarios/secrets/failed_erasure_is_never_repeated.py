@@ -5,6 +5,11 @@ Space then returns, and the same process writes, syncs and exits. --control leav
 With the argument `live`, the process only stays connected.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# live = { duration_s = 12 }
+# ///
+
 import os
 import sys
 

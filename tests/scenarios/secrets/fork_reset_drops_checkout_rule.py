@@ -3,6 +3,10 @@
 --control omits the unrelated new file before the reset.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SECRET,

@@ -4,6 +4,10 @@ After `cdg fork`, the repository commits an ignore rule for a key file. A copy o
 the same path in the fork is uploaded. --control creates the fork after the rule.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, THREAD, create_repository, read_cluster_files, start_cluster
 

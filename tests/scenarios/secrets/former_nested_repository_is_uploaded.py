@@ -4,6 +4,10 @@ An untracked nested repository predates the thread. When its `.git` is removed, 
 are uploaded, although nobody added them. --control makes it a plain directory from the start.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, THREAD, create_repository, read_cluster_files, start_cluster
 

@@ -3,6 +3,10 @@
 The client calls `read_files` once before the redaction. --control omits that call.
 """
 
+# /// cases
+# default = { duration_s = 2, failure = 'got .*out_of_range' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.local_cluster import Cluster, RpcError
 from support.user_checkouts import Checkout

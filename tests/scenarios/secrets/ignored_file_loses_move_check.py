@@ -4,6 +4,10 @@ The trigger is 600 ignored object files, whose empty samples reach half of MAX_S
 --control has 400.
 """
 
+# /// cases
+# default = { duration_s = 4 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, read_cluster_files, start_cluster
 

@@ -6,6 +6,11 @@ delayed: Alice interrupts her own sync and redacts, while its pieces are still i
 With --control, Bob syncs again, or the pieces arrive before the redaction.
 """
 
+# /// cases
+# delayed = { duration_s = 21 }
+# teammate = { duration_s = 35 }
+# ///
+
 import os
 import sys
 import time

@@ -7,6 +7,11 @@ With the argument `immediate`, no replica may receive the copy even before the s
 waits for the scan.
 """
 
+# /// cases
+# default = { duration_s = 5 }
+# immediate = { duration_s = 2, failure = 'got .*: True', intermittent = true }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison, wait_until

@@ -4,6 +4,10 @@ The trigger is 1,000 ignored object files, whose empty samples reach MAX_SAMPLE_
 --control has 900.
 """
 
+# /// cases
+# default = { duration_s = 4 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, read_cluster_files, start_cluster
 

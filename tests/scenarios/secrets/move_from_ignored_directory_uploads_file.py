@@ -3,6 +3,15 @@
 The argument selects the command. --control ignores the files by name instead of their directory.
 """
 
+# /// cases
+# added = { duration_s = 5 }
+# added_at_once = { duration_s = 5 }
+# directory = { duration_s = 5 }
+# edited = { duration_s = 5, failure = "got .*'a'" }
+# file = { duration_s = 5 }
+# outside = { duration_s = 5 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

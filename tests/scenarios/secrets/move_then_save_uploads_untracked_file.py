@@ -3,6 +3,10 @@
 --control omits the save.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, read_cluster_files, start_cluster
 

@@ -3,6 +3,10 @@
 An agent's edit has given that worktree a thread. --control moves the file within the checkout.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SECRET,

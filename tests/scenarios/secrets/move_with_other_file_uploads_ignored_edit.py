@@ -4,6 +4,11 @@ The owner moves the template with another file. --control moves it alone. With `
 clone moves it.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# own_move = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,10 @@
 The owner moves the template and removes its directory. --control keeps the directory.
 """
 
+# /// cases
+# remove = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SECRET,

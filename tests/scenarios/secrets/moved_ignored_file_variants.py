@@ -6,6 +6,12 @@ file; the control moves it once. `plain`: as `twice`, for one move in a clone wi
 control uses a git checkout.
 """
 
+# /// cases
+# plain = { duration_s = 3 }
+# secret = { duration_s = 3 }
+# twice = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,10 @@
 --control removes no node.
 """
 
+# /// cases
+# default = { duration_s = 20 }
+# ///
+
 import contextlib
 import os
 import signal

@@ -3,6 +3,10 @@
 --control names no server.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, THREAD, create_repository
 

@@ -4,6 +4,10 @@ A committed URL has a password, and the only synced thread of that commit is del
 whose thread was never synced has changed only the URL's host. --control keeps the synced thread.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SECRET,

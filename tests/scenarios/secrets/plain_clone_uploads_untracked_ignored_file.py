@@ -5,6 +5,10 @@ made afterwards, still records and uploads a secret that is written there. --con
 secret in the owner's checkout.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SECRET,

@@ -6,6 +6,16 @@ never if that is `disabled`. With `claude`, that agent has entered the enabled r
 --control runs a call that must not be recorded in the conversation's own directory.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# "claude disabled" = { duration_s = 3 }
+# "claude inner disabled" = { duration_s = 3 }
+# enabled = { duration_s = 3 }
+# "inner disabled" = { duration_s = 3 }
+# outer = { duration_s = 3 }
+# "outer disabled" = { duration_s = 3 }
+# ///
+
 import json
 import sys
 

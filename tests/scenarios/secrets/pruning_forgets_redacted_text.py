@@ -4,6 +4,10 @@ The secret was committed during the thread, and `git restore` writes it again. -
 without --prune.
 """
 
+# /// cases
+# default = { duration_s = 10 }
+# ///
+
 import time
 
 from support.case import IS_CONTROL, list_files_containing, run_comparison

@@ -6,6 +6,11 @@ thread was deleted on the cluster. The text must leave the repository and the pr
 thread. --control does not delete the thread.
 """
 
+# /// cases
+# deleted = { duration_s = 1 }
+# offline = { duration_s = 37 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison

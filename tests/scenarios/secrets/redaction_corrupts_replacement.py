@@ -4,6 +4,11 @@ file does not hold it, so it must not change. --control syncs the replacement be
 With the argument `identifier`, the prefix is random.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# identifier = { duration_s = 2, failure = 'got .*"\*{8,}Hn3cV8yD' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

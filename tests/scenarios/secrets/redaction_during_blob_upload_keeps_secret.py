@@ -4,6 +4,10 @@ With --control, the upload finishes before the redaction. With `persistent`, the
 the redaction, restarts the nodes and waits for 70 s.
 """
 
+# /// cases
+# default = { duration_s = 25, needs = ["tc"] }
+# ///
+
 import os
 import subprocess
 import sys

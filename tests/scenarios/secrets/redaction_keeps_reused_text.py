@@ -4,6 +4,11 @@
 replaces a word and not the spaces.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# word = { duration_s = 1, failure = 'got .*battery' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

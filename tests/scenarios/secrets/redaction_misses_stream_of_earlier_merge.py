@@ -4,6 +4,10 @@ A merge joins two chunks to a secret, and a writer extends that text. A later me
 branch's chunk inside the secret. --control omits that merge.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.stores import open_replica, run_cdg
 

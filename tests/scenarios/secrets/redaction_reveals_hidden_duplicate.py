@@ -6,6 +6,11 @@ offline: the other store has the whole text, and syncs after `--message` has red
 With --control, the other store has the whole text, and syncs before the redaction.
 """
 
+# /// cases
+# offline = { duration_s = 10, failure = 'got .*key Zb65' }
+# prefix = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison, wait_until

@@ -3,6 +3,10 @@
 Two branches extend each message concurrently, and are merged. --control extends it on one branch.
 """
 
+# /// cases
+# default = { duration_s = 25, needs = ["valgrind"] }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_check
 from support.directories import SECRET
 from support.engine import count_instructions

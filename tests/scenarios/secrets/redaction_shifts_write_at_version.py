@@ -5,6 +5,11 @@ between, text that is not ASCII is redacted. With --control the redacted text is
 the argument `0.3`, that release redacts it.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# "0.3" = { duration_s = 1, needs = ["0.3"] }
+# ///
+
 import subprocess
 import sys
 

@@ -3,6 +3,13 @@
 The argument selects a trigger that its fix does not cover. --control omits the trigger's last part.
 """
 
+# /// cases
+# fork = { duration_s = 2 }
+# nested = { duration_s = 2 }
+# renames = { duration_s = 2, failure = '''got \['notes/a.md'\]''' }
+# worktree = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

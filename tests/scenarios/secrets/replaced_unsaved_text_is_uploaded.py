@@ -5,6 +5,10 @@ After the save, a teammate reads all 19 characters in the history. --control use
 without hyphens.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SOURCE_TEXT, create_shared_checkouts, sync_directories
 from support.language_client import LanguageClient

@@ -4,6 +4,10 @@ Two threads import one file, and a range of it is redacted in the first. One of 
 the second thread then syncs. With --control both do.
 """
 
+# /// cases
+# default = { duration_s = 1, failure = '''got 'KEY=Qm7xT2pLw9Rk4ZsB\\n'''' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, clone_repository, create_repository, start_cluster
 

@@ -6,6 +6,14 @@ warning: the copy may be the last one, so it must stay on disk, and `cdg status`
 With --control, the returning copy has one more byte.
 """
 
+# /// cases
+# default = { duration_s = 32, failure = 'got .*: False' }
+# other_path = { duration_s = 32, failure = 'got .*: False' }
+# warning = { duration_s = 2 }
+# "warning whole" = { duration_s = 2 }
+# whole = { duration_s = 2, failure = 'got .*: False' }
+# ///
+
 import random
 import sys
 

@@ -6,6 +6,26 @@ With one: an unsynced edit keeps a credential of the redacted text, and the comm
 That credential must not return to the cluster. --control omits the edit.
 """
 
+# /// cases
+# azure = { duration_s = 3 }
+# command = { duration_s = 3, failure = 'got .*\*{8,}Hn3cV8yD' }
+# encoded = { duration_s = 3, failure = 'got .*\*{8,}Hn3cV8yD' }
+# go_dsn = { duration_s = 3 }
+# label = { duration_s = 3 }
+# libpq = { duration_s = 3 }
+# mysql = { duration_s = 3 }
+# number = { duration_s = 3 }
+# oracle = { duration_s = 3 }
+# passport = { duration_s = 3 }
+# phrase = { duration_s = 3 }
+# pool = { duration_s = 3 }
+# postgres = { duration_s = 3 }
+# prose = { duration_s = 3, failure = 'got .*\*{8,}Hn3cV8yD' }
+# rds = { duration_s = 3 }
+# slack = { duration_s = 3 }
+# unicode = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

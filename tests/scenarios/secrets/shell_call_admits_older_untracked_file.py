@@ -4,6 +4,10 @@ An agent's formatter run touches an older untracked file without naming it. Clau
 in `bashEditDiff.changedFiles`, and the whole file is uploaded. --control omits that list.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, THREAD, create_repository, read_cluster_files, start_cluster
 

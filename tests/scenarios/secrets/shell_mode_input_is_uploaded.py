@@ -3,6 +3,10 @@
 With --control the command has no secret.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET
 from support.transcripts import read_root_text, start_session

@@ -4,6 +4,10 @@ The client reads with `read_files`, syncs, calls `stat_file`, and writes at the 
 --control omits `stat_file`.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_check
 from support.local_cluster import Cluster, RpcError
 from support.user_checkouts import Checkout

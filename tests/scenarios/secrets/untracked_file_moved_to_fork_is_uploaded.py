@@ -4,6 +4,10 @@ The file is moved into a subdirectory of a fork, and the next sync uploads it. -
 it within the checkout.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SECRET,

@@ -5,6 +5,13 @@
 --control initializes with the current release.
 """
 
+# /// cases
+# filter = { needs = ["0.3"], duration_s = 3 }
+# "filter unscanned" = { needs = ["0.3"], failure = 'txt' }
+# nested = { needs = ["0.3"], duration_s = 3 }
+# "nested unscanned" = { needs = ["0.3"], failure = 'txt' }
+# ///
+
 import sys
 
 from support.case import BINARIES, IS_CONTROL, run_comparison

@@ -3,6 +3,10 @@ redacted in the first thread. Ten seconds later, with cdg_pending_erasures at 0,
 neither store nor serve the text. --control does not open the viewer before the redaction.
 """
 
+# /// cases
+# default = { duration_s = 12 }
+# ///
+
 import json
 import os
 import ssl

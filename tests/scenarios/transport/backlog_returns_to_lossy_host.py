@@ -6,6 +6,10 @@ CDG_SERVER names only the other nodes. The backlog has 20,000 deltas. --control:
 text in 5,000 deltas.
 """
 
+# /// cases
+# default = { duration_s = 47, needs = ["nft"] }
+# ///
+
 from support.case import IS_CONTROL, ROOT, run_check, run_checked
 from support.network_cluster import Cluster, Host, Replica, RpcError
 from support.network_paths import generate_text

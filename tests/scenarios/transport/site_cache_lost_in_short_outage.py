@@ -4,6 +4,10 @@ A live client is connected to the site node while its uplink is down for 18 s. -
 outage lasts 5 s.
 """
 
+# /// cases
+# default = { duration_s = 23 }
+# ///
+
 import time
 
 from support.case import IS_CONTROL, ROOT, require_trigger, run_check

@@ -5,6 +5,10 @@ link carries them.
 or outage, and then no limit. --control: the clients share the same link, but dial the members.
 """
 
+# /// cases
+# default = { duration_s = 64, needs = ["tc"] }
+# ///
+
 import time
 from concurrent.futures import ThreadPoolExecutor
 

@@ -4,6 +4,10 @@ A repository has six earlier threads with 1 MB of unsynced files each, and a 256
 --control: those files are in the current thread.
 """
 
+# /// cases
+# default = { duration_s = 21, needs = ["tc"] }
+# ///
+
 import random
 import time
 

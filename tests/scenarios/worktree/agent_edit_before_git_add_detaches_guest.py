@@ -3,6 +3,12 @@
 The argument selects the program. --control uses `rm` instead.
 """
 
+# /// cases
+# find = { duration_s = 3 }
+# patch = { duration_s = 3, needs = ["patch"] }
+# script = { duration_s = 3, failure = 'got 2$' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,10 @@
 --control omits the stash.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,10 @@
 --control uses a path without the component `main`.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SOURCE_TEXT, create_shared_checkouts, sync_directories
 

@@ -3,6 +3,10 @@
 --control adds `-u`, with which git updates its index.
 """
 
+# /// cases
+# default = { duration_s = 3, failure = 'got 1$' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
 

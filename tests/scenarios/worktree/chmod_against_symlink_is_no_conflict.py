@@ -4,6 +4,11 @@ With `worktree`, the link is made in a git worktree after a stash, so that the f
 path. --control omits the `chmod`.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# worktree = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

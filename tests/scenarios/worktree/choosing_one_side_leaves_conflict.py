@@ -3,6 +3,10 @@
 The control keeps the owner's side.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# ///
+
 import re
 
 from support.case import IS_CONTROL, run_comparison

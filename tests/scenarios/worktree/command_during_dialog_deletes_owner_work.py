@@ -4,6 +4,11 @@ With `sed`, the person runs `git restore`. With `edit`, the person saves an outd
 has the proposed change. A scan follows before the call is denied. --control omits the call.
 """
 
+# /// cases
+# edit = { duration_s = 2, failure = 'got False' }
+# sed = { duration_s = 2, failure = 'got False' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -1,5 +1,9 @@
 """A command must wait for a lock's holder that a CPU limiter stops and resumes repeatedly."""
 
+# /// cases
+# default = { duration_s = 6, needs = ["flock"] }
+# ///
+
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -3,6 +3,10 @@
 --control scans before the commit.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

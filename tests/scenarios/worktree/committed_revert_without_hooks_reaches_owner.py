@@ -3,6 +3,10 @@
 No hook reports the commands. --control runs them as an agent's shell call.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
 

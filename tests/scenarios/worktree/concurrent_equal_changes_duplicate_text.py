@@ -3,6 +3,10 @@
 They move it to different files. With --control only the owner moves it.
 """
 
+# /// cases
+# default = { duration_s = 2, failure = '''got \{'copy_count': \d+\}''' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
 

@@ -4,6 +4,11 @@ With --control the second replica receives the first merge before its own. With 
 `checkouts`, two working directories merge instead.
 """
 
+# /// cases
+# default = { duration_s = 3, failure = '''got \{'copy_count': 2\}''' }
+# checkouts = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

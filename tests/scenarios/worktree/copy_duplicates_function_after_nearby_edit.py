@@ -4,6 +4,11 @@ As copy_duplicates_pending_function, but the original edits a line of the previo
 With `next`, it edits the next one. With --control the checkout is synced before it is copied.
 """
 
+# /// cases
+# default = { duration_s = 3, failure = 'got 2' }
+# next = { duration_s = 3, failure = 'got 2' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -5,6 +5,12 @@ original appends a line, or with `stash` also stashes and pops. With `blank` it 
 and the copy syncs first. With --control the checkout is synced before it is copied.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# blank = { duration_s = 3 }
+# stash = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -4,6 +4,10 @@ A checkout is copied with an unrecorded test function. The original then inserts
 `#[test]`. With --control the checkout is synced before it is copied.
 """
 
+# /// cases
+# default = { duration_s = 10, failure = 'got .*ignore' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import Directory, create_repository, start_cluster, sync_directories
 

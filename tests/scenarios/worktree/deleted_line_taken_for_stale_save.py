@@ -4,6 +4,11 @@ With `undo`, it also undoes an edit that the person has saved since that line ar
 --control deletes the line in a save of its own.
 """
 
+# /// cases
+# default = { duration_s = 2, failure = 'got 1$' }
+# undo = { duration_s = 2, failure = 'got 1$' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,13 @@
 The argument selects the call. With `background`, it does run. --control omits the call.
 """
 
+# /// cases
+# background = { duration_s = 3 }
+# commit = { duration_s = 3 }
+# rm = { duration_s = 3 }
+# sed = { duration_s = 3 }
+# ///
+
 import datetime
 import json
 import sys

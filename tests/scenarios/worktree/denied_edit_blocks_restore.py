@@ -3,6 +3,10 @@
 With --control a hook ends the turn.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.transcripts import start_session
 

@@ -1,5 +1,9 @@
 """`cdg diff` must not succeed without an edit that a paused process keeps it from recording."""
 
+# /// cases
+# default = { duration_s = 3, needs = ["flock"] }
+# ///
+
 from support.case import run_check
 from support.directories import SOURCE_TEXT, THREAD, create_repository
 from support.lock_holder import pause_lock_holder

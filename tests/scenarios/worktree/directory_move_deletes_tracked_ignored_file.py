@@ -3,6 +3,10 @@
 The control uses `git mv`.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     clone_repository,

@@ -1,5 +1,9 @@
 """`cdg disable` returns while another process holds the scan lock. --control holds no lock."""
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

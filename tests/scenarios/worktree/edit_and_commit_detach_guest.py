@@ -4,6 +4,12 @@ With `moved` or `new`, the guest undoes the commit by `git reset --soft`. With `
 has a path of an earlier commit. --control omits the git commands after the edit.
 """
 
+# /// cases
+# moved = { duration_s = 3 }
+# new = { duration_s = 3 }
+# reused = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -4,6 +4,11 @@ While recording is disabled, `directory` creates an ignored cache beside the mov
 `stub` appends one line to the file. --control omits that.
 """
 
+# /// cases
+# directory = { duration_s = 3 }
+# stub = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

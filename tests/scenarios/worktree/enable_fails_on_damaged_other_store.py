@@ -4,6 +4,11 @@ The store of a subagent worktree's own thread is overwritten while recording is 
 argument is the command. --control omits the damage.
 """
 
+# /// cases
+# enable = { duration_s = 3 }
+# init = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

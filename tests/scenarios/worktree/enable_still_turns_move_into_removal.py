@@ -4,6 +4,14 @@ The owner moves and edits a file, and then runs `cdg disable` and `cdg enable`.
 --control omits both.
 """
 
+# /// cases
+# append = { duration_s = 4 }
+# binary = { duration_s = 4 }
+# chain = { duration_s = 4 }
+# identifier = { duration_s = 4 }
+# stub = { duration_s = 4 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -5,6 +5,11 @@ the new path count as older than the thread, so the sync deletes the file in the
 --control omits both commands.
 """
 
+# /// cases
+# before = { duration_s = 5 }
+# during = { duration_s = 5 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

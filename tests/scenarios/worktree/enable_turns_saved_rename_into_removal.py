@@ -4,6 +4,10 @@ While recording is disabled, the owner renames a file and saves it atomically, a
 editors do. --control omits `cdg disable` and `cdg enable`.
 """
 
+# /// cases
+# default = { duration_s = 4 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
 

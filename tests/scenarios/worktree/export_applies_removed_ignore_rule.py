@@ -4,6 +4,10 @@ A fork removes the rule `lib/` and adds `lib/parser.py`. The disk of `--reposito
 that rule. --control omits the rule.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_fork, create_repository
 

@@ -4,6 +4,10 @@ A key file is scanned once before its rule is added to `.gitignore`. `git status
 lists it. --control omits the scan.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, THREAD, create_repository
 

@@ -4,6 +4,11 @@
 the directory's own `.gitignore`. --control puts it in the root's `.gitignore`.
 """
 
+# /// cases
+# exclude = { duration_s = 2 }
+# nested = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -5,6 +5,10 @@ at the end of the file has that line too. --control gives
 the teammate another line.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SOURCE_TEXT, THREAD, clone_repository, create_repository
 

@@ -4,6 +4,10 @@ A tracked file matches an ignore rule. A teammate renames it with `git mv`. The 
 --control omits the ignore rule.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     THREAD,

@@ -4,6 +4,14 @@ The argument selects the git commands that write the file before and after that.
 them. With `reset`, git discards the whole commit with the deletion, so the target must keep it.
 """
 
+# /// cases
+# discard = { duration_s = 3 }
+# pop = { duration_s = 3 }
+# pull = { duration_s = 3 }
+# reset = { duration_s = 3 }
+# stash = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

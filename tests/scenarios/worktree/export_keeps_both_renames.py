@@ -3,6 +3,10 @@
 With --control the branch removes the file instead, and the thread edits it.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

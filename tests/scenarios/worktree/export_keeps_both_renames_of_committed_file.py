@@ -3,6 +3,10 @@
 --control commits it before the thread.
 """
 
+# /// cases
+# default = { failure = 'got 0$' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_old_repository
 

@@ -5,6 +5,10 @@ teammate's edit of the same file. The thread then deletes an exported line. The 
 that branch must delete it or fail. --control merges without --squash.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, clone_repository, create_repository
 

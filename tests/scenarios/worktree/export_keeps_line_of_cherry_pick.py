@@ -3,6 +3,11 @@
 The argument is `stash` or `revert`. --control omits the git command that writes the file again.
 """
 
+# /// cases
+# revert = { duration_s = 2 }
+# stash = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

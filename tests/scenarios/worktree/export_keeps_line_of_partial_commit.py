@@ -4,6 +4,10 @@ The user commits the second of two hunks with `git add -p`, and then deletes tha
 --control commits both hunks.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

@@ -6,6 +6,12 @@ The last export exits 0 without the file and without a warning. --control omits 
 `sibling`: an earlier export has removed the path of another omitted file; then the rule is removed.
 """
 
+# /// cases
+# amend = { duration_s = 3 }
+# recreated = { duration_s = 3 }
+# sibling = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -4,6 +4,10 @@ After an export of HEAD, an export of an earlier revision to the same branch mus
 --control omits the first export.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

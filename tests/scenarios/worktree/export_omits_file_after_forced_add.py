@@ -4,6 +4,10 @@ Its ignore rule is added after a scan, and it is edited between two exports.
 --control omits those exports.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

@@ -3,6 +3,10 @@
 The reviewer's amend also adds the file that the export left out; --control omits that addition.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

@@ -4,6 +4,10 @@ The reviewer amends the export's commit. The trigger is an unrelated ignored fil
 export left out; --control omits it.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

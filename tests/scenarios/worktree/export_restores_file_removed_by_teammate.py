@@ -4,6 +4,10 @@ The thread renames a file and renames it back, with no net change. An export to 
 which a teammate has removed that file must not add it again. --control omits the renames.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, clone_repository, create_repository
 

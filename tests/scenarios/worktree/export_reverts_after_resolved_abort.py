@@ -3,6 +3,10 @@
 --control omits the resolution.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, clone_repository, create_repository
 

@@ -4,6 +4,12 @@ The argument selects how: reset (of a merge), pick (a cherry-pick and a reset) o
 restore (of files from that commit, with a commit of another file between). --control omits it.
 """
 
+# /// cases
+# pick = { duration_s = 2 }
+# reset = { duration_s = 2 }
+# restore = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -5,6 +5,10 @@ export of an edit to another file must not bring the reverted line back. --contr
 first commit.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, clone_repository, create_repository
 

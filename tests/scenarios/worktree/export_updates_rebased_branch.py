@@ -3,6 +3,11 @@
 The argument is the directory of the rebase. --control aborts it before the export.
 """
 
+# /// cases
+# "." = { duration_s = 3 }
+# "../linked" = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

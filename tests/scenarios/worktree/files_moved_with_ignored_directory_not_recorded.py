@@ -6,6 +6,10 @@ An agent removes `node_modules`, generates a project outside the checkout, and r
 of it. Later files in `src` are not recorded either. --control omits `node_modules`.
 """
 
+# /// cases
+# default = { duration_s = 5 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, read_cluster_files, start_cluster
 

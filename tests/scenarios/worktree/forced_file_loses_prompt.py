@@ -3,6 +3,10 @@
 Its ignored directory exists already. --control omits that directory's earlier file.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

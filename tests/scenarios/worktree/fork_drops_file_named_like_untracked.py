@@ -3,6 +3,10 @@
 --control omits the parent's older untracked file.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_fork, create_repository
 

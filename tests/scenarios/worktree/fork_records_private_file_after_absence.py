@@ -3,6 +3,10 @@
 The file is outside the checkout while the fork is created. --control leaves it in place.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, THREAD, create_fork, create_repository
 

@@ -4,6 +4,10 @@ checkout.
 --control omits the checkout's unrelated rule.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_fork, create_repository
 

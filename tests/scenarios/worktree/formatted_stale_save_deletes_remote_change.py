@@ -6,6 +6,11 @@ without a warning. --control omits the formatting. With `split`, the teammate ch
 argument, and the editor splits that line.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# split = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,10 @@
 The guest created the file, and is on a `noatime` mount. With --control, the mount has `relatime`.
 """
 
+# /// cases
+# default = { duration_s = 3, failure = 'got None' }
+# ///
+
 import time
 
 from support.case import IS_CONTROL, ROOT, run_checked, run_comparison

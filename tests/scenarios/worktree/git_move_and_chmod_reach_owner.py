@@ -3,6 +3,11 @@
 `stash`: it undoes the owner's move. `pull`: it pulls a move. --control omits `chmod`.
 """
 
+# /// cases
+# pull = { duration_s = 3 }
+# stash = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,14 @@
 The argument selects the command. The control runs the equivalent command that cdg recognizes.
 """
 
+# /// cases
+# clean_ignored = { duration_s = 2 }
+# restore_patch = { duration_s = 2 }
+# restore_removal = { duration_s = 2 }
+# stash_patch = { duration_s = 2 }
+# stash_staged = { duration_s = 2 }
+# ///
+
 import sys
 import time
 

@@ -4,6 +4,10 @@ notice.
 In the control, the subagent creates no git branch.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_check
 from support.directories import create_shared_checkouts, create_subagent_worktree, sync_directories
 

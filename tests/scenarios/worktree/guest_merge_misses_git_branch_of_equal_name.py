@@ -3,6 +3,10 @@
 --control uses another name.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     create_shared_checkouts,

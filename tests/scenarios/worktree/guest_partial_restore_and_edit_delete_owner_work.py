@@ -4,6 +4,11 @@ The guest discards one of the owner's two hunks, and appends a line before a sca
 `status`, `git status` follows. --control omits the appended line.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# status = { duration_s = 3, failure = 'got 1' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -5,6 +5,10 @@ a scan. The guest stays on the branch, and the owner's text is deleted from the 
 --control scans in between.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
 

@@ -1,5 +1,9 @@
 """A clone that is interrupted while it writes files must continue when it is repeated."""
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 import signal
 import subprocess
 import time

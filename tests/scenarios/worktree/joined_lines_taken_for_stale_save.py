@@ -3,6 +3,10 @@
 --control does not join them.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SOURCE_TEXT,

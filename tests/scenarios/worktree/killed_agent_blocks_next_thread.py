@@ -3,6 +3,10 @@
 With --control, the session ends normally.
 """
 
+# /// cases
+# default = { duration_s = 2, failure = 'got 1$' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_fork, create_repository
 

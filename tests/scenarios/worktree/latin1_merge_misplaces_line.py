@@ -4,6 +4,10 @@ UTF-8.
 The teammate indents a block, and the save edits one of its lines.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SOURCE_TEXT,

@@ -3,6 +3,11 @@
 `stale`: by a stale save. `call`: by an `Edit` call that delays the teammate's change.
 """
 
+# /// cases
+# call = { duration_s = 2 }
+# stale = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -4,6 +4,10 @@ must stay at that path, as it does in git.
 With --control the subagent copies the file instead.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, create_subagent_worktree
 

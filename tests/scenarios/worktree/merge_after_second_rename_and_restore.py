@@ -9,6 +9,15 @@
 `merged_file`: the worktree got FILE by a merge, stashed and edited it. FILE lacks that edit.
 """
 
+# /// cases
+# merged_by_git = { duration_s = 3 }
+# merged_file = { duration_s = 3, failure = '''got \['copy.py'\]''' }
+# removed_copy = { duration_s = 3 }
+# renamed_after = { duration_s = 3 }
+# renamed_before = { duration_s = 3 }
+# rewritten = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -4,6 +4,10 @@ The parent commits two `debug()` lines before it creates a worktree. Each side d
 --control makes the lines different.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SOURCE_TEXT, THREAD, create_repository, create_subagent_worktree
 

@@ -4,6 +4,10 @@ The parent adds a line, and a reviewer comments on it. A worktree renames the fi
 old path with git. --control copies the file instead.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, create_subagent_worktree, start_cluster
 

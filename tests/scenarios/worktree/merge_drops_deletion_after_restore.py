@@ -4,6 +4,10 @@ recovered it.
 The control recovers the line with `git stash pop`.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_fork, create_old_repository
 

@@ -5,6 +5,11 @@ commit with that value. `reapply`: the parent commits and reverts it. The worktr
 commits and then cherry-picks the first. --control lets the parent try another value.
 """
 
+# /// cases
+# pull = { duration_s = 2 }
+# reapply = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

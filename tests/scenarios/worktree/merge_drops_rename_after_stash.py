@@ -5,6 +5,10 @@ A subagent's worktree has merged a new file from `main`. The parent renames that
 names. --control omits the stash.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, create_subagent_worktree
 

@@ -5,6 +5,10 @@ line again. The parent merges it, and the other worktree merges the parent.
 --control omits the stash.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SOURCE_TEXT, THREAD, create_repository, create_subagent_worktree
 

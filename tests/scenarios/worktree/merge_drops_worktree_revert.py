@@ -3,6 +3,11 @@
 Argument: `revert` (default) or `checkout`. The control commits the same content by an Edit call.
 """
 
+# /// cases
+# checkout = { duration_s = 3 }
+# revert = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,10 @@
 The worktree renames a file, restores its old path, and commits. --control copies the file instead.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, create_subagent_worktree
 

@@ -6,6 +6,11 @@ threads are tried. --control omits the guest's `chmod`.
 With `unmerged`, the fork undoes its change before any merge, so the guest's stays.
 """
 
+# /// cases
+# default = { duration_s = 8 }
+# unmerged = { duration_s = 8 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,10 @@
 --control omits the worktree's edit of that file.
 """
 
+# /// cases
+# default = { duration_s = 3, failure = 'got .*: False' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SOURCE_TEXT, THREAD, create_repository, create_subagent_worktree
 

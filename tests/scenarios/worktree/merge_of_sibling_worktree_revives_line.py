@@ -5,6 +5,10 @@ commit by `git merge`. The parent then merges the second. --control uses `cdg me
 between the worktrees.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, create_subagent_worktree
 

@@ -4,6 +4,10 @@ After `mv` of a fork and an edit in it, `cdg merge NAME` prints "Merged", exits 
 edit, with no warning that the directory is missing. --control omits the move.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_fork, create_repository
 

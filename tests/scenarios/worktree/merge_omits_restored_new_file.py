@@ -4,6 +4,10 @@ After a fork, the parent creates and commits a file, renames it, and restores th
 The fork merges `main`. --control copies the file instead.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_fork, create_repository
 

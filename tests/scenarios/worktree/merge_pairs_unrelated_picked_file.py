@@ -4,6 +4,10 @@ path. The owner removes the first file too. The merge must have no conflict.
 With --control the file has another second path.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, create_subagent_worktree
 

@@ -5,6 +5,10 @@ deletes the line. The parent then merges the fork. --control lets the fork
 merge `main` instead.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_fork, create_repository, create_subagent_worktree
 

@@ -5,6 +5,10 @@ revises that line. The parent merges the fork.
 --control lets the fork merge `main` instead.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_fork, create_repository, create_subagent_worktree
 

@@ -6,6 +6,15 @@ executable bit while the owner merges a worktree; the control omits that merge.
 With `uncommitted`, the commit omits an earlier edit of the owner.
 """
 
+# /// cases
+# line = { duration_s = 10 }
+# "line uncommitted" = { duration_s = 10 }
+# mode = { duration_s = 10 }
+# "mode uncommitted" = { duration_s = 10, failure = 'got .*: True' }
+# remove = { duration_s = 10 }
+# "remove uncommitted" = { duration_s = 10 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -2,6 +2,10 @@
 message.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# ///
+
 import os
 import subprocess
 

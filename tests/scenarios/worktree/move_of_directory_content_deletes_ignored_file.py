@@ -4,6 +4,11 @@ remains.
 `glob`: `mv lib/* pkg`. `recreate`: the directory is created again. --control removes it.
 """
 
+# /// cases
+# glob = { duration_s = 3 }
+# recreate = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,10 @@
 --control omits the tracked file.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_old_repository
 

@@ -3,6 +3,10 @@
 The control commits the `!` rule before the thread starts.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_check
 from support.directories import create_old_repository
 

@@ -4,6 +4,10 @@ A clean step removes an ignored generated file, and a person creates an unrelate
 before the next scan. The header makes it count as that file's move. --control omits the removal.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, read_cluster_files, start_cluster
 

@@ -3,6 +3,10 @@
 `cdg init` runs before and after the session ends. With --control, the `Edit` names another file.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_fork, create_repository
 

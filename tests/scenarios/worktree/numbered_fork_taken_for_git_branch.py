@@ -1,5 +1,9 @@
 """A fork's own fork `issue-104233` is not one of its git branches. --control uses `issue-1042`."""
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     THREAD,

@@ -5,6 +5,11 @@ Argument: `deletion` (default; a later worktree's deletions are not merged) or `
 loses its prompt in the earlier thread). The control creates the first worktree at HEAD.
 """
 
+# /// cases
+# blame = { duration_s = 3 }
+# deletion = { duration_s = 3 }
+# ///
+
 import sys
 import time
 

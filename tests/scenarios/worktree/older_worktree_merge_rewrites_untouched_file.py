@@ -6,6 +6,13 @@ Argument: `fork` (default; a fork's deletion is lost), `guest` (a guest's deleti
 The control creates the worktree at HEAD.
 """
 
+# /// cases
+# comment = { duration_s = 2 }
+# fork = { duration_s = 3 }
+# guest = { failure = 'got .*: 1' }
+# log = { duration_s = 2 }
+# ///
+
 import sys
 import time
 

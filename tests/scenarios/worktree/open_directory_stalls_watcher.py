@@ -3,6 +3,10 @@
 --control starts no such process.
 """
 
+# /// cases
+# default = { duration_s = 32 }
+# ///
+
 import os
 
 from support.case import IS_CONTROL, run_comparison, wait_until

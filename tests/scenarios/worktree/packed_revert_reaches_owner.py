@@ -3,6 +3,11 @@
 The argument is the commit's message. --control omits `git gc`.
 """
 
+# /// cases
+# revert = { duration_s = 3 }
+# work = { duration_s = 3, failure = 'got 1' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

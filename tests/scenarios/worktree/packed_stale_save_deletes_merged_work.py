@@ -4,6 +4,12 @@
 With `earlier_command`, `git diff` precedes the save. --control only commits.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# earlier_command = { duration_s = 3, failure = '''got 0''' }
+# unstage = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -5,6 +5,11 @@ agent later creates at that path count as older than the thread. The argument se
 --control makes it a plain directory.
 """
 
+# /// cases
+# shell = { duration_s = 2 }
+# write = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -4,6 +4,11 @@ The first argument is the command. With `holder` after it, another paused proces
 so that the result does not depend on what else the watcher held.
 """
 
+# /// cases
+# "blame holder" = { duration_s = 4, needs = ["flock"] }
+# sync = { duration_s = 6, failure = 'got exit status 1$', attempts = 10 }
+# ///
+
 import os
 import signal
 import sys

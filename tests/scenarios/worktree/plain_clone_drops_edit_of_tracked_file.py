@@ -5,6 +5,11 @@ rule.
 `git mv` moves the file's directory.
 """
 
+# /// cases
+# default = { failure = 'got .old' }
+# moved = { failure = 'got .old' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,10 @@
 --control does not prune.
 """
 
+# /// cases
+# default = { duration_s = 3, failure = 'got .*: True' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, Directory, create_repository, start_cluster
 

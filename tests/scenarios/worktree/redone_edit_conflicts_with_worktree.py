@@ -3,6 +3,10 @@
 --control omits that edit.
 """
 
+# /// cases
+# default = { duration_s = 2, failure = 'got .limit = (12|21)' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_old_repository, create_subagent_worktree
 

@@ -3,6 +3,10 @@
 The uncommitted file comes from the previous thread. --control creates it in the current thread.
 """
 
+# /// cases
+# default = { failure = 'got .one..\W$' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, read_cluster_files, start_cluster
 

@@ -3,6 +3,10 @@
 --control omits the owner's `chmod`.
 """
 
+# /// cases
+# default = { duration_s = 1, failure = 'got .*edit_remove' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_fork, create_repository
 

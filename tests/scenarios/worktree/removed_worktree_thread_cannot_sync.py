@@ -4,6 +4,11 @@ That conversation ran without a server. With --control, the checkout has a threa
 `disabled`, `cdg disable` precedes the sync.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# disabled = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import CDG, IS_CONTROL, run_comparison

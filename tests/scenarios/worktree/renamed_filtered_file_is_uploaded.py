@@ -3,6 +3,10 @@
 --control omits the edit.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SECRET, THREAD, create_repository
 

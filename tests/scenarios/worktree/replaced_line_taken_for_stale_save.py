@@ -4,6 +4,11 @@
 With `next_thread`, a new thread starts before the save.
 """
 
+# /// cases
+# default = { duration_s = 1, failure = 'got True' }
+# next_thread = { duration_s = 3, failure = 'got True' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,12 @@
 The argument selects the commands. --control uses only `git reset --hard` and the edit.
 """
 
+# /// cases
+# checkout = { duration_s = 3 }
+# stash = { duration_s = 3 }
+# unstage = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

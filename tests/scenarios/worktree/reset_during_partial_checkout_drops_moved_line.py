@@ -4,6 +4,11 @@ An edit call delays the update of the line's old file. --control syncs again bef
 With `restore`, the guest runs `git restore .` instead.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# restore = { duration_s = 3, failure = 'got 0$' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

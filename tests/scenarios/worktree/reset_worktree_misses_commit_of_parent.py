@@ -3,6 +3,10 @@
 --control lets the parent write a prompt before the merge.
 """
 
+# /// cases
+# default = { duration_s = 1, failure = 'got .*: False' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository, create_subagent_worktree
 

@@ -4,6 +4,11 @@ In `collision`, both sides create the file, and either may get the suffixed path
 both edit it and the owner renames it. --control omits the collision and the rename.
 """
 
+# /// cases
+# collision = { duration_s = 3 }
+# rename = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

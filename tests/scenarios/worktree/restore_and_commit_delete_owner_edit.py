@@ -3,6 +3,11 @@
 The argument selects who runs the commands. --control omits the commands after `git restore`.
 """
 
+# /// cases
+# agent = { duration_s = 3 }
+# person = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -4,6 +4,10 @@ The user's edit is hidden by `skip-worktree`. An agent clears the flag and appen
 `cdg restore --source PROMPT .` undoes its turn. --control never sets the flag.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

@@ -5,6 +5,10 @@ PROMPT .` then removes the user's file from the disk under both names; only the 
 it. --control leaves the file untracked but not ignored.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

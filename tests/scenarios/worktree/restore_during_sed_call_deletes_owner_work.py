@@ -4,6 +4,11 @@
 `stash`: the user runs `git stash`. --control edits with `echo`.
 """
 
+# /// cases
+# person = { duration_s = 3 }
+# script = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -4,6 +4,11 @@ With `stale`, `sed -i` and a stale save leave the same evidence, and need the op
 --control omits `--source`.
 """
 
+# /// cases
+# default = { duration_s = 3, failure = '''got \(1, 1\)''' }
+# stale = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,10 @@
 --control uses two calls.
 """
 
+# /// cases
+# default = { duration_s = 3, failure = '''got \(False, 1\)''' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

@@ -3,6 +3,10 @@
 The prompt's call runs `git add -f` on the file. --control ignores the file by name instead.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

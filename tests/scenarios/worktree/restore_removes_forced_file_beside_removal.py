@@ -3,6 +3,10 @@
 The call also removes an unrelated file. --control omits that removal.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

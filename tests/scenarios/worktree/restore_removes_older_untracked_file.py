@@ -3,6 +3,11 @@
 The argument selects the trigger: stash or ignored. --control omits it.
 """
 
+# /// cases
+# ignored = { duration_s = 2 }
+# stash = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

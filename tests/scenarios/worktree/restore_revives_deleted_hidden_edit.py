@@ -4,6 +4,10 @@ A person adds a line while git hides the file, clears the flag and deletes the l
 --control never sets the flag.
 """
 
+# /// cases
+# default = { duration_s = 3, failure = 'got 1$' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_repository
 

@@ -4,6 +4,10 @@ The owner deletes the line before the guest's edit, and then saves the guest's t
 --control saves the owner's text.
 """
 
+# /// cases
+# default = { duration_s = 2, failure = 'got 1$' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SOURCE_TEXT, create_shared_checkouts, sync_directories
 

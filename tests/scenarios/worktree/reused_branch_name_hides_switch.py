@@ -3,6 +3,10 @@
 Before the thread, `main` was renamed from `tmp`. --control renames it from another name.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     THREAD,

@@ -6,6 +6,13 @@ The guest has a recorded, uncommitted edit of another file. --control omits it.
 `rename`: as `packed`, and a save by a rename follows the revert.
 """
 
+# /// cases
+# loose = { duration_s = 3 }
+# message = { duration_s = 3 }
+# packed = { duration_s = 3 }
+# rename = { duration_s = 3, failure = '''got \['app.py'\]''' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,11 @@
 The argument selects the safeguard. --control omits the step that triggers it.
 """
 
+# /// cases
+# directory = { duration_s = 1, failure = 'got .?different' }
+# name = { duration_s = 1, failure = 'got .?different' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

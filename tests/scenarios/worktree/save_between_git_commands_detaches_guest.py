@@ -5,6 +5,11 @@
 --control omits the first git command.
 """
 
+# /// cases
+# replace = { duration_s = 3, failure = 'got 1$' }
+# undo = { duration_s = 3, failure = 'got 1$' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

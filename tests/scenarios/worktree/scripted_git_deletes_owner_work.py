@@ -3,6 +3,13 @@
 The argument selects the call's other commands. --control omits them.
 """
 
+# /// cases
+# clean = { duration_s = 3 }
+# recreation = { duration_s = 3, failure = 'got 1$' }
+# restore = { duration_s = 3 }
+# staged_edit = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -5,6 +5,12 @@ result depends on random actor IDs, so the scenario runs 8 times. The control om
 merge.
 """
 
+# /// cases
+# binary = { duration_s = 3 }
+# mode = { duration_s = 3 }
+# rename = { duration_s = 3 }
+# ///
+
 import sys
 import time
 

@@ -3,6 +3,11 @@
 With `redirection`, only `2>&1` and git follow it. --control omits `git status`.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# redirection = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -5,6 +5,10 @@ commit, which never happened; the guest leaves the branch and never gets the edi
 omits the reset.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
 

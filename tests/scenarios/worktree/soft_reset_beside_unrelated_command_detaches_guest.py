@@ -3,6 +3,12 @@
 The argument selects the other command. --control omits it.
 """
 
+# /// cases
+# checkout = { duration_s = 3 }
+# list = { duration_s = 3 }
+# unstage = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -4,6 +4,12 @@ The argument selects the edit: in a `large` file, in a `submodule`, or before a 
 scan. --control uses a small file, uses a plain directory, or scans before the stash.
 """
 
+# /// cases
+# large = { duration_s = 2, failure = '''got \{'is_recorded': False\}''' }
+# stash = { duration_s = 2, failure = '''got \{'is_recorded': False\}''' }
+# submodule = { duration_s = 2, failure = '''got \{'is_recorded': False\}''' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,6 +3,10 @@
 --control omits the commit during the thread.
 """
 
+# /// cases
+# default = { duration_s = 20 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, Directory, create_old_repository
 

@@ -3,6 +3,11 @@
 The argument selects the edit. With `scan`, another scan precedes it. --control omits `git add`.
 """
 
+# /// cases
+# append = { duration_s = 4 }
+# replace = { duration_s = 4 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

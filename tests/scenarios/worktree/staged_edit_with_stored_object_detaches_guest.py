@@ -4,6 +4,11 @@
 `packed`: `git gc` follows the commit before a scan; --control omits `git gc`.
 """
 
+# /// cases
+# packed = { duration_s = 4 }
+# repeated = { duration_s = 4 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

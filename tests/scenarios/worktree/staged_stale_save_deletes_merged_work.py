@@ -3,6 +3,11 @@
 With `earlier_command`, git also adds another file before the save. --control omits `git add`.
 """
 
+# /// cases
+# default = { duration_s = 1 }
+# earlier_command = { duration_s = 1, failure = '''got \{'has_change': False\}''' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, require_trigger, run_comparison

@@ -5,6 +5,10 @@ lsp` and no git command after the save. The teammate's line is deleted as git's 
 a warning, and the guest is moved off the branch. --control omits the commit.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# ///
+
 import os
 import time
 

@@ -6,6 +6,12 @@ checkout, without a warning. --control omits `sed`. With `no_lsp`, the editor re
 With `adjacent`, `sed` edits the line after the teammate's.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# no_lsp = { duration_s = 3 }
+# "no_lsp adjacent" = { duration_s = 3, failure = 'got 0$' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -2,6 +2,10 @@
 `sed`.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import (
     SOURCE_TEXT,

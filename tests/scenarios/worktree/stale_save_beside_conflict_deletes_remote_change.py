@@ -4,6 +4,10 @@ Both checkouts have edited one line, and the guest has added another. The owner'
 the sync, and saves further edits of its own line and the next. --control edits a distant line.
 """
 
+# /// cases
+# default = { duration_s = 2, failure = 'got .False, False.' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SOURCE_TEXT, create_shared_checkouts, sync_directories
 

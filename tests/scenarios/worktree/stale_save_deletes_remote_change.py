@@ -3,6 +3,10 @@
 The buffer has no edit of its own. With --control it has one.
 """
 
+# /// cases
+# default = { duration_s = 1, failure = '''got \{'has_change': False\}''' }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
 

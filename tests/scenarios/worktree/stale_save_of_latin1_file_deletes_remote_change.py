@@ -6,6 +6,12 @@ With `adjacent`, the save's edit is at the position of the teammate's line. With
 user moves the file before the save, with no scan between.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# adjacent = { duration_s = 3 }
+# moved = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

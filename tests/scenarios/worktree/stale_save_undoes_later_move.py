@@ -4,6 +4,11 @@ The owner moves the file again, or with `agent`, a shell call of the guest does.
 --control saves the current text.
 """
 
+# /// cases
+# default = { duration_s = 3 }
+# agent = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

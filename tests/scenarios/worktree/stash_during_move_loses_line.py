@@ -5,6 +5,10 @@ line from app.py; with `scans`, a plain edit does, and six hooks follow. With --
 not open.
 """
 
+# /// cases
+# default = { duration_s = 4 }
+# ///
+
 import contextlib
 import sys
 

@@ -2,6 +2,10 @@
 call's prompt.
 """
 
+# /// cases
+# reorder = { duration_s = 1 }
+# ///
+
 import json
 import sys
 

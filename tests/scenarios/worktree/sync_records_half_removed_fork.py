@@ -4,6 +4,11 @@
 --control omits the sync.
 """
 
+# /// cases
+# default = { duration_s = 8 }
+# new_file = { duration_s = 8 }
+# ///
+
 import subprocess
 import sys
 

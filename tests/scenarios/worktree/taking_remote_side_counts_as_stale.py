@@ -5,6 +5,12 @@ line. With `stale`, the owner saves an outdated buffer instead, which keeps the 
 --control takes the owner's side.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# revised = { duration_s = 2 }
+# stale = { duration_s = 2 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

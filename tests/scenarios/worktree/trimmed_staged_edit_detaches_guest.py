@@ -3,6 +3,11 @@
 The argument selects the commands that stage it. --control omits them.
 """
 
+# /// cases
+# add = { duration_s = 3 }
+# commit = { duration_s = 3 }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -6,6 +6,11 @@ renames a committed file, and merges the owner's edit of it after the owner has 
 The result may depend on random IDs, so several threads are tried. --control commits all edits.
 """
 
+# /// cases
+# renamed = { duration_s = 2, failure = '''got \['\w''' }
+# superseded = { duration_s = 2, failure = '''got \['\w''' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

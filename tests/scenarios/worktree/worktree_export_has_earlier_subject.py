@@ -1,5 +1,9 @@
 """The export of a worktree is named after its own prompt. --control omits the earlier commit."""
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_old_repository, create_subagent_worktree
 

@@ -6,6 +6,12 @@ With `earlier`, the owner commits another edit after the discard.
 --control creates the worktree before those edits.
 """
 
+# /// cases
+# fork = { duration_s = 2 }
+# merge = { duration_s = 2 }
+# "merge earlier" = { duration_s = 2, failure = 'got 0' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -6,6 +6,13 @@ deletes a committed line while the worktree merges `main`. --control omits that 
 With `uncommitted`, the commit omits an earlier edit of the owner.
 """
 
+# /// cases
+# fork = { duration_s = 15 }
+# guest = { duration_s = 15 }
+# line = { duration_s = 15 }
+# "line uncommitted" = { duration_s = 15, failure = '''got \{'conflicts': [1-9]''' }
+# ///
+
 import sys
 
 from support.case import IS_CONTROL, run_comparison

@@ -5,6 +5,14 @@ the worktree while the worktree merges `main`. The result depends on random IDs,
 scenario runs 12 times. In the control, the guest syncs before the owner syncs and merges.
 """
 
+# /// cases
+# chmod = { duration_s = 15 }
+# delete_line = { duration_s = 15 }
+# edit = { duration_s = 15 }
+# merge = { duration_s = 15 }
+# remove = { duration_s = 15 }
+# ///
+
 import sys
 import time
 

@@ -4,6 +4,10 @@ The path once had an older untracked file. Another process holds the scan lock f
 during the closing hook. --control omits the lock.
 """
 
+# /// cases
+# default = { duration_s = 2 }
+# ///
+
 import fcntl
 
 from support.case import IS_CONTROL, run_comparison

@@ -1,5 +1,7 @@
 # Many small files never get snapshots, so an old version can take over 300 ms
 - Status: open
+- Kind: other
+- Known issue: Files with under 128 deltas can lack snapshots however many there are, so opening an old version replays all of them. With 7,000 small files that had snapshots, it took up to 294 ms on a loaded machine
 - Scripts: `many_files_replay_at_every_open`, `small_files_replay_history`
 - Finder: a model that tested the merge engine
 - Symptom: Many small files never get snapshots, so an old version can take over 300 ms.

@@ -1,5 +1,8 @@
 # An old version opens slowly without snapshots
 - Status: open
+- Kind: other
+- Known issue: In a store without snapshots, the first open of a version 2M deltas back replays the history, and can take over 300 ms
+- Advice: Sync with `wait_for_snapshots`
 - Scripts: `old_version_slow_without_snapshots`, `first_read_replays_history`
 - Finder: a model that read the project's documents and test records
 - Symptom: In a store without snapshots, opening a version 2M deltas back takes over 300 ms.
