@@ -26,6 +26,7 @@ mod outer_checkout;
 mod redactions;
 mod sessions;
 mod shelved_bases;
+mod shown_holds;
 mod stale_blobs;
 mod stale_saves;
 pub mod state;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::branches::BranchState;
 use super::migration::BulkCheckout;
 use super::sessions::{CallPhase, Sessions};
+use super::shown_holds::ShownHold;
 use crate::error::Result;
 use crate::json::{decode_json, encode_json};
 use crate::layout::Layout;
@@ -25,6 +26,8 @@ pub struct RecorderState {
     pub base: Frontier,
     /// The version of each path that a checkout could not update.
     pub path_bases: BTreeMap<String, Frontier>,
+    /// The directory's holds that were open at its last checkout.
+    pub holds: Vec<ShownHold>,
     /// Names the directory in the messages for its people's edits. `None` stands for its ID.
     pub source_name: Option<String>,
     /// A copy keeps the name of its original until it has recorded the edits that were pending there.
@@ -93,7 +96,14 @@ impl RecorderState {
         recent.flat_map(|open_call| &open_call.call.paths)
     }
 
-    /// Returns the version that the file at `path` shows.
+    /// Returns the version that the file at `path` shows: its base, and the tip of its hold.
+    pub fn get_shown_version(&self, path: &str) -> Frontier {
+        let holds = self.holds.iter().filter(|hold| hold.paths.contains(path));
+        let tips = holds.flat_map(|hold| hold.tip.iter());
+        self.get_base(path).iter().chain(tips).copied().collect()
+    }
+
+    /// Returns the version of the branch that the file at `path` shows, without held changes.
     pub fn get_base(&self, path: &str) -> &Frontier {
         self.path_bases.get(path).unwrap_or(&self.base)
     }
