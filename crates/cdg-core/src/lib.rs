@@ -38,7 +38,8 @@ pub use query::{
     BlameOrigin, BlameSpan, BlobPatterns, ChangeSpan, CharacterPosition, CharacterSpan,
     CharacterTrace, Comment, Conflict, ConflictDetail, ConflictKind, ConflictPaths, ConflictSide,
     FileDiff, FileReader, GitBases, GitChange, HistoryFilter, MarkedText, Message, MessageEdit,
-    Occurrences, OriginSpan, Redaction, SearchGap, SearchedBlobs, StateHash, TextBounds, Timeline,
+    Occurrences, OriginSpan, Redaction, SearchGap, SearchedBlobs, StateHash, TextBounds,
+    TextFragment, Timeline,
 };
 pub use source::Source;
 pub use tree::FileEntry;

@@ -19,6 +19,7 @@ mod path_merge;
 mod redaction;
 mod state_hash;
 mod text_conflicts;
+mod text_fragments;
 mod timeline;
 mod transcript;
 
@@ -35,6 +36,7 @@ pub use path_merge::{GitBases, GitChange};
 pub use redaction::{BlobPatterns, Occurrences, Redaction, SearchGap, SearchedBlobs, TextBounds};
 pub use state_hash::StateHash;
 pub use text_conflicts::{ConflictDetail, ConflictSide, MarkedText};
+pub use text_fragments::TextFragment;
 pub use timeline::Timeline;
 pub use transcript::Message;
 

@@ -1,0 +1,174 @@
+//! Splits the save of one text file into published and held hunks.
+
+use std::cell::LazyCell;
+use std::ops::Range;
+
+use cdg_diff::{Replacement, diff_text_lines};
+use rustc_hash::FxHashMap;
+
+use crate::baseline::Baseline;
+use crate::changes::{Change, get_touching_blocks, list_changes};
+use crate::dependencies::{EarlierHold, hold_moves};
+use crate::history::{History, Segment, has_received_change};
+use crate::reason::HoldReason;
+use crate::received::ReceivedChanges;
+
+/// A change whose exact old and new text a successful edit call, an editor buffer or a cdg command
+/// has stated. `old` counts bytes of the previous text on disk, and `new` of the saved text.
+pub type Proof = Replacement;
+
+/// What an unproven change of one text file may not undo.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Protection<'a> {
+    /// The file at the directory's base, without holds. The visible segments form the base text.
+    pub segments: &'a [Segment],
+    /// The previous text on disk, if the file has a hold. Otherwise that is the base text.
+    pub held_text: Option<&'a str>,
+    /// Texts to which published text may not return. While another directory follows the branch,
+    /// these are the file in git's `HEAD` and index *at the previous scan*. The current ones would
+    /// also match a pulled or newly staged change.
+    pub baselines: &'a [&'a str],
+    /// Whether this is the first scan after a new boot ID or mount ID, or after a copy. Any deletion
+    /// may then be the result of a lost write.
+    pub is_after_restart: bool,
+}
+
+/// A block of changed lines.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hunk {
+    /// Bytes of the base text.
+    pub old: Range<usize>,
+    /// Bytes of the saved text.
+    pub new: Range<usize>,
+    /// `None` for a published hunk.
+    pub hold_reason: Option<HoldReason>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Partition {
+    /// All differences between the base text and the saved text, in ascending order.
+    pub hunks: Vec<Hunk>,
+    /// The base text with only the published hunks applied.
+    pub published_text: String,
+}
+
+impl Partition {
+    /// Returns the reason with the highest precedence, or `None` if no hunk is held.
+    pub fn find_hold_reason(&self) -> Option<HoldReason> {
+        self.hunks.iter().filter_map(|hunk| hunk.hold_reason).min()
+    }
+
+    pub fn has_held_hunks(&self) -> bool {
+        self.find_hold_reason().is_some()
+    }
+}
+
+/// Compares `saved` with the base text, and decides for each hunk whether it is published.
+///
+/// `proofs` are in ascending order. One that is out of order or out of range proves nothing.
+/// The time is O(n log n) in the total length of the texts.
+pub fn partition_hunks(saved: &str, protection: &Protection, proofs: &[Proof]) -> Partition {
+    let history = History::new(protection.segments);
+    let base = history.base.as_str();
+    let changes = list_changes(base, saved);
+    let previous = protection.held_text.unwrap_or(base);
+    let held_blocks = (protection.held_text).map_or(Vec::new(), |text| diff_text_lines(base, text));
+    let earlier_hold = EarlierHold::new(base, previous, &held_blocks);
+    let proven_text = apply_proofs(previous, saved, proofs);
+    let proven_blocks =
+        LazyCell::new(|| locate_proven_blocks(previous, &proven_text, &held_blocks));
+    let is_fully_proven = held_blocks.is_empty() && proven_text == saved;
+    let is_proven = |change: &Change| {
+        is_fully_proven
+            || (!proofs.is_empty()
+                && proven_blocks.get(&change.lines.old) == Some(&change.new_text))
+    };
+    let received =
+        has_received_change(protection.segments).then(|| ReceivedChanges::new(&history, saved));
+    let baselines = LazyCell::new(|| {
+        let mut texts = protection.baselines.to_vec();
+        texts.dedup();
+        texts.retain(|&text| text != base);
+        Vec::from_iter((texts.into_iter()).map(|text| Baseline::new(text, base, saved, &changes)))
+    });
+    let find_observed_reason = |change: &Change| {
+        let reason = received
+            .as_ref()
+            .and_then(|received| received.find_reason(change));
+        if reason.is_some() {
+            reason
+        } else if (baselines.iter()).any(|baseline| baseline.is_restored_by(change)) {
+            Some(HoldReason::ReturnsToBaseline)
+        } else {
+            let deletes_text = change.list_deleted_texts().any(|text| !text.is_empty());
+            (protection.is_after_restart && deletes_text).then_some(HoldReason::DeletesAfterRestart)
+        }
+    };
+    let mut reasons = Vec::from_iter(changes.iter().map(|change| {
+        let reason = (!is_proven(change)).then(|| find_observed_reason(change));
+        (reason.flatten())
+            .or_else(|| (earlier_hold.is_continued_by(change)).then_some(HoldReason::ContinuesHold))
+    }));
+    hold_moves(base, &changes, &mut reasons);
+
+    let hunks = Vec::from_iter(
+        changes
+            .iter()
+            .zip(reasons)
+            .map(|(change, hold_reason)| Hunk {
+                old: change.lines.old.clone(),
+                new: change.lines.new.clone(),
+                hold_reason,
+            }),
+    );
+    let published = hunks.iter().filter(|hunk| hunk.hold_reason.is_none());
+    let published = published.map(|hunk| (hunk.old.clone(), &saved[hunk.new.clone()]));
+    Partition {
+        published_text: replace_ranges(base, published),
+        hunks,
+    }
+}
+
+/// Returns the text that the file would have if only the proven changes had happened.
+fn apply_proofs(previous: &str, saved: &str, proofs: &[Proof]) -> String {
+    let mut end = 0;
+    let valid_proofs = proofs.iter().filter_map(|proof| {
+        let text = saved.get(proof.new.clone())?;
+        (previous.get(proof.old.clone())).filter(|_| end <= proof.old.start)?;
+        end = proof.old.end;
+        Some((proof.old.clone(), text))
+    });
+    replace_ranges(previous, valid_proofs)
+}
+
+/// Maps the range in the base text of each proven block of lines to its new text. Blocks that touch
+/// held lines have no such range.
+fn locate_proven_blocks<'a>(
+    previous: &str,
+    proven_text: &'a str,
+    held_blocks: &[Replacement],
+) -> FxHashMap<Range<usize>, &'a str> {
+    let blocks = diff_text_lines(previous, proven_text).into_iter();
+    let blocks = blocks
+        .filter(|block| get_touching_blocks(held_blocks, |held| &held.new, &block.old).is_empty());
+    let locate_block = |block: Replacement| {
+        let count = held_blocks.partition_point(|held| held.new.end <= block.old.start);
+        let start = (held_blocks[..count].last()).map_or(block.old.start, |held| {
+            held.old.end + (block.old.start - held.new.end)
+        });
+        (start..start + block.old.len(), &proven_text[block.new])
+    };
+    blocks.map(locate_block).collect()
+}
+
+fn replace_ranges<'a>(
+    text: &str,
+    replacements: impl Iterator<Item = (Range<usize>, &'a str)>,
+) -> String {
+    let (mut result, mut offset) = (String::with_capacity(text.len()), 0);
+    for (range, new_text) in replacements {
+        result.extend([&text[offset..range.start], new_text]);
+        offset = range.end;
+    }
+    result + &text[offset..]
+}
