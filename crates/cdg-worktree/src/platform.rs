@@ -59,6 +59,27 @@ pub fn sync_file_system(directory: &File) -> io::Result<()> {
     directory.sync_all()
 }
 
+/// Returns the inode number of `name`, and the seconds and nanoseconds of its birth time or, if the
+/// file system has none, of its modification time.
+#[cfg(target_os = "linux")]
+pub fn read_inode_birth(directory: impl AsFd, name: &str) -> io::Result<(u64, i64, i64)> {
+    use rustix::fs::{AtFlags, StatxFlags, statx};
+
+    let fields = StatxFlags::INO | StatxFlags::BTIME | StatxFlags::MTIME;
+    let stat = statx(directory, name, AtFlags::SYMLINK_NOFOLLOW, fields)?;
+    let time = match stat.stx_mask & StatxFlags::BTIME.bits() {
+        0 => stat.stx_mtime,
+        _ => stat.stx_btime,
+    };
+    Ok((stat.stx_ino, time.tv_sec, time.tv_nsec.into()))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn read_inode_birth(directory: impl AsFd, name: &str) -> io::Result<(u64, i64, i64)> {
+    let stat = rustix::fs::statat(directory, name, rustix::fs::AtFlags::SYMLINK_NOFOLLOW)?;
+    Ok((stat.st_ino, stat.st_birthtime, stat.st_birthtime_nsec))
+}
+
 #[cfg(target_os = "linux")]
 pub fn create_fifo(path: &Path) -> io::Result<()> {
     let mode = rustix::fs::Mode::from_raw_mode(0o600);

@@ -330,6 +330,8 @@ mod tests {
                 old_blobs: Default::default(),
                 emptied_paths: Vec::new(),
                 write_time_ms: None,
+                moves: Default::default(),
+                git_baseline: None,
             };
             database.append_entry(0, &observation, &[change]).unwrap();
             database

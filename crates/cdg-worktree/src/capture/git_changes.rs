@@ -11,16 +11,22 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use cdg_delta::{BlobId, FileMode, GitRecord};
 use serde::{Deserialize, Serialize};
 
+use super::Capture;
 use super::discards::DiscardEvidence;
 use super::disk_state::DiskState;
 use super::running_commands::RunningCommands;
+use super::scanning::GIT_STATE_KEY;
 use crate::disk::content::{FileChange, FileContent};
 use crate::disk::index::IndexEntry;
 use crate::error::Result;
-use crate::git::{DETACHED_HEAD, GitState, Repository, TreeEntry, compute_object_id};
+use crate::git::{
+    DETACHED_HEAD, GitBaseline, GitState, PathBlobs, Repository, TreeEntry, compute_object_id,
+};
 use crate::lineage::{is_unrelated, measure_distance};
 use crate::renames::match_renames;
 
+/// [`GitState::staged_blobs`] at the last scan.
+const STAGED_BLOBS_KEY: &str = "git_staged_blobs";
 /// How many of git's contents for a path are compared with an edited file.
 const MAX_SOURCE_COUNT: usize = 12;
 /// How many of git's contents for a path may be the base or the other side of a committed merge.
@@ -86,6 +92,28 @@ impl GitChange {
                 .filter(|name| *name != DETACHED_HEAD)
                 .map(Into::into),
         }
+    }
+}
+
+impl Capture {
+    pub(super) fn save_git_state(&self, state: &GitState) -> Result<()> {
+        if let Some(blobs) = &state.staged_blobs {
+            self.database.set_value(STAGED_BLOBS_KEY, blobs)?;
+        }
+        self.database.set_value(GIT_STATE_KEY, state)
+    }
+
+    /// Returns `None` outside a git checkout. Call it before git's state of this scan is saved.
+    pub(super) fn load_git_baseline(&self, state: &DiskState) -> Result<Option<GitBaseline>> {
+        if self.get_checkout().is_none() {
+            return Ok(None);
+        }
+        let mut blobs: PathBlobs = (self.database.get_value(STAGED_BLOBS_KEY)?).unwrap_or_default();
+        let changes = state.changes.iter();
+        Ok(Some(GitBaseline {
+            commit: (state.old_git.as_ref().unwrap_or(&state.new_git).head).clone(),
+            staged_blobs: (changes.filter_map(|change| blobs.remove_entry(&change.path))).collect(),
+        }))
     }
 }
 

@@ -18,6 +18,7 @@ pub mod index_editor;
 mod large_values;
 pub mod markers;
 mod migration;
+mod moves;
 mod private_files;
 mod private_moves;
 mod removed_files;
@@ -189,6 +190,7 @@ impl Capture {
         let removed_paths = Vec::from_iter(removals.map(|change| change.path.clone()));
         let mount = Mount::read(self.layout.get_root());
         let emptied_paths = self.extract_emptied_files(&mut state, &mount)?;
+        let moves = self.find_proven_moves(&mut state)?;
         state.paths_before_git = self.list_paths_before_git(&state)?;
         let git_change = self.extract_git_change(&mut state)?;
         (state.inspected_paths).retain(|path| !state.unsettled_paths.contains(path));
@@ -207,6 +209,8 @@ impl Capture {
                     old_blobs: BTreeMap::new(),
                     emptied_paths,
                     write_time_ms: None,
+                    moves: BTreeMap::new(),
+                    git_baseline: None,
                 };
                 database.append_entry(time_ms, &observation, &[])?;
             }
@@ -221,6 +225,8 @@ impl Capture {
                     write_time_ms: self
                         .find_write_time(&state)
                         .map(|write_ms| write_ms.min(time_ms)),
+                    moves,
+                    git_baseline: self.load_git_baseline(&state)?,
                 };
                 database.append_entry(time_ms, &observation, &state.changes)?;
             }

@@ -120,7 +120,7 @@ impl Capture {
         let seeded: GitState = self.database.get_value(GIT_STATE_KEY)?.unwrap_or_default();
         let current = self.refresh_git_state(&seeded)?;
         if current.head == seeded.head {
-            self.database.set_value(GIT_STATE_KEY, &current)?;
+            self.save_git_state(&current)?;
         }
         Ok(())
     }
@@ -771,7 +771,7 @@ impl Capture {
             self.save_known_file_time()?;
         }
         if state.is_complete {
-            self.database.set_value(GIT_STATE_KEY, &state.new_git)?;
+            self.save_git_state(&state.new_git)?;
             self.save_command_time(&state)?;
             let old_counts = self.load_delay_counts()?;
             let counts = state.unsettled_paths.iter().map(|path| {

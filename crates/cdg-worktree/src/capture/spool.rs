@@ -15,9 +15,11 @@ use super::running_commands::RunningCommands;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent, decode_mode, encode_mode};
 use crate::error::{Error, Result};
+use crate::git::GitBaseline;
 use crate::hooks::event::{EventKind, HookEvent, StatedEdit, ToolEffect};
 use crate::hooks::transcript::Transcript;
 use crate::json::{decode_json, encode_json};
+use crate::renames::ProvenMoves;
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -34,6 +36,11 @@ pub enum Observation {
         /// When the first of the files was written, if a commit may lie between that and the scan.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         write_time_ms: Option<u64>,
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        moves: ProvenMoves,
+        /// `None` outside a git checkout.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        git_baseline: Option<GitBaseline>,
     },
     /// Git wrote files or changed its branch.
     #[serde(alias = "import")]
@@ -175,6 +182,8 @@ impl Database {
                         old_blobs: Default::default(),
                         emptied_paths: Vec::new(),
                         write_time_ms: None,
+                        moves: ProvenMoves::new(),
+                        git_baseline: None,
                     };
                     self.insert_entry(id.nonce, id.get_time_ms(), &observation, "")?;
                 }

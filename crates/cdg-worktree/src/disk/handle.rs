@@ -18,6 +18,11 @@ use crate::platform;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Fingerprint(pub u64);
 
+/// A hash of a file's inode number and birth time. A rename keeps it, and a new file that reuses the
+/// inode number has another. Without birth times, the modification time stands in.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct FileIdentity(pub u64);
+
 #[derive(Clone, Copy)]
 pub struct FilePermissions {
     pub bits: u32,
@@ -135,6 +140,15 @@ impl DirectoryHandle {
             Err(Errno::NOENT) => Ok(None),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Returns `None` if the file `name` cannot be inspected, and so proves no move.
+    pub fn read_identity(&self, name: &str) -> Option<FileIdentity> {
+        let mut hasher = DefaultHasher::new();
+        platform::read_inode_birth(self, name)
+            .ok()?
+            .hash(&mut hasher);
+        Some(FileIdentity(hasher.finish()))
     }
 
     pub fn list_names(&self) -> io::Result<Vec<Vec<u8>>> {

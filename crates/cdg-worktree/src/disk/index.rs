@@ -8,7 +8,7 @@
 //!
 //! ```text
 //! record = fingerprint:u64le  count file*  count subdirectory:str*  count ignore_text:str*
-//! file   = name:str  fingerprint:u64le  blob:[u8; 32]  mode:varint  flags:u8  [disk_digest:u64le]
+//! file   = name:str  fingerprint:u64le  blob:[u8; 32]  mode:varint  flags:u8  [disk_digest:u64le]  [identity:u64le]
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +17,7 @@ use cdg_delta::binary::{Reader, write_bytes, write_varint};
 use cdg_delta::{BlobId, DecodeError, FileMode};
 
 use super::content::{FileContent, decode_mode, encode_mode};
-use super::handle::Fingerprint;
+use super::handle::{FileIdentity, Fingerprint};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct IndexEntry {
@@ -29,6 +29,8 @@ pub struct IndexEntry {
     pub disk_digest: u64,
     /// Recorded even if an ignore rule matches: git tracks the file, or `cdg add` named it.
     pub is_forced: bool,
+    /// `None` until a scan or a checkout has seen the file.
+    pub identity: Option<FileIdentity>,
 }
 
 const FORCED_FLAG: u8 = 1;
@@ -36,6 +38,8 @@ const FORCED_FLAG: u8 = 1;
 const STALE_FLAG: u8 = 2;
 /// The form on disk differs from the stored one, and its digest follows.
 const CONVERTED_FLAG: u8 = 4;
+/// The file's identity follows. Releases up to 0.3.1 stored none.
+const IDENTITY_FLAG: u8 = 8;
 
 impl IndexEntry {
     /// Matches no file, so the next scan reports the file as changed.
@@ -45,6 +49,7 @@ impl IndexEntry {
         mode: FileMode::Regular,
         disk_digest: 0,
         is_forced: false,
+        identity: None,
     };
 
     pub fn new(content: &FileContent) -> Self {
@@ -90,12 +95,16 @@ impl DirectoryRecord {
             output.extend(entry.fingerprint.0.to_le_bytes());
             output.extend(entry.blob.0);
             write_varint(&mut output, encode_mode(entry.mode).into());
-            let flags = if entry.is_forced { FORCED_FLAG } else { 0 };
+            let flags = if entry.is_forced { FORCED_FLAG } else { 0 }
+                | entry.identity.map_or(0, |_| IDENTITY_FLAG);
             if entry.disk_digest == IndexEntry::from_blob(entry.blob, entry.mode).disk_digest {
                 output.push(flags);
             } else {
                 output.push(flags | CONVERTED_FLAG);
                 output.extend(entry.disk_digest.to_le_bytes());
+            }
+            if let Some(identity) = entry.identity {
+                output.extend(identity.0.to_le_bytes());
             }
         }
         write_strings(&mut output, self.subdirectories.iter());
@@ -151,6 +160,9 @@ fn read_file(reader: &mut Reader<'_>) -> Result<(String, IndexEntry), DecodeErro
     }
     if flags & CONVERTED_FLAG != 0 {
         entry.disk_digest = u64::from_le_bytes(reader.read_array()?);
+    }
+    if flags & IDENTITY_FLAG != 0 {
+        entry.identity = Some(FileIdentity(u64::from_le_bytes(reader.read_array()?)));
     }
     Ok((name, entry))
 }

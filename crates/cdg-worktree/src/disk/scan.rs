@@ -329,7 +329,13 @@ impl DirectoryScanner<'_> {
     /// Returns whether the file still exists.
     fn check_known_file(&mut self, name: &str, entry: &mut IndexEntry) -> bool {
         let result = match self.handle.get_child_metadata(name) {
-            Ok(Some(metadata)) if metadata.get_fingerprint() == entry.fingerprint => Ok(()),
+            Ok(Some(metadata)) if metadata.get_fingerprint() == entry.fingerprint => {
+                if entry.identity.is_none() {
+                    entry.identity = self.handle.read_identity(name);
+                    self.is_modified |= entry.identity.is_some();
+                }
+                Ok(())
+            }
             Ok(Some(metadata)) if !metadata.is_directory() => {
                 self.read_known_file(name, metadata, entry)
             }
@@ -381,6 +387,7 @@ impl DirectoryScanner<'_> {
             *entry = current;
         }
         entry.fingerprint = fingerprint;
+        entry.identity = self.handle.read_identity(name);
         self.is_modified = true;
         Ok(())
     }
@@ -489,6 +496,7 @@ impl DirectoryScanner<'_> {
             let content = self.handle.read_file(name, &metadata)?;
             let mut entry = IndexEntry::new(&content);
             entry.fingerprint = metadata.get_stable_fingerprint(self.scanner.time_ms);
+            entry.identity = self.handle.read_identity(name);
             record.files.insert(name.to_owned(), entry);
             self.scanner
                 .add_change(path, None, Some((content, metadata)));

@@ -157,7 +157,10 @@ impl<'a> StagedFile<'a> {
             root,
             swap,
             expected,
-            entry: Some(entry),
+            entry: Some(IndexEntry {
+                identity: directory.read_identity(&temporary_name),
+                ..entry
+            }),
         })
     }
 

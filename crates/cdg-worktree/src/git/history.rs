@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::index_links::get_change_time;
 use super::objects::MAX_PATH_ARGUMENT_COUNT;
-use super::{Repository, TreeEntry, compute_fingerprint, compute_object_id, split_fields};
+use super::{
+    PathBlobs, Repository, TreeEntry, compute_fingerprint, compute_object_id, split_fields,
+};
 use crate::clock::get_time_ms;
 use crate::digest::compute_digest;
 use crate::error::Result;
@@ -65,6 +67,9 @@ pub struct GitState {
     reflog_position: Vec<String>,
     /// That of git's index, if it has a hard link.
     pub(super) index_inode: Option<u64>,
+    /// Where the index differs from `head`. It can be large, so only a newly read state has it.
+    #[serde(skip)]
+    pub staged_blobs: Option<PathBlobs>,
 }
 
 impl GitState {
@@ -130,6 +135,7 @@ impl Repository {
         Ok(GitState {
             fingerprint,
             time_ms,
+            staged_blobs: Some(self.list_staged_blobs(head.as_deref())?),
             head,
             branch: Some(self.get_branch()?),
             stashes: stashes.lines().map(str::to_owned).collect(),
@@ -587,14 +593,9 @@ impl Repository {
             // `from` has been garbage collected.
             return self.list_tree(to, &[]);
         };
-        // Each entry is ":OLD_MODE NEW_MODE OLD_OBJECT NEW_OBJECT STATUS", then its path.
-        let parse_entry = |fields: &[Option<&str>]| {
-            let mut words = fields[0]?.split(' ');
-            TreeEntry::parse(fields[1]?, words.nth(1)?, words.nth(1)?)
-        };
         Ok(split_fields(&output)
             .chunks_exact(2)
-            .filter_map(parse_entry)
+            .filter_map(TreeEntry::parse_change)
             .collect())
     }
 }

@@ -1,6 +1,7 @@
 //! Reads and writes a git repository through the user's own `git` program, which supports every
 //! repository format and configuration that the user has. No command here uses the network.
 
+mod baseline;
 mod clean;
 mod command_times;
 mod conversion;
@@ -20,6 +21,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
+pub(crate) use baseline::{GitBaseline, PathBlobs};
 pub(crate) use clean::{AccessTimes, RemovalTime};
 pub(crate) use conversion::{ATTRIBUTES_FILE_NAME, Conversion, ConversionReport};
 pub(crate) use export::CommitBuilder;

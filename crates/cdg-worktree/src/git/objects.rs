@@ -31,6 +31,12 @@ impl TreeEntry {
             object: object.to_owned(),
         })
     }
+
+    /// Parses the new side of ":OLD_MODE NEW_MODE OLD_OBJECT NEW_OBJECT STATUS", and then its path.
+    pub(super) fn parse_change(fields: &[Option<&str>]) -> Option<Self> {
+        let mut words = fields[0]?.split(' ');
+        Self::parse(fields[1]?, words.nth(1)?, words.nth(1)?)
+    }
 }
 
 impl Repository {

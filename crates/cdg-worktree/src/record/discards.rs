@@ -147,7 +147,7 @@ impl Recorder<'_> {
             BTreeMap::from_iter(entries.into_iter().map(|entry| entry.path).zip(contents));
         let changes = database.read_changes(entry.sequence + 1)?;
         let document = self.replica.get_document();
-        for update in plan_updates(document, &self.state.base, &changes)? {
+        for update in plan_updates(document, &self.state.base, &changes, &BTreeMap::new())? {
             if let (Some((from, _)), Some((to, _))) = (&update.old, &update.new)
                 && from != to
             {

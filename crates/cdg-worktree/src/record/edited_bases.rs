@@ -123,7 +123,7 @@ impl Recorder<'_> {
                 database.set_value(&stale_saves::format_key(path), &[older_base])?;
                 // People undo their own edits, so only the received change is kept.
                 let (path, content) = (path.to_owned(), Some(received));
-                let origin = Origin::Disk(attribution, &BTreeMap::new());
+                let origin = Origin::Disk(attribution, &BTreeMap::new(), &BTreeMap::new());
                 self.record_changes(vec![FileChange { path, content }], &origin, get_time_ms())?;
             }
             return Ok(Some(older_base.clone()));

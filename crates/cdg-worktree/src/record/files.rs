@@ -15,11 +15,7 @@ use crate::disk::content::{FileChange, FileContent};
 use crate::disk::is_within_path;
 use crate::editor::{Change, list_keystrokes};
 use crate::error::Result;
-use crate::lineage::is_replaced;
-use crate::renames::match_renames;
-
-/// Shorter content, such as a version number, equals that of another file by coincidence.
-const MIN_REPLACED_FILE_BYTES: usize = 20;
+use crate::renames::{ProvenMoves, match_changes};
 
 /// One splice. Its ranges count bytes of the file's old and new text.
 #[derive(Clone)]
@@ -136,31 +132,16 @@ pub fn plan_updates(
     document: &mut Document,
     base: &[DeltaId],
     changes: &[FileChange],
+    moves: &ProvenMoves,
 ) -> Result<Vec<FileUpdate>> {
     let mut updates = Vec::new();
     for FileChange { path, content } in changes {
         let new = content.clone().map(|content| (path.clone(), content));
         let update = FileUpdate::read(document, base, path, new)?;
-        updates.extend((update.new != update.old).then_some(update));
+        updates.extend((update.new != update.old || moves.contains_key(path)).then_some(update));
     }
-    // A file with unrelated content may have taken the path of one that moved or was overwritten.
-    let (mut sources, mut targets) = ((Vec::new(), Vec::new()), (Vec::new(), Vec::new()));
-    for (index, FileUpdate { old, new, .. }) in updates.iter().enumerate() {
-        if updates.len() > 1
-            && old
-                .as_ref()
-                .zip(new.as_ref())
-                .is_none_or(|(old, new)| is_replaced(&old.1, &new.1))
-        {
-            let is_movable = |file: &&(String, FileContent)| {
-                old.is_none() || new.is_none() || file.1.bytes.len() >= MIN_REPLACED_FILE_BYTES
-            };
-            sources.extend(old.as_ref().filter(is_movable).map(|old| (index, old)));
-            targets.extend(new.as_ref().filter(is_movable).map(|new| (index, new)));
-        }
-    }
-    let (pairs, source_indexes, target_indexes): (_, Vec<usize>, Vec<usize>) =
-        (match_renames(&sources.1, &targets.1), sources.0, targets.0);
+    let sides = (updates.iter()).map(|update| [update.old.as_ref(), update.new.as_ref()]);
+    let pairs = match_changes(&Vec::from_iter(sides), moves);
     let take_old_file = |update: &mut FileUpdate| FileUpdate {
         old: update.old.take(),
         new: None,
@@ -172,10 +153,10 @@ pub fn plan_updates(
     let moved_files = Vec::from_iter(
         pairs
             .iter()
-            .map(|(source, _)| take_old_file(&mut updates[source_indexes[*source]])),
+            .map(|(source, _)| take_old_file(&mut updates[*source])),
     );
     for ((_, target), moved) in pairs.into_iter().zip(moved_files) {
-        let update = &mut updates[target_indexes[target]];
+        let update = &mut updates[target];
         let overwritten = take_old_file(update);
         (update.old, update.was_blob) = (moved.old, moved.was_blob);
         updates.push(overwritten);

@@ -132,7 +132,11 @@ impl Recorder<'_> {
             path: swap.path.clone(),
             content: Some(content),
         };
-        let origin = Origin::Disk(&self.create_attribution(get_time_ms()), &BTreeMap::new());
+        let origin = Origin::Disk(
+            &self.create_attribution(get_time_ms()),
+            &BTreeMap::new(),
+            &BTreeMap::new(),
+        );
         self.record_group(
             BaseKind::Displaced(swap.id),
             base,

@@ -60,6 +60,7 @@ use crate::editor::apply_evidence;
 use crate::error::Result;
 use crate::layout::LockKind;
 use crate::origins::OriginSources;
+use crate::renames::ProvenMoves;
 use attribution::Attribution;
 use origins::ChangeGroup;
 use state::RecorderState;
@@ -82,7 +83,21 @@ impl Timeouts {
 enum Origin<'a> {
     Git(&'a GitRecord),
     /// With the hash that each file had on disk when it showed its base, where that is known.
-    Disk(&'a Attribution, &'a BTreeMap<String, BlobId>),
+    Disk(
+        &'a Attribution,
+        &'a BTreeMap<String, BlobId>,
+        &'a ProvenMoves,
+    ),
+}
+
+impl Origin<'_> {
+    fn get_moves(&self) -> &ProvenMoves {
+        match self {
+            // Git replaces files, and moves none.
+            Self::Git(_) => const { &ProvenMoves::new() },
+            Self::Disk(.., moves) => moves,
+        }
+    }
 }
 
 /// Which base version in [`RecorderState`] a group of changes advances.
@@ -209,6 +224,7 @@ impl<'a> Recorder<'a> {
                 precedes_hook,
                 old_blobs,
                 write_time_ms,
+                moves,
                 ..
             } => {
                 if age_ms < timeouts.open_call_ms {
@@ -232,7 +248,7 @@ impl<'a> Recorder<'a> {
                 let merge_candidates = self.list_merge_candidates(&changes);
                 self.record_changes(
                     changes,
-                    &Origin::Disk(&attribution, &old_blobs),
+                    &Origin::Disk(&attribution, &old_blobs, moves),
                     entry.time_ms,
                 )?;
                 self.merge_stale_blobs(&merge_candidates)?;
@@ -269,7 +285,12 @@ impl<'a> Recorder<'a> {
         // Text may have moved from a later group to an earlier one.
         for (path_base, changes) in groups.iter().skip(1) {
             let base = self.restrict_to_branch(path_base.clone().unwrap_or_default())?;
-            let updates = files::plan_updates(self.replica.get_document(), &base, changes)?;
+            let updates = files::plan_updates(
+                self.replica.get_document(),
+                &base,
+                changes,
+                origin.get_moves(),
+            )?;
             let group = ChangeGroup {
                 base: &base,
                 time_ms,
@@ -298,17 +319,22 @@ impl<'a> Recorder<'a> {
         let document = self.replica.get_document();
         let redaction_count = document.get_redaction_count();
         if redaction_count == 0 {
-            return files::plan_updates(document, base, changes);
+            return files::plan_updates(document, base, changes, origin.get_moves());
         }
         // A file that a checkout has not updated can be older than any redaction.
         let is_base_current =
             matches!(kind, BaseKind::Directory) && redaction_count == self.state.redaction_count;
         let old_blobs = match origin {
-            Origin::Disk(_, old_blobs) => old_blobs,
+            Origin::Disk(_, old_blobs, _) => old_blobs,
             Origin::Git(_) => &BTreeMap::new(),
         };
         let masked = self.mask_redacted_text(base, is_base_current, changes, old_blobs)?;
-        files::plan_updates(self.replica.get_document(), base, &masked)
+        files::plan_updates(
+            self.replica.get_document(),
+            base,
+            &masked,
+            origin.get_moves(),
+        )
     }
 
     /// Records changes to files that all showed `base`.
@@ -325,7 +351,7 @@ impl<'a> Recorder<'a> {
             return Ok(());
         }
         let mut write_time_ms = time_ms;
-        if let Origin::Disk(attribution, _) = origin {
+        if let Origin::Disk(attribution, ..) = origin {
             write_time_ms = attribution.write_time_ms.unwrap_or(time_ms);
             attribution.assign_causes(&mut updates);
             apply_evidence(

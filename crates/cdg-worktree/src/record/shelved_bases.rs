@@ -265,7 +265,10 @@ impl Recorder<'_> {
             };
         }
         let attribution = Attribution::from_cause(self.create_repetition_cause());
-        let (origin, time_ms) = (Origin::Disk(&attribution, &BTreeMap::new()), get_time_ms());
+        let (origin, time_ms) = (
+            Origin::Disk(&attribution, &BTreeMap::new(), &BTreeMap::new()),
+            get_time_ms(),
+        );
         let create_changes = |content: &FileContent| {
             vec![FileChange {
                 path: path.to_owned(),

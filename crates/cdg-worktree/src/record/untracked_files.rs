@@ -62,7 +62,7 @@ impl Recorder<'_> {
             Attribution::from_cause(Cause::create_unknown(UNTRACKED_AUTHOR, &text, &external_id));
         self.record_changes(
             creations,
-            &Origin::Disk(&attribution, &Default::default()),
+            &Origin::Disk(&attribution, &Default::default(), &Default::default()),
             time_ms,
         )?;
         self.replica.get_store().flush()?;

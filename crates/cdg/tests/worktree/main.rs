@@ -32,6 +32,7 @@ mod private_files;
 mod project_index;
 mod random_sessions;
 mod random_workflows;
+mod renames;
 mod repository;
 mod secrets;
 mod stale_saves;

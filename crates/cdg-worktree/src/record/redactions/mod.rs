@@ -25,7 +25,7 @@ use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::git_records::find_first_import;
 use crate::layout::Layout;
-use crate::renames::match_renames;
+use crate::renames::find_closest_sources;
 
 /// A shorter text may be ordinary anywhere but at its redacted position.
 const MIN_DISTINCTIVE_LENGTH: usize = 8;
@@ -375,7 +375,7 @@ fn mask_aligned_ranges(
                 .map(|(old_path, _)| (path, old_path)),
         );
     }
-    let renames = match_renames(&Vec::from_iter(&removed), &Vec::from_iter(&created));
+    let renames = find_closest_sources(&Vec::from_iter(&removed), &Vec::from_iter(&created));
     old_paths.extend(
         renames
             .into_iter()

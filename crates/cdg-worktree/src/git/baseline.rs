@@ -1,0 +1,117 @@
+//! The contents to which a git command can return a file: those of `HEAD` and of git's index.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cdg_delta::FileMode;
+use serde::{Deserialize, Serialize};
+
+use super::{Repository, TreeEntry, split_fields};
+use crate::disk::content::{FileContent, decode_mode, encode_mode};
+use crate::error::Result;
+
+/// A file in a git tree or in git's index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GitBlob {
+    /// In git's encoding.
+    mode: u32,
+    pub object: String,
+}
+
+impl GitBlob {
+    pub fn new(mode: FileMode, object: String) -> Self {
+        let mode = encode_mode(mode);
+        Self { mode, object }
+    }
+
+    /// Returns `None` for a removal or a submodule.
+    pub fn from_entry(entry: &TreeEntry) -> Option<Self> {
+        Some(Self::new(entry.mode?, entry.object.clone()))
+    }
+
+    pub fn create_entry(&self, path: &str) -> TreeEntry {
+        TreeEntry {
+            path: path.to_owned(),
+            mode: decode_mode(self.mode),
+            object: self.object.clone(),
+        }
+    }
+}
+
+/// By path. `None` stands for an absent file.
+pub type PathBlobs = BTreeMap<String, Option<GitBlob>>;
+
+/// `HEAD` and git's index before a scan's changes. The later ones may hold those changes themselves.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GitBaseline {
+    /// `None` on a branch without commits.
+    pub commit: Option<String>,
+    /// The changed paths at which the index differed from `commit`.
+    pub staged_blobs: PathBlobs,
+}
+
+/// A content is `None` if git lacks the path, or no longer has the object.
+#[derive(Default)]
+pub struct BaselineFile {
+    pub committed: Option<FileContent>,
+    pub staged: Option<FileContent>,
+}
+
+impl Repository {
+    /// Lists the paths at which git's index differs from `head`, apart from unmerged ones.
+    pub(super) fn list_staged_blobs(&self, head: Option<&str>) -> Result<PathBlobs> {
+        let empty_tree = match head {
+            Some(_) => None,
+            None => self.query(&["hash-object", "-t", "tree", "--stdin"])?,
+        };
+        let base = head.or(empty_tree.as_deref()).unwrap_or("HEAD");
+        let options = [
+            "diff-index",
+            "--cached",
+            "-z",
+            "--no-renames",
+            "--diff-filter=u",
+        ];
+        let output = self.run(&[&options[..], &[base, "--"]].concat(), b"")?;
+        let fields = split_fields(&output);
+        let entries = fields.chunks_exact(2).filter_map(TreeEntry::parse_change);
+        Ok(entries
+            .map(|entry| (entry.path.clone(), GitBlob::from_entry(&entry)))
+            .collect())
+    }
+
+    /// Reads each of `paths`, which must be among the changes that `baseline` precedes.
+    pub fn read_baseline_files(
+        &self,
+        baseline: &GitBaseline,
+        paths: &BTreeSet<String>,
+    ) -> Result<BTreeMap<String, BaselineFile>> {
+        let mut committed_files = match baseline.commit.as_ref().filter(|_| !paths.is_empty()) {
+            // The commit may have been garbage collected.
+            Some(commit) if self.resolve_commit(commit)?.is_some() => {
+                self.read_paths(commit, paths)?
+            }
+            _ => BTreeMap::new(),
+        };
+        let entries = Vec::from_iter(paths.iter().filter_map(|path| {
+            Some(
+                baseline
+                    .staged_blobs
+                    .get(path)?
+                    .as_ref()?
+                    .create_entry(path),
+            )
+        }));
+        let contents = self.read_files(&entries)?;
+        let mut staged_files =
+            BTreeMap::from_iter(entries.iter().map(|entry| &entry.path).zip(contents));
+        let files = paths.iter().map(|path| {
+            let committed = committed_files.remove(path).flatten();
+            let staged = match baseline.staged_blobs.contains_key(path) {
+                true => staged_files.remove(path).flatten(),
+                false => committed.clone(),
+            };
+            (path.clone(), BaselineFile { committed, staged })
+        });
+        Ok(files.collect())
+    }
+}

@@ -1,0 +1,72 @@
+//! A concurrent edit follows the file that it was made in, although another file has equal content.
+
+use crate::fixture::Checkout;
+use crate::owners::sync_all;
+use crate::syncing::start_host;
+
+const DOCKERFILE: &str = "FROM python:3.12\nCOPY . /app\nCMD main.py\n";
+
+/// Runs `script` in the checkout at `mover_index`, while the other one appends to `api/Dockerfile`.
+/// Returns the checkout that has run it, and the paths that then have the appended line.
+fn move_beside_edit(mover_index: usize, has_siblings: bool, script: &str) -> (Checkout, String) {
+    let (_cluster, owner) = start_host();
+    for name in ["api", "web"] {
+        owner.write_file(&format!("{name}/Dockerfile"), DOCKERFILE);
+        if has_siblings {
+            owner.write_file(&format!("{name}/main.py"), format!("print('{name}')\n"));
+        }
+    }
+    owner.run_cdg("sync");
+    let checkouts = [owner.clone(), owner.clone_thread("guest")];
+    let (mover, editor) = (&checkouts[mover_index], &checkouts[1 - mover_index]);
+    mover.run_shell(script);
+    editor.run_shell("echo EXPOSE >> api/Dockerfile");
+    sync_all(&checkouts);
+    let [paths, other_paths] =
+        [mover, editor].map(|checkout| checkout.run_shell("grep -rl EXPOSE * || true"));
+    assert_eq!(paths, other_paths, "{script}");
+    (mover.clone(), paths)
+}
+
+#[test]
+fn an_edit_follows_the_inode_of_an_equal_file() {
+    for (script, expected) in [
+        ("mv api server; mv web client", "server/Dockerfile\n"),
+        ("mv api client; mv web server", "client/Dockerfile\n"),
+        ("mv api server; mv web api", "server/Dockerfile\n"),
+        ("cp -r api copy; mv api server", "server/Dockerfile\n"),
+        ("rm -r web; mv api/Dockerfile z; echo x >> z", "z\n"),
+        ("sed -i.old 1s/12/13/ api/Dockerfile", "api/Dockerfile\n"),
+    ] {
+        for mover_index in [0, 1] {
+            assert_eq!(
+                move_beside_edit(mover_index, false, script).1,
+                expected,
+                "{script}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_edit_follows_a_directory_that_was_copied_and_removed() {
+    let script = "cp -r api server; cp -r web client; rm -r api web";
+    assert_eq!(move_beside_edit(0, true, script).1, "server/Dockerfile\n");
+}
+
+#[test]
+fn an_edit_of_a_file_with_no_proven_successor_is_a_conflict() {
+    let script = "cp -r api server; cp -r web client; rm -r api web";
+    let (mover, _) = move_beside_edit(0, false, script);
+    for path in ["client/Dockerfile", "server/Dockerfile"] {
+        assert_eq!(mover.read_file(path), DOCKERFILE);
+    }
+    let conflicts = mover
+        .create_command(crate::fixture::BINARY, "conflicts")
+        .output()
+        .unwrap();
+    assert!(
+        String::from_utf8_lossy(&conflicts.stdout).contains("api/Dockerfile"),
+        "{conflicts:?}"
+    );
+}
