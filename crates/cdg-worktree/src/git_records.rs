@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cdg_client::Document;
+use cdg_delta::GitRecord;
 use cdg_graph::DeltaId;
 
 use crate::error::Result;
@@ -28,7 +29,7 @@ pub fn list_git_changes(
     let first_commit = changes.first().map(|(_, commit)| commit.clone());
     changes.retain(|(_, commit)| Some(commit) != first_commit.as_ref());
     for (delta, record) in document.list_git_records(version)? {
-        // A record that is its own cause only names the git branch.
+        // A record that is its own cause only names a commit or a git branch.
         if document.get_run_structure(delta)?.cause != delta {
             changes.push((delta, record.commit.clone()));
         }
@@ -42,4 +43,35 @@ pub fn find_last_commit(document: &mut Document, version: &[DeltaId]) -> Result<
     Ok(last_change
         .map(|(_, commit)| commit)
         .or(document.get_import_commit(version)?))
+}
+
+pub fn create_commit_record(commit: &str) -> GitRecord {
+    GitRecord {
+        commit: commit.into(),
+        previous_commit: None,
+        git_branch: None,
+    }
+}
+
+/// Lists the commit records of `version`, each with its commit, ancestors first.
+///
+/// A commit record states that one of the thread's checkouts created the commit. Its ancestors contain the
+/// recorded edits that were committed, and may contain others. It changes no file, and moves no guest.
+///
+/// It is a git record that is its own cause, has parents, and names only the commit. Any other record
+/// has a previous commit, a git branch or a message as its cause, or is the thread's first delta.
+pub fn list_commit_records(
+    document: &mut Document,
+    version: &[DeltaId],
+) -> Result<Vec<(DeltaId, Arc<str>)>> {
+    let mut commits = Vec::new();
+    for (delta, record) in document.list_git_records(version)? {
+        if *record == create_commit_record(&record.commit) {
+            let header = document.get_run_structure(delta)?;
+            if header.cause == delta && !header.parents.is_empty() {
+                commits.push((delta, record.commit.clone()));
+            }
+        }
+    }
+    Ok(commits)
 }

@@ -62,7 +62,7 @@ pub use disk::is_within_path;
 pub use editor::EditorBuffer;
 pub use error::{Error, Result};
 pub use export::export_commit;
-pub use git_records::find_last_commit;
+pub use git_records::{find_last_commit, list_commit_records};
 pub use holds::{HELD_BRANCH_PREFIX, Hold, is_held_branch, list_holds};
 pub use layout::Layout;
 pub use lock_timeout::run_with_pause_detection;

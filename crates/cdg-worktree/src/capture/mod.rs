@@ -4,6 +4,7 @@
 //! distinct although no watcher runs. The `record` module turns the spool into deltas.
 
 pub mod checksum;
+mod commits;
 pub mod database;
 pub mod discards;
 pub(crate) mod disk_state;
@@ -192,6 +193,7 @@ impl Capture {
         let emptied_paths = self.extract_emptied_files(&mut state, &mount)?;
         let moves = self.find_proven_moves(&mut state)?;
         state.paths_before_git = self.list_paths_before_git(&state)?;
+        let commits = self.list_new_commits(&state)?;
         let git_change = self.extract_git_change(&mut state)?;
         (state.inspected_paths).retain(|path| !state.unsettled_paths.contains(path));
         sync_files(&self.open_root()?, &state.inspected_paths)
@@ -214,6 +216,7 @@ impl Capture {
                 };
                 database.append_entry(time_ms, &observation, &[])?;
             }
+            self.spool_commits(time_ms, commits.before_git_change)?;
             if let Some((change, files)) = git_change {
                 database.append_entry(time_ms, &Observation::Git(change), &files)?;
             }
@@ -231,6 +234,7 @@ impl Capture {
                 database.append_entry(time_ms, &observation, &state.changes)?;
             }
             append_event.map_or(Ok(()), |append_event| append_event())?;
+            self.spool_commits(time_ms, commits.after_changes)?;
             if state.is_complete && state.unsettled_paths.is_empty() {
                 self.reset_attributes_time()?;
             }

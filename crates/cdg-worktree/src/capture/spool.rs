@@ -45,6 +45,8 @@ pub enum Observation {
     /// Git wrote files or changed its branch.
     #[serde(alias = "import")]
     Git(GitChange),
+    /// These commits were created in the checkout.
+    Commits(Vec<String>),
     Hook(Box<HookEvent>),
 }
 

@@ -105,7 +105,7 @@ impl CommittedStart {
 fn read_first_head(capture: &Capture) -> Result<Option<(String, Option<String>)>> {
     for entry in capture.get_database().list_entries()? {
         match entry.observation {
-            Observation::Hook(_) => {}
+            Observation::Hook(_) | Observation::Commits(_) => {}
             Observation::Git(change) if change.left_git_branch.is_none() => {
                 return Ok(Some((change.commit, change.git_branch)));
             }

@@ -12,6 +12,7 @@ mod branches;
 mod cause;
 mod checkout;
 mod checkout_rules;
+mod commits;
 mod copies;
 mod discards;
 mod duplicates;
@@ -211,6 +212,7 @@ impl<'a> Recorder<'a> {
         let age_ms = get_time_ms().abs_diff(entry.time_ms);
         match &entry.observation {
             Observation::Hook(event) => self.record_event(entry, event, later)?,
+            Observation::Commits(commits) => self.record_commits(entry, commits)?,
             Observation::Git(change) => {
                 self.note_unscanned_edits(entry, &change.unscanned_edits, later)?;
                 self.localize_unscanned_edits(entry)?;

@@ -3,6 +3,7 @@
 mod automatic;
 mod causes;
 mod commands;
+mod commit_records;
 mod hook_faults;
 mod origins;
 
