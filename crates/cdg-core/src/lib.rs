@@ -38,7 +38,7 @@ pub use query::{
     BlameOrigin, BlameSpan, BlobPatterns, ChangeSpan, CharacterPosition, CharacterSpan,
     CharacterTrace, Comment, Conflict, ConflictDetail, ConflictKind, ConflictPaths, ConflictSide,
     FileDiff, FileReader, GitBases, GitChange, HistoryFilter, MarkedText, Message, MessageEdit,
-    Occurrences, OriginSpan, Redaction, SearchGap, SearchedBlobs, StateHash, TextBounds,
+    Occurrences, OriginSpan, Redaction, Remnant, SearchGap, SearchedBlobs, StateHash, TextBounds,
     TextFragment, Timeline,
 };
 pub use source::Source;

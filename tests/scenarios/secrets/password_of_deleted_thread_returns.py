@@ -15,7 +15,6 @@ from support.directories import (
     clone_repository,
     create_repository,
     start_cluster,
-    sync_directories,
 )
 
 URL = f"postgres://app:{SECRET}@staging"
@@ -34,7 +33,8 @@ def compute_results():
     editor.replace_text("settings.py", "staging", "db2")
     editor.run_shell("cdg status")
     redactor.run_shell(f"cdg redact --text {URL}")
-    sync_directories(editor, editor)
+    for _ in range(2):
+        assert "quarantined" in editor.run_shell("cdg sync", check=False).stderr
     editor.run_shell("cdg clone shop/second ../reader")
     text = Directory("reader").read_file("settings.py")
     return {"has_password": False}, {"has_password": SECRET in text}

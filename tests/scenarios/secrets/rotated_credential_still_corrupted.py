@@ -1,15 +1,15 @@
-"""A redaction keeps an unsynced replacement, and no checkout uploads the secret again.
+"""A redaction keeps an unsynced replacement on disk, and no checkout uploads the secret again.
 
 Without a kept credential: the password is rotated in a never-synced thread, and the only synced
-thread with the old value was deleted. The replacement must stay. --control omits the redaction.
-With one: an unsynced edit keeps a credential of the redacted text, and the command exits 0.
-That credential must not return to the cluster. --control omits the edit.
+thread with the old value was deleted. --control omits the redaction.
+With one: an unsynced edit keeps a credential of the redacted text. --control omits the edit.
+The two are twins, so both files are quarantined, and `cdg add` or `cdg restore` decides.
 """
 
 # /// cases
 # azure = { duration_s = 3 }
-# command = { duration_s = 3, failure = 'got .*\*{8,}Hn3cV8yD' }
-# encoded = { duration_s = 3, failure = 'got .*\*{8,}Hn3cV8yD' }
+# command = { duration_s = 3 }
+# encoded = { duration_s = 3 }
 # go_dsn = { duration_s = 3 }
 # label = { duration_s = 3 }
 # libpq = { duration_s = 3 }
@@ -20,7 +20,7 @@ That credential must not return to the cluster. --control omits the edit.
 # phrase = { duration_s = 3 }
 # pool = { duration_s = 3 }
 # postgres = { duration_s = 3 }
-# prose = { duration_s = 3, failure = 'got .*\*{8,}Hn3cV8yD' }
+# prose = { duration_s = 3 }
 # rds = { duration_s = 3 }
 # slack = { duration_s = 3 }
 # unicode = { duration_s = 3 }
@@ -35,9 +35,9 @@ from support.directories import (
     create_repository,
     read_cluster_files,
     start_cluster,
-    sync_directories,
 )
 
+NEW_PASSWORD = "Hn3cV8yDu5Ge1JaF"
 # Each case has a template, and the credential in it that the edit keeps.
 CASES = {
     "mysql": ("mysql+pymysql://app:{}@db.example.com/shop?charset=utf8mb4", None),
@@ -71,16 +71,29 @@ def compute_results(template, kept_credential):
         editor, thread = clone_repository(editor, "editor"), "shop/second"
         editor.run_shell(f"cdg init --thread {thread}")
     if not (IS_CONTROL and kept_credential):
-        editor.replace_text("settings.py", SECRET, "Hn3cV8yDu5Ge1JaF")
+        editor.replace_text("settings.py", SECRET, NEW_PASSWORD)
     editor.run_shell("cdg status")
     new_text = editor.read_file("settings.py")
     if not IS_CONTROL or kept_credential:
         redactor.run_shell(f"cdg redact --text '{template.format(SECRET)}'")
-    sync_directories(editor, editor)
-    if kept_credential:
-        text = read_cluster_files(cluster, thread)["settings.py"]
-        return {"has_credential": False}, {"has_credential": kept_credential in text}
-    return new_text, editor.read_file("settings.py")
+    statuses = [editor.run_shell("cdg sync", check=False).returncode for _ in range(2)]
+    disk_text = editor.read_file("settings.py")
+    cluster_text = read_cluster_files(cluster, thread)["settings.py"]
+    # The diff replaces a whole word, so the new value of `label` has no erased character.
+    if IS_CONTROL or template == CASES["label"][0]:
+        is_correct = (
+            kept_credential not in cluster_text if kept_credential else disk_text == new_text
+        )
+        return ([0, 0], True), (statuses, is_correct)
+    masked_value = NEW_PASSWORD.join("*" * len(part) for part in template.split("{}"))
+    masked_text = f"VALUE = '{masked_value}'\n"
+    editor.run_shell(f"cdg {'restore' if kept_credential else 'add'} settings.py; cdg sync")
+    final_texts = {
+        editor.read_file("settings.py"),
+        read_cluster_files(cluster, thread)["settings.py"],
+    }
+    expected = [1, 1], new_text, masked_text, {masked_text if kept_credential else new_text}
+    return expected, (statuses, disk_text, cluster_text, final_texts)
 
 
 run_comparison(compute_results, *CASES[sys.argv[1]])

@@ -33,7 +33,9 @@ pub use history::HistoryFilter;
 pub(crate) use merge_plan::MergeCheck;
 pub use message_edits::MessageEdit;
 pub use path_merge::{GitBases, GitChange};
-pub use redaction::{BlobPatterns, Occurrences, Redaction, SearchGap, SearchedBlobs, TextBounds};
+pub use redaction::{
+    BlobPatterns, Occurrences, Redaction, Remnant, SearchGap, SearchedBlobs, TextBounds,
+};
 pub use state_hash::StateHash;
 pub use text_conflicts::{ConflictDetail, ConflictSide, MarkedText};
 pub use text_fragments::TextFragment;

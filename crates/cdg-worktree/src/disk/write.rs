@@ -36,6 +36,8 @@ pub enum WriteError {
          and put it back without the redacted text"
     )]
     ForeignErasure,
+    #[error("it is quarantined; run `cdg add` or `cdg restore`")]
+    Quarantined,
     #[error("a running tool call names the file, or may have changed it")]
     InUse,
     #[error("it has conflict markers; remove them, or run `cdg resolve`")]

@@ -102,6 +102,8 @@ struct CheckoutProgress<'a> {
     index: IndexEditor<'a>,
     journal: Vec<JournalBatch>,
     markers: BTreeMap<String, MarkerAction>,
+    /// The contents that replace those of the target, because they keep quarantined text.
+    quarantined_contents: BTreeMap<String, FileContent>,
     /// The unrecorded files that stay so, even if they equal the thread's files.
     private_paths: BTreeSet<String>,
     import_rules: Option<ImportRules>,
@@ -162,6 +164,7 @@ impl Recorder<'_> {
         mut redaction_count: usize,
         is_requested: bool,
     ) -> Result<CheckoutReport> {
+        let quarantined = self.plan_quarantined_writes(&target, &paths)?;
         let (mut report, mut other_bases) =
             (CheckoutReport::default(), self.state.path_bases.clone());
         other_bases.retain(|path, _| !paths.contains(path));
@@ -174,6 +177,11 @@ impl Recorder<'_> {
         for path in &paths_in_use {
             paths.remove(path);
             report.block_file(path, &WriteError::InUse);
+        }
+        for path in &quarantined.blocked_paths {
+            if paths.remove(path) {
+                report.block_file(path, &WriteError::Quarantined);
+            }
         }
         let checkout = PendingCheckout {
             nonce: rand::random(),
@@ -192,6 +200,7 @@ impl Recorder<'_> {
             index: IndexEditor::new(database),
             journal: self.load_journal()?,
             markers,
+            quarantined_contents: quarantined.contents,
             report,
         };
         self.write_files(&paths, &mut progress)?;
@@ -214,7 +223,7 @@ impl Recorder<'_> {
                 });
             }
         }
-        if redaction_count != self.state.redaction_count {
+        if redaction_count != self.state.redaction_count || !self.state.quarantine.is_empty() {
             self.expire_redacted_swaps(&mut journal);
         }
 
@@ -395,6 +404,7 @@ impl Recorder<'_> {
         let (mut writes, mut byte_count) = (Vec::new(), 0);
         while byte_count < MAX_BATCH_BYTES && !paths.is_empty() {
             for (path, content) in read_next_contents(document, target, paths)? {
+                let content = (progress.quarantined_contents.remove(path)).unwrap_or(content);
                 let mut write = FileWrite::new(path, progress.index.get_entry(path)?, content);
                 if write.expected.is_none() {
                     let file = document.find_file(target, path)?.map(|entry| entry.file);

@@ -326,11 +326,11 @@ impl<'a> Recorder<'a> {
         // A file that a checkout has not updated can be older than any redaction.
         let is_base_current =
             matches!(kind, BaseKind::Directory) && redaction_count == self.state.redaction_count;
-        let old_blobs = match origin {
-            Origin::Disk(_, old_blobs, _) => old_blobs,
-            Origin::Git(_) => &BTreeMap::new(),
+        let (old_blobs, is_git) = match origin {
+            Origin::Disk(_, old_blobs, _) => (*old_blobs, false),
+            Origin::Git(_) => (&BTreeMap::new(), true),
         };
-        let masked = self.mask_redacted_text(base, is_base_current, changes, old_blobs)?;
+        let masked = self.mask_redacted_text(base, is_base_current, changes, old_blobs, is_git)?;
         files::plan_updates(
             self.replica.get_document(),
             base,
@@ -371,9 +371,6 @@ impl<'a> Recorder<'a> {
             is_checkout: matches!(origin, Origin::Git(_)),
         };
         self.assign_origins(&group, &mut updates)?;
-        if matches!(origin, Origin::Disk(..)) {
-            self.report_redacted_blobs(&updates)?;
-        }
         let suffixed_paths = list_suffixed_paths(self.replica.get_document(), &base, &updates)?;
         let layout = self.capture.get_layout();
         let mut state = self.state.clone();

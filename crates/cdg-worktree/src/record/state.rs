@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::branches::BranchState;
 use super::migration::BulkCheckout;
+use super::redactions::Quarantine;
 use super::sessions::{CallPhase, Sessions};
 use super::shown_holds::ShownHold;
 use crate::error::Result;
@@ -42,6 +43,8 @@ pub struct RecorderState {
     pub pending_checkout: Option<PendingCheckout>,
     /// The number of redactions that the files on disk reflect.
     pub redaction_count: usize,
+    #[serde(skip_serializing_if = "Quarantine::is_empty")]
+    pub quarantine: Quarantine,
     /// The nonce of the last spool entry that is completely recorded.
     pub recorded_nonce: Option<i64>,
     /// Format 2: the versions that each file showed before remote changes, with the time of each change.

@@ -31,7 +31,7 @@ pub struct DiffArguments {
 #[derive(clap::Args)]
 pub struct RestoreArguments {
     /// The version to restore. A message's ID is the version just before the edits that it caused
-    #[arg(short, long, value_name = "REVISION")]
+    #[arg(short, long, value_name = "REVISION", default_value = "HEAD")]
     source: String,
     /// Files and directories
     #[arg(required = true, value_name = "PATH")]
@@ -83,6 +83,7 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let filter = PathFilter::new(&worktree, &arguments.paths)?;
     check_paths_exist(&mut worktree, &source, &filter)?;
     worktree.restore_files(&source, &filter.prefixes)?;
+    worktree.discard_quarantined_files(&filter.prefixes)?;
     let report = worktree.update_files()?;
     arguments
         .format
@@ -97,10 +98,10 @@ fn check_paths_exist(
     let head = worktree.get_head()?;
     let mut entries = worktree.get_document().list_files(source)?;
     entries.extend(worktree.get_document().list_files(&head)?);
+    let mut paths = worktree.list_quarantined_paths()?;
+    paths.extend(entries.iter().map(|entry| entry.path.to_string()));
     for prefix in &filter.prefixes {
-        let exists = entries
-            .iter()
-            .any(|entry| is_within_path(&entry.path, prefix));
+        let exists = paths.iter().any(|path| is_within_path(path, prefix));
         ensure!(
             exists,
             "path {prefix:?} matches no file at HEAD or in the source version"

@@ -1,6 +1,7 @@
 //! `cdg init`, `cdg clone`, `cdg fork` and `cdg add`.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -201,13 +202,15 @@ pub fn run_switch(arguments: SwitchArguments) -> Result<()> {
 
 pub fn run_add(arguments: AddArguments) -> Result<()> {
     let mut worktree = super::open_settled_worktree()?;
+    let mut paths = BTreeSet::new();
     for path in PathFilter::new(&worktree, &arguments.paths)?.prefixes {
         worktree.force_file(&path)?;
+        paths.extend(worktree.release_quarantined_file(&path)?);
     }
     if arguments.reset_ignore_rules {
         worktree.reset_ignore_rules()?;
     }
-    let paths = worktree.record_changes()?;
+    paths.extend(worktree.record_changes()?);
     arguments
         .format
         .print_result(&json!({ "paths": paths }), |printer| {

@@ -8,8 +8,8 @@ use anyhow::Result;
 
 use cdg_graph::Frontier;
 use cdg_worktree::{
-    BlockedFile, BranchStatus, Error, LocalThread, Warning, find_enabled_project,
-    list_setup_warnings, record_removed_directories,
+    BlockedFile, BranchStatus, Error, LocalThread, QUARANTINE_ADVICE, Warning,
+    find_enabled_project, list_setup_warnings, record_removed_directories,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -56,6 +56,7 @@ struct Status {
     pending_paths: Vec<String>,
     /// Untracked files that predate the thread.
     unrecorded_paths: Vec<String>,
+    quarantined_paths: Vec<String>,
     outdated_paths: Vec<String>,
     blocked_files: Vec<BlockedFile>,
     warnings: Vec<Warning>,
@@ -133,6 +134,7 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
         unchecked_paths: paths.unchecked,
         pending_paths: worktree.list_spooled_paths()?,
         unrecorded_paths: worktree.list_preexisting_paths()?,
+        quarantined_paths: worktree.list_quarantined_paths()?,
         outdated_paths: worktree.list_outdated_paths()?,
         blocked_files: worktree.list_blocked_files()?,
         warnings: worktree.list_warnings()?,
@@ -229,6 +231,13 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
         printer,
         "Untracked files that predate the thread (use `cdg add FILE`)",
         status.unrecorded_paths.iter(),
+    )?;
+    print_section(
+        printer,
+        &format!(
+            "Quarantined files, with redacted text that only this disk has ({QUARANTINE_ADVICE})"
+        ),
+        status.quarantined_paths.iter(),
     )?;
     let blocked_files = status
         .blocked_files

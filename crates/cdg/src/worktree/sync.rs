@@ -11,7 +11,8 @@ use cdg_client::sync::{
     Cause, ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until,
 };
 use cdg_worktree::{
-    CheckoutReport, Layout, LocalThread, Worktree, record_removed_directories, start_sync_driver,
+    CheckoutReport, Layout, LocalThread, QUARANTINE_ADVICE, Worktree, record_removed_directories,
+    start_sync_driver,
 };
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
@@ -267,6 +268,8 @@ fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
     result["branch"] = json!(branch.branch);
     result["checkout"] = json!(checkout);
     result["previous_threads"] = json!(previous_threads);
+    let quarantined_paths = worktree.list_quarantined_paths()?;
+    result["quarantined_paths"] = json!(quarantined_paths);
     arguments.format.print_result(&result, |printer| {
         let uploaded = format_count(report.uploaded_count, "delta");
         printer.print_line(format!(
@@ -293,7 +296,12 @@ fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
             escape_controls(&error.format_chain())
         );
     }
-    check_previous_threads(&previous_threads)
+    check_previous_threads(&previous_threads)?;
+    ensure!(
+        quarantined_paths.is_empty(),
+        "the quarantined files {quarantined_paths:?} have redacted text that only this disk has; {QUARANTINE_ADVICE}"
+    );
+    Ok(())
 }
 
 /// Syncs all threads of the repository of `other`, for a current directory that has none.

@@ -2,6 +2,7 @@
 
 mod erasure;
 mod extent;
+mod quarantine;
 
 use std::fs;
 

@@ -11,7 +11,6 @@ use rustc_hash::FxHashSet;
 use super::Occurrences;
 use super::blob_search::convert_to_scalars;
 use super::selection::Selection;
-use crate::cache::ChunkPart;
 use crate::query::join_ranges;
 use crate::tree::FileState;
 use crate::{Document, Result, Source};
@@ -124,7 +123,9 @@ impl<S: Source> Document<S> {
                 .map(|range| range.start as usize..range.end as usize)
                 .collect());
         }
-        let mut erased = self.select_erased_insertions(file)?;
+        let ranges = Vec::from_iter(self.index.redactions.ranges.values().flatten().copied());
+        let mut erased = Selection::default();
+        self.add_splice_ranges(&mut erased, file, &ranges)?;
         blob_ranges
             .into_iter()
             .for_each(|range| erased.add_range((file, None), range));
@@ -140,37 +141,6 @@ impl<S: Source> Document<S> {
                 .map(|(offset, length)| offset as usize..(offset + length) as usize)
                 .collect())
         })
-    }
-
-    /// Selects the erased ranges of the splices of `file`, without joining them.
-    pub(super) fn select_erased_insertions(&mut self, file: FileId) -> Result<Selection> {
-        let (index, mut erased) = (&self.index, Selection::default());
-        for (&id, ranges) in &index.redactions.ranges {
-            let record = index
-                .graph
-                .contains(id)
-                .then(|| index.runs.find_record(id))
-                .flatten();
-            if record
-                .and_then(|run| run.file)
-                .is_some_and(|number| index.files[number].id == file)
-            {
-                // A range may continue into the later deltas of its save.
-                let run = self.loader.load_run(index, id, ChunkPart::Files)?;
-                let run = run.slice(id.sequence..run.header.get_end_sequence());
-                for range in run.locate_text(
-                    ranges
-                        .iter()
-                        .map(|range| range.offset..range.offset.saturating_add(range.length)),
-                ) {
-                    erased.add_range(
-                        (file, Some(range.delta)),
-                        range.offset..range.offset + range.length,
-                    );
-                }
-            }
-        }
-        Ok(erased)
     }
 
     /// Lists the groups of `ranges`, which name splices of `file`, that form one text at a branch

@@ -21,6 +21,7 @@ use cdg_delta::{BlobId, BlobRange, Run, TextRange};
 use cdg_graph::DeltaId;
 
 pub use self::blob_search::BlobPatterns;
+pub use self::remnants::Remnant;
 use self::replacements::SecretForms;
 use self::selection::Selection;
 pub use self::traversal::TextBounds;

@@ -1,12 +1,12 @@
 //! Keeps redacted text that is still on disk, or in the spool, from being recorded again.
 //!
 //! The store no longer knows the text. `secrets` recovers it from the changed files, and `file`
-//! finds its position in them.
+//! finds its position in them. `quarantine` keeps it on disk where it may be part of a new value.
 
 mod copies;
 mod file;
-mod replacements;
-mod rotation;
+mod quarantine;
+mod remnants;
 mod secrets;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,9 +17,10 @@ use cdg_delta::{BlobId, REDACTION_PLACEHOLDER, redact_blob};
 use cdg_graph::DeltaId;
 
 use self::file::{RedactedFile, Secrets, decode_content, edit_content, mask_occurrences};
+pub use self::quarantine::Quarantine;
 use self::secrets::Evidence;
 use super::Recorder;
-use super::files::{FileUpdate, read_content};
+use super::files::read_content;
 use super::state::RecorderState;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
@@ -42,37 +43,18 @@ impl Recorder<'_> {
         is_base_current: bool,
         changes: &[FileChange],
         old_blobs: &BTreeMap<String, BlobId>,
+        is_git: bool,
     ) -> Result<Vec<FileChange>> {
+        let mut changes = self.mask_quarantined_text(changes)?;
+        // Git keeps the original of a file that it has written, so a checkout may erase that copy.
+        if !is_git {
+            self.quarantine_redacted_blobs(&mut changes, is_base_current, old_blobs)?;
+        }
         let (changes, refused_paths) =
-            self.mask_changes(base, is_base_current, changes, old_blobs)?;
+            self.mask_changes(base, is_base_current, &changes, old_blobs)?;
         let refusals = (refused_paths.into_iter()).map(|path| (path, REDACTED_TEXT_REASON));
         self.report_refusals(&Vec::from_iter(refusals))?;
         Ok(changes)
-    }
-
-    /// Warns of each binary file of `updates` that equals the original of a redacted blob, and so differs
-    /// from the thread's file. It is not rewritten, because it may be the last intact copy.
-    pub(super) fn report_redacted_blobs(&self, updates: &[FileUpdate]) -> Result<()> {
-        let store = self.replica.get_store();
-        if store.get_redaction_count()? == 0 {
-            return Ok(());
-        }
-        let files = updates.iter().filter_map(|update| update.new.as_ref());
-        for (path, content) in files.filter(|(_, content)| content.as_mergeable_text().is_none()) {
-            let blob = BlobId::compute(&content.bytes);
-            let effect = if store.is_blob_redacted(blob)? {
-                "is empty"
-            } else if !store.list_blob_ranges(blob)?.is_empty() {
-                "has placeholders"
-            } else {
-                continue;
-            };
-            let warning = format!(
-                "{path} {effect} in the thread, because its content was redacted; a later redaction overwrites this copy"
-            );
-            self.capture.get_database().add_warning(&warning, 1)?;
-        }
-        Ok(())
     }
 
     /// Returns whether the file at `path` may still have text on disk that is redacted in its base.
@@ -139,8 +121,10 @@ impl Recorder<'_> {
             old_blobs,
         };
         let secrets = evidence.recover_secrets(&mut files, &changes)?;
-        if is_base_current {
-            files.values_mut().for_each(RedactedFile::mark_verified);
+        for (path, file) in &mut files {
+            if is_base_current || self.state.quarantine.is_released(path) {
+                file.mark_verified();
+            }
         }
         let document = self.replica.get_document();
         mask_distinctive_secrets(document, base, &secrets, &mut changes)?;
@@ -221,12 +205,12 @@ impl Recorder<'_> {
     }
 
     /// Applies the redactions that have arrived since the last checkout to the spooled inputs of calls.
-    /// First it records the characters that they must not erase, to which a spooled change is compared.
+    /// First it protects the characters that they must not erase, to which a spooled change is compared.
     pub(super) fn mask_spooled_events(&mut self) -> Result<()> {
         if self.replica.get_document().get_redaction_count() == self.state.redaction_count {
             return Ok(());
         }
-        self.restore_reused_characters()?;
+        self.protect_remnants()?;
         let (database, mut secrets) = (self.capture.get_database(), BTreeSet::new());
         let digests = self.replica.get_store().read_erased_digests();
         for text in database.list_event_texts()? {

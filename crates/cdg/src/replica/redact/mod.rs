@@ -19,7 +19,7 @@ use cdg_delta::{BlobId, BlobRange};
 use cdg_graph::DeltaId;
 use cdg_protocol::ThreadName;
 use cdg_server::redaction::ThreadReport;
-use cdg_worktree::{Layout, Worktree};
+use cdg_worktree::{Layout, QUARANTINE_ADVICE, Worktree};
 
 use self::report::Report;
 use self::syncing::StoredThread;
@@ -242,10 +242,13 @@ impl Redactor<'_> {
                 (worktree.update_files()?.blocked_files, worktree.get_head()?);
             let redacted_paths = worktree.get_document().list_redacted_paths(&head)?;
             blocked_files.retain(|file| redacted_paths.contains(&file.path.as_str().into()));
-            Ok(blocked_files
-                .iter()
-                .map(|file| format!("file {:?} was not updated: {}", file.path, file.reason))
-                .collect())
+            let quarantined_paths = worktree.list_quarantined_paths()?;
+            blocked_files.retain(|file| !quarantined_paths.contains(&file.path));
+            let blocked = (blocked_files.iter())
+                .map(|file| format!("file {:?} was not updated: {}", file.path, file.reason));
+            let quarantined = (quarantined_paths.iter())
+                .map(|path| format!("file {path:?} is quarantined; {QUARANTINE_ADVICE}"));
+            Ok(blocked.chain(quarantined).collect())
         })?;
         Ok(layout.erase_redacted_copies()?)
     }

@@ -173,9 +173,11 @@ fn the_redaction_of_an_unreferenced_blob_keeps_the_replacement_of_an_unsynced_th
     let expected = second.read_file("keys");
     (author.get_sibling("redactor")).run_cdg(&format!("redact --text {old_key}"));
     for _ in 0..2 {
-        second.run_cdg("sync");
+        assert!(second.run_failing("sync").contains("quarantined"));
         assert_eq!(second.read_file("keys"), expected);
     }
+    second.run_cdg("add keys");
+    second.run_cdg("sync");
     second.run_cdg("clone shop/second ../reader");
     assert_eq!(second.get_sibling("reader").read_file("keys"), expected);
 }
@@ -196,7 +198,7 @@ fn an_edit_in_another_thread_does_not_upload_most_of_a_redacted_range_again() {
         url.len()
     ));
     for _ in 0..2 {
-        second.run_cdg("sync");
+        assert!(second.run_failing("sync").contains("quarantined"));
     }
     assert!(!second.run_cdg("show HEAD:keys").contains(SECRET));
 }
@@ -210,7 +212,8 @@ fn an_unsynced_edit_does_not_keep_most_of_a_secret() {
     author.replace_text("keys", "v1", "v2");
     author.run_cdg("status");
     (author.get_sibling("redactor")).run_cdg(&format!("redact --text {SECRET}-v1"));
-    author.run_cdg("sync");
+    assert!(author.run_failing("sync").contains("quarantined"));
+    assert!(!author.run_cdg("show HEAD:keys").contains(SECRET));
     assert_not_stored(&author, SECRET);
 }
 
@@ -322,37 +325,5 @@ fn a_removed_file_loses_a_reformatted_secret_but_keeps_a_replacement() {
             .get_document()
             .read_file(&version, "keys");
         assert_eq!(text.unwrap(), format!("KEY = {expected}\n"));
-    }
-}
-
-#[test]
-fn an_unsynced_replacement_is_recorded_again_only_if_its_credential_is_new() {
-    let (old_password, new_password) = ("Qm7xT2pLw9Rk4ZsB", "Hn3cV8yDu5Ge1JaF");
-    let url = format!("postgres://app:{old_password}@staging/shop");
-    for (secret, old_part, new_part) in [
-        (
-            &format!("xx-live-v03-{old_password}"),
-            old_password,
-            new_password,
-        ),
-        (&url, old_password, new_password),
-        (&url, "staging", "db7f3a9c2e1b4d9x8k"),
-    ] {
-        let (_cluster, author) = start_host();
-        author.write_file("keys", format!("KEY = '{secret}'\n"));
-        author.run_cdg("sync");
-        author.run_cdg(&format!("clone {THREAD} ../redactor"));
-        author.replace_text("keys", old_part, new_part);
-        author.run_cdg("status");
-        let (redactor, edited) = (author.get_sibling("redactor"), author.read_file("keys"));
-        redactor.run_cdg(&format!("redact --text {secret}"));
-        for checkout in [&author, &author, &redactor] {
-            checkout.run_cdg("sync");
-            assert_eq!(
-                checkout.read_file("keys") == edited,
-                new_part == new_password
-            );
-            assert_not_stored(checkout, old_password);
-        }
     }
 }

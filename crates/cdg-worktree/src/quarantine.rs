@@ -1,0 +1,40 @@
+//! The commands that list and end the quarantine of a file. See `record::redactions::quarantine`.
+
+use crate::error::{Error, Result};
+use crate::worktree::Worktree;
+
+pub const QUARANTINE_ADVICE: &str =
+    "`cdg add FILE` uploads that text, and `cdg restore FILE` erases it";
+
+impl Worktree {
+    /// Lists the files that keep redacted text on this disk, because it may be part of a new value.
+    pub fn list_quarantined_paths(&mut self) -> Result<Vec<String>> {
+        if self.get_store().is_read_only() || self.get_store().get_redaction_count()? == 0 {
+            return Ok(Vec::new());
+        }
+        self.open_recorder()?.list_quarantined_paths()
+    }
+
+    /// Records the file at `path` as it is on disk, if it is quarantined. Returns the changed paths.
+    pub fn release_quarantined_file(&mut self, path: &str) -> Result<Vec<String>> {
+        if !self.list_quarantined_paths()?.contains(&path.to_owned()) {
+            return Ok(Vec::new());
+        }
+        self.open_recorder()?.begin_release(path)?;
+        let result = self.record_changes();
+        let is_released = self.open_recorder()?.finish_release(path)?;
+        let paths = result?;
+        if !is_released {
+            return Err(Error::NotRecorded {
+                path: path.to_owned(),
+                reason: "it has a whole redacted text or blob; remove that first".to_owned(),
+            });
+        }
+        Ok(paths)
+    }
+
+    /// Lets the next checkout replace the quarantined files within `prefixes` by those of the thread.
+    pub fn discard_quarantined_files(&mut self, prefixes: &[String]) -> Result<()> {
+        self.open_recorder()?.discard_quarantined_files(prefixes)
+    }
+}

@@ -1,0 +1,451 @@
+//! Keeps redacted text on disk, and out of the thread, where it may be part of a user's new value.
+//!
+//! `A-B` becomes `A-C` both when the password `B` is rotated, and when the password `A` gets a new host.
+//! If the redaction of `A-B` did not see that edit, nothing tells whether `A` is secret. Likewise, a
+//! redacted binary file that returns is either a repair or a returning secret. Such a file is quarantined:
+//!
+//! - No checkout overwrites those characters. It writes the other changes if their lines are intact.
+//! - No change records them. It gets placeholders if their lines are intact, and is otherwise dropped.
+//!
+//! The quarantine ends when the file equals its recorded content, as after `cdg add` or `cdg restore`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use cdg_core::{Remnant, Unit};
+use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
+use cdg_graph::Frontier;
+use serde::{Deserialize, Serialize};
+
+use super::remnants::{RemnantText, has_only_placeholders};
+use crate::capture::index_editor::IndexEditor;
+use crate::clock::get_time_ms;
+use crate::disk::content::{FileChange, FileContent};
+use crate::disk::index::IndexEntry;
+use crate::disk::{is_within_path, split_path};
+use crate::error::{IoContext, Result};
+use crate::layout::LockKind;
+use crate::record::Recorder;
+use crate::record::files::read_content;
+use crate::renames::find_closest_sources;
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Phase {
+    Active,
+    /// `cdg add` is recording the file.
+    Released,
+    /// `cdg restore` has allowed a checkout to overwrite the file.
+    Discarded,
+}
+
+/// The quarantined files of one directory, by path.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Quarantine(BTreeMap<String, Phase>);
+
+impl Quarantine {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn is_released(&self, path: &str) -> bool {
+        self.0.get(path) == Some(&Phase::Released)
+    }
+
+    fn list_paths(&self) -> Vec<String> {
+        self.0.keys().cloned().collect()
+    }
+}
+
+/// What a checkout does with the quarantined files.
+#[derive(Default)]
+pub struct QuarantinedWrites {
+    /// The content of the target, with the quarantined characters in place of their placeholders.
+    pub contents: BTreeMap<String, FileContent>,
+    pub blocked_paths: BTreeSet<String>,
+}
+
+fn decode_text(content: &FileContent) -> Option<Vec<char>> {
+    Some(content.as_mergeable_text()?.chars().collect())
+}
+
+fn encode_text(content: &FileContent, text: &[char]) -> FileContent {
+    FileContent {
+        mode: content.mode,
+        bytes: String::from_iter(text).into(),
+    }
+}
+
+fn mask_ranges(content: &FileContent, mut text: Vec<char>, ranges: &[Range<usize>]) -> FileContent {
+    for range in ranges {
+        text[range.clone()].fill(REDACTION_PLACEHOLDER);
+    }
+    encode_text(content, &text)
+}
+
+/// A recorded file, with its remnants of one author's edits.
+struct RecordedFile {
+    content: FileContent,
+    remnants: Vec<Remnant>,
+}
+
+impl RecordedFile {
+    fn select_remnants(&self, is_selected: impl Fn(&Remnant) -> bool) -> RemnantText {
+        let remnants = self.remnants.iter().filter(|remnant| is_selected(remnant));
+        let ranges = remnants.flat_map(|remnant| remnant.ranges.iter().cloned());
+        RemnantText::new(self.content.as_text().unwrap_or_default(), ranges)
+    }
+
+    /// Returns `content` without the quarantined characters, if their position is known.
+    fn mask_content(&self, content: &FileContent) -> Option<FileContent> {
+        if content.bytes == self.content.bytes {
+            return Some(content.clone());
+        }
+        let (text, recorded) = (decode_text(content)?, self.select_remnants(|_| true));
+        match recorded.locate_ranges(&text) {
+            Some(ranges) => Some(mask_ranges(content, text, &ranges)),
+            None => recorded.contains_lines(&text).then(|| content.clone()),
+        }
+    }
+
+    /// Returns `target` with the quarantined characters of `disk`, if that loses nothing of `disk`.
+    fn unmask_content(&self, disk: &FileContent, target: &FileContent) -> Option<FileContent> {
+        let (disk_text, mut text) = (decode_text(disk)?, decode_text(target)?);
+        let recorded = self.select_remnants(|_| true);
+        let (sources, ranges) = (
+            recorded.locate_ranges(&disk_text)?,
+            recorded.locate_ranges(&text)?,
+        );
+        if !recorded.matches_text(&disk_text) || !has_only_placeholders(&text, &ranges) {
+            return None;
+        }
+        for (range, source) in ranges.into_iter().zip(sources) {
+            text[range].copy_from_slice(&disk_text[source]);
+        }
+        Some(encode_text(target, &text))
+    }
+}
+
+impl Recorder<'_> {
+    /// Returns the version whose file at `path` is the one on disk, as of its last recorded change.
+    fn get_shown_version(&mut self, path: &str) -> Result<Frontier> {
+        Ok(self.state.get_base(path).clone())
+    }
+
+    fn read_recorded_content(&mut self, path: &str) -> Result<Option<FileContent>> {
+        let version = self.get_shown_version(path)?;
+        read_content(self.replica.get_document(), &version, path)
+    }
+
+    fn load_recorded_file(&mut self, path: &str) -> Result<Option<RecordedFile>> {
+        let Some(content) = self.read_recorded_content(path)? else {
+            return Ok(None);
+        };
+        let version = self.get_shown_version(path)?;
+        let mut remnants = self.replica.get_document().list_remnants(&version, path)?;
+        remnants
+            .retain(|remnant| (remnant.editors.iter()).any(|(author, _)| **author == *self.author));
+        Ok(Some(RecordedFile { content, remnants }))
+    }
+
+    /// Reads the file at `path` in the form in which it is recorded, if git can convert it.
+    fn read_disk_content(&self, path: &str) -> Result<Option<FileContent>> {
+        let root = self.capture.get_layout().get_root();
+        if !root.try_exists().add_context("read", root)? {
+            return Ok(None);
+        }
+        let Some((directory, metadata)) = self.capture.open_root()?.find_file(path) else {
+            return Ok(None);
+        };
+        let content =
+            (directory.read_file(split_path(path).1, &metadata)).add_context("read", path)?;
+        let cleaned = self.capture.clean_content(path, content.clone())?;
+        Ok(Some(cleaned.unwrap_or(content)))
+    }
+
+    /// Returns whether the file at `path` has other bytes than the recorded one. A file that is
+    /// missing on both sides has none.
+    fn differs_from_recorded(&mut self, path: &str) -> Result<bool> {
+        let contents = [
+            self.read_disk_content(path)?,
+            self.read_recorded_content(path)?,
+        ];
+        let [disk, recorded] = contents.map(|content| content.map(|content| content.bytes));
+        Ok(disk != recorded)
+    }
+
+    fn set_phase(&mut self, path: &str, phase: Option<Phase>) -> Result<()> {
+        if self.state.quarantine.0.get(path) == phase.as_ref() {
+            return Ok(());
+        }
+        self.update_state(|state| match phase {
+            Some(phase) => drop(state.quarantine.0.insert(path.to_owned(), phase)),
+            None => drop(state.quarantine.0.remove(path)),
+        })
+    }
+
+    /// Keeps the redactions since the last checkout out of this directory's replacements. It records
+    /// a short remnant again, as a search would have kept it, and quarantines the file of any other.
+    pub(super) fn protect_remnants(&mut self) -> Result<()> {
+        let document = self.replica.get_document();
+        if document.get_redaction_count() == self.state.redaction_count {
+            return Ok(());
+        }
+        let mut paths = BTreeSet::from_iter(self.state.path_bases.keys().cloned());
+        let edited_paths = document.list_edited_redacted_paths(&self.state.base)?;
+        paths.extend(edited_paths.iter().map(ToString::to_string));
+        for path in &paths {
+            let Some(file) = self.load_recorded_file(path)? else {
+                continue;
+            };
+            if file.remnants.is_empty() {
+                continue;
+            }
+            let disk = self.read_disk_content(path)?;
+            let disk_text = disk.as_ref().and_then(decode_text).unwrap_or_default();
+            // Two directories that recorded the same characters would duplicate them.
+            let branch = self.replica.get_branch().to_owned();
+            let is_writable = !self.state.branches.is_deferred()
+                && self.get_shown_version(path)? == self.state.base;
+            let is_repairable = |remnant: &Remnant| {
+                let editor = (self.author.into(), branch.as_str().into());
+                is_writable && remnant.is_short && remnant.editors.contains(&editor)
+            };
+            let (short, other) = (
+                file.select_remnants(is_repairable),
+                file.select_remnants(|remnant| !is_repairable(remnant)),
+            );
+            let is_quarantined = match other.locate_ranges(&disk_text) {
+                Some(ranges) => !has_only_placeholders(&disk_text, &ranges),
+                None => !other.get_ranges().is_empty(),
+            };
+            if is_quarantined && !self.state.quarantine.0.contains_key(path) {
+                self.set_phase(path, Some(Phase::Active))?;
+            }
+            self.record_remnants(path, &short, &disk_text)?;
+        }
+        Ok(())
+    }
+
+    /// Replaces the ranges of `recorded` in the file at `path` by their characters in `disk_text`.
+    fn record_remnants(
+        &mut self,
+        path: &str,
+        recorded: &RemnantText,
+        disk_text: &[char],
+    ) -> Result<()> {
+        let sources = recorded.locate_ranges(disk_text).unwrap_or_default();
+        let ranges = (recorded.get_ranges().iter().zip(sources))
+            .filter(|(_, source)| !has_only_placeholders(disk_text, std::slice::from_ref(source)));
+        let splices = Vec::from_iter(ranges.map(|(range, source)| {
+            let text = String::from_iter(&disk_text[source]);
+            (range.start as u64, range.len() as u64, text)
+        }));
+        if splices.is_empty() {
+            return Ok(());
+        }
+        self.write_at_base(get_time_ms(), |transaction, state| {
+            transaction.edit_file(path, &splices, Unit::Scalar)?;
+            state.branches.has_edits = true;
+            Ok(())
+        })
+    }
+
+    /// Returns `changes` with placeholders for the quarantined characters, and without the files in
+    /// which those may have any position. A file that receives such characters is quarantined too.
+    pub(super) fn mask_quarantined_text(
+        &mut self,
+        changes: &[FileChange],
+    ) -> Result<Vec<FileChange>> {
+        let mut files = BTreeMap::new();
+        for path in self.state.quarantine.list_paths() {
+            if !self.state.quarantine.is_released(&path) {
+                let file = self.load_recorded_file(&path)?;
+                files.insert(path, file);
+            }
+        }
+        if files.is_empty() {
+            return Ok(changes.to_vec());
+        }
+        let old_paths = self.find_quarantined_moves(&files, changes)?;
+        let mut masked_changes = Vec::new();
+        for FileChange { path, content } in changes {
+            let masked = match (content, files.get(old_paths.get(path).unwrap_or(path))) {
+                (None, _) => None,
+                (Some(content), Some(file)) => {
+                    self.set_phase(path, Some(Phase::Active))?;
+                    match file.as_ref().and_then(|file| file.mask_content(content)) {
+                        None => continue,
+                        masked => masked,
+                    }
+                }
+                (Some(content), None) => Some(self.mask_copied_lines(&files, path, content)?),
+            };
+            masked_changes.push(FileChange {
+                path: path.clone(),
+                content: masked,
+            });
+        }
+        Ok(masked_changes)
+    }
+
+    /// Returns the old path of each of `files` that `changes` move, by its new path.
+    fn find_quarantined_moves(
+        &mut self,
+        files: &BTreeMap<String, Option<RecordedFile>>,
+        changes: &[FileChange],
+    ) -> Result<BTreeMap<String, String>> {
+        let (mut removed, mut created) = (Vec::new(), Vec::new());
+        for FileChange { path, content } in changes {
+            match (content, files.get(path)) {
+                (None, Some(Some(file))) => removed.push((path.clone(), file.content.clone())),
+                (Some(content), None) if self.read_recorded_content(path)?.is_none() => {
+                    created.push((path.clone(), content.clone()))
+                }
+                _ => {}
+            }
+        }
+        let pairs = find_closest_sources(&Vec::from_iter(&removed), &Vec::from_iter(&created));
+        Ok((pairs.into_iter())
+            .map(|(old, new)| (created[new].0.clone(), removed[old].0.clone()))
+            .collect())
+    }
+
+    /// Masks the lines of the quarantined `files` that are new in `content`, the file at `path`.
+    fn mask_copied_lines(
+        &mut self,
+        files: &BTreeMap<String, Option<RecordedFile>>,
+        path: &str,
+        content: &FileContent,
+    ) -> Result<FileContent> {
+        let Some(text) = decode_text(content).filter(|_| !self.state.quarantine.is_released(path))
+        else {
+            return Ok(content.clone());
+        };
+        let old_content = self.read_recorded_content(path)?;
+        let old_text = old_content
+            .as_ref()
+            .and_then(decode_text)
+            .unwrap_or_default();
+        let ranges = Vec::from_iter(files.values().flatten().flat_map(|file| {
+            (file.select_remnants(|_| true)).list_copied_ranges(&old_text, &text)
+        }));
+        if !has_only_placeholders(&text, &ranges) {
+            self.set_phase(path, Some(Phase::Active))?;
+        }
+        Ok(mask_ranges(content, text, &ranges))
+    }
+
+    /// Quarantines each binary file of `changes` that is the original of a redacted blob. The store
+    /// gives it placeholders. One that is erased as a whole leaves `changes`, as it would be empty.
+    pub(super) fn quarantine_redacted_blobs(
+        &mut self,
+        changes: &mut Vec<FileChange>,
+        is_base_current: bool,
+        old_blobs: &BTreeMap<String, BlobId>,
+    ) -> Result<()> {
+        let store = self.replica.get_store().clone();
+        for change in std::mem::take(changes) {
+            let content = change.content.as_ref();
+            let binary = content.filter(|content| content.as_mergeable_text().is_none());
+            if let Some(blob) = binary.map(|content| BlobId::compute(&content.bytes))
+                // The file has not returned if the redaction has yet to reach it.
+                && (is_base_current || !old_blobs.values().any(|old_blob| *old_blob == blob))
+            {
+                let is_erased = store.is_blob_redacted(blob)?;
+                if is_erased || !store.list_blob_ranges(blob)?.is_empty() {
+                    self.set_phase(&change.path, Some(Phase::Active))?;
+                }
+                if is_erased {
+                    continue;
+                }
+            }
+            changes.push(change);
+        }
+        Ok(())
+    }
+
+    /// Decides how a checkout of `target` treats the quarantined files among `paths`, and ends the
+    /// quarantines that are obsolete.
+    pub(in crate::record) fn plan_quarantined_writes(
+        &mut self,
+        target: &Frontier,
+        paths: &BTreeSet<String>,
+    ) -> Result<QuarantinedWrites> {
+        self.protect_remnants()?;
+        let mut writes = QuarantinedWrites::default();
+        for path in self.list_quarantined_paths()? {
+            if !paths.contains(&path) || self.state.quarantine.0[&path] == Phase::Discarded {
+                continue;
+            }
+            let entry = IndexEditor::new(self.capture.get_database()).get_entry(&path)?;
+            // A checkout replaces only a file that matches its entry, so that one must be read.
+            let disk = (self.read_disk_content(&path)?).filter(|disk| {
+                entry.is_some_and(|entry| entry.blob == BlobId::compute(&disk.bytes))
+            });
+            let (file, new) = (
+                self.load_recorded_file(&path)?,
+                read_content(self.replica.get_document(), target, &path)?,
+            );
+            let content = disk
+                .zip(new)
+                .and_then(|(disk, new)| match disk.bytes == new.bytes {
+                    true => Some(new),
+                    false => file?.unmask_content(&disk, &new),
+                });
+            match content {
+                Some(content) => drop(writes.contents.insert(path, content)),
+                None => drop(writes.blocked_paths.insert(path)),
+            }
+        }
+        Ok(writes)
+    }
+
+    /// Lists the quarantined files on disk, after it has ended the quarantines that are obsolete.
+    pub fn list_quarantined_paths(&mut self) -> Result<Vec<String>> {
+        let mut paths = Vec::new();
+        for path in self.state.quarantine.list_paths() {
+            if self.differs_from_recorded(&path)? {
+                paths.extend(self.read_disk_content(&path)?.map(|_| path));
+            } else if !(self.capture.get_database().list_spooled_paths()?).contains(&path) {
+                self.set_phase(&path, None)?;
+            }
+        }
+        Ok(paths)
+    }
+
+    /// Makes the next scan record the quarantined file at `path` with its erased characters.
+    pub fn begin_release(&mut self, path: &str) -> Result<()> {
+        self.set_phase(path, Some(Phase::Released))?;
+        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
+        let database = self.capture.get_database();
+        database.run_transaction(|| {
+            let mut index = IndexEditor::new(database);
+            let entry = IndexEntry {
+                is_forced: true,
+                ..IndexEntry::UNREAD
+            };
+            index.insert_entry(path, entry)?;
+            index.save()
+        })
+    }
+
+    /// Returns whether the file at `path` is now recorded as it is. Otherwise it stays quarantined.
+    pub fn finish_release(&mut self, path: &str) -> Result<bool> {
+        let is_released = !self.differs_from_recorded(path)?;
+        self.set_phase(path, (!is_released).then_some(Phase::Active))?;
+        Ok(is_released)
+    }
+
+    /// Makes the next checkout overwrite the quarantined files within `prefixes`, unless they change.
+    pub fn discard_quarantined_files(&mut self, prefixes: &[String]) -> Result<()> {
+        for path in self.list_quarantined_paths()? {
+            if prefixes.iter().any(|prefix| is_within_path(&path, prefix)) {
+                self.update_state(|state| {
+                    (state.path_bases).insert(path.clone(), state.get_base(&path).clone());
+                    state.quarantine.0.insert(path, Phase::Discarded);
+                })?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,31 @@
+# Quarantine instead of guessing which text is secret
+
+## Problem
+
+A redaction names characters by identity. An edit that it did not see may have kept some of them in a new value. `A-B` becomes `A-C` both
+when the password `B` is rotated, and when the password `A` gets a new host. The first user needs `A` back, and the second needs it erased.
+The deltas and the disks are equal in both histories.
+
+## What was tried
+
+| Option | Result |
+| --- | --- |
+| Erase on disk too | Destroys the only copy of a working value |
+| Record the kept characters again | Uploads a password after a redaction that exited 0 |
+| Decide by syntax (`rotation.rs`, 345 lines) | Rewritten three times, and each version leaked or corrupted new inputs. The last one corrupted 3 of the 17 templates in `rotated_credential_still_corrupted`. Prose has no right rule. |
+| Keep them on disk, and placeholders in the thread | Chosen. No disk is corrupted and nothing is uploaded in all 17. It costs one command, also for 9 templates that the syntax rules repaired. |
+
+## Decisions
+
+- **The state is only a set of paths.** The quarantined ranges are derived from the redactions each time, and their characters are read
+  from the disk. Saving the characters would keep a secret in the store, and a digest of a short range can be guessed.
+- **One erased text is found by causality.** Two erased characters belong together if they were adjacent in the first version that had
+  both. The earlier code took one range for one text, so it missed typed secrets. Counting all characters of a redaction would
+  quarantine an intact secret because its second copy was deleted.
+- **A deletion that the search saw does not count.** If the redaction names a visible character that was inserted after the deletion, the
+  search has judged that version.
+- **A save is masked only while its quarantined lines are intact.** The older alignment in `redactions/file.rs` looks for tokens, so it
+  would pass an edited phrase. A change with an edited line is therefore dropped, and no checkout overwrites the file.
+- **A checkout writes the other changes of the file,** and copies the quarantined characters from the disk. Blocking the whole file is
+  simpler, but would keep a second redacted secret in it.
+- **A binary file that git writes is not quarantined.** Git has the original, so erasing the copy loses nothing.
