@@ -123,6 +123,7 @@ impl Worktree {
                     cause: None,
                     hunks: None,
                     typed_changes: None,
+                    is_path_proven: false,
                 });
             }
         }

@@ -4,7 +4,7 @@ The editor has then renamed the file to its backup. With --control it has copied
 """
 
 # /// cases
-# default = { duration_s = 2, failure = "got 'unknown'" }
+# default = { duration_s = 2 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

@@ -5,7 +5,7 @@ The user types before it, or with `after`, after it. --control deletes two chara
 
 # /// cases
 # default = { duration_s = 3, needs = ["nvim"] }
-# after = { duration_s = 3, needs = ["nvim"], failure = "got 'joelle'" }
+# after = { duration_s = 3, needs = ["nvim"] }
 # ///
 
 import sys
@@ -27,7 +27,8 @@ def compute_results():
     script = "\n".join(f'type_keys("{key}") get_hover(0, 0)' for key in keys)
     checkout.run_neovim("rate.txt", script)
     assert checkout.read_file("rate.txt") == f"{expected_start}ate = 70\n"
-    return "claude", checkout.run_cdg("blame", "rate.txt:1:2")["author"]
+    column = expected_start.index("r") + 1
+    return "claude", checkout.run_cdg("blame", f"rate.txt:1:{column}")["author"]
 
 
 run_comparison(compute_results)

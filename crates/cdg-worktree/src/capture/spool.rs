@@ -80,7 +80,7 @@ fn list_edit_texts(event: &mut HookEvent) -> impl Iterator<Item = &mut String> {
         EventKind::ToolStart(call) | EventKind::ToolEnd(call) => &mut call.edits[..],
         _ => &mut [],
     };
-    (edits.iter_mut()).flat_map(|edit| edit.old_text.iter_mut().chain([&mut edit.new_text]))
+    edits.iter_mut().flat_map(StatedEdit::list_texts_mut)
 }
 
 impl Database {

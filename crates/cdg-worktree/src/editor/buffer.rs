@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use super::evidence::{compute_buffer_digest, write_evidence};
+use super::evidence::{BufferReport, compute_buffer_digest, write_evidence};
 use super::keystrokes::Change;
 use crate::capture::Capture;
 use crate::capture::index_editor::IndexEditor;
-use crate::diff::{Replacement, decode_disk_text, diff_text, map_line_index};
+use crate::diff::{Replacement, decode_disk_text, diff_text, is_word_character, map_line_index};
 use crate::disk::content::FileContent;
 use crate::error::{Error, Result};
 use crate::layout::Layout;
@@ -45,6 +45,12 @@ pub struct EditorBuffer {
     text: String,
     pieces: Vec<Piece>,
     last_sequence: u64,
+    /// The changes before this sequence were made while the disk had `saved_text`.
+    first_unproven_sequence: u64,
+    /// The disk has had another text at one of the changes since `saved_text`.
+    has_unproven_change: bool,
+    /// The file did not exist when the buffer was opened, and has not been saved or reloaded since.
+    was_absent: bool,
     reload_time: Option<Instant>,
     /// The last change is a reload of a replaced text, unless a save follows it directly.
     may_be_late_reload: bool,
@@ -68,15 +74,18 @@ impl EditorBuffer {
             editor: editor.to_owned(),
             saved_text: String::new(),
             is_saved_text_scanned: false,
-            text: if path.exists() { text } else { "" }.to_owned(),
+            text: text.to_owned(),
             pieces: Vec::new(),
             last_sequence: 0,
+            first_unproven_sequence: 0,
+            has_unproven_change: false,
+            was_absent: false,
             reload_time: None,
             may_be_late_reload: false,
             evidence_path: None,
         };
         buffer.mark_saved();
-        buffer.replace_range(0..buffer.text.len(), text);
+        buffer.was_absent = !path.exists();
         buffer
     }
 
@@ -238,8 +247,13 @@ impl EditorBuffer {
     }
 
     /// Removes each deletion that the next change has undone, together with that change, unless the
-    /// one after it continues there: retyping a word may begin with the character that was deleted last.
+    /// one after it continues its word. A diff also replaces a changed word whole.
     fn remove_undone_characters(&self, changes: Vec<Change>) -> Vec<Change> {
+        let continues_word = |first: &Change, second: &Change| {
+            self.text[first.new.clone()].ends_with(is_word_character)
+                && (second.new.is_empty()
+                    || self.text[second.new.clone()].starts_with(is_word_character))
+        };
         let mut kept = Vec::new();
         // Each group is a change and the insertions directly after it.
         for group in changes.chunk_by(|left, right| right.old == (left.old.end..left.old.end)) {
@@ -252,7 +266,9 @@ impl EditorBuffer {
                 !deletion.old.is_empty()
                     && self.saved_text[deletion.old.clone()]
                         == self.text[insertions[index].new.clone()]
-                    && find_insertion(2) < Some(index)
+                    && find_insertion(2).is_none_or(|next| {
+                        next < index || !continues_word(&insertions[index], &insertions[next])
+                    })
             });
             let Some(index) = undo_index else {
                 kept.extend_from_slice(group);
@@ -312,6 +328,12 @@ impl EditorBuffer {
     /// Call this after the changes of one notification.
     pub fn finish_changes(&mut self) -> Result<()> {
         let disk_text = fs::read_to_string(&self.path).ok();
+        let has_saved_text =
+            (disk_text.as_ref()).is_some_and(|text| has_same_lines(text, &self.saved_text));
+        self.has_unproven_change |= !has_saved_text;
+        if !self.has_unproven_change {
+            self.first_unproven_sequence = self.last_sequence + 1;
+        }
         if (disk_text.as_ref()).is_some_and(|text| has_same_lines(text, &self.text)) {
             self.reload_time = Some(Instant::now());
             return Ok(());
@@ -320,7 +342,7 @@ impl EditorBuffer {
         let Some((layout, disk_text)) = self.write_evidence(false)?.zip(disk_text) else {
             return Ok(());
         };
-        if has_same_lines(&disk_text, &self.saved_text) {
+        if has_saved_text {
             if !std::mem::replace(&mut self.is_saved_text_scanned, true) {
                 self.record_loaded_text(layout, disk_text)?;
             }
@@ -390,6 +412,8 @@ impl EditorBuffer {
         }];
         self.reload_time = None;
         self.may_be_late_reload = false;
+        self.has_unproven_change = false;
+        self.was_absent = false;
         self.is_saved_text_scanned = false;
         self.remove_evidence();
     }
@@ -401,18 +425,16 @@ impl EditorBuffer {
             Err(Error::NotInitialized(_)) => return Ok(None),
             result => result?,
         };
-        let (path, texts) = (
-            layout.get_thread_path(&self.path)?,
-            [&*self.saved_text, &self.text],
-        );
-        self.evidence_path = Some(write_evidence(
-            &layout,
-            &path,
-            &self.editor,
-            texts,
-            self.list_changes(),
+        let report = BufferReport {
+            editor: &self.editor,
+            texts: [&self.saved_text, &self.text],
+            changes: self.list_changes(),
             is_saved,
-        )?);
+            first_unproven_sequence: self.first_unproven_sequence,
+            was_absent: self.was_absent,
+        };
+        let path = layout.get_thread_path(&self.path)?;
+        self.evidence_path = Some(write_evidence(&layout, &path, report)?);
         Ok(Some(layout))
     }
 

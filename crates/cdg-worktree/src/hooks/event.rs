@@ -155,6 +155,35 @@ pub struct StatedEdit {
     /// `None` if the call replaces the whole file.
     pub old_text: Option<String>,
     pub new_text: String,
+    /// Set for a patch, whose `old_text` and `new_text` have only its removed and added lines.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patch: Option<PatchSection>,
+}
+
+/// The part of a patch that concerns one file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PatchSection {
+    pub action: PatchAction,
+    /// Set if the patch renames the file.
+    pub old_path: Option<String>,
+    /// The chunks of an update, with their context.
+    pub body: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PatchAction {
+    Add,
+    Update,
+    Delete,
+}
+
+impl StatedEdit {
+    /// Lists the fields that hold content of the file.
+    pub fn list_texts_mut(&mut self) -> impl Iterator<Item = &mut String> {
+        let body = self.patch.iter_mut().map(|section| &mut section.body);
+        body.chain(&mut self.old_text).chain([&mut self.new_text])
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

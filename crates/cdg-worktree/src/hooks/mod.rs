@@ -9,6 +9,7 @@ pub(crate) mod failures;
 mod install;
 pub(crate) mod masking;
 pub(crate) mod notification;
+pub(crate) mod patches;
 mod payload;
 pub(crate) mod proxies;
 pub(crate) mod shell_paths;

@@ -295,6 +295,9 @@ impl Payload {
             call.background_task = task.filter(|_| effect == ToolEffect::WritesAnyPath);
             call.edits = tools::list_stated_edits(name, input);
             call.edits.retain_mut(|edit| {
+                if let Some(section) = &mut edit.patch {
+                    section.old_path = section.old_path.as_deref().and_then(convert_path);
+                }
                 let path = convert_path(&edit.path);
                 let path = path
                     .filter(|path| unrecorded_path.is_none() || !is_unrecorded(&root.join(path)));

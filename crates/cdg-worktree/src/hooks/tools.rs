@@ -5,6 +5,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::event::{StatedEdit, ToolEffect};
+use super::patches::{list_patch_paths, parse_patch};
 
 /// Parameters that are shown first, in this order.
 const LEADING_PARAMETERS: [&str; 5] = [
@@ -71,9 +72,8 @@ pub fn list_named_paths<'a>(name: &str, input: &'a Value) -> Vec<&'a str> {
         .as_str()
         .or(input["notebook_path"].as_str());
     let path = path.filter(|_| classify_tool(name) == ToolEffect::WritesNamedPaths);
-    let headers = get_command(input).lines().filter_map(parse_patch_header);
     path.into_iter()
-        .chain(headers.map(|(_, path)| path))
+        .chain(list_patch_paths(get_command(input)))
         .collect()
 }
 
@@ -84,6 +84,7 @@ pub fn list_stated_edits(name: &str, input: &Value) -> Vec<StatedEdit> {
             path: input["file_path"].as_str()?.to_owned(),
             old_text: old_text.map(str::to_owned),
             new_text: new_text.as_str()?.to_owned(),
+            patch: None,
         })
     };
     let parse_edit = |edit: &Value| {
@@ -99,39 +100,6 @@ pub fn list_stated_edits(name: &str, input: &Value) -> Vec<StatedEdit> {
         "apply_patch" => parse_patch(get_command(input)),
         _ => Vec::new(),
     }
-}
-
-/// Returns the action and the path of a line that starts a section of a Codex patch.
-fn parse_patch_header(line: &str) -> Option<(&str, &str)> {
-    let (action, path) = line.trim().strip_prefix("*** ")?.split_once(':')?;
-    matches!(
-        action,
-        "Add File" | "Update File" | "Delete File" | "Move to"
-    )
-    .then_some((action, path.trim()))
-}
-
-fn parse_patch(patch: &str) -> Vec<StatedEdit> {
-    let mut edits: Vec<StatedEdit> = Vec::new();
-    for line in patch.split_inclusive('\n') {
-        match (parse_patch_header(line), edits.last_mut()) {
-            (Some(("Move to", path)), Some(edit)) => edit.path = path.to_owned(),
-            (Some((action, path)), _) => edits.push(StatedEdit {
-                path: path.to_owned(),
-                // The line break says that the first line is whole.
-                old_text: (action == "Update File").then(|| "\n".to_owned()),
-                new_text: "\n".to_owned(),
-            }),
-            (None, Some(edit)) => {
-                edit.new_text.extend(line.strip_prefix('+'));
-                if let Some(old_text) = &mut edit.old_text {
-                    old_text.extend(line.strip_prefix('-'));
-                }
-            }
-            (None, None) => {}
-        }
-    }
-    edits
 }
 
 /// Lists the values of an unknown tool's parameters whose names suggest a file.
@@ -240,26 +208,6 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-
-    #[test]
-    fn reads_the_lines_of_each_file_in_a_patch() {
-        let patch = "*** Begin Patch\n*** Add File: a\n+one\n*** Update File: b\n*** Move to: c\n\
-                     @@\n context\n-two\n+three\n*** End Patch";
-        let create_edit = |path: &str, old_text: Option<&str>, new_text: &str| StatedEdit {
-            path: path.to_owned(),
-            old_text: old_text.map(str::to_owned),
-            new_text: new_text.to_owned(),
-        };
-        let input = json!({ "command": patch });
-        assert_eq!(list_named_paths("apply_patch", &input), ["a", "b", "c"]);
-        assert_eq!(
-            list_stated_edits("apply_patch", &input),
-            [
-                create_edit("a", None, "\none\n"),
-                create_edit("c", Some("\ntwo\n"), "\nthree\n")
-            ]
-        );
-    }
 
     #[test]
     fn finds_the_targets_of_literal_shell_writes() {

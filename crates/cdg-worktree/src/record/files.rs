@@ -25,6 +25,8 @@ pub struct Hunk {
     pub cause: Option<Cause>,
     /// Whether the input of its cause holds the text.
     pub is_stated: bool,
+    /// Whether an edit call that has succeeded, or an editor's buffer, states its old and its new text.
+    pub is_proven: bool,
     pub origin: Option<Origin>,
 }
 
@@ -34,6 +36,7 @@ impl From<Replacement> for Hunk {
             change,
             cause: None,
             is_stated: false,
+            is_proven: false,
             origin: None,
         }
     }
@@ -52,6 +55,8 @@ pub struct FileUpdate {
     pub hunks: Option<Vec<Hunk>>,
     /// What an editor has reported. It replaces `hunks`, unless one of those has an origin.
     pub typed_changes: Option<Vec<Change>>,
+    /// Whether a patch that has succeeded states this creation, removal or rename.
+    pub is_path_proven: bool,
 }
 
 impl FileUpdate {
@@ -71,6 +76,7 @@ impl FileUpdate {
             cause: None,
             hunks: None,
             typed_changes: None,
+            is_path_proven: false,
         })
     }
 
@@ -93,6 +99,13 @@ impl FileUpdate {
         let (old, new) = self.get_texts();
         let compute_hunks = || diff_text(old, new).into_iter().map(Hunk::from).collect();
         self.hunks.as_deref().map_or_else(compute_hunks, Cow::from)
+    }
+
+    /// Lists the proven hunks in ascending order, as ranges of [`Self::get_texts`].
+    #[allow(dead_code, reason = "the gate does not read proofs yet")]
+    pub fn list_proofs(&self) -> Vec<Replacement> {
+        let hunks = self.hunks.iter().flatten().filter(|hunk| hunk.is_proven);
+        hunks.map(|hunk| hunk.change.clone()).collect()
     }
 
     pub fn list_paths(&self) -> impl Iterator<Item = &str> {
@@ -149,6 +162,7 @@ pub fn plan_updates(
         cause: None,
         hunks: None,
         typed_changes: None,
+        is_path_proven: false,
     };
     let moved_files = Vec::from_iter(
         pairs

@@ -47,7 +47,9 @@ pub use branches::{BranchStatus, Departure, append_import_message};
 pub use cause::Cause;
 pub use checkout::{BlockedFile, CheckoutReport};
 pub use duplicates::resolve_repetitions;
-pub use files::{FileUpdate, find_claimed_path, list_suffixed_paths, read_content, write_updates};
+pub use files::{
+    FileUpdate, Hunk, find_claimed_path, list_suffixed_paths, read_content, write_updates,
+};
 pub use journal::BatchFilter;
 pub use sessions::PendingInputs;
 pub use untracked_files::read_untracked_content;

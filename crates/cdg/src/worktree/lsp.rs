@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use super::output::truncate_text;
 
 const HOVER_METHOD: &str = "textDocument/hover";
+const WILL_SAVE_METHOD: &str = "textDocument/willSaveWaitUntil";
 const MAX_MESSAGE_LENGTH: usize = 600;
 
 struct Server {
@@ -42,10 +43,11 @@ pub fn run_language_server() -> Result<()> {
             .iter()
             .try_for_each(|message| message.write(&mut io::stdout().lock()))
     });
-    // `willSave` makes a client send its delayed changes before it writes the file.
+    // `willSave` makes a client send its delayed changes before it writes the file. With
+    // `willSaveWaitUntil` it also waits until they are handled, so the disk still has the old text.
     let parameters = connection.initialize(json!({
         "hoverProvider": true,
-        "textDocumentSync": {"openClose": true, "change": lsp_types::TextDocumentSyncKind::INCREMENTAL, "willSave": true, "save": true},
+        "textDocumentSync": {"openClose": true, "change": lsp_types::TextDocumentSyncKind::INCREMENTAL, "willSave": true, "willSaveWaitUntil": true, "save": true},
     }))?;
     let editor = parameters["clientInfo"]["name"]
         .as_str()
@@ -60,6 +62,10 @@ pub fn run_language_server() -> Result<()> {
     while let Ok(message) = server.connection.receiver.recv() {
         match message {
             Message::Request(request) if server.connection.handle_shutdown(&request)? => break,
+            Message::Request(request) if request.method == WILL_SAVE_METHOD => {
+                let response = Response::new_ok(request.id, json!([]));
+                server.connection.sender.send(response.into())?;
+            }
             Message::Request(request) => {
                 let code = if request.method == HOVER_METHOD {
                     ErrorCode::InvalidParams

@@ -199,6 +199,22 @@ fn keystrokes_keep_their_order_and_corrections_in_every_file_format() {
 }
 
 #[test]
+fn the_first_save_of_a_buffer_that_was_opened_with_text_is_typing() {
+    let checkout = Checkout::create_thread();
+    let mut editor = Editor::open(&checkout, "tax.py");
+    editor.uri = editor.uri.replace("tax.py", "new.txt");
+    let document = json!({"textDocument": {"languageId": "", "text": "old template\n"}});
+    editor.send_notification("textDocument/didOpen", document);
+    editor.replace_text(0, 3, "new");
+    assert_eq!(editor.get_hover(0), "");
+    checkout.write_file("new.txt", "new template\n");
+    editor.send_notification("textDocument/didSave", json!({}));
+    for column in [0, 5] {
+        assert!(editor.get_hover(column).contains("Typed in Test"));
+    }
+}
+
+#[test]
 fn overtyped_text_is_not_recorded() {
     let checkout = Checkout::create_thread();
     let mut editor = Editor::open(&checkout, "tax.py");
@@ -290,7 +306,8 @@ const NEOVIM_SCRIPT: &str = r#"
 local id = vim.lsp.start_client({ cmd = { vim.env.CDG, "lsp" }, flags = { debounce_text_changes = 0 } })
 vim.lsp.buf_attach_client(0, id)
 assert(vim.wait(60000, function() return (vim.lsp.get_client_by_id(id) or {}).initialized end))
-vim.o.writebackup = false -- The scenario save_during_open_loses_editor covers a rename.
+vim.o.backupcopy = "no" -- Saves by renaming the file to its backup.
+vim.o.backupskip = ""
 vim.api.nvim_feedkeys("ggO# é\27", "tx", false)
 vim.cmd("write")
 for line, character in pairs({ [0] = 2, [1] = 7 }) do

@@ -44,6 +44,11 @@ pub struct Candidate {
 }
 
 impl Candidate {
+    /// The closing hook of an edit call that has failed names no path.
+    pub fn has_succeeded(&self) -> bool {
+        self.execution == Execution::Confirmed && !self.paths.is_empty()
+    }
+
     pub fn create_cause(&self, certainty: Certainty) -> Cause {
         Cause::new(self.message, certainty, self.agent.get_name())
     }

@@ -2,12 +2,13 @@
 //!
 //! | Evidence | Certainty |
 //! | --- | --- |
-//! | One edit call states the text, and its closing hook has arrived | Exact |
-//! | The same without a closing hook | Inferred |
+//! | One edit call has succeeded, and proves the change or states the whole file | Exact |
+//! | One edit call states the text in another way | Inferred |
 //! | One shell call names more of the path and the text than any other, or is the only candidate | Inferred |
 //! | Anything else. The author is the directory's user only if there is no candidate. | Unknown |
 
 mod candidates;
+mod proofs;
 mod statement;
 
 use std::cell::LazyCell;
@@ -24,9 +25,10 @@ use crate::diff::{
 use crate::digest::compute_digest;
 use crate::disk::split_path;
 use crate::error::Result;
-use crate::hooks::event::{EventKind, StatedEdit};
+use crate::hooks::event::{EventKind, PatchAction, StatedEdit};
 use crate::hooks::masking::mask_credentials;
 use candidates::{Candidate, Execution};
+use proofs::Replay;
 use statement::{IndexedText, Statement, diff_targets};
 
 /// The author of a change that an agent's process or a person may have made.
@@ -51,6 +53,8 @@ struct Evidence<'a> {
     /// The words of its input, if it can write text that it does not state.
     words: Option<&'a FxHashSet<&'a str>>,
     statement: Option<Statement>,
+    /// Set if the call has succeeded.
+    replay: Option<Replay>,
     edits: Vec<&'a StatedEdit>,
 }
 
@@ -58,6 +62,8 @@ struct Evidence<'a> {
 struct FileEvidence<'a> {
     attribution: &'a Attribution,
     calls: Vec<Evidence<'a>>,
+    /// Set if the edits that have succeeded, one after the other, turn `old` into `new`.
+    combined_replay: Option<Replay>,
     old: &'a str,
     new: &'a str,
 }
@@ -144,13 +150,34 @@ impl Attribution {
         })
     }
 
+    /// Lists the edits of the calls that have succeeded, in the order in which those started.
+    fn list_succeeded_edits(&self) -> impl DoubleEndedIterator<Item = &StatedEdit> {
+        let calls = self.candidates.iter().filter(|call| call.has_succeeded());
+        calls.flat_map(|call| &call.input.edits)
+    }
+
+    /// Returns whether a patch that has succeeded states the creation, removal or rename in `update`.
+    fn proves_path_change(&self, update: &FileUpdate) -> bool {
+        let [old_path, new_path] =
+            [&update.old, &update.new].map(|file| file.as_ref().map(|(path, _)| path));
+        self.list_succeeded_edits().any(|edit| {
+            let path = Some(&edit.path);
+            edit.patch.as_ref().is_some_and(|section| {
+                (old_path, new_path)
+                    == match (section.action, &section.old_path) {
+                        (PatchAction::Add, _) => (None, path),
+                        (PatchAction::Delete, _) => (path, None),
+                        (PatchAction::Update, Some(source)) => (Some(source), path),
+                        (PatchAction::Update, None) => return false,
+                    }
+            })
+        })
+    }
+
     /// Returns `text`, which is at `path`, as it was before the edits that completed calls state.
     /// Returns `None` if that is ambiguous, or would reveal text that the call's message masks.
     pub fn reverse_edits(&self, path: &str, text: &str) -> Option<String> {
-        let calls = (self.candidates.iter()).filter(|call| call.execution == Execution::Confirmed);
-        let mut edits = calls
-            .flat_map(|call| &call.input.edits)
-            .filter(|edit| edit.path == path);
+        let mut edits = self.list_succeeded_edits().filter(|edit| edit.path == path);
         edits.try_rfold(text.to_owned(), |text, edit| {
             let old_text = edit
                 .old_text
@@ -184,7 +211,7 @@ impl Attribution {
         })
     }
 
-    /// Sets the hunks of `updates`, and the cause of each update and hunk.
+    /// Sets the hunks of `updates`, and the cause and the proof of each update and hunk.
     pub fn assign_causes(&self, updates: &mut [FileUpdate]) {
         let inputs = self.candidates.iter().map(|candidate| {
             LazyCell::new(|| FxHashSet::from_iter(list_input_words(&candidate.input.text)))
@@ -221,12 +248,19 @@ impl Attribution {
                         statement: edits
                             .first()
                             .and_then(|_| Statement::locate(&edits, &texts.0, &texts.1)),
+                        replay: (candidate.has_succeeded() && !edits.is_empty())
+                            .then(|| Replay::compute(&edits, old, new))
+                            .flatten(),
                         edits,
                     })
                 });
+            let calls = Vec::from_iter(calls);
+            let succeeded_calls = calls.iter().filter(|call| call.candidate.has_succeeded());
+            let edits = Vec::from_iter(succeeded_calls.flat_map(|call| call.edits.clone()));
             let evidence = FileEvidence {
                 attribution: self,
-                calls: calls.collect(),
+                combined_replay: Replay::compute_complete(&edits, old, new),
+                calls,
                 old,
                 new,
             };
@@ -245,6 +279,7 @@ impl Attribution {
                 })
             });
             (update.cause, update.hunks) = (hunk.cause, Some(hunks));
+            update.is_path_proven = self.proves_path_change(update);
         }
     }
 }
@@ -292,6 +327,7 @@ impl FileEvidence<'_> {
                 Some(last) if last.cause == hunk.cause => {
                     last.change.new.end = end;
                     last.is_stated &= hunk.is_stated;
+                    last.is_proven &= hunk.is_proven;
                 }
                 _ => hunks.push(hunk),
             }
@@ -320,6 +356,10 @@ impl FileEvidence<'_> {
                 may_have_written && statement.covers_change(&change, self.old, self.new)
             })
         };
+        let proves_change = |call: &Evidence<'_>| {
+            let replay = call.replay.as_ref().filter(|_| states_text(call));
+            replay.is_some_and(|replay| replay.proves_change(&change, self.old, self.new))
+        };
         let is_reformatted = || list_words(inserted).eq(list_words(deleted));
         let calls =
             Vec::from_iter(self.calls.iter().filter(|call| {
@@ -328,7 +368,7 @@ impl FileEvidence<'_> {
         let is_confirmed = |call: &Evidence<'_>| call.candidate.execution == Execution::Confirmed;
         // `None` rules a call out: an edit call that has run has written only what it states.
         let compute_rank = |call: &Evidence<'_>| match call.words {
-            None if states_text(call) && is_confirmed(call) => Some((3, true)),
+            None if states_text(call) && is_confirmed(call) => Some((3, proves_change(call))),
             // A denied edit is often repeated as a shell command, which then ranks higher.
             None if states_text(call) => Some((2, false)),
             None => None,
@@ -353,8 +393,15 @@ impl FileEvidence<'_> {
                 .iter()
                 .any(|call| call.words.is_none() && call.candidate.execution == Execution::Open)
         };
+        let is_reproduced = (self.combined_replay.as_ref())
+            .is_some_and(|replay| replay.proves_change(&change, self.old, self.new));
+        let is_proven = is_reproduced || calls.iter().any(|call| proves_change(call));
+        let is_exact = |call: &Evidence<'_>| {
+            let replaces_file = call.edits.iter().any(|edit| edit.old_text.is_none());
+            call.words.is_none() && (is_reproduced || replaces_file || proves_change(call))
+        };
         let cause = match winner.map(|call| (call, call.candidate.execution)) {
-            Some((call, Execution::Confirmed)) if call.words.is_none() => {
+            Some((call, Execution::Confirmed)) if is_exact(call) => {
                 call.candidate.create_cause(Certainty::Exact)
             }
             Some((call, execution))
@@ -373,6 +420,7 @@ impl FileEvidence<'_> {
         Hunk {
             cause: Some(cause),
             is_stated,
+            is_proven,
             ..Hunk::from(change)
         }
     }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::proofs::Replay;
 use crate::diff::{
     Replacement, diff_text, hash_line, is_word_character, list_line_ranges, list_word_ranges,
 };
@@ -198,51 +199,6 @@ pub fn count_edit_texts(edits: &[&StatedEdit], text: &str) -> Vec<usize> {
     .collect()
 }
 
-/// Claude Code matches and writes typographic quotes for the straight ones of its input.
-fn fold_quotes(text: &str) -> String {
-    text.replace(['\u{2018}', '\u{2019}'], "'")
-        .replace(['\u{201c}', '\u{201d}'], "\"")
-}
-
-/// Returns whether `edits`, applied to every occurrence of their old texts, turn `old` into `new`.
-fn reproduces_change(edits: &[&StatedEdit], old: &str, new: &str) -> bool {
-    let apply_edits = |convert: fn(&str) -> String| {
-        edits.iter().try_fold(convert(old), |text, edit| {
-            let old_text = convert(edit.old_text.as_ref().filter(|text| !text.is_empty())?);
-            text.contains(&old_text)
-                .then(|| text.replace(&old_text, &convert(&edit.new_text)))
-        })
-    };
-    match apply_edits(str::to_owned) {
-        Some(text) => text == new,
-        None => apply_edits(fold_quotes).is_some_and(|text| text == fold_quotes(new)),
-    }
-}
-
-/// Returns whether the texts differ by the removal of `stated[0]` and the addition of `stated[1]`,
-/// which share a line, and by nothing else. A diff may then take the other lines for the moved ones.
-fn is_exact_exchange(stated: [&[StatedLine<'_>]; 2], texts: [&IndexedText<'_>; 2]) -> bool {
-    let [removed, added] =
-        stated.map(|lines| FxHashSet::from_iter(lines.iter().map(|line| line.hash)));
-    // Only a patch has no fragments. The shared lines of another edit are its context.
-    if removed.is_disjoint(&added) || stated[0].iter().any(|line| line.fragment.is_some()) {
-        return false;
-    }
-    let [old, new] = [0, 1].map(|side| {
-        let mut hashes = Vec::from_iter(stated[1 - side].iter().map(|line| line.hash));
-        let mut other_lines = Vec::new();
-        for (range, hash) in &texts[side].lines {
-            match removed.contains(hash) || added.contains(hash) {
-                true => hashes.push(*hash),
-                false => other_lines.push(&texts[side].text[range.clone()]),
-            }
-        }
-        hashes.sort_unstable();
-        (hashes, other_lines)
-    });
-    old == new
-}
-
 /// If `edits` turn `old` into `new`, but `diff` changes lines that they do not name, returns a diff
 /// that does not.
 pub fn diff_targets(
@@ -308,10 +264,7 @@ impl Statement {
             ));
             new_lines.extend(list_stated_lines(new_text, is_whole_file));
         }
-        if !is_whole_file
-            && (reproduces_change(edits, old.text, new.text)
-                || is_exact_exchange([&old_lines, &new_lines], [old, new]))
-        {
+        if Replay::compute_complete(edits, old.text, new.text).is_some() {
             return Some(Self {
                 old_ranges: None,
                 new_ranges: Vec::from_iter(std::iter::once(0..new.text.len())),
