@@ -130,6 +130,10 @@ pub(crate) fn list_changed_paths(
 }
 
 impl Hold {
+    pub fn get_id(&self) -> &str {
+        get_hold_id(&self.branch)
+    }
+
     /// Returns why the changes are held, or `None` while the store lacks that message's text.
     pub fn read_reason(&self, document: &mut Document) -> Result<Option<String>> {
         let external_id = format_open_id(&self.branch);

@@ -1,5 +1,6 @@
 //! The watcher's work in one directory: it records saves, and writes remote changes to disk.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use cdg_client::Maintenance;
@@ -14,6 +15,7 @@ use crate::clock::get_time_ms;
 use crate::disk::scan::Scope;
 use crate::error::Result;
 use crate::git::Repository;
+use crate::hold_status::HoldStatus;
 use crate::layout::Layout;
 use crate::record::{BlockedFile, BranchStatus, Timeouts};
 use crate::worktree::Worktree;
@@ -58,6 +60,7 @@ pub struct DirectoryWatcher {
     downloaded_count: u64,
     pending_download: Option<PendingDownload>,
     blocked_files: Vec<BlockedFile>,
+    holds: Vec<HoldStatus>,
     branch: Option<BranchStatus>,
     /// No step runs before this time, because the last one failed.
     retry_time: Instant,
@@ -101,6 +104,7 @@ impl DirectoryWatcher {
             downloaded_count: 0,
             pending_download: None,
             blocked_files: Vec::new(),
+            holds: Vec::new(),
             branch: None,
             retry_time: Instant::now(),
             failure,
@@ -325,7 +329,21 @@ impl DirectoryWatcher {
             self.next_rescan_time = self.next_rescan_time.min(Instant::now() + RETRY_DELAY);
         }
         self.blocked_files = result.blocked_files;
+        self.report_holds(report)
+    }
 
+    fn report_holds(&mut self, report: Reporter<'_>) -> Result<()> {
+        let layout = self.get_layout().clone();
+        let holds = self.worktree.describe_holds(layout.get_root())?;
+        let [old_ids, new_ids] = [&self.holds, &holds]
+            .map(|holds| BTreeSet::from_iter(holds.iter().map(|status| &status.id)));
+        for status in (self.holds.iter()).filter(|status| !new_ids.contains(&status.id)) {
+            report(WatchEvent::HoldEnded(&layout, status));
+        }
+        for status in holds.iter().filter(|status| !old_ids.contains(&status.id)) {
+            report(WatchEvent::Held(&layout, status));
+        }
+        self.holds = holds;
         Ok(())
     }
 }

@@ -19,6 +19,7 @@ use cdg_delta::BlobId;
 
 use crate::automatic::Recording;
 use crate::error::{Error, Result};
+use crate::hold_status::HoldStatus;
 use crate::layout::{Layout, LockKind};
 use crate::record::{BlockedFile, BranchStatus};
 use crate::threads::LocalThread;
@@ -50,6 +51,10 @@ pub enum WatchEvent<'a> {
     Recorded(&'a Layout, &'a [String]),
     Updated(&'a Layout, &'a [String]),
     Conflicted(&'a Layout, &'a [String]),
+    /// A hold that was not open at the previous checkout.
+    Held(&'a Layout, &'a HoldStatus),
+    /// A hold that has been accepted, dropped or superseded, or whose difference has vanished.
+    HoldEnded(&'a Layout, &'a HoldStatus),
     Blocked(&'a Layout, &'a BlockedFile),
     BranchChanged(&'a Layout, &'a BranchStatus),
     /// The host had an unrelated thread with the requested name.

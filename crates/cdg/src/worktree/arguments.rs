@@ -17,9 +17,12 @@ pub struct LinkArguments {
     pub web_url: String,
 }
 
-/// Resolves `HEAD`, a branch name or comma-separated delta IDs. A `^` after one delta selects its
-/// parents.
+/// Resolves `HEAD`, `WORKTREE`, a branch name or comma-separated delta IDs. A `^` after one delta
+/// selects its parents.
 pub fn resolve_revision(worktree: &mut Worktree, revision: &str) -> Result<Frontier> {
+    if revision == "WORKTREE" {
+        return Ok(worktree.get_worktree_version()?);
+    }
     if revision != worktree.get_branch() && worktree.get_document().get_head(revision).is_ok() {
         for mut source in worktree.open_source_directories(revision)? {
             source.record_changes()?;
@@ -63,7 +66,7 @@ pub fn resolve_revision(worktree: &mut Worktree, revision: &str) -> Result<Front
     let version: Option<Frontier> = revision.split(',').map(parse_id).collect();
     version.with_context(|| {
         format!(
-            "unknown revision {revision:?}: expected HEAD, a branch, or delta IDs from `cdg log`"
+            "unknown revision {revision:?}: expected HEAD, WORKTREE, a branch, or delta IDs from `cdg log`"
         )
     })
 }
@@ -155,15 +158,38 @@ impl Location {
         worktree: &mut Worktree,
         revision: Option<&str>,
     ) -> Result<(Frontier, String)> {
-        let path = &self.path;
-        let version = match revision {
-            Some(revision) => resolve_revision(worktree, revision)?,
-            None => worktree.get_disk_version(path)?,
+        let Some(revision) = revision else {
+            let version = worktree.get_disk_version(&self.path)?;
+            return self.read_mapped_text(worktree, version);
         };
+        let version = resolve_revision(worktree, revision)?;
+        let text = worktree.get_document().read_file(&version, &self.path)?;
+        Ok((version, text))
+    }
+
+    /// As [`Self::read_text`] without a revision, but the version has no held change. A delta that
+    /// descends from one would accept it.
+    pub fn read_published_text(&mut self, worktree: &mut Worktree) -> Result<(Frontier, String)> {
+        let (mut version, head) = (worktree.get_disk_version(&self.path)?, worktree.get_head()?);
+        if !worktree.get_document().contains_version(&head, &version)? {
+            version = worktree
+                .get_document()
+                .intersect_versions(&version, &head)?;
+        }
+        self.read_mapped_text(worktree, version)
+    }
+
+    /// Reads the text at `version`, and converts the line number on disk to the one in that text.
+    fn read_mapped_text(
+        &mut self,
+        worktree: &mut Worktree,
+        version: Frontier,
+    ) -> Result<(Frontier, String)> {
+        let path = &self.path;
         let text = worktree.get_document().read_file(&version, path)?;
-        // Conflict markers and git filters make the two texts differ.
+        // Conflict markers, git filters and holds make the two texts differ.
         let disk_path = worktree.get_layout().get_root().join(path);
-        if let (None, Some(number)) = (revision, self.line)
+        if let Some(number) = self.line
             && disk_path
                 .symlink_metadata()
                 .is_ok_and(|metadata| metadata.is_file())
@@ -173,7 +199,7 @@ impl Location {
         {
             let is_converted = worktree.matches_index(path)?;
             let index = cdg_worktree::diff::map_line_index(&disk_text, &text, number - 1, is_converted).with_context(|| {
-                format!("line {number} of {path} is not recorded as it is on disk, as with conflict markers or a git filter")
+                format!("line {number} of {path} is not recorded as it is on disk, as with conflict markers, a git filter or a held change")
             })?;
             self.line = Some(index + 1);
         }

@@ -58,7 +58,7 @@ pub fn run_comment(arguments: CommentArguments) -> Result<()> {
             arguments.format,
         );
     };
-    let (version, text) = location.read_text(&mut worktree, None)?;
+    let (version, text) = location.read_published_text(&mut worktree)?;
     let line = location
         .find_line(&text)?
         .context("a new comment needs FILE:LINE or FILE:LINE:COLUMN")?;

@@ -13,8 +13,12 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::arguments::{PathFilter, list_lines, locate_offset, resolve_revision};
+use super::holds::{
+    HoldView, add_patches, filter_holds, print_hold, print_hold_view, select_holds,
+};
 use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
 use super::output::{FormatArguments, Printer, Style, truncate_text};
+use super::sync::print_checkout_problems;
 
 const MAX_PRINTED_LINE_COUNT: usize = 8;
 
@@ -41,9 +45,12 @@ pub struct ResolveArguments {
     /// Files and directories
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
-    /// First restore the conflicting files, whole, from this version, such as the merged branch
+    /// Drop the held changes, and restore the files, whole, from this version: HEAD, or the merged branch
     #[arg(short, long, value_name = "REVISION")]
     source: Option<String>,
+    /// End only the hold with this ID, and no conflict
+    #[arg(long, value_name = "ID")]
+    hold: Option<String>,
     #[command(flatten)]
     format: FormatArguments,
 }
@@ -64,6 +71,13 @@ pub struct ConflictReport {
     pub conflicts: Vec<ConflictView>,
     /// For each message of any conflict: that message, and then its parents up to the prompt.
     pub chains: BTreeMap<DeltaId, Vec<MessageView>>,
+}
+
+#[derive(Serialize)]
+struct ConflictsOutput {
+    #[serde(flatten)]
+    report: ConflictReport,
+    holds: Vec<HoldView>,
 }
 
 #[derive(Serialize)]
@@ -91,9 +105,13 @@ pub fn run_conflicts(arguments: ConflictsArguments) -> Result<()> {
         Unit::Scalar,
     )?;
     let report = describe_conflicts(&mut worktree, &head, &conflicts)?;
-    arguments
-        .format
-        .print_result(&report, |printer| print_conflicts(printer, &report))
+    let holds = filter_holds(&mut worktree, &filter)?;
+    let holds = add_patches(&mut worktree, holds)?;
+    let output = ConflictsOutput { report, holds };
+    arguments.format.print_result(&output, |printer| {
+        print_conflicts(printer, &output.report)?;
+        (output.holds.iter()).try_for_each(|view| print_hold_view(printer, view))
+    })
 }
 
 pub fn write_markers(worktree: &mut Worktree, paths: &[PathBuf]) -> Result<()> {
@@ -122,43 +140,73 @@ pub fn write_markers(worktree: &mut Worktree, paths: &[PathBuf]) -> Result<()> {
 
 pub fn run_resolve(arguments: ResolveArguments) -> Result<()> {
     let mut worktree = super::open_recorded_worktree()?;
-    let (_, paths) = list_conflicted_paths(&mut worktree, &arguments.paths)?;
+    let filter = PathFilter::new(&worktree, &arguments.paths)?;
+    let (head, mut paths) = list_conflicted_paths(&mut worktree, &filter)?;
+    let hold_id = arguments.hold.as_deref();
+    let holds = select_holds(&mut worktree, &filter, hold_id, !paths.is_empty())?;
+    let held_paths = Vec::from_iter(holds.iter().flat_map(|status| status.hold.paths.clone()));
     for path in &arguments.paths {
         ensure!(
-            !paths.is_empty() || path.symlink_metadata().is_ok(),
+            !paths.is_empty() || !holds.is_empty() || path.symlink_metadata().is_ok(),
             "path {path:?} does not exist"
         );
     }
+    let source = (arguments.source.as_ref())
+        .map(|revision| resolve_revision(&mut worktree, revision))
+        .transpose()?;
+    // Dropping a hold changes the file again, so nobody has reviewed its conflict in that form.
+    let is_drop_only = source.as_ref() == Some(&head);
+    paths.retain(|path| hold_id.is_none() && !(is_drop_only && held_paths.contains(path)));
     worktree.check_marker_edits(&paths)?;
-    if let Some(revision) = &arguments.source {
-        let source = resolve_revision(&mut worktree, revision)?;
-        worktree.restore_conflicted_files(&source, &paths)?;
+    for status in &holds {
+        match source {
+            Some(_) => worktree.drop_hold(&status.hold)?,
+            None => worktree.accept_hold(&status.hold)?,
+        }
     }
-    let (head, remaining) = list_conflicted_paths(&mut worktree, &arguments.paths)?;
+    if let Some(source) = &source {
+        worktree.restore_conflicted_files(source, &paths)?;
+        if !is_drop_only && !holds.is_empty() {
+            worktree.restore_files(source, &held_paths)?;
+        }
+    }
+    // An accepted hold can cause a conflict in another file, which stays open.
+    let (head, mut remaining) = list_conflicted_paths(&mut worktree, &filter)?;
+    remaining.retain(|path| holds.is_empty() || paths.contains(path));
     worktree.write_at(Some(&head), |transaction| {
         Ok(remaining
             .iter()
             .try_for_each(|path| transaction.resolve_conflicts(path))?)
     })?;
     let report = worktree.update_files()?;
-    arguments
-        .format
-        .print_result(&json!({ "paths": paths, "checkout": report }), |printer| {
-            if paths.is_empty() {
-                return printer.print_line("No conflicts remain in these paths.");
-            }
-            paths
-                .iter()
-                .try_for_each(|path| printer.print_line(format!("Resolved {path}")))
-        })
+    let open_holds = filter_holds(&mut worktree, &filter)?;
+    let (key, verb) = match source {
+        Some(_) => ("dropped_holds", "Dropped"),
+        None => ("accepted_holds", "Accepted"),
+    };
+    let result = json!({ "paths": paths, key: holds, "holds": open_holds, "checkout": report });
+    arguments.format.print_result(&result, |printer| {
+        if paths.is_empty() && holds.is_empty() {
+            printer.print_line("No conflicts remain in these paths.")?;
+        }
+        for status in &holds {
+            let (paths, branch) = (status.hold.paths.join(", "), &status.hold.branch);
+            printer.print_line(format!(
+                "{verb} the held change of {paths} (branch {branch})"
+            ))?;
+        }
+        (paths.iter()).try_for_each(|path| printer.print_line(format!("Resolved {path}")))?;
+        print_checkout_problems(printer, &report)?;
+        (open_holds.iter()).try_for_each(|status| print_hold(printer, status))
+    })
 }
 
-/// Returns the head, and its paths within `paths` that have or may have a conflict.
+/// Returns the head, and its paths within `filter` that have or may have a conflict.
 fn list_conflicted_paths(
     worktree: &mut Worktree,
-    paths: &[PathBuf],
+    filter: &PathFilter,
 ) -> Result<(Frontier, Vec<String>)> {
-    let (filter, head) = (PathFilter::new(worktree, paths)?, worktree.get_head()?);
+    let head = worktree.get_head()?;
     let paths = (worktree.get_document()).check_paths(&head, |path| filter.matches_path(path))?;
     let paths = paths.conflicted.union(&paths.unchecked);
     Ok((head, paths.map(ToString::to_string).collect()))

@@ -9,13 +9,14 @@ use cdg_worktree::{Worktree, is_within_path};
 use serde_json::json;
 
 use super::arguments::{PathFilter, resolve_revision, split_revisions};
+use super::holds::filter_holds;
 use super::output::{FormatArguments, format_count};
 use super::patch::PatchBuilder;
 use super::sync::print_checkout;
 
 #[derive(clap::Args)]
 pub struct DiffArguments {
-    /// FROM and TO: HEAD, a branch, or delta IDs [default: the start of the thread or fork, and HEAD]
+    /// FROM and TO: HEAD, WORKTREE, a branch, or delta IDs [default: the start of the thread or fork, and WORKTREE]
     #[arg(value_name = "REVISION")]
     revisions: Vec<String>,
     /// Only these files and directories
@@ -45,8 +46,11 @@ pub fn run_diff(arguments: DiffArguments) -> Result<()> {
     let mut worktree = super::open_current_worktree(Worktree::record_changes)?;
     let (versions, filter) = split_revisions(&mut worktree, &arguments.revisions, arguments.paths)?;
     let (from, to) = match &versions[..] {
-        [] => (worktree.get_start_version()?, worktree.get_head()?),
-        [from] => (from.clone(), worktree.get_head()?),
+        [] => (
+            worktree.get_start_version()?,
+            worktree.get_worktree_version()?,
+        ),
+        [from] => (from.clone(), worktree.get_worktree_version()?),
         [from, to] => (from.clone(), to.clone()),
         _ => bail!("expected at most 2 revisions, but got {}", versions.len()),
     };
@@ -82,6 +86,11 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let source = resolve_revision(&mut worktree, &arguments.source)?;
     let filter = PathFilter::new(&worktree, &arguments.paths)?;
     check_paths_exist(&mut worktree, &source, &filter)?;
+    for status in filter_holds(&mut worktree, &filter)? {
+        if status.is_own {
+            worktree.drop_hold(&status.hold)?;
+        }
+    }
     worktree.restore_files(&source, &filter.prefixes)?;
     worktree.discard_quarantined_files(&filter.prefixes)?;
     let report = worktree.update_files()?;
@@ -95,9 +104,13 @@ fn check_paths_exist(
     source: &Frontier,
     filter: &PathFilter,
 ) -> Result<()> {
-    let head = worktree.get_head()?;
     let mut entries = worktree.get_document().list_files(source)?;
-    entries.extend(worktree.get_document().list_files(&head)?);
+    let shown_version = worktree.get_worktree_version()?;
+    entries.extend(worktree.get_document().list_files(&shown_version)?);
+    let head = worktree.get_head()?;
+    if head != shown_version {
+        entries.extend(worktree.get_document().list_files(&head)?);
+    }
     let mut paths = worktree.list_quarantined_paths()?;
     paths.extend(entries.iter().map(|entry| entry.path.to_string()));
     for prefix in &filter.prefixes {

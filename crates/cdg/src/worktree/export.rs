@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::arguments::{LinkArguments, resolve_revision};
 use super::git_blame::fetch_role_chains;
+use super::holds::warn_of_omitted_holds;
 use super::output::{FormatArguments, truncate_text};
 
 const MAX_SUBJECT_LENGTH: usize = 69;
@@ -62,6 +63,7 @@ pub fn run_export(command: ExportCommand) -> Result<()> {
     match command {
         ExportCommand::Git(arguments) => {
             let version = resolve_revision(&mut worktree, &arguments.revision)?;
+            warn_of_omitted_holds(&mut worktree, &version, "the commit omits")?;
             let description = match arguments.message {
                 Some(message) => message,
                 None => find_first_prompt(&mut worktree, &version)?

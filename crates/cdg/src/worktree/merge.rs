@@ -49,7 +49,8 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
         .get_graph()
         .reduce_frontier(&[&target[..], &source[..]].concat());
     let paths = document.list_merge_paths(&target, &source, &git_bases)?;
-    let all_unmerged_branches = document.list_unmerged_branches(&merged)?;
+    let mut all_unmerged_branches = document.list_unmerged_branches(&merged)?;
+    all_unmerged_branches.retain(|name| !cdg_worktree::is_held_branch(name));
     unmerged_branches.retain(|name| all_unmerged_branches.contains(name));
     let (conflicts, merged, report) = if arguments.dry_run {
         (

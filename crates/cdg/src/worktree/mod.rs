@@ -10,6 +10,7 @@ mod diff;
 mod export;
 mod git_blame;
 mod git_history;
+mod holds;
 mod hook;
 mod log;
 mod lsp;
@@ -54,7 +55,7 @@ pub enum Command {
     Lsp,
     /// Record, upload and download once, and update the files
     Sync(sync::SyncArguments),
-    /// Show the thread, unsynced deltas, conflicts and capture warnings
+    /// Show the thread, unsynced deltas, conflicts, held changes and capture warnings
     Status(status::StatusArguments),
     /// Trace a character, or each line of a file, to the message that caused it
     Blame(arguments::BlameArguments),
@@ -76,9 +77,9 @@ pub enum Command {
     Switch(setup::SwitchArguments),
     /// Merge a branch into this directory's branch
     Merge(merge::MergeArguments),
-    /// List conflicts, with the messages behind each side
+    /// List conflicts, with the messages behind each side, and held changes
     Conflicts(conflicts::ConflictsArguments),
-    /// Mark the conflicts in files as resolved
+    /// Accept or drop the held changes of files, and mark their conflicts as resolved
     Resolve(conflicts::ResolveArguments),
     /// Export a version as a git commit or an Agent Trace record
     #[command(subcommand)]

@@ -11,6 +11,7 @@ use cdg_worktree::{CheckoutReport, Worktree, clone_thread, fork_worktree, init_w
 use serde_json::json;
 
 use super::arguments::{PathFilter, resolve_revision};
+use super::holds::warn_of_omitted_holds;
 use super::output::{FormatArguments, format_count};
 use super::sync::{TransferArguments, format_rename_notice, print_checkout};
 
@@ -150,6 +151,7 @@ pub fn run_clone(arguments: CloneArguments) -> Result<()> {
 pub fn run_fork(arguments: ForkArguments) -> Result<()> {
     let mut parent = super::open_recorded_worktree()?;
     let version = resolve_revision(&mut parent, &arguments.revision)?;
+    warn_of_omitted_holds(&mut parent, &version, "the fork omits")?;
     let default_branch = arguments
         .directory
         .file_name()

@@ -8,8 +8,8 @@ use anyhow::Result;
 
 use cdg_graph::Frontier;
 use cdg_worktree::{
-    BlockedFile, BranchStatus, Error, LocalThread, QUARANTINE_ADVICE, Warning,
-    find_enabled_project, list_setup_warnings, record_removed_directories,
+    BlockedFile, BranchStatus, Error, HoldStatus, LocalThread, QUARANTINE_ADVICE, Warning,
+    find_enabled_project, is_held_branch, list_setup_warnings, record_removed_directories,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -50,6 +50,7 @@ struct Status {
     unrecorded_directories: Vec<String>,
     watching: bool,
     unmerged_branches: Vec<Arc<str>>,
+    holds: Vec<HoldStatus>,
     conflicted_paths: BTreeSet<Arc<str>>,
     /// Files whose conflicts depend on a pending transcript.
     unchecked_paths: BTreeSet<Arc<str>>,
@@ -98,7 +99,8 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
     let layout = worktree.get_layout().clone();
     let version = worktree.get_recorded_head()?;
     let paths = worktree.get_document().check_paths(&version, |_| true)?;
-    let unmerged_branches = worktree.get_document().list_unmerged_branches(&version)?;
+    let mut unmerged_branches = worktree.get_document().list_unmerged_branches(&version)?;
+    unmerged_branches.retain(|name| !is_held_branch(name));
     let commit = worktree.find_last_commit(&version)?;
     // A watcher may turn those changes into deltas, so the counts are read afterwards.
     let unrecorded_directories = worktree.list_unrecorded_directories()?;
@@ -130,6 +132,7 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
         ),
         watching: layout.is_watched()?,
         unmerged_branches,
+        holds: super::holds::list_holds(&mut worktree)?,
         conflicted_paths: paths.conflicted,
         unchecked_paths: paths.unchecked,
         pending_paths: worktree.list_spooled_paths()?,
@@ -206,6 +209,12 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
         printer,
         "Unmerged branches (use `cdg merge BRANCH`)",
         status.unmerged_branches.iter(),
+    )?;
+    print_section(
+        printer,
+        "Held changes, which are not on the branch (use `cdg conflicts` to see them)",
+        (status.holds.iter())
+            .map(|hold| format!("{}; {}", hold.format_summary(), hold.format_advice())),
     )?;
     print_section(
         printer,

@@ -17,6 +17,7 @@ use cdg_worktree::{
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 
+use super::holds::{list_holds, print_hold};
 use super::output::{FormatArguments, Printer, Style, escape_controls, format_count};
 
 const DEFAULT_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(30));
@@ -267,6 +268,8 @@ fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
     result["thread"] = json!(thread.get_name());
     result["branch"] = json!(branch.branch);
     result["checkout"] = json!(checkout);
+    let holds = list_holds(&mut worktree)?;
+    result["holds"] = json!(holds);
     result["previous_threads"] = json!(previous_threads);
     let quarantined_paths = worktree.list_quarantined_paths()?;
     result["quarantined_paths"] = json!(quarantined_paths);
@@ -277,6 +280,7 @@ fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
             report.downloaded_count
         ))?;
         print_checkout(printer, &checkout)?;
+        (holds.iter()).try_for_each(|status| print_hold(printer, status))?;
         let rename_notice = format_rename_notice(&thread).filter(|_| thread.get_name() != old_name);
         let departure = branch.departure.iter().filter(|_| branch != old_branch);
         for notice in departure.map(ToString::to_string).chain(rename_notice) {
@@ -455,6 +459,10 @@ pub fn print_checkout(printer: &mut Printer, report: &CheckoutReport) -> io::Res
         "Updated {}.",
         format_count(report.updated_paths.len(), "file")
     ))?;
+    print_checkout_problems(printer, report)
+}
+
+pub fn print_checkout_problems(printer: &mut Printer, report: &CheckoutReport) -> io::Result<()> {
     for path in &report.conflicted_paths {
         printer.print_styled(
             Style::Red,

@@ -89,6 +89,24 @@ fn describe_event(event: WatchEvent<'_>, has_server: bool) -> (Option<&Layout>, 
         WatchEvent::Conflicted(layout, paths) => {
             describe_paths(layout, "conflicted", "CONFLICT in", paths)
         }
+        WatchEvent::Held(layout, status) => (
+            Some(layout),
+            json!({ "event": "held", "hold": status }),
+            format!(
+                "HELD: {}; {}",
+                status.format_summary(),
+                status.format_advice()
+            ),
+        ),
+        WatchEvent::HoldEnded(layout, status) => (
+            Some(layout),
+            json!({ "event": "hold_ended", "hold": status }),
+            format!(
+                "Hold {} of {} has ended",
+                status.id,
+                status.hold.paths.join(", ")
+            ),
+        ),
         WatchEvent::Blocked(layout, file) => (
             Some(layout),
             json!({ "event": "blocked", "path": file.path, "reason": file.reason }),

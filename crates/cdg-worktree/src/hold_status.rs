@@ -1,0 +1,99 @@
+//! Describes holds to users, with the commands that end them.
+
+use std::borrow::Cow;
+use std::path::Path;
+
+use serde::Serialize;
+
+use crate::error::Result;
+use crate::holds::Hold;
+use crate::worktree::Worktree;
+
+/// An open hold, as one directory sees it.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct HoldStatus {
+    pub id: String,
+    #[serde(flatten)]
+    pub hold: Hold,
+    /// Whether this directory's disk shows the held changes.
+    #[serde(rename = "own")]
+    pub is_own: bool,
+    /// `None` while the store lacks the message that opened the hold.
+    pub reason: Option<String>,
+    pub accept_command: String,
+    pub drop_command: String,
+}
+
+impl HoldStatus {
+    /// Formats the paths, the author and the reason.
+    pub fn format_summary(&self) -> String {
+        let source = match self.is_own {
+            true => "this directory",
+            false => &self.hold.author,
+        };
+        let reason = (self.reason.as_ref()).map_or(String::new(), |text| format!(": {text}"));
+        format!(
+            "{} (changed by {source}){reason}",
+            self.hold.paths.join(", ")
+        )
+    }
+
+    pub fn format_advice(&self) -> String {
+        format!(
+            "share it with `{}`, or discard it with `{}`",
+            self.accept_command, self.drop_command
+        )
+    }
+}
+
+impl Worktree {
+    /// Lists the open holds of this directory's branch. The paths in their commands are relative to
+    /// `current_directory`, which is absolute.
+    pub fn describe_holds(&mut self, current_directory: &Path) -> Result<Vec<HoldStatus>> {
+        let mut statuses = Vec::new();
+        for hold in self.list_holds()? {
+            let (id, is_own) = (hold.get_id().to_owned(), self.is_own_hold(&hold)?);
+            let path = self.get_layout().get_root().join(&hold.paths[0]);
+            let path = pathdiff::diff_paths(&path, current_directory).unwrap_or(path);
+            let mut command = format!("cdg resolve {}", quote_argument(&path.to_string_lossy()));
+            if !is_own {
+                command += &format!(" --hold {}", quote_argument(&id));
+            }
+            statuses.push(HoldStatus {
+                id,
+                is_own,
+                reason: hold.read_reason(self.get_document())?,
+                drop_command: format!("{command} --source HEAD"),
+                accept_command: command,
+                hold,
+            });
+        }
+        Ok(statuses)
+    }
+}
+
+/// Quotes `text` for a shell, so that it is neither expanded nor taken for an option.
+fn quote_argument(text: &str) -> String {
+    let text = match text.starts_with('-') {
+        true => Cow::Owned(format!("./{text}")),
+        false => text.into(),
+    };
+    let quoter = shlex::Quoter::new().allow_nul(true);
+    quoter.quote(&text).expect("NUL is allowed").into_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_stays_one_literal_argument() {
+        for (path, expected) in [
+            ("src/app.py", "src/app.py"),
+            ("a b/$(x).py", "'a b/$(x).py'"),
+            ("--source", "./--source"),
+        ] {
+            assert_eq!(quote_argument(path), expected);
+        }
+    }
+}
