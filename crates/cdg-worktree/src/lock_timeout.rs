@@ -49,6 +49,8 @@ thread_local! {
     static SHOULD_DETECT_PAUSES: Cell<bool> = const { Cell::new(false) };
     /// The total time for which this thread may still wait. `None` outside a hook.
     static REMAINING_TIME: Cell<Option<Duration>> = const { Cell::new(None) };
+    /// Until this time, a file lock outlasts the timeout unless its holder is stopped.
+    static RUNNING_HOLDER_DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 /// Calls `run`, in which all locks together time out after `timeout`.
@@ -56,6 +58,14 @@ pub fn run_with_timeout<T>(timeout: Duration, run: impl FnOnce() -> T) -> T {
     let previous = REMAINING_TIME.replace(Some(timeout));
     let value = run();
     REMAINING_TIME.set(previous);
+    value
+}
+
+/// Calls `run`, in which a file lock whose holder is not stopped times out only after `timeout`.
+pub fn run_with_extended_timeout<T>(timeout: Duration, run: impl FnOnce() -> T) -> T {
+    let previous = RUNNING_HOLDER_DEADLINE.replace(Some(Instant::now() + timeout));
+    let value = run();
+    RUNNING_HOLDER_DEADLINE.set(previous);
     value
 }
 
@@ -154,11 +164,27 @@ pub fn wait_for_retry(attempt_count: u32, default_timeout: Duration) -> bool {
     })
 }
 
+/// Continues to wait for the lock of `file` within [`run_with_extended_timeout`].
+fn wait_for_running_holder(file: &File) -> io::Result<()> {
+    while (RUNNING_HOLDER_DEADLINE.get()).is_some_and(|deadline| Instant::now() < deadline)
+        && find_pause("FLOCK", &[file.metadata()?]).is_none()
+    {
+        for _ in 0..RETRY_COUNT_PER_CHECK {
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) => std::thread::sleep(RETRY_INTERVAL),
+                result => return Ok(result?),
+            }
+        }
+    }
+    Err(io::ErrorKind::WouldBlock.into())
+}
+
 /// Takes the exclusive lock of `file`. After a timeout, the error is of kind `WouldBlock`.
 pub fn lock_file(file: &File) -> io::Result<()> {
     while REMAINING_TIME.get().is_some() {
         match file.try_lock() {
             Err(TryLockError::WouldBlock) if wait_for_retry(0, Duration::ZERO) => {}
+            Err(TryLockError::WouldBlock) => return wait_for_running_holder(file),
             result => return Ok(result?),
         }
     }

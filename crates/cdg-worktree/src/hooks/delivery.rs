@@ -15,9 +15,13 @@ use crate::capture::event_files::{EventFiles, EventId};
 use crate::capture::running_commands::is_reading_call;
 use crate::error::{Error, Result};
 use crate::layout::Layout;
-use crate::lock_timeout::run_with_timeout;
+use crate::lock_timeout::{run_with_extended_timeout, run_with_timeout};
 use crate::nested::select_layout;
 use crate::worktree::Worktree;
+
+/// How long the hook of a call waits for a scan that is running. Without a scan of its own, the call
+/// is not known to have made its changes.
+const RUNNING_SCAN_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Delivery<'a> {
     pub agent: Agent,
@@ -234,13 +238,17 @@ impl SavedEvent {
         ignore_timeout(capture.and_then(|capture| {
             // If an earlier hook timed out and nothing has been written since, the holder is still paused.
             let is_stalled = !capture.get_database().list_unspooled_events()?.is_empty();
-            let timeout = if is_stalled {
-                Duration::ZERO
-            } else {
-                LOCK_TIMEOUT
+            let (timeout, extended_timeout) = match self.event.kind {
+                _ if is_stalled => (Duration::ZERO, Duration::ZERO),
+                EventKind::ToolStart(_) | EventKind::ToolEnd(_) => {
+                    (LOCK_TIMEOUT, RUNNING_SCAN_TIMEOUT)
+                }
+                _ => (LOCK_TIMEOUT, Duration::ZERO),
             };
             run_with_timeout(timeout, || {
-                capture.observe_hook(self.id, &mut self.event, &self.text)?;
+                run_with_extended_timeout(extended_timeout, || {
+                    capture.observe_hook(self.id, &mut self.event, &self.text)
+                })?;
                 rewrite_emptied_files(&capture)
             })
         }))
