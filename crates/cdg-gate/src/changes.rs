@@ -2,9 +2,7 @@
 
 use std::ops::Range;
 
-use cdg_diff::{
-    Replacement, diff_text_lines, diff_tokens, hash_line, is_word_character, list_words,
-};
+use cdg_diff::{Replacement, diff_tokens, hash_line, is_word_character, list_words};
 
 /// A block of changed lines.
 pub(crate) struct Change<'a> {
@@ -38,8 +36,12 @@ impl<'a> Change<'a> {
     }
 }
 
-pub(crate) fn list_changes<'a>(base: &'a str, saved: &'a str) -> Vec<Change<'a>> {
-    let blocks = diff_text_lines(base, saved);
+/// `blocks` are the changed lines from `base` to `saved`.
+pub(crate) fn list_changes<'a>(
+    base: &'a str,
+    saved: &'a str,
+    blocks: &[Replacement],
+) -> Vec<Change<'a>> {
     let create_change = |(index, lines): (usize, &Replacement)| {
         let previous_end = blocks[..index].last().map_or(0, |block| block.old.end);
         let next_start = (blocks.get(index + 1)).map_or(base.len(), |block| block.old.start);

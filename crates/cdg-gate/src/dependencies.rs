@@ -15,11 +15,18 @@ pub(crate) struct EarlierHold<'a> {
     blocks: &'a [Replacement],
     /// The inserted words that the base lacks.
     words: FxHashSet<&'a str>,
+    /// The inserted lines, trimmed.
+    lines: FxHashSet<&'a str>,
 }
 
 impl<'a> EarlierHold<'a> {
     pub fn new(base: &str, text: &'a str, blocks: &'a [Replacement]) -> Self {
         let inserted_texts = blocks.iter().map(|block| &text[block.new.clone()]);
+        let lines = inserted_texts
+            .clone()
+            .flat_map(str::lines)
+            .map(str::trim)
+            .collect();
         let mut words = FxHashSet::from_iter(inserted_texts.flat_map(list_words));
         if !words.is_empty() {
             list_words(base).for_each(|word| _ = words.remove(word));
@@ -28,6 +35,7 @@ impl<'a> EarlierHold<'a> {
             text,
             blocks,
             words,
+            lines,
         }
     }
 
@@ -38,15 +46,10 @@ impl<'a> EarlierHold<'a> {
             !change.old_text.is_empty()
                 && !intersect_ranges(&block.old, &change.slide_range).is_empty()
         };
-        let shares_insertion = || {
-            let lines = FxHashSet::from_iter(change.new_text.lines().map(str::trim));
-            let mut earlier =
-                (blocks.iter()).flat_map(|block| self.text[block.new.clone()].lines());
-            earlier.any(|line| lines.contains(line.trim()))
-        };
+        let is_held_line = |line: &str| self.lines.contains(line.trim());
         has_equal_block(blocks, self.text, change)
             || blocks.iter().any(shares_deletion)
-            || (!blocks.is_empty() && shares_insertion())
+            || (!blocks.is_empty() && change.new_text.lines().any(is_held_line))
             || (change.list_inserted_words()).any(|word| self.words.contains(word))
     }
 }

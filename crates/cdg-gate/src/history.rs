@@ -76,12 +76,4 @@ impl<'a> History<'a> {
         let end = (self.segments).partition_point(|(other, _)| other.start <= range.end);
         &self.segments[start..end]
     }
-
-    /// Returns the text that the file would have without any received change.
-    pub fn build_local_text(&self) -> String {
-        let segments = self.segments.iter().filter(|(_, segment)| {
-            !segment.is_received_insertion() && segment.deletion != Some(Provenance::Local)
-        });
-        segments.map(|(_, segment)| segment.text.as_str()).collect()
-    }
 }

@@ -12,19 +12,23 @@
 //! | `partition` | [`partition_hunks`], which applies all rules to one text file |
 //! | `history` | the base text with its tombstones, and who inserted and deleted each part |
 //! | `changes` | hunks, and the positions at which a diff could equally have reported them |
+//! | `composition` | keeps an edit apart from the held lines beside it |
 //! | `received` | whether a hunk undoes a received change |
+//! | `reversals` | exact reversals, which protect whitespace and do not depend on the diff's alignment |
 //! | `baseline` | whether a hunk returns published text to a baseline, such as git's `HEAD` |
 //! | `dependencies` | the hunks that must be held together with another |
 //! | `files` | [`decide_file_change`], for creations, removals, paths, modes and binary content |
 
 mod baseline;
 mod changes;
+mod composition;
 mod dependencies;
 mod files;
 mod history;
 mod partition;
 mod reason;
 mod received;
+mod reversals;
 
 pub use files::{FileChange, FileProtection, decide_file_change};
 pub use history::{Provenance, Segment, has_received_change};

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::baseline::Baseline;
 use crate::changes::{Change, get_touching_blocks, list_changes};
+use crate::composition::split_blocks;
 use crate::dependencies::{EarlierHold, hold_moves};
 use crate::history::{History, Segment, has_received_change};
 use crate::reason::HoldReason;
@@ -70,9 +71,13 @@ impl Partition {
 pub fn partition_hunks(saved: &str, protection: &Protection, proofs: &[Proof]) -> Partition {
     let history = History::new(protection.segments);
     let base = history.base.as_str();
-    let changes = list_changes(base, saved);
     let previous = protection.held_text.unwrap_or(base);
     let held_blocks = (protection.held_text).map_or(Vec::new(), |text| diff_text_lines(base, text));
+    let mut blocks = diff_text_lines(base, saved);
+    if !held_blocks.is_empty() {
+        blocks = split_blocks(blocks, &held_blocks, &diff_text_lines(previous, saved));
+    }
+    let changes = list_changes(base, saved, &blocks);
     let earlier_hold = EarlierHold::new(base, previous, &held_blocks);
     let proven_text = apply_proofs(previous, saved, proofs);
     let proven_blocks =
@@ -83,18 +88,18 @@ pub fn partition_hunks(saved: &str, protection: &Protection, proofs: &[Proof]) -
             || (!proofs.is_empty()
                 && proven_blocks.get(&change.lines.old) == Some(&change.new_text))
     };
-    let received =
-        has_received_change(protection.segments).then(|| ReceivedChanges::new(&history, saved));
+    let received = has_received_change(protection.segments)
+        .then(|| ReceivedChanges::new(&history, saved, &changes));
     let baselines = LazyCell::new(|| {
         let mut texts = protection.baselines.to_vec();
         texts.dedup();
         texts.retain(|&text| text != base);
         Vec::from_iter((texts.into_iter()).map(|text| Baseline::new(text, base, saved, &changes)))
     });
-    let find_observed_reason = |change: &Change| {
+    let find_observed_reason = |index: usize, change: &Change| {
         let reason = received
             .as_ref()
-            .and_then(|received| received.find_reason(change));
+            .and_then(|received| received.find_reason(index));
         if reason.is_some() {
             reason
         } else if (baselines.iter()).any(|baseline| baseline.is_restored_by(change)) {
@@ -104,8 +109,8 @@ pub fn partition_hunks(saved: &str, protection: &Protection, proofs: &[Proof]) -
             (protection.is_after_restart && deletes_text).then_some(HoldReason::DeletesAfterRestart)
         }
     };
-    let mut reasons = Vec::from_iter(changes.iter().map(|change| {
-        let reason = (!is_proven(change)).then(|| find_observed_reason(change));
+    let mut reasons = Vec::from_iter(changes.iter().enumerate().map(|(index, change)| {
+        let reason = (!is_proven(change)).then(|| find_observed_reason(index, change));
         (reason.flatten())
             .or_else(|| (earlier_hold.is_continued_by(change)).then_some(HoldReason::ContinuesHold))
     }));
@@ -141,7 +146,7 @@ fn apply_proofs(previous: &str, saved: &str, proofs: &[Proof]) -> String {
     replace_ranges(previous, valid_proofs)
 }
 
-/// Maps the range in the base text of each proven block of lines to its new text. Blocks that touch
+/// Maps the range in the base text of each proven block of lines to its new text. Blocks that overlap
 /// held lines have no such range.
 fn locate_proven_blocks<'a>(
     previous: &str,
@@ -149,8 +154,10 @@ fn locate_proven_blocks<'a>(
     held_blocks: &[Replacement],
 ) -> FxHashMap<Range<usize>, &'a str> {
     let blocks = diff_text_lines(previous, proven_text).into_iter();
-    let blocks = blocks
-        .filter(|block| get_touching_blocks(held_blocks, |held| &held.new, &block.old).is_empty());
+    let blocks = blocks.filter(|block| {
+        let mut touching = get_touching_blocks(held_blocks, |held| &held.new, &block.old).iter();
+        touching.all(|held| held.new.end <= block.old.start || block.old.end <= held.new.start)
+    });
     let locate_block = |block: Replacement| {
         let count = held_blocks.partition_point(|held| held.new.end <= block.old.start);
         let start = (held_blocks[..count].last()).map_or(block.old.start, |held| {

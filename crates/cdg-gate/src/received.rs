@@ -8,21 +8,21 @@
 use std::cell::OnceCell;
 use std::ops::Range;
 
-use cdg_diff::{Replacement, diff_text_lines, hash_line, is_word_character, list_words};
+use cdg_diff::{hash_line, is_word_character, list_words};
 use rustc_hash::FxHashSet;
 
-use crate::changes::{Change, contains_range, has_equal_block, intersect_ranges, list_line_hashes};
+use crate::changes::{Change, intersect_ranges, list_line_hashes};
 use crate::history::{History, LocatedSegment, Provenance};
 use crate::reason::HoldReason;
+use crate::reversals::find_reversals;
 
-/// A change with more partial matches than this counts as a reversal, which keeps the search linear.
-const MAX_MATCH_COUNT: usize = 64;
 /// How far a tombstone's word extends into the visible text on each side, in characters.
 const MAX_AFFIX_LENGTH: usize = 256;
 
 pub(crate) struct ReceivedChanges<'a> {
     history: &'a History<'a>,
     saved: &'a str,
+    changes: &'a [Change<'a>],
     /// Words that received changes inserted, that were deleted since, and that `saved` lacks.
     vanished_words: OnceCell<FxHashSet<&'a str>>,
     /// Hashes of the lines with received text that this directory has deleted or moved.
@@ -31,50 +31,48 @@ pub(crate) struct ReceivedChanges<'a> {
     deleted_words: OnceCell<FxHashSet<&'a str>>,
     /// Hashes of the lines that received changes deleted, and that the base lacks.
     deleted_lines: OnceCell<FxHashSet<u64>>,
-    /// The text without received changes, and the blocks that lead to it from the base.
-    reversal: OnceCell<(String, Vec<Replacement>)>,
+    /// For each change, whether it exactly undoes received segments.
+    reversals: OnceCell<Vec<bool>>,
 }
 
 impl<'a> ReceivedChanges<'a> {
-    pub fn new(history: &'a History<'a>, saved: &'a str) -> Self {
+    pub fn new(history: &'a History<'a>, saved: &'a str, changes: &'a [Change<'a>]) -> Self {
         Self {
             history,
             saved,
+            changes,
             vanished_words: OnceCell::new(),
             moved_lines: OnceCell::new(),
             deleted_words: OnceCell::new(),
             deleted_lines: OnceCell::new(),
-            reversal: OnceCell::new(),
+            reversals: OnceCell::new(),
         }
     }
 
-    pub fn find_reason(&self, change: &Change) -> Option<HoldReason> {
+    /// Returns why the change at `index` is held.
+    pub fn find_reason(&self, index: usize) -> Option<HoldReason> {
+        let change = &self.changes[index];
+        let find_reversals = || find_reversals(self.history, self.saved, self.changes);
         if self.deletes_characters(change) || self.deletes_copy(change) {
             Some(HoldReason::DeletesReceivedText)
         } else if self.restores_tombstone(change) || self.restores_absent_text(change) {
             Some(HoldReason::RestoresDeletedText)
-        } else if (change.tokens.iter()).any(|token| self.reverses_segments(token, change))
-            || self.reverses_lines(change)
-        {
+        } else if self.reversals.get_or_init(find_reversals)[index] {
             Some(HoldReason::ReversesReceivedChange)
         } else {
             None
         }
     }
 
-    /// Lists the parts of `range` that received changes inserted, trimmed of whitespace, each with
-    /// the range of its segment.
-    fn list_received_ranges(
-        &self,
-        range: &Range<usize>,
-    ) -> impl Iterator<Item = [Range<usize>; 2]> {
+    /// Lists the parts of `range` that received changes inserted, trimmed of whitespace.
+    fn list_received_ranges(&self, range: &Range<usize>) -> impl Iterator<Item = Range<usize>> {
         let segments = self.history.get_segments(range).iter();
         let segments = segments.filter(|(_, segment)| segment.is_received_insertion());
         segments.filter_map(move |(segment_range, _)| {
             let part = intersect_ranges(segment_range, range);
             let text = &self.history.base[part.clone()];
             let trimmed = part.end - text.trim_start().len()..part.start + text.trim_end().len();
-            (!trimmed.is_empty()).then(|| [trimmed, segment_range.clone()])
+            (!trimmed.is_empty()).then_some(trimmed)
         })
     }
 
@@ -83,13 +81,10 @@ impl<'a> ReceivedChanges<'a> {
             let mut deletions = change.tokens.iter().map(|token| &token.old);
             return deletions.any(|range| self.list_received_ranges(range).next().is_some());
         }
-        // A deletion passes if one of its positions has only local text, unless another position
-        // covers a whole received insertion, which a stale buffer would lack.
+        // A deletion passes if one of its positions has only local text. `find_reversals` still holds
+        // it if another position is a whole received insertion.
         let (mut local_start, mut max_local_length) = (change.slide_range.start, 0);
-        for [part, segment_range] in self.list_received_ranges(&change.slide_range) {
-            if contains_range(&change.slide_range, &segment_range) {
-                return true;
-            }
+        for part in self.list_received_ranges(&change.slide_range) {
             max_local_length = max_local_length.max(part.start - local_start);
             local_start = part.end;
         }
@@ -226,70 +221,6 @@ impl<'a> ReceivedChanges<'a> {
         });
         (change.list_inserted_words()).any(|word| deleted_words.contains(word))
             || has_exclusive_line(change.new_text, change.old_text, deleted_lines)
-    }
-
-    /// Returns whether undoing some whole received segments gives exactly the new text of `token`.
-    /// This protects whitespace, whose other changes pass.
-    fn reverses_segments(&self, token: &Replacement, change: &Change) -> bool {
-        let base = &self.history.base;
-        // Equal whitespace characters are interchangeable, so the whole gap is compared.
-        let before = base[change.slide_range.start..token.old.start].trim_end();
-        let after = base[token.old.end..change.slide_range.end].trim_start();
-        let mut range =
-            change.slide_range.start + before.len()..change.slide_range.end - after.len();
-        if change.old_text.is_empty() || change.new_text.is_empty() {
-            range = change.slide_range.clone();
-        }
-        if range.start == change.slide_range.start && range.start > 0 {
-            range.start -= 1; // The line break before the hunk, which an inserted line can start with.
-        }
-        let segments = self.history.get_segments(&range);
-        let is_optional = |(segment_range, segment): &LocatedSegment| {
-            segment.is_received_deletion()
-                || (segment.is_visible()
-                    && segment.is_received_insertion()
-                    && contains_range(&range, segment_range))
-        };
-        if !segments.iter().any(is_optional) {
-            return false;
-        }
-        let expected = [
-            &base[range.start..token.old.start],
-            &self.saved[token.new.clone()],
-            &base[token.old.end..range.end],
-        ]
-        .concat();
-        // The lengths of the prefixes of `expected` that the segments so far can produce.
-        let mut offsets = vec![0];
-        for located @ (segment_range, segment) in segments {
-            let text = match segment.is_received_deletion() {
-                true => &segment.text,
-                false => &base[intersect_ranges(segment_range, &range)],
-            };
-            let matches = (offsets.iter()).filter(|&&offset| expected[offset..].starts_with(text));
-            let mut next_offsets = Vec::from_iter(matches.map(|offset| offset + text.len()));
-            if is_optional(located) {
-                next_offsets.append(&mut offsets);
-                next_offsets.sort_unstable();
-                next_offsets.dedup();
-            }
-            if next_offsets.len() > MAX_MATCH_COUNT {
-                return true;
-            }
-            offsets = next_offsets;
-        }
-        offsets.contains(&expected.len())
-    }
-
-    /// Returns whether undoing all received changes produces `change` too. A diff can describe that
-    /// by local lines alone, as when it reverses a swap by moving the other line.
-    fn reverses_lines(&self, change: &Change) -> bool {
-        let (text, blocks) = self.reversal.get_or_init(|| {
-            let text = self.history.build_local_text();
-            let blocks = diff_text_lines(&self.history.base, &text);
-            (text, blocks)
-        });
-        has_equal_block(blocks, text, change)
     }
 }
 

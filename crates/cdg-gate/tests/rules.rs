@@ -78,9 +78,6 @@ fn deleting_received_text_is_held() {
             ("x = «-1»«+2»\n", "x = 1\n", held("x = 2\n")),
             ("count«+s»\r\n", "count\r\n", held("counts\r\n")),
             ("é\n«+😀»", "", held("é\n😀")),
-            // The diff can attribute the deletion to either line.
-            ("f()\n«+f()\n»", "f()\n", held("f()\nf()\n")),
-            ("«+f()\n»f()\n", "f()\n", held("f()\nf()\n")),
         ],
     );
 }
@@ -92,6 +89,8 @@ fn edits_beside_received_changes_are_published() {
         &[
             ("a\n«+b\n»c\n", "a\nb\nnew\nc\n", None),
             ("a\n«+b\n»c\n", "b\n", None),
+            ("a\n«+b\n»c\n", "a\nb = own\nc\n", None),
+            ("a\n«+b\n»c\n", "a\nown\nb\n", None),
             ("f(a, «+b»)\n", "g(x, b, y)\n", None),
             ("a\n«-b = 2\n»c\n", "a\nd = 3\nc\n", None),
             ("«+if x {\n  y\n}\n»", "if x {\n    y\n}\n", None),
@@ -136,6 +135,10 @@ fn reversing_received_whitespace_or_order_is_held() {
             ("a«+\r»\n", "a\n", held("a\r\n")),
             ("a«+ »b\n", "ab\n", held("a b\n")),
             ("«+  »  x\n", "\tx\n", None),
+            // The diff attributes the deletion to the local line.
+            ("«+f()\n»f()\n", "f()\n", held("f()\nf()\n")),
+            ("«+f()\n»f()\n", "f()\nown\n", held("f()\nf()\n")),
+            ("a\n«+\n»b\n", "a\nown\nb\n", held("a\n\nb\n")),
         ],
     );
     for (markup, saved) in [("«-a\n»b\n«+a\n»", "a\nb\n"), ("«+b\n»a\n«-b\n»", "a\nb\n")] {
@@ -212,6 +215,9 @@ fn a_hold_delays_only_its_own_lines() {
     let held = |text| Some((text, ContinuesHold));
     for (saved, expected) in [
         ("own\nb\nc\ne\n", held("a\nb\nc\ne\n")),
+        ("own\nnew\nb\nc\nd\ne\n", held("a\nnew\nb\nc\nd\ne\n")),
+        ("new\nown\nb\nc\nd\ne\n", held("new\na\nb\nc\nd\ne\n")),
+        ("own\nc\nd\ne\n", held("a\nc\nd\ne\n")),
         ("other\nb\nc\nd\ne\n", held("a\nb\nc\nd\ne\n")),
         ("a\nb\nc\nd\ne\nown\n", held("a\nb\nc\nd\ne\n")),
         ("a\nb\nc\nd\ne\n", None),
