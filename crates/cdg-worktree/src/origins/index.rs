@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cdg_delta::BlobId;
-use cdg_graph::{Frontier, Graph};
+use cdg_graph::{DeltaId, Frontier, Graph};
 use rusqlite::{Connection, OptionalExtension, Params, Transaction, TransactionBehavior, params};
 use serde::{Deserialize, Serialize};
 
@@ -55,8 +55,14 @@ pub struct FileVersion {
     pub path: String,
     pub time_ms: u64,
     pub event: LineEvent,
+    /// The prompt that led to `event`, if an agent caused it.
+    #[serde(default)]
+    pub prompt: Option<DeltaId>,
     /// Ascending ranges of line indexes.
     pub lines: Vec<Range<usize>>,
+    /// The ascending indexes of those `lines` that were edited in place, and so have not moved.
+    #[serde(default)]
+    pub edited_lines: Vec<usize>,
 }
 
 /// IDs increase with time.

@@ -60,6 +60,21 @@ impl<'a> Lines<'a> {
         hashes
     }
 
+    /// Returns whether the ascending `deletions`, which count bytes, leave at least half of the letters
+    /// and digits of the line at `index`.
+    pub fn is_mostly_kept(&self, index: usize, deletions: &[Range<usize>]) -> bool {
+        let line = &self.ranges[index];
+        let first_index = deletions.partition_point(|range| range.end <= line.start);
+        let deleted_size: usize = (deletions[first_index..].iter())
+            .take_while(|range| range.start < line.end)
+            .map(|range| {
+                measure_line(&self.text[range.start.max(line.start)..range.end.min(line.end)])
+            })
+            .sum();
+        let size = measure_line(self.lines[index]);
+        size > 0 && 2 * deleted_size <= size
+    }
+
     fn index_lines(&self, indexes: impl Iterator<Item = usize>) -> FxHashMap<&'a str, Vec<usize>> {
         let mut positions = FxHashMap::<_, Vec<_>>::default();
         indexes.for_each(|index| {

@@ -319,6 +319,8 @@ impl OriginFinder<'_> {
                 statuses: vec![LineStatus::CheckedOut; new.lines.len()],
                 changed_texts: &FxHashMap::default(),
                 time_ms: u64::MAX,
+                prompt: None,
+                is_checkout: true,
                 end,
             });
             self.import_depth -= 1;

@@ -1,4 +1,7 @@
 //! Finds the earlier lines that the lines of a new text restore or move.
+//!
+//! Equal text alone is no move. Text that a call states belongs to that call, unless the same scan or
+//! the same prompt also removed it elsewhere. Any other match with deleted text is only `inferred`.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -7,6 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cdg_delta::Certainty;
+use cdg_graph::DeltaId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::index::{FileVersion, LineEvent, VersionId};
@@ -50,6 +54,10 @@ pub struct Search<'a> {
     /// The new text, by old path, of each file that changes together with this one.
     pub changed_texts: &'a FxHashMap<&'a str, &'a str>,
     pub time_ms: u64,
+    /// The prompt that led to `new`, if an agent wrote it.
+    pub prompt: Option<DeltaId>,
+    /// Whether git or `cdg restore` wrote `new`.
+    pub is_checkout: bool,
     /// Only earlier versions are sources.
     pub end: VersionId,
 }
@@ -113,6 +121,13 @@ impl CopiedLines<'_> {
 }
 
 impl FileVersion {
+    fn list_movable_lines(&self) -> Vec<Range<usize>> {
+        let mut indexes = Vec::from_iter(self.lines.iter().flat_map(Range::clone));
+        indexes.retain(|index| self.edited_lines.binary_search(index).is_err());
+        let runs = indexes.chunk_by(|left, right| left + 1 == *right);
+        runs.map(|run| run[0]..run[0] + run.len()).collect()
+    }
+
     fn is_recent(&self, thread: &str, time_ms: u64) -> bool {
         *self.thread == *thread && time_ms <= self.time_ms + RECENT_EDIT_MS
     }
@@ -166,13 +181,14 @@ impl OriginFinder<'_> {
         })
     }
 
-    /// Lists the paths into which recent edits have inserted enough of the lines at `indexes` for a
-    /// move, each with the hashes of those lines.
+    /// Lists the paths into which recent edits for `prompt` have inserted enough of the lines at
+    /// `indexes` for a move, each with the hashes of those lines.
     pub fn list_pastes(
         &self,
         lines: &Lines<'_>,
         indexes: impl Iterator<Item = usize>,
         time_ms: u64,
+        prompt: Option<DeltaId>,
     ) -> Result<Vec<(String, Vec<u64>)>> {
         let sources = self
             .list_sources("", lines, indexes, VersionId::MAX)?
@@ -181,6 +197,7 @@ impl OriginFinder<'_> {
         let pastes = sources.filter_map(|OriginCandidate { version, seeds, .. }| {
             let lines = seeds.iter().map(|index| lines.lines[*index]);
             let is_paste = version.event == LineEvent::Inserted
+                && version.prompt == prompt
                 && version.is_recent(&self.thread, time_ms)
                 && lines.clone().map(measure_line).sum::<usize>() >= MIN_MOVED_SIZE;
             is_paste.then(|| (version.path, lines.map(hash_line).collect()))
@@ -339,6 +356,11 @@ impl Search<'_> {
         source.path == self.path || self.earlier_paths.iter().any(|path| **path == source.path)
     }
 
+    /// Returns whether the event of `source` and the new text have one scan or one prompt.
+    fn is_same_task(&self, source: &FileVersion) -> bool {
+        source.time_ms == self.time_ms || (self.prompt.is_some() && source.prompt == self.prompt)
+    }
+
     fn measure_lines(&self, indexes: impl Iterator<Item = usize>) -> usize {
         indexes
             .map(|index| measure_line(self.new.lines[index]))
@@ -348,7 +370,11 @@ impl Search<'_> {
     /// Returns the size from which the line at `index`, with its neighbors, is a move from `source`.
     fn get_min_moved_size(&self, source: &FileVersion, index: usize, thread: &str) -> usize {
         let is_recent = source.is_recent(thread, self.time_ms);
+        let has_same_prompt = source.prompt == self.prompt && (is_recent || self.prompt.is_some());
         match (source.event, self.statuses[index]) {
+            (_, LineStatus::Explained) if !has_same_prompt && !self.is_same_task(source) => {
+                usize::MAX
+            }
             (LineEvent::Deleted, LineStatus::Changed | LineStatus::Explained) if is_recent => {
                 MIN_MOVED_SIZE
             }
@@ -399,10 +425,9 @@ impl Search<'_> {
         }
         // A line that is back in its file has not moved.
         let latest_lines = FxHashSet::from_iter(latest_text.lines().map(str::trim));
+        let movable_lines = source.version.list_movable_lines();
         for (run, unique_lines) in
-            find_moved_lines(lines, &source.version.lines, self.new, |index| {
-                self.is_open(index)
-            })
+            find_moved_lines(lines, &movable_lines, self.new, |index| self.is_open(index))
         {
             let moved_lines = unique_lines
                 .into_iter()
@@ -418,15 +443,19 @@ impl Search<'_> {
             }
         }
         let is_only_match = |run: &LineRun| {
-            lines.text == self.new.text
-                || source.version.event == LineEvent::Shelved
-                || source.unique_seeds.len() == source.seeds.len()
+            source.unique_seeds.len() == source.seeds.len()
                 || run
                     .get_targets()
                     .any(|index| source.unique_seeds.contains(&index))
         };
+        let may_be_retyped = source.version.event == LineEvent::Deleted
+            && !self.is_checkout
+            && !self.is_same_task(&source.version);
         let get_certainty = |run| {
-            if is_only_match(run) {
+            if lines.text == self.new.text
+                || source.version.event == LineEvent::Shelved
+                || (is_only_match(run) && !may_be_retyped)
+            {
                 Certainty::Exact
             } else {
                 Certainty::Inferred

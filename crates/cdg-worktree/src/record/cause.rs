@@ -58,6 +58,14 @@ impl Cause {
         }
     }
 
+    /// Returns `None` for a `system` message that is not written yet.
+    pub fn get_message(&self) -> Option<DeltaId> {
+        match self.message {
+            CauseMessage::Stored(message) => Some(message),
+            CauseMessage::Deferred { .. } => None,
+        }
+    }
+
     pub fn with_candidates(&self, candidates: impl Iterator<Item = DeltaId>) -> Self {
         Self {
             candidates: candidates.collect(),

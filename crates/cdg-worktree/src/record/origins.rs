@@ -1,17 +1,19 @@
 //! Gives restored and moved text its origin before it is written, and indexes what was written.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use cdg_client::Document;
 use cdg_core::FileEntry;
-use cdg_delta::split_at_scalar;
-use cdg_graph::Frontier;
+use cdg_delta::{Operation, Role, split_at_scalar};
+use cdg_graph::{DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::files::{FileUpdate, Hunk};
 use super::unscanned_edits::RETENTION_MS;
-use super::{Recorder, find_first_import, read_content};
+use super::{Cause, Recorder, find_first_import, read_content};
 use crate::clock::get_time_ms;
 use crate::diff::{Replacement, hash_line};
 use crate::disk::content::FileChange;
@@ -35,6 +37,14 @@ pub(super) struct ChangeGroup<'a> {
     pub time_ms: u64,
     /// Whether git or `cdg restore` wrote the files, and so wrote no new text.
     pub is_checkout: bool,
+}
+
+/// Lines that were inserted into a file before they were removed from another.
+#[derive(Default)]
+struct Paste {
+    line_hashes: FxHashSet<u64>,
+    /// The cause of the removal.
+    cause: Option<Cause>,
 }
 
 impl Recorder<'_> {
@@ -108,14 +118,14 @@ impl Recorder<'_> {
         };
         self.use_origin_finder(|finder| {
             let pasted_lines = group.index_removed_lines(finder, updates)?;
-            for path in pasted_lines.keys() {
+            for (path, Paste { cause, .. }) in &pasted_lines {
                 if updates
                     .iter()
                     .flat_map(FileUpdate::list_paths)
                     .all(|other| other != path)
                 {
                     let mut update = FileUpdate::read(finder.document, group.base, path, None)?;
-                    (update.new, update.cause) = (update.old.clone(), updates[0].cause.clone());
+                    (update.new, update.cause) = (update.old.clone(), cause.clone());
                     updates.extend(update.old.is_some().then_some(update));
                 }
             }
@@ -128,7 +138,7 @@ impl Recorder<'_> {
                 hunk_lists.push(group.find_hunks(
                     finder,
                     update,
-                    pasted,
+                    pasted.map(|paste| &paste.line_hashes),
                     &changed_texts,
                     &renames,
                 )?);
@@ -163,11 +173,8 @@ impl Recorder<'_> {
             is_checkout: true,
         };
         let files = Vec::from_iter(updates.iter().filter_map(|update| {
-            Some((
-                update.new.as_ref()?.0.as_str(),
-                Vec::new(),
-                Lines::new(update.get_texts().1),
-            ))
+            let path = &update.new.as_ref()?.0;
+            Some(IndexedFile::new(path, update.get_texts().1))
         }));
         self.use_origin_finder(|finder| {
             add_versions(finder, source, group.time_ms, LineEvent::Shelved, &files)
@@ -190,18 +197,19 @@ impl Recorder<'_> {
                     continue;
                 };
                 if !group.is_checkout {
-                    let lines = Lines::new(new);
-                    let blocks = Lines::new(old)
-                        .diff_to(&lines)
-                        .into_iter()
-                        .map(|block| block.new);
-                    files.push((path.as_str(), blocks.collect(), lines));
+                    let file = IndexedFile::new(path, new);
+                    let blocks = Lines::new(old).diff_to(&file.lines).into_iter();
+                    files.push(IndexedFile {
+                        indexed_ranges: blocks.map(|block| block.new).collect(),
+                        prompt: find_prompt(finder.document, update)?,
+                        ..file
+                    });
                 } else if !finder
                     .index
                     .list_path_versions(path, VersionId::MAX)?
                     .is_empty()
                 {
-                    files.push((path, Vec::new(), Lines::new(new)));
+                    files.push(IndexedFile::new(path, new));
                 }
             }
             add_versions(finder, version, group.time_ms, LineEvent::Inserted, &files)
@@ -234,7 +242,7 @@ impl Recorder<'_> {
             if let Some((base, older)) = source
                 && let Some(text) = older.as_text()
             {
-                let files = [(path.as_str(), Vec::new(), Lines::new(text))];
+                let files = [IndexedFile::new(path, text)];
                 self.use_origin_finder(|finder| {
                     add_versions(finder, base, get_time_ms(), LineEvent::Shelved, &files)
                 })?;
@@ -278,12 +286,57 @@ fn add_edited_file(
         return Ok(());
     }
     let text = finder.document.read_file(version, &entry.path)?;
-    let file = (&*entry.path, Vec::new(), Lines::new(&text));
+    let file = IndexedFile::new(&entry.path, &text);
     add_versions(finder, version, get_time_ms(), LineEvent::Shelved, &[file])
 }
 
-/// A path, the indexes of the lines to index, and the file's text.
-type IndexedFile<'a> = (&'a str, Vec<Range<usize>>, Lines<'a>);
+fn get_last_cause(update: &FileUpdate) -> Option<&Cause> {
+    let last_hunk = update.hunks.as_ref().and_then(|hunks| hunks.last());
+    (last_hunk.and_then(|hunk| hunk.cause.as_ref())).or(update.cause.as_ref())
+}
+
+/// Returns the prompt that led to the last hunk of `update`, if an agent wrote that.
+fn find_prompt(document: &mut Document, update: &FileUpdate) -> Result<Option<DeltaId>> {
+    let Some(mut message) = get_last_cause(update).and_then(Cause::get_message) else {
+        return Ok(None);
+    };
+    let mut visited = FxHashSet::default();
+    while visited.insert(message)
+        && let Some(parent) = document.get_message_parent(message)?
+    {
+        message = parent;
+    }
+    let operation = document.get_run_structure(message)?.operation;
+    Ok(matches!(
+        operation,
+        Operation::Message {
+            role: Role::User,
+            ..
+        }
+    )
+    .then_some(message))
+}
+
+struct IndexedFile<'a> {
+    path: &'a str,
+    lines: Lines<'a>,
+    /// The indexes of the lines by which the index finds this version.
+    indexed_ranges: Vec<Range<usize>>,
+    edited_lines: Vec<usize>,
+    prompt: Option<DeltaId>,
+}
+
+impl<'a> IndexedFile<'a> {
+    fn new(path: &'a str, text: &'a str) -> Self {
+        Self {
+            path,
+            lines: Lines::new(text),
+            indexed_ranges: Vec::new(),
+            edited_lines: Vec::new(),
+            prompt: None,
+        }
+    }
+}
 
 fn add_versions(
     finder: &OriginFinder<'_>,
@@ -292,29 +345,35 @@ fn add_versions(
     event: LineEvent,
     files: &[IndexedFile<'_>],
 ) -> Result<()> {
-    finder
-        .index
-        .add_versions(files.iter().map(|(path, indexes, lines)| {
-            let file = FileVersion {
-                thread: finder.thread.clone(),
-                version: version.clone(),
-                path: (*path).to_owned(),
-                time_ms,
-                event,
-                lines: indexes.clone(),
-            };
-            (file, lines)
-        }))
+    finder.index.add_versions(files.iter().map(|file| {
+        let record = FileVersion {
+            thread: finder.thread.clone(),
+            version: version.clone(),
+            path: file.path.to_owned(),
+            time_ms,
+            event,
+            prompt: file.prompt,
+            lines: file.indexed_ranges.clone(),
+            edited_lines: file.edited_lines.clone(),
+        };
+        (record, &file.lines)
+    }))
 }
 
 impl ChangeGroup<'_> {
-    /// Returns, by path, the hashes of the removed lines that a recent edit has inserted there.
+    /// Returns, by path, the removed lines that a recent edit has inserted there.
     fn index_removed_lines(
         &self,
         finder: &mut OriginFinder<'_>,
         updates: &[FileUpdate],
-    ) -> Result<BTreeMap<String, FxHashSet<u64>>> {
-        let (mut files, mut pasted_lines) = (Vec::new(), BTreeMap::<_, FxHashSet<_>>::new());
+    ) -> Result<BTreeMap<String, Paste>> {
+        let (mut files, mut pasted_lines) = (Vec::new(), BTreeMap::<_, Paste>::new());
+        let new_lines = LazyCell::new(|| {
+            let lines = updates
+                .iter()
+                .flat_map(|update| update.get_texts().1.lines());
+            FxHashSet::from_iter(lines.map(str::trim))
+        });
         for update in updates {
             let (old, new) = update.get_texts();
             let Some((path, _)) = update.old.as_ref().filter(|_| !old.is_empty()) else {
@@ -334,20 +393,33 @@ impl ChangeGroup<'_> {
                 continue;
             }
             let lines = Lines::new(old);
-            let removed = Vec::from_iter(
-                lines
-                    .diff_to(&Lines::new(new))
-                    .into_iter()
-                    .map(|block| block.old),
-            );
-            let indexes = removed
-                .iter()
-                .flat_map(Range::clone)
-                .filter(|_| !self.is_checkout);
-            for (path, hashes) in finder.list_pastes(&lines, indexes, self.time_ms)? {
-                pasted_lines.entry(path).or_default().extend(hashes);
+            let blocks = lines.diff_to(&Lines::new(new)).into_iter();
+            let removed = Vec::from_iter(blocks.map(|block| block.old));
+            let (mut edited_lines, mut prompt) = (Vec::new(), None);
+            if !self.is_checkout && !removed.is_empty() {
+                let hunks = update.get_hunks();
+                let deletions = Vec::from_iter(hunks.iter().map(|hunk| hunk.change.old.clone()));
+                let cut_lines: Vec<_>;
+                (edited_lines, cut_lines) =
+                    removed.iter().flat_map(Range::clone).partition(|&index| {
+                        lines.is_mostly_kept(index, &deletions)
+                            && !new_lines.contains(lines.lines[index].trim())
+                    });
+                prompt = find_prompt(finder.document, update)?;
+                let indexes = cut_lines.into_iter();
+                for (path, hashes) in finder.list_pastes(&lines, indexes, self.time_ms, prompt)? {
+                    let paste = pasted_lines.entry(path).or_default();
+                    paste.line_hashes.extend(hashes);
+                    paste.cause = get_last_cause(update).cloned();
+                }
             }
-            files.push((path.as_str(), removed, lines));
+            files.push(IndexedFile {
+                path,
+                lines,
+                indexed_ranges: removed,
+                edited_lines,
+                prompt,
+            });
         }
         let event = if self.is_checkout {
             LineEvent::Shelved
@@ -410,6 +482,7 @@ impl ChangeGroup<'_> {
         };
         let renamed = earlier_paths.iter().filter_map(|path| renames.get(path));
         earlier_paths.extend(Vec::from_iter(renamed.flat_map(BTreeMap::keys).cloned()));
+        let prompt = find_prompt(finder.document, update)?;
         let spans = finder.find_origins(Search {
             path,
             earlier_paths: &earlier_paths,
@@ -418,6 +491,8 @@ impl ChangeGroup<'_> {
             statuses,
             changed_texts,
             time_ms,
+            prompt,
+            is_checkout: self.is_checkout,
             end,
         })?;
         let thread = finder.thread.clone();

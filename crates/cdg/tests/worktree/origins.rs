@@ -303,3 +303,66 @@ fn a_backup_and_a_quotation_do_not_take_the_origin_of_text_that_then_moves() {
         ["tool: Edit", "user: Write it"]
     );
 }
+
+const LONG_LINE: &str = "retry_policy = build_retry_policy(attempt_count, backoff_seconds)\n";
+
+/// Returns a checkout in which the prompt "First" has written [`LONG_LINE`] to `a.py`.
+fn create_checkout_with_long_line() -> Checkout {
+    let checkout = Checkout::create_repository();
+    for path in ["a.py", "b.py"] {
+        checkout.write_file(path, "pass\n");
+    }
+    checkout.commit_all();
+    checkout.init_thread();
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("First");
+    agent.run_edit("first", "a.py", "pass", &format!("{LONG_LINE}pass"));
+    checkout
+}
+
+#[test]
+fn a_line_that_another_prompt_writes_too_is_not_moved() {
+    for (old, new) in [("backoff_seconds", "delay"), (LONG_LINE, "")] {
+        for steps in [["Second", "Third"], ["Third", "Second"]] {
+            let checkout = create_checkout_with_long_line();
+            let agent = checkout.start_agent("claude");
+            for step in steps {
+                agent.submit_prompt(step);
+                match step {
+                    "Second" => agent.run_edit(step, "b.py", "pass", &format!("{LONG_LINE}pass")),
+                    _ => agent.run_edit(step, "a.py", old, new),
+                }
+            }
+            let causes = checkout.list_causes("b.py:1:1");
+            assert_eq!(causes, ["tool: Edit", "user: Second"], "{old} {steps:?}");
+        }
+    }
+}
+
+#[test]
+fn a_line_that_is_edited_in_place_is_not_moved() {
+    let checkout = create_checkout_with_long_line();
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("Second");
+    agent.run_edit("copy", "b.py", "pass", &format!("{LONG_LINE}pass"));
+    agent.run_edit("edit", "a.py", "backoff_seconds", "delay");
+    assert_eq!(
+        checkout.list_causes("b.py:1:1"),
+        ["tool: Edit", "user: Second"]
+    );
+}
+
+#[test]
+fn a_move_by_a_person_is_exact_only_within_one_scan() {
+    for (is_scanned_between, certainty) in [(false, "exact"), (true, "inferred")] {
+        let checkout = create_checkout_with_long_line();
+        checkout.replace_text("a.py", LONG_LINE, "");
+        is_scanned_between.then(|| checkout.run_cdg("status"));
+        checkout.append_text("b.py", LONG_LINE);
+        assert_eq!(
+            checkout.list_causes("b.py:2:1"),
+            ["tool: Edit", "user: First"]
+        );
+        assert_eq!(checkout.get_blame("b.py:2:1")["certainty"], certainty);
+    }
+}
