@@ -38,8 +38,8 @@ pub use error::Error;
 pub use login::{Login, get_config_directory};
 pub use maintenance::Maintenance;
 pub use origins::{
-    Authorship, ThreadSource, TracedSpan, Uploaded, find_message_relayer, find_newest_span,
-    format_rename_id, trace_stored_origins,
+    Authorship, ThreadSource, TracedSpan, Uploaded, find_message_relayer, find_newest_character,
+    format_rename_id, trace_line_deletions, trace_stored_origins,
 };
 pub use replica::{Replica, TranscriptFetcher, WriteRequest, get_default_author};
 pub use store::{

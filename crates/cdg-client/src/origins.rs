@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::Range;
 use std::sync::Arc;
 
-use cdg_core::{CharacterSpan, Source};
+use cdg_core::{CharacterSpan, LineDeletion, Source};
 use cdg_delta::{CharacterId, FileId, Origin};
 use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
@@ -219,23 +218,72 @@ fn update_thread_names(
     }
 }
 
-/// Returns the span that was written last, of the ascending `spans` that overlap `range`. `imports`
-/// are those of the version that was traced.
-pub fn find_newest_span<'a>(
+/// Returns a span of length 0 for each of [`cdg_core::Document::list_line_deletions`]. Its origin is
+/// the deletion.
+pub fn trace_line_deletions(
+    document: &mut cdg_core::Document<impl ThreadSource>,
+    version: &[DeltaId],
+    path: &str,
+    offset: u64,
+    length: Option<u64>,
+) -> cdg_core::Result<Vec<TracedSpan>> {
+    let thread = Arc::<str>::from(document.get_source().get_thread());
+    let deletions = document.list_line_deletions(version, path, offset, length)?;
+    let authors = document.load_run_authors(deletions.iter().map(|deletion| deletion.delta))?;
+    let trace_deletion = |&LineDeletion {
+                              file,
+                              offset,
+                              delta,
+                          }| {
+        let (_, author) = authors.range(delta..).next().expect("the run was loaded");
+        let (message, certainty, _) = document.get_cause(delta)?;
+        let origin = Origin {
+            thread: Some(thread.clone()),
+            file,
+            character: CharacterId { delta, offset: 0 },
+            message,
+            author: author.clone(),
+            certainty,
+        };
+        Ok(TracedSpan {
+            offset,
+            length: 0,
+            origin,
+            foreign_order: None,
+        })
+    };
+    deletions.iter().map(trace_deletion).collect()
+}
+
+/// Returns the offset and the span of the character of `text` that was written last. Whitespace counts
+/// only if `text` has nothing else. `text` starts at `offset`, `spans` are ascending, and `imports` are
+/// those of the version that was traced.
+pub fn find_newest_character<'a>(
     document: &Document,
     imports: &[DeltaId],
     spans: &'a [TracedSpan],
-    range: Range<u64>,
-) -> Option<&'a TracedSpan> {
-    let first_index = spans.partition_point(|span| span.offset + span.length <= range.start);
-    let spans = spans[first_index..].iter();
+    offset: u64,
+    text: &str,
+) -> Option<(u64, &'a TracedSpan)> {
+    let mut spans = &spans[spans.partition_point(|span| span.offset + span.length <= offset)..];
+    let (is_blank, mut candidates) = (text.trim().is_empty(), Vec::new());
+    let characters = (offset..).zip(text.chars());
+    let mut previous_end = 0;
+    for (offset, _) in characters.filter(|(_, character)| is_blank || !character.is_whitespace()) {
+        if offset >= previous_end {
+            let index = spans
+                .iter()
+                .position(|span| offset < span.offset + span.length)?;
+            spans = &spans[index..];
+            previous_end = spans[0].offset + spans[0].length;
+            candidates.push((offset, &spans[0]));
+        }
+    }
     // Another thread's edit is newer than the rest of the import, and older than this thread's edits.
-    spans
-        .take_while(|span| span.offset < range.end)
-        .max_by_key(|span| {
-            let delta = span.origin.character.delta;
-            let is_local = **span.get_thread() == *document.get_source().get_thread();
-            let depth = is_local.then(|| document.get_graph().get_depth(delta));
-            (!imports.contains(&delta), depth, span.foreign_order, delta)
-        })
+    candidates.into_iter().max_by_key(|(_, span)| {
+        let delta = span.origin.character.delta;
+        let is_local = **span.get_thread() == *document.get_source().get_thread();
+        let depth = is_local.then(|| document.get_graph().get_depth(delta));
+        (!imports.contains(&delta), depth, span.foreign_order, delta)
+    })
 }

@@ -37,9 +37,9 @@ pub use options::Options;
 pub use query::{
     BlameOrigin, BlameSpan, BlobPatterns, ChangeSpan, CharacterPosition, CharacterSpan,
     CharacterTrace, Comment, Conflict, ConflictDetail, ConflictKind, ConflictPaths, ConflictSide,
-    FileDiff, FileReader, GitBases, GitChange, HistoryFilter, MarkedText, Message, MessageEdit,
-    Occurrences, OriginSpan, Redaction, Remnant, SearchGap, SearchedBlobs, StateHash, TextBounds,
-    TextFragment, Timeline,
+    FileDiff, FileReader, GitBases, GitChange, HistoryFilter, LineDeletion, MarkedText, Message,
+    MessageEdit, Occurrences, OriginSpan, Redaction, Remnant, RemovedFile, SearchGap,
+    SearchedBlobs, StateHash, TextBounds, TextFragment, Timeline,
 };
 pub use source::Source;
 pub use tree::FileEntry;

@@ -253,6 +253,14 @@ impl RunHeader {
         matches!(self.operation, Operation::Redact { .. })
     }
 
+    /// Returns whether this records a commit that its directory made: it is its own cause, has parents, and
+    /// names only the commit. Any other git record names a git branch, or is a change by git.
+    pub fn is_commit_record(&self) -> bool {
+        matches!(&self.operation, Operation::Git(record) if record.previous_commit.is_none() && record.git_branch.is_none())
+            && self.cause == self.id
+            && !self.parents.is_empty()
+    }
+
     pub fn get_delta_count(&self) -> u32 {
         if let Operation::Splices { count, .. } | Operation::ExtendMessage { count, .. } =
             self.operation

@@ -4,6 +4,7 @@
 //! concurrent merge would then produce a third. Replacing whole lines would give unchanged
 //! characters a new origin. Tokens avoid both.
 
+mod line_groups;
 mod segments;
 mod words;
 
@@ -153,6 +154,56 @@ fn diff_line_segment(old: &[&str], new: &[&str]) -> Vec<Replacement> {
 /// Aligns the tokens other than whitespace, and then keeps equal whitespace beside them.
 /// Aligning all tokens at once would match spaces in preference to words.
 fn diff_token_segment(old: &[&str], new: &[&str]) -> Vec<Replacement> {
+    let matches = match_tokens(old, new);
+    let groups = line_groups::group_lines(old, new, &matches);
+    let is_in_group = |(old_index, new_index): &(usize, usize)| {
+        let index = groups.partition_point(|group| group.old.end <= *old_index);
+        (groups.get(index))
+            .is_some_and(|group| group.old.contains(old_index) && group.new.contains(new_index))
+    };
+    let whole = Replacement {
+        old: 0..old.len(),
+        new: 0..new.len(),
+    };
+    if matches.iter().all(is_in_group) {
+        return list_gaps(&whole, matches)
+            .filter_map(|gap| trim_equal_ends(gap, old, new))
+            .collect();
+    }
+    let mut kept_tokens = Vec::new();
+    for group in groups {
+        let matches = match_tokens(&old[group.old.clone()], &new[group.new.clone()]).into_iter();
+        let matches = matches.map(|(old, new)| (group.old.start + old, group.new.start + new));
+        let changes = list_gaps(&group, matches).filter_map(|gap| trim_equal_ends(gap, old, new));
+        let (mut old_start, mut new_start) = (group.old.start, group.new.start);
+        for change in changes {
+            kept_tokens.extend((old_start..change.old.start).zip(new_start..));
+            (old_start, new_start) = (change.old.end, change.new.end);
+        }
+        kept_tokens.extend((old_start..group.old.end).zip(new_start..));
+    }
+    list_gaps(&whole, kept_tokens).collect()
+}
+
+/// Returns the ascending indexes of the tokens other than whitespace that stay.
+fn match_tokens(old: &[&str], new: &[&str]) -> Vec<(usize, usize)> {
+    let anchors = line_groups::match_line_starts(old, new);
+    let whole = Replacement {
+        old: 0..old.len(),
+        new: 0..new.len(),
+    };
+    let mut matches = anchors.clone();
+    for gap in list_gaps(&whole, anchors) {
+        let gap_matches =
+            match_most_tokens(&old[gap.old.clone()], &new[gap.new.clone()]).into_iter();
+        matches.extend(gap_matches.map(|(old, new)| (gap.old.start + old, gap.new.start + new)));
+    }
+    matches.sort_unstable();
+    matches
+}
+
+/// As [`match_tokens`], by a minimal diff.
+fn match_most_tokens(old: &[&str], new: &[&str]) -> Vec<(usize, usize)> {
     fn select_words<'a>(tokens: &[&'a str]) -> (Vec<usize>, Vec<&'a str>) {
         let indexed = tokens.iter().copied().enumerate();
         indexed
@@ -171,15 +222,9 @@ fn diff_token_segment(old: &[&str], new: &[&str]) -> Vec<Replacement> {
     let new_matches = (0..)
         .zip(new_indexes)
         .filter(|(word, _)| !diff.is_added(*word));
-    let matches = old_matches
+    old_matches
         .zip(new_matches)
-        .map(|(old, new)| (old.1, new.1));
-    let whole = Replacement {
-        old: 0..old.len(),
-        new: 0..new.len(),
-    };
-    list_gaps(&whole, matches)
-        .filter_map(|gap| trim_equal_ends(gap, old, new))
+        .map(|(old, new)| (old.1, new.1))
         .collect()
 }
 
@@ -304,6 +349,16 @@ mod tests {
             ("a = 1\nb\n", "a = 2\n", &[(4, 1, "2"), (6, 2, "")]),
             ("f(a, b)", "f(\n a,\n b)", &[(2, 0, "\n "), (6, 0, "\n")]),
             ("same", "same", &[]),
+            (
+                "N = 30\n",
+                "N = 60\nP = 30\n",
+                &[(4, 2, "60"), (7, 0, "P = 30\n")],
+            ),
+            (
+                "N = 30\n",
+                "P = 30\nN = 60\n",
+                &[(0, 0, "P = 30\n"), (11, 2, "60")],
+            ),
         ];
         for (old, new, expected) in cases {
             assert_eq!(compute_splices(old, new), *expected, "{old:?} to {new:?}");

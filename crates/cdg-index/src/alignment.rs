@@ -3,7 +3,8 @@
 //! The *weight* of a line is the number of its characters other than whitespace. A thread's version
 //! of the file is a candidate if the commit adds a line that the thread wrote. A candidate loses to one
 //! that clearly fits better. If those that remain disagree, all are reported. None is reported unless
-//! the commit has most of the weight that one of them wrote.
+//! the commit has most of the weight that one of them wrote. A line that a reviewer has *revised* in place
+//! gets no link, but counts as committed.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,12 +15,14 @@ use cdg_graph::DeltaId;
 use imara_diff::{Algorithm, Diff, InternedInput};
 use rustc_hash::FxHashSet;
 
-use crate::record::{LineRecord, compute_fingerprint, hash_content};
+use crate::record::{LineRecord, Segment, compute_fingerprint, compute_weight, hash_content};
 use crate::{Cause, FileRecord, IMPORT_AUTHOR, Query};
 
 const MAX_QUERY_LINE_COUNT: usize = 64;
 /// Consecutive equal lines with less weight than this can be a coincidence.
 const MIN_RUN_WEIGHT: usize = 16;
+/// The most lines of either file between two equal lines of one run.
+const MAX_GAP_LINE_COUNT: usize = 3;
 /// Bounds the time of [`extend_run`] in a repetitive file.
 const MAX_EXTENSION_LINE_COUNT: usize = 16;
 
@@ -47,6 +50,25 @@ pub struct CharacterLink {
     pub cause: Cause,
 }
 
+/// The edits that may have changed a line. A list is empty if that change is older than the commit, or
+/// was not recorded.
+#[derive(Default)]
+pub struct LineLinks {
+    /// One list for each character.
+    pub columns: Vec<Vec<CharacterLink>>,
+    /// The edits that deleted text from the line, and did not change it afterwards.
+    pub deletion: Vec<CharacterLink>,
+}
+
+impl LineLinks {
+    pub fn is_empty(&self) -> bool {
+        self.deletion.is_empty() && self.columns.iter().all(Vec::is_empty)
+    }
+}
+
+/// An index of a line of the commit's file, and a position in the lines of a record.
+type LinePair = (usize, usize);
+
 struct Candidate {
     file: Arc<FileRecord>,
     is_exact: bool,
@@ -56,6 +78,8 @@ struct Candidate {
     committed_weight: usize,
     /// The weight of the lines that the thread wrote before the commit, and that git never got.
     missing_weight: usize,
+    /// The part of `missing_weight` that is in revised lines.
+    revised_weight: usize,
 }
 
 pub struct Alignment<'a> {
@@ -162,10 +186,20 @@ impl<'a> CommitFile<'a> {
         committed: &FxHashSet<u64>,
     ) -> Option<Candidate> {
         let is_exact = file.content_hash == hash_content(self.text);
-        let mut matches = match is_exact {
-            true => file.lines.iter().map(|line| line.index).zip(0..).collect(),
+        let (mut matches, revised_positions) = match is_exact {
+            true => (
+                file.lines.iter().map(|line| line.index).zip(0..).collect(),
+                Vec::new(),
+            ),
             false => self.match_lines(&file.lines, fingerprints),
         };
+        let revised_lines = revised_positions
+            .iter()
+            .map(|&position| &file.lines[position]);
+        let revised_weight = revised_lines
+            .filter(|line| !committed.contains(&line.fingerprint))
+            .map(LineRecord::get_weight)
+            .sum();
         matches.retain(|index, _| self.added_lines.contains(index));
         let missing = file
             .lines
@@ -184,10 +218,59 @@ impl<'a> CommitFile<'a> {
             matches,
             committed_weight,
             missing_weight,
+            revised_weight,
         })
     }
 
-    fn match_lines(&self, records: &[LineRecord], fingerprints: &[u64]) -> BTreeMap<usize, usize> {
+    /// Returns whether the thread of `file` wrote exactly the lines that the commit adds.
+    pub fn is_same_change(&self, file: &FileRecord) -> bool {
+        let fingerprints = self.text.split_inclusive('\n').map(compute_fingerprint);
+        self.has_added_lines(&file.lines, &Vec::from_iter(fingerprints))
+    }
+
+    fn has_added_lines(&self, records: &[LineRecord], fingerprints: &[u64]) -> bool {
+        let written = records.iter().filter(|line| is_written(line, self.time_s));
+        (written.map(|line| Some(&line.fingerprint))).eq(self
+            .added_lines
+            .iter()
+            .map(|&index| fingerprints.get(index)))
+    }
+
+    /// Lists the unmatched lines that the commit has revised in place: each is beside one of the ascending
+    /// `pairs` in both files, both have added it, and their weights differ by at most a quarter.
+    fn list_revised_lines(&self, records: &[LineRecord], pairs: &[LinePair]) -> BTreeSet<LinePair> {
+        let lines = Vec::from_iter(self.text.split_inclusive('\n'));
+        let mut used_indexes = FxHashSet::from_iter(pairs.iter().map(|pair| pair.0));
+        let mut used_positions = FxHashSet::from_iter(pairs.iter().map(|pair| pair.1));
+        let neighbors = pairs.iter().flat_map(|&(index, position)| {
+            [-1, 1].into_iter().filter_map(move |step| {
+                let next = (
+                    index.checked_add_signed(step)?,
+                    position.checked_add_signed(step)?,
+                );
+                (records.get(next.1)?.index.abs_diff(records[position].index) == 1).then_some(next)
+            })
+        });
+        let is_revised = |&(index, position): &LinePair| {
+            let old_weight = records[position].get_weight();
+            let has_similar_weight =
+                |line: &&str| 4 * compute_weight(line.chars()).abs_diff(old_weight) <= old_weight;
+            self.added_lines.contains(&index)
+                && is_written(&records[position], self.time_s)
+                && !used_positions.contains(&position)
+                && lines.get(index).is_some_and(has_similar_weight)
+                && used_indexes.insert(index)
+                && used_positions.insert(position)
+        };
+        neighbors.filter(is_revised).collect()
+    }
+
+    /// Returns the equal lines, and the positions of the revised ones.
+    fn match_lines(
+        &self,
+        records: &[LineRecord],
+        fingerprints: &[u64],
+    ) -> (BTreeMap<usize, usize>, Vec<usize>) {
         // Like the records, the commit's side has only changed lines and their neighbors.
         let is_near_change = |index: &usize| {
             self.added_lines
@@ -208,35 +291,40 @@ impl<'a> CommitFile<'a> {
         let pairs = Vec::from_iter(
             kept_lines.zip((0..records.len()).filter(|&index| !diff.is_removed(index as u32))),
         );
-        let written = records
-            .iter()
-            .filter(|line| is_written(line, self.time_s))
-            .map(|line| Some(&line.fingerprint));
-        let is_same_change = written.eq(self
-            .added_lines
-            .iter()
-            .map(|&index| fingerprints.get(index)));
+        let is_same_change = self.has_added_lines(records, fingerprints);
+        let revised_pairs = self.list_revised_lines(records, &pairs);
+        let pairs = Vec::from_iter(BTreeSet::from_iter(
+            pairs.iter().chain(&revised_pairs).copied(),
+        ));
+        // A reviewer may have inserted, deleted or replaced lines inside a block that both have added.
         let runs = pairs.chunk_by(|left, right| {
-            left.0 + 1 == right.0 && records[left.1].index + 1 == records[right.1].index
+            let skipped = records.get(left.1 + 1..right.1);
+            (left.0 + 1..right.0).all(|index| self.added_lines.contains(&index))
+                && skipped.is_some_and(|skipped| {
+                    records[left.1].index + skipped.len() + 1 == records[right.1].index
+                        && skipped.len().max(right.0 - left.0 - 1) <= MAX_GAP_LINE_COUNT
+                        && skipped.iter().all(|line| is_written(line, self.time_s))
+                })
         });
-        let is_reliable = |run: &[(usize, usize)]| {
-            let weight: usize = run.iter().map(|pair| records[pair.1].get_weight()).sum();
+        let is_equal = |pair: &&LinePair| !revised_pairs.contains(pair);
+        let is_reliable = |run: &[LinePair]| {
+            let get_weight = |pair: &LinePair| records[pair.1].get_weight();
             let evidence = [
                 is_same_change,
-                weight >= MIN_RUN_WEIGHT,
-                run.iter()
-                    .filter(|pair| records[pair.1].get_weight() > 0)
-                    .count()
-                    > 1,
+                run.iter().filter(is_equal).map(get_weight).sum::<usize>() >= MIN_RUN_WEIGHT,
+                run.iter().filter(|pair| get_weight(pair) > 0).count() > 1,
             ];
             evidence.into_iter().filter(|holds| *holds).count() >= 2
         };
         let (mut matches, mut extended_pairs) = (BTreeMap::new(), Vec::new());
+        let mut revised_positions = Vec::new();
         for run in runs {
             let extended_run = extend_run(run, records, fingerprints);
             if is_reliable(&extended_run) {
-                matches.extend(run.iter().copied());
-                extended_pairs.extend(extended_run);
+                matches.extend(run.iter().filter(is_equal).copied());
+                revised_positions
+                    .extend(run.iter().filter(|pair| !is_equal(pair)).map(|pair| pair.1));
+                extended_pairs.extend(extended_run.iter().filter(is_equal));
             }
         }
         let mut matched_positions = FxHashSet::from_iter(matches.values().copied());
@@ -245,7 +333,7 @@ impl<'a> CommitFile<'a> {
                 matches.insert(index, position);
             }
         }
-        matches
+        (matches, revised_positions)
     }
 }
 
@@ -296,7 +384,9 @@ impl Candidate {
 
     /// A candidate for which this is false still competes, because its commit may be partial.
     fn is_mostly_committed(&self) -> bool {
-        self.is_exact || self.committed_weight >= 2 * self.missing_weight
+        self.is_exact
+            || self.committed_weight + self.revised_weight
+                >= 2 * (self.missing_weight - self.revised_weight)
     }
 
     /// Lines that neither candidate has do not count, because a third thread may have written them.
@@ -343,11 +433,10 @@ impl Candidate {
 }
 
 impl Alignment<'_> {
-    /// Lists the edits that may have written each character of a line. A list is empty if the
-    /// character is older than the commit or was not recorded.
-    pub fn link_line(&self, line_index: usize) -> Vec<Vec<CharacterLink>> {
+    pub fn link_line(&self, line_index: usize) -> LineLinks {
         let line = self.lines.get(line_index).copied().unwrap_or_default();
         let mut claims = vec![BTreeMap::new(); line.chars().count()];
+        let mut deletion_claims = BTreeMap::new();
         for (index, candidate) in self.candidates.iter().enumerate() {
             let Some(record) = candidate.get_line(line_index) else {
                 continue;
@@ -366,36 +455,48 @@ impl Alignment<'_> {
                     segment.weight
                 };
                 for ((column, _), offset) in columns.by_ref().take(count).zip(offset..) {
-                    if let Some(insertion) = segment
-                        .insertion
-                        .filter(|insertion| insertion.time_s <= self.time_s)
-                        && let Some(mut cause) =
-                            candidate.file.causes.get(insertion.cause_index).cloned()
-                    {
-                        if !candidate.is_exact {
-                            cause.certainty = cause.certainty.max(Certainty::Inferred);
-                        }
-                        let (file, time_ms) = (candidate.file.clone(), insertion.time_s * 1000);
-                        claims[column].insert(
-                            index,
-                            CharacterLink {
-                                file,
-                                offset,
-                                delta: insertion.delta,
-                                depth: insertion.depth,
-                                time_ms,
-                                cause,
-                            },
-                        );
-                    }
+                    claims[column].extend(
+                        self.create_link(candidate, segment, offset)
+                            .map(|link| (index, link)),
+                    );
+                }
+                if segment.length == 0 {
+                    let link = self.create_link(candidate, segment, record.offset);
+                    deletion_claims.extend(link.map(|link| (index, link)));
                 }
                 offset += segment.length as u64;
             }
         }
-        claims
-            .iter()
-            .map(|claims| self.select_links(line_index, claims))
-            .collect()
+        LineLinks {
+            columns: claims
+                .iter()
+                .map(|claims| self.select_links(line_index, claims))
+                .collect(),
+            deletion: self.select_links(line_index, &deletion_claims),
+        }
+    }
+
+    fn create_link(
+        &self,
+        candidate: &Candidate,
+        segment: &Segment,
+        offset: u64,
+    ) -> Option<CharacterLink> {
+        let insertion = segment
+            .insertion
+            .filter(|insertion| insertion.time_s <= self.time_s)?;
+        let mut cause = candidate.file.causes.get(insertion.cause_index)?.clone();
+        if !candidate.is_exact {
+            cause.certainty = cause.certainty.max(Certainty::Inferred);
+        }
+        Some(CharacterLink {
+            file: candidate.file.clone(),
+            offset,
+            delta: insertion.delta,
+            depth: insertion.depth,
+            time_ms: insertion.time_s * 1000,
+            cause,
+        })
     }
 
     fn select_links(

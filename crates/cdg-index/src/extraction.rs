@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cdg_client::{TracedSpan, find_message_relayer, trace_stored_origins};
+use cdg_client::{TracedSpan, find_message_relayer, trace_line_deletions, trace_stored_origins};
 use cdg_core::{HistoryFilter, Message, Source};
 use cdg_delta::{Certainty, FileId, Operation, Role, RunHeader};
 use cdg_graph::{ActorId, DeltaId, Frontier};
@@ -14,12 +14,13 @@ use crate::record::{
 };
 use crate::source::Document;
 use crate::words::list_words;
-use crate::{Cause, FileRecord, MessageRecord, Result, ThreadRecord};
+use crate::{Cause, FileRecord, MessageRecord, Result, ThreadRecord, VersionCommits};
 
 /// The author of text that came from git.
 pub const IMPORT_AUTHOR: &str = "git";
 const CONTEXT_LINE_COUNT: usize = 2;
 const MAX_VERSIONS_PER_FILE: usize = 64;
+const MAX_COMMITS_PER_VERSION: usize = 32;
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
 const MAX_TITLE_LENGTH: usize = 80;
 
@@ -40,7 +41,7 @@ pub(crate) struct ThreadContent {
     pub messages: BTreeMap<DeltaId, MessageRecord>,
     pub prompt_terms: BTreeMap<DeltaId, SearchTerms>,
     /// Each with the time of the earliest commit that it can explain.
-    pub files: Vec<(FileRecord, u64)>,
+    pub files: Vec<(FileRecord, VersionCommits, u64)>,
     /// Whether the cluster lacks the text of a message, as after a restore.
     pub has_missing_text: bool,
 }
@@ -65,6 +66,10 @@ struct Extractor<'a, 'node> {
     paths: FxHashMap<FileId, BTreeSet<Arc<str>>>,
     /// The causes of each file's changes, except those by git.
     causes: FxHashMap<FileId, FxHashSet<DeltaId>>,
+    /// The imports and the changes by git, each with its commit, parents first.
+    checkouts: Vec<(DeltaId, Arc<str>)>,
+    /// The same for the records of commits.
+    commits: Vec<(DeltaId, Arc<str>)>,
 }
 
 pub(crate) fn extract_thread(document: &mut Document<'_>) -> Result<ThreadContent> {
@@ -76,6 +81,8 @@ pub(crate) fn extract_thread(document: &mut Document<'_>) -> Result<ThreadConten
         checkout_times_s: FxHashMap::default(),
         paths: FxHashMap::default(),
         causes: FxHashMap::default(),
+        checkouts: Vec::new(),
+        commits: Vec::new(),
     };
     extractor.read_history()?;
     for (file, causes) in std::mem::take(&mut extractor.causes) {
@@ -134,9 +141,16 @@ impl Extractor<'_, '_> {
                 }
                 Operation::Git(record) => {
                     self.content.git_branches.extend(record.git_branch.clone());
+                    match header.is_commit_record() {
+                        true => self.commits.push((delta, record.commit.clone())),
+                        false => self.checkouts.push((delta, record.commit.clone())),
+                    }
                     is_checkpoint = true;
                 }
-                Operation::Import { .. } => is_checkpoint = true,
+                Operation::Import { commit, .. } => {
+                    self.checkouts.push((delta, commit.clone()));
+                    is_checkpoint = true;
+                }
                 Operation::CreateFile { .. } => changed_file = Some(FileId::Created(header.id)),
                 Operation::Comment { .. } => {}
                 operation => changed_file = operation.get_file(),
@@ -340,12 +354,31 @@ impl Extractor<'_, '_> {
                 .min()
                 .or(time_s);
             if let Some(time_s) = time_s.filter(|_| !record.lines.is_empty()) {
-                self.content
-                    .files
-                    .push((record, time_s.max(checkout_time_s).saturating_mul(1000)));
+                let commits = self.list_version_commits(&record.version);
+                let time_ms = time_s.max(checkout_time_s).saturating_mul(1000);
+                self.content.files.push((record, commits, time_ms));
             }
         }
         Ok(())
+    }
+
+    fn list_version_commits(&self, version: &[DeltaId]) -> VersionCommits {
+        let graph = self.document.get_graph();
+        let checkouts = (self.checkouts.iter().rev())
+            .filter(|(checkout, _)| version.iter().any(|&tip| graph.is_ancestor(*checkout, tip)));
+        let checkouts = checkouts
+            .take(MAX_COMMITS_PER_VERSION)
+            .chain(self.checkouts.first());
+        let commits = (self.commits.iter())
+            .filter(|(record, _)| version.iter().all(|&tip| graph.is_ancestor(tip, *record)));
+        VersionCommits {
+            thread: self.thread.clone(),
+            version: version.to_vec(),
+            checked_out: checkouts.map(|(_, commit)| commit.clone()).collect(),
+            recorded: (commits.take(MAX_COMMITS_PER_VERSION))
+                .map(|(_, commit)| commit.clone())
+                .collect(),
+        }
     }
 
     fn read_file(&mut self, file: FileId, version: Frontier, path: Arc<str>) -> Result<FileRecord> {
@@ -361,6 +394,12 @@ impl Extractor<'_, '_> {
                 self.read_insertion(span, own.character.delta, &mut cause_indexes)?,
             ));
         }
+        let mut deletions = Vec::new();
+        for span in trace_line_deletions(self.document, &version, &path, 0, None)? {
+            let deletion =
+                self.read_insertion(&span, span.origin.character.delta, &mut cause_indexes)?;
+            deletions.push((span.offset, deletion));
+        }
         let mut causes = Vec::from_iter(cause_indexes);
         causes.sort_by_key(|(_, index)| *index);
         Ok(FileRecord {
@@ -368,7 +407,7 @@ impl Extractor<'_, '_> {
             path,
             version: version.to_vec(),
             content_hash: hash_content(&text),
-            lines: build_lines(&text, spans),
+            lines: build_lines(&text, spans, deletions),
             causes: causes.into_iter().map(|(cause, _)| cause).collect(),
         })
     }
@@ -423,8 +462,13 @@ impl Extractor<'_, '_> {
     }
 }
 
-/// `spans` have lengths in Unicode scalar values, and cover `text`.
-pub(crate) fn build_lines(text: &str, spans: Vec<(usize, Option<Insertion>)>) -> Vec<LineRecord> {
+/// `spans` have lengths in Unicode scalar values, and cover `text`. `deletions` have ascending offsets.
+fn build_lines(
+    text: &str,
+    spans: Vec<(usize, Option<Insertion>)>,
+    deletions: Vec<(u64, Option<Insertion>)>,
+) -> Vec<LineRecord> {
+    let mut deletions = deletions.into_iter().peekable();
     let (mut spans, mut lines, mut offset) = (spans.into_iter().peekable(), Vec::new(), 0);
     for (index, line) in text.split_inclusive('\n').enumerate() {
         let (mut characters, mut segments) = (line.chars(), Vec::new());
@@ -444,6 +488,12 @@ pub(crate) fn build_lines(text: &str, spans: Vec<(usize, Option<Insertion>)>) ->
             *span_length -= length;
             spans.next_if(|(length, _)| *length == 0);
         }
+        let deletion = deletions.next_if(|(start, _)| *start < offset + line_length as u64);
+        segments.extend(deletion.map(|(_, insertion)| Segment {
+            length: 0,
+            weight: 0,
+            insertion,
+        }));
         lines.push(LineRecord {
             index,
             offset,

@@ -8,7 +8,7 @@ use cdg_graph::DeltaId;
 use cdg_protocol::{Identity, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{FileRecord, MessageRecord, Result, ThreadRecord};
+use crate::{FileRecord, MessageRecord, Result, ThreadRecord, VersionCommits};
 
 pub const MAX_RESULT_COUNT: usize = 20_000;
 
@@ -77,6 +77,8 @@ pub struct Answer {
     /// For [`Query::FindFiles`]: no indexed thread of the project started before this time.
     pub project_start_ms: Option<u64>,
     pub coverage: Coverage,
+    /// For the versions of `files`. Release 0.3.1 ends its answers before this field.
+    pub commits: Vec<VersionCommits>,
 }
 
 impl Coverage {
@@ -106,6 +108,7 @@ impl Answer {
         self.threads.extend(other.threads);
         self.messages.extend(other.messages);
         self.files.extend(other.files);
+        self.commits.extend(other.commits);
         self.project_start_ms = self
             .project_start_ms
             .into_iter()
@@ -129,6 +132,7 @@ impl Answer {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        Ok(postcard::from_bytes(bytes)?)
+        // The zero encodes an empty `commits` if the answer lacks that field, and is otherwise ignored.
+        Ok(postcard::from_bytes(&[bytes, &[0]].concat())?)
     }
 }

@@ -55,6 +55,27 @@ pub struct FileRecord {
     pub(crate) causes: Vec<Cause>,
 }
 
+/// The git commits around the version of a [`FileRecord`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionCommits {
+    pub thread: Arc<str>,
+    pub version: Vec<DeltaId>,
+    /// The thread's first commit, and the latest ones from which git wrote files before the version.
+    pub checked_out: Vec<Arc<str>>,
+    /// The first commits that the thread's own directories made after the version.
+    pub(crate) recorded: Vec<Arc<str>>,
+}
+
+impl VersionCommits {
+    pub fn describes(&self, file: &FileRecord) -> bool {
+        self.thread == file.thread && self.version == file.version
+    }
+
+    pub fn is_recorded(&self, commit: &str) -> bool {
+        self.recorded.iter().any(|recorded| **recorded == *commit)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LineRecord {
     pub index: usize,
@@ -63,7 +84,7 @@ pub(crate) struct LineRecord {
     pub fingerprint: u64,
     /// A hash of the line with its whitespace.
     pub spacing_hash: u32,
-    /// They cover the line.
+    /// They cover the line. If its last change only deleted text, one of length 0 follows for that.
     pub segments: Vec<Segment>,
 }
 
@@ -108,6 +129,11 @@ impl Cause {
 impl FileRecord {
     pub fn has_content(&self, text: &str) -> bool {
         self.content_hash == hash_content(text)
+    }
+
+    pub fn has_edit_after(&self, time_s: u64) -> bool {
+        let mut insertions = self.lines.iter().flat_map(LineRecord::list_insertions);
+        insertions.any(|insertion| insertion.time_s > time_s)
     }
 }
 

@@ -69,7 +69,7 @@ testViewer(
       await tab.clickElement("#files a", path);
       await tab.expectText(CODE, [expected]);
       for (const [command, suffix] of [
-        [removal, " (removed)"],
+        [removal, " (removed) Show its last text"],
         [restoration, ""],
       ]) {
         await workspace.runProgram("sh", ["-c", command]);

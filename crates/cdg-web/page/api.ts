@@ -45,6 +45,8 @@ export interface Trace {
     cause: Cause | null;
   };
   moved_by: Cause | null;
+  /** For a whole line: its last change, if that only deleted text. */
+  shortened_by: Cause | null;
   /** They replace `origin`. Several fit equally well. */
   indexed_causes: IndexedCause[];
   warning: string | null;
@@ -97,6 +99,8 @@ export interface FileResult {
   kind: "text" | "binary" | "missing" | "removed";
   /** Whether another file has the path of this removed one. */
   is_path_reused?: boolean;
+  /** The version before the removal of this file. */
+  last_version?: Version | null;
   /** Whether this file is a restored or equal copy of the requested one, which is removed. */
   is_continuation?: boolean;
   path: string;
@@ -114,7 +118,9 @@ export interface IndexAnswer {
 export interface Results {
   get_status: Status;
   find_branch: string;
-  list_files: List<FileEntry>;
+  list_files: List<FileEntry> & {
+    removed: { file: string; path: string; last_version: Version }[];
+  };
   read_file: FileResult;
   trace_range: Trace;
   trace_character: Trace;

@@ -1,11 +1,13 @@
 // A read-only CodeMirror view. Its interface counts Unicode scalar values.
 
 import { standardKeymap } from "@codemirror/commands";
+import { openSearchPanel, search, searchKeymap } from "@codemirror/search";
 import { Compartment, EditorState, StateEffect, StateField, type Text } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView, keymap, lineNumbers } from "@codemirror/view";
 import type { TextRange } from "./api";
 import type { FileContent } from "./file-content";
 import { findLanguage } from "./languages";
+import { ScrollPositions } from "./scroll-positions";
 
 /** Earlier layers are nested inside later ones. */
 const LAYERS = ["selection", "comment", "conflict", "change"] as const;
@@ -16,8 +18,7 @@ type SelectionListener = (content: FileContent, range: TextRange, isKeyboard: bo
 
 /** How far the search for the boundaries of a grapheme cluster looks, in UTF-16 code units. */
 const CLUSTER_CONTEXT_LENGTH = 256;
-const DIRECTIONAL_CONTROL = /\p{Bidi_Control}/u;
-/** How far from the nearest boundary a click is searched in such a line, in UTF-16 code units. */
+/** How far from the nearest boundary a click is searched in a line that is not ASCII, in UTF-16 code units. */
 const MAX_CLICK_DISTANCE = 1000;
 const segmenter = new Intl.Segmenter();
 const language = new Compartment();
@@ -49,6 +50,8 @@ const theme = EditorView.theme({
     cursor: "pointer",
   },
   ".cm-lineNumbers .cm-gutterElement": { minWidth: "5ch", paddingRight: "1ch" },
+  ".cm-panels": { background: "var(--background)", color: "inherit" },
+  ".cm-textfield, .cm-button": { background: "none", fontSize: "inherit" },
   ".cm-gutterElement:hover": { color: "var(--accent)" },
   ".mark-change": { paddingBlock: "2px", background: "var(--change)" },
   ".mark-comment": { borderBottom: "2px solid var(--amber)" },
@@ -82,8 +85,7 @@ function widenToClusters(text: Text, { from, to }: IndexRange): IndexRange {
 
 export class CodeView {
   readonly #view: EditorView;
-  /** The scroll position at which each text was left. */
-  readonly #scrollPositions = new WeakMap<Text, StateEffect<unknown>>();
+  readonly #positions: ScrollPositions;
   #content?: FileContent;
 
   constructor(
@@ -93,10 +95,15 @@ export class CodeView {
     // In a shadow root, CodeMirror uses a constructed style sheet, which the content security policy allows.
     const root = host.attachShadow({ mode: "open" });
     this.#view = new EditorView({ root, parent: root, state: this.#createState() });
+    this.#positions = new ScrollPositions(this.#view);
   }
 
   destroyView() {
     this.#view.destroy();
+  }
+
+  openSearch() {
+    openSearchPanel(this.#view);
   }
 
   #createState(content?: FileContent) {
@@ -126,7 +133,8 @@ export class CodeView {
             },
           },
         }),
-        keymap.of(standardKeymap),
+        search({ top: true, literal: true }),
+        keymap.of([...searchKeymap, ...standardKeymap]),
         language.of(findLanguage(content?.path ?? "")),
         markFields,
         theme,
@@ -141,8 +149,9 @@ export class CodeView {
     const boundary = view.posAtCoords({ x, y }, false);
     const line = view.state.doc.lineAt(boundary);
     const indexes = [boundary, boundary - 1];
-    // CodeMirror's own layout ignores directional overrides, so its boundary may be anywhere in the line.
-    if (DIRECTIONAL_CONTROL.test(line.text)) {
+    // CodeMirror and the browser may order right-to-left text differently, as after a directional override or
+    // before a carriage return. The boundary can then be anywhere in the line.
+    if (/\P{ASCII}/u.test(line.text)) {
       const start = Math.max(line.from, boundary - MAX_CLICK_DISTANCE);
       for (let index = start; index < Math.min(line.to, boundary + MAX_CLICK_DISTANCE); index++)
         indexes.push(index);
@@ -197,29 +206,29 @@ export class CodeView {
     const [view, previous, update] = [this.#view, this.#content, content?.update];
     this.#content = content;
     if (!content?.file || content.file !== previous?.file) {
-      if (previous) this.#scrollPositions.set(previous.text, view.scrollSnapshot());
+      if (previous) this.#positions.savePosition(previous);
       view.setState(this.#createState(content));
-      const position =
-        (content && this.#scrollPositions.get(content.text)) ??
-        (update && this.#scrollPositions.get(update.base)?.map(update.changes));
+      const position = content && this.#positions.findPosition(content);
       view.dispatch({ effects: position ?? EditorView.scrollIntoView(0) });
       return;
     }
     if (content.path !== previous.path)
       view.dispatch({ effects: language.reconfigure(findLanguage(content.path)) });
     if (content.text === previous.text) return;
+    // Without splices, as after a redaction or for a binary file, the whole text is replaced.
+    const changes = view.state.changes(
+      update?.base === previous.text
+        ? update.changes
+        : content.text.eq(previous.text)
+          ? []
+          : { from: 0, to: previous.text.length, insert: content.text },
+    );
+    if (changes.empty) return;
     // CodeMirror's own scroll anchor is lost if marks are set before the next frame.
-    if (update?.base === previous.text)
-      view.dispatch({
-        changes: update.changes,
-        effects: view.scrollSnapshot().map(update.changes),
-      });
-    // A redaction replaces the text, and keeps its offsets.
-    else if (!content.text.eq(previous.text))
-      view.dispatch({
-        changes: { from: 0, to: previous.text.length, insert: content.text },
-        effects: view.scrollSnapshot(),
-      });
+    const position = this.#positions.followChanges(changes, previous, content);
+    view.dispatch({ changes });
+    // In the transaction of the changes, the position would be clipped to the previous text.
+    view.dispatch({ effects: position });
   }
 
   #convertMarks(marks: Mark[]) {

@@ -1,18 +1,20 @@
 // A window of the transcript, with each message indented below its parent. The window is anchored to
 // the message that the reader is at.
 
-import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import { useMemo, useRef, useState } from "preact/hooks";
 import type { Message, MessagePage, Scope } from "./api";
 import { LoadState } from "./components";
 import { useLoader } from "./loader";
 import type { ViewLocation } from "./location";
 import { MessageCard } from "./message-card";
 import { runQuery } from "./requests";
-import { findAnchorCard, isReaderAtEnd, ScrollPanel } from "./scroll-panel";
+import { findAnchorCard, isReaderAtEnd, ScrollPanel, useScrollEffect } from "./scroll-panel";
 
 const PAGE_SIZE = 24;
 /** The most messages on each side of the anchor. */
 const MAX_SIDE_COUNT = 150;
+
+type ActionKind = "first" | "earlier" | "later" | "latest";
 
 /** What a page was loaded for. `action` is the last button that the user pressed. */
 interface PageRequest {
@@ -20,7 +22,7 @@ interface PageRequest {
   pin: string;
   canFollow: boolean;
   selectedMessage?: string;
-  action?: { kind: "earlier" | "later" | "latest"; time: number };
+  action?: { kind: ActionKind; time: number };
 }
 type LoadedPage = MessagePage & { request: PageRequest };
 
@@ -58,6 +60,7 @@ function arrangeRows({ messages, ancestors }: MessagePage) {
 function chooseWindow(request: PageRequest, panel: HTMLElement, previous?: LoadedPage) {
   const { selectedMessage } = request;
   const action = request.action === previous?.request.action ? undefined : request.action?.kind;
+  if (action === "first") return { before_count: 0, after_count: PAGE_SIZE };
   const isListed = previous?.messages.some(({ message }) => message === selectedMessage);
   const isSelectionElsewhere =
     selectedMessage && selectedMessage !== previous?.request.selectedMessage && !isListed;
@@ -95,7 +98,8 @@ export function Conversation(props: {
   const { scope, location, selectedMessage } = props;
   const element = useRef<HTMLDivElement>(null);
   const [action, setAction] = useState<PageRequest["action"]>();
-  const canFollow = !selectedMessage && !location.message && action?.kind !== "later";
+  const canFollow =
+    !selectedMessage && !location.message && action?.kind !== "later" && action?.kind !== "first";
   const request = {
     scope,
     canFollow,
@@ -119,23 +123,31 @@ export function Conversation(props: {
   const rows = useMemo(() => (page ? arrangeRows(page) : []), [page?.messages]);
 
   const selectedRow = rows.find((row) => row.message.message === selectedMessage);
-  useLayoutEffect(() => {
-    const panel = element.current as HTMLElement;
-    const card = panel.querySelector('[aria-current="true"]')?.getBoundingClientRect();
-    if (!card) return;
-    const { top, bottom, height } = panel.getBoundingClientRect();
-    // A card that the user clicked stays under the pointer.
-    const isVisible = location.character
-      ? card.top >= top && card.bottom <= bottom
-      : card.bottom > top && card.top < bottom;
-    if (!isVisible) panel.scrollTop += card.top - top - Math.max(8, (height - card.height) / 2);
-  }, [selectedMessage, location.character, selectedRow?.isAncestor]);
-  useLayoutEffect(() => {
-    if (page?.request.action?.kind === "latest")
-      element.current?.scrollTo(0, element.current.scrollHeight);
-  }, [page?.request.action]);
+  useScrollEffect(
+    element,
+    (panel) => {
+      const card = panel.querySelector('[aria-current="true"]')?.getBoundingClientRect();
+      if (!card) return;
+      const { top, bottom, height } = panel.getBoundingClientRect();
+      // A card that the user clicked stays under the pointer.
+      const isVisible = location.character
+        ? card.top >= top && card.bottom <= bottom
+        : card.bottom > top && card.top < bottom;
+      if (!isVisible) panel.scrollTop += card.top - top - Math.max(8, (height - card.height) / 2);
+    },
+    [selectedMessage, location.character, selectedRow?.isAncestor],
+  );
+  useScrollEffect(
+    element,
+    (panel) => {
+      const kind = page?.request.action?.kind;
+      if (kind === "first" || kind === "latest")
+        panel.scrollTop = kind === "first" ? 0 : panel.scrollHeight;
+    },
+    [page?.request.action],
+  );
 
-  const renderButton = (kind: "earlier" | "later" | "latest") => (
+  const renderButton = (kind: ActionKind) => (
     <button type="button" class="more" onClick={() => setAction({ kind, time: Date.now() })}>
       Show {kind} messages
     </button>
@@ -149,7 +161,12 @@ export function Conversation(props: {
         isVisible={props.isVisible}
         canFollow={canFollow}
       >
-        {page?.has_earlier && renderButton("earlier")}
+        {page?.has_earlier && (
+          <div class="buttons">
+            {renderButton("earlier")}
+            {renderButton("first")}
+          </div>
+        )}
         {page &&
           rows.map((row) => (
             <MessageCard

@@ -39,7 +39,10 @@ class OffsetMap {
 }
 
 export interface FileContent
-  extends Pick<FileResult, "kind" | "path" | "file" | "is_path_reused" | "is_continuation"> {
+  extends Pick<
+    FileResult,
+    "kind" | "path" | "file" | "is_path_reused" | "is_continuation" | "last_version"
+  > {
   scope: Scope;
   text: Text;
   offsets: OffsetMap;

@@ -61,6 +61,16 @@ export function FileList({ scope, location }: { scope: Scope; location: ViewLoca
       />
       <nav id="files" aria-label="Files">
         {links}
+        {value?.removed.map(({ file, path, last_version }) => (
+          <Link
+            key={file}
+            class="removed"
+            title={path}
+            to={{ ...locateFile(path, file), version: last_version.join(".") }}
+          >
+            {path} (removed)
+          </Link>
+        ))}
       </nav>
     </aside>
   );

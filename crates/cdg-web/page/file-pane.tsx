@@ -159,7 +159,25 @@ export function FilePane({
             </Link>
           </>
         )}
+        {!error && content?.last_version && (
+          <>
+            {" "}
+            <Link class="inline-link" to={{ version: content.last_version.join(".") }}>
+              Show its last text
+            </Link>
+          </>
+        )}
       </h2>
+      {content?.kind === "text" && (
+        <button
+          id="find"
+          type="button"
+          title="Find in this file"
+          onClick={() => view?.openSearch()}
+        >
+          Find
+        </button>
+      )}
       <div
         id="code"
         ref={host}

@@ -14,6 +14,7 @@ type Field =
   | "line"
   | "message"
   | "tab"
+  | "search"
   | "token";
 export type ViewLocation = Partial<Record<Field, string>>;
 

@@ -56,7 +56,7 @@ function Page() {
         (thread ? (
           <ThreadPage key={`${thread} ${user}`} thread={thread} location={location} />
         ) : (
-          <ThreadList key={user} />
+          <ThreadList key={user} search={location.search} />
         ))}
     </>
   );

@@ -44,6 +44,14 @@ export function MessageCard(props: {
     [byte_count, props.scope.redactionCount],
     (signal) => runQuery("get_message", { ...props.scope, message }, signal),
   );
+  const card = useRef<HTMLElement>(null);
+  const toggleText = async () => {
+    setExpanded(!isExpanded);
+    if (!isExpanded) return;
+    // The reader was at the end of the long text, which is now far below the card.
+    await new Promise(requestAnimationFrame);
+    card.current?.scrollIntoView({ block: "nearest" });
+  };
   const selectMessage = () =>
     pushLocation({ ...NO_CHARACTER, message }, getMessageGesture(message));
   const handleClick = ({ target, currentTarget }: MouseEvent) => {
@@ -54,6 +62,7 @@ export function MessageCard(props: {
   };
   return (
     <article
+      ref={card}
       class={props.isAncestor ? "card message ancestor" : "card message"}
       style={{ "--depth": Math.min(props.depth, MAX_INDENT_DEPTH) }}
       // biome-ignore lint/a11y/noNoninteractiveTabindex: the text of a button could not be selected.
@@ -80,7 +89,7 @@ export function MessageCard(props: {
       )}
       {is_truncated && isExpanded && <LoadState result={full} />}
       {is_truncated && (
-        <button type="button" onClick={() => setExpanded(!isExpanded)}>
+        <button type="button" onClick={toggleText}>
           {isExpanded ? "Show less" : "Show the full message"}
         </button>
       )}

@@ -75,7 +75,13 @@ function CauseSection(props: {
 }
 
 export function Origin({ scope, result }: { scope: Scope; result: Loaded<Trace> }) {
-  const { moved_by, state = "visible", indexed_causes = [], warning } = result.value ?? {};
+  const {
+    moved_by,
+    shortened_by,
+    state = "visible",
+    indexed_causes = [],
+    warning,
+  } = result.value ?? {};
   const origin = indexed_causes.length === 0 ? result.value?.origin : undefined;
   const isAmbiguous = indexed_causes.length > 1;
   const thread = origin?.cause ? undefined : origin?.thread;
@@ -88,6 +94,15 @@ export function Origin({ scope, result }: { scope: Scope; result: Loaded<Trace> 
   return (
     <div id="origin" aria-live="polite">
       {state !== "visible" && <p class="note">{STATE_NOTES[state]}</p>}
+      {shortened_by && (
+        <CauseSection
+          id="deleter"
+          verb="Shortened"
+          authorship={shortened_by.authorship}
+          certainty={shortened_by.certainty}
+          cause={shortened_by}
+        />
+      )}
       {origin && (
         <CauseSection
           id="writer"

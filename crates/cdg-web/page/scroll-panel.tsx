@@ -1,6 +1,7 @@
 // A list of cards that keeps the reader's card in place while others are added, changed or removed.
 
 import { Component, type ComponentChildren, type RefObject } from "preact";
+import { type Inputs, useLayoutEffect } from "preact/hooks";
 
 interface Props {
   id: string;
@@ -34,6 +35,15 @@ export function isReaderAtEnd(panel: HTMLElement) {
     (selection?.type === "Range" && panel.contains(selection.anchorNode));
   const height = Math.max(panel.clientHeight, frameHeights.get(panel) ?? 0);
   return !isInUse && panel.scrollTop + height >= panel.scrollHeight - 1;
+}
+
+/** As `useLayoutEffect`, but runs after the panel has restored the reader's position, which would undo `scroll`. */
+export function useScrollEffect(
+  element: RefObject<HTMLElement>,
+  scroll: (panel: HTMLElement) => void,
+  inputs: Inputs,
+) {
+  useLayoutEffect(() => queueMicrotask(() => element.current && scroll(element.current)), inputs);
 }
 
 export class ScrollPanel extends Component<Props> {

@@ -24,9 +24,9 @@ export interface CharacterSelection {
   selectRange: (target: Target) => void;
 }
 
-/** Returns the message in the open thread that wrote the character, or else moved it there. */
+/** Returns the message in the open thread that last changed the selection, or else moved it there. */
 function getMessage(trace?: Trace) {
-  return (trace?.origin.cause ?? trace?.moved_by)?.chain.messages[0].message;
+  return (trace?.shortened_by ?? trace?.origin.cause ?? trace?.moved_by)?.chain.messages[0].message;
 }
 
 export function useSelection(scope: Scope, location: ViewLocation): CharacterSelection {

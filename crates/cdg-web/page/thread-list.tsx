@@ -1,6 +1,6 @@
 // The threads that the user may read. A cluster also has their titles, and searches their prompts.
 
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { IndexAnswer, List } from "./api";
 import {
   formatAuthorship,
@@ -12,11 +12,15 @@ import {
   useLimit,
 } from "./components";
 import { useLoader, usePoll } from "./loader";
+import { getNavigationCount, replaceLocation } from "./location";
 import { postJson } from "./requests";
+import { useCheckout } from "./status";
 
 const FILTER_DELAY_MS = 200;
 const TITLE_RETRY_DELAY_MS = 2000;
 const PROMPT_PAGE_SIZE = 50;
+const LATEST_THREAD_COUNT = 5;
+const SEARCHED_TITLE_COUNT = 2000;
 
 function Prompts({ words }: { words: string }) {
   const [limit, raiseLimit] = useLimit(PROMPT_PAGE_SIZE);
@@ -46,8 +50,44 @@ function Prompts({ words }: { words: string }) {
   );
 }
 
-export function ThreadList() {
-  const [filter, setFilter] = useState({ text: "", after: "" });
+function ThreadCard({ thread, title }: { thread: string; title?: string }) {
+  return (
+    <Link class="card" to={{ thread }}>
+      <p class="single-line">{thread}</p>
+      <p class="muted single-line">{title}</p>
+    </Link>
+  );
+}
+
+/** The threads that changed last. With `text`, those of them whose titles contain it. */
+function LatestThreads({ text }: { text: string }) {
+  const limit = text ? SEARCHED_TITLE_COUNT : LATEST_THREAD_COUNT;
+  const { value } = useLoader(limit, [], () =>
+    postJson<IndexAnswer | null>("search", { latest: { limit } }),
+  );
+  const checkout = useCheckout();
+  const titles =
+    value?.titles ??
+    (checkout && !text ? [[checkout.thread, "The working directory's thread"]] : []);
+  const matches = titles.filter(([, title]) => title.toLowerCase().includes(text.toLowerCase()));
+  if (matches.length === 0) return null;
+  return (
+    <nav id="latest-threads" aria-label="Latest threads">
+      <h2>{text ? "Matching titles" : "Latest"}</h2>
+      {matches.slice(0, text ? PROMPT_PAGE_SIZE : undefined).map(([thread, title]) => (
+        <ThreadCard key={thread} thread={thread} title={title} />
+      ))}
+    </nav>
+  );
+}
+
+export function ThreadList({ search = "" }: { search?: string }) {
+  const [page, setPage] = useState({ text: "", after: "" });
+  const filter = page.text === search ? page : { text: search, after: "" };
+  const input = useRef<HTMLInputElement>(null);
+  useLayoutEffect(() => {
+    if (input.current && input.current.value.trim() !== search) input.current.value = search;
+  }, [getNavigationCount()]);
   const debounce = useDebounce(FILTER_DELAY_MS);
   const result = useLoader<List<string>>([filter.text], filter.after, async (_, previous) => {
     const { items, has_more } = await postJson<List<string>>("threads", filter);
@@ -68,11 +108,12 @@ export function ThreadList() {
       <h2>Threads</h2>
       <input
         id="thread-filter"
+        ref={input}
         type="search"
         placeholder="Search"
         aria-label="Filter threads"
         onInput={({ currentTarget: { value } }) =>
-          debounce(() => setFilter({ text: value.trim(), after: "" }))
+          debounce(() => replaceLocation({ search: value.trim() || undefined }))
         }
       />
       {warning && (
@@ -80,18 +121,15 @@ export function ThreadList() {
           Titles may be missing: {warning}
         </p>
       )}
+      <LatestThreads text={search} />
       <nav id="threads" aria-label="Threads">
+        <h2>{search ? "Matching names" : "By name"}</h2>
         <PagedList
           result={result}
           emptyText="No threads"
-          onMore={() => setFilter({ ...filter, after: result.value?.items.at(-1) ?? "" })}
+          onMore={() => setPage({ ...filter, after: result.value?.items.at(-1) ?? "" })}
         >
-          {(thread) => (
-            <Link key={thread} class="card" to={{ thread }}>
-              <p class="single-line">{thread}</p>
-              <p class="muted single-line">{titles.get(thread)}</p>
-            </Link>
-          )}
+          {(thread) => <ThreadCard key={thread} thread={thread} title={titles.get(thread)} />}
         </PagedList>
       </nav>
       {filter.text && <Prompts words={filter.text} />}

@@ -110,8 +110,11 @@ fn link_line(
     records: &[FileRecord],
     line_index: usize,
 ) -> Vec<Vec<CharacterLink>> {
-    let link_records =
-        |records: &[FileRecord]| file.align_files(records.to_vec()).link_line(line_index);
+    let link_records = |records: &[FileRecord]| {
+        file.align_files(records.to_vec())
+            .link_line(line_index)
+            .columns
+    };
     let mut columns = link_records(records);
     for own_columns in records.chunks(1).map(link_records) {
         for (links, own_links) in columns.iter_mut().zip(own_columns) {

@@ -90,6 +90,8 @@ impl ThreadFilter {
 pub enum IndexSearch {
     /// The titles of the threads with these names.
     Titles(Vec<String>),
+    /// The titles of the `limit` threads that changed last, latest first.
+    Latest { limit: usize },
     /// The latest `limit` prompts that have all of `words`.
     Prompts { words: String, limit: usize },
 }

@@ -57,20 +57,14 @@ pub fn create_commit_record(commit: &str) -> GitRecord {
 ///
 /// A commit record states that one of the thread's checkouts created the commit. Its ancestors contain the
 /// recorded edits that were committed, and may contain others. It changes no file, and moves no guest.
-///
-/// It is a git record that is its own cause, has parents, and names only the commit. Any other record
-/// has a previous commit, a git branch or a message as its cause, or is the thread's first delta.
 pub fn list_commit_records(
     document: &mut Document,
     version: &[DeltaId],
 ) -> Result<Vec<(DeltaId, Arc<str>)>> {
     let mut commits = Vec::new();
     for (delta, record) in document.list_git_records(version)? {
-        if *record == create_commit_record(&record.commit) {
-            let header = document.get_run_structure(delta)?;
-            if header.cause == delta && !header.parents.is_empty() {
-                commits.push((delta, record.commit.clone()));
-            }
+        if document.get_run_structure(delta)?.is_commit_record() {
+            commits.push((delta, record.commit.clone()));
         }
     }
     Ok(commits)

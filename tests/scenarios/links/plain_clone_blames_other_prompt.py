@@ -1,24 +1,23 @@
-"""Blame in a plain clone must not link a person's commit to the prompt of an unmerged thread.
+"""Blame in a plain clone is exact only for a commit that the thread has recorded.
 
-The person writes the same line as the thread, without cdg. With --control it is another line.
+Twins: a person squashes the thread's change, or types the same line without cdg. Both give equal
+commits, so both links are inferred. With --control the person types another line.
 """
 
 # /// cases
-# [default]
-# duration_s = 4
-# failure = '''got author=claude certainty=exact messages=\[tool: 'Edit\\nfile_path:'''
+# default = { duration_s = 4 }
 # ///
 
 import time
 
-from support.case import IS_CONTROL, run_check, wait_until
-from support.conversations import Checkout, Session, has_prompt, summarize_blame
+from support.case import IS_CONTROL, run_comparison, wait_until
+from support.conversations import Checkout, Session, has_prompt
 from support.local_cluster import Cluster
 
 PROMPT = "Add a retry limit"
 
 
-def check_case():
+def compute_results():
     cluster = Cluster(node_count=1)
     checkout = Checkout("shop", {"tax.py": "RATE = 7\n"}, cluster=cluster)
     clone = checkout.clone_repository("clone", cluster)
@@ -27,16 +26,27 @@ def check_case():
     session.submit_prompt(PROMPT)
     session.run_edit("tax.py", "RATE = 7\n", "RATE = 7\nMAX_RETRY_COUNT = 5\n")
     session.end_session()
+    checkout.run_shell("git commit -qam work")
     checkout.run_cdg("sync")
     assert wait_until(lambda: checkout.run_cdg("search", "retry")["prompts"], 60), (
         "the prompt is not indexed"
     )
     checkout.wait_for_index()
     time.sleep(1)  # Commit times have a resolution of 1 s.
-    line = "MAX_UPLOAD_BYTES = 4096" if IS_CONTROL else "MAX_RETRY_COUNT = 5"
-    clone.run_shell(f"echo '{line}' >> tax.py && git commit -qam limit")
-    blame = clone.blame_text("tax.py", line)
-    return not has_prompt(blame, PROMPT), "no prompt", summarize_blame(blame)
+    line = "MAX_RETRY_COUNT = 5"
+    typed_line = "MAX_UPLOAD_BYTES = 4096" if IS_CONTROL else line
+    clone.run_shell("git tag start && git fetch -q origin && git tag work FETCH_HEAD")
+    actual = {}
+    for name, text, command in [
+        ("typed", typed_line, f"echo '{typed_line}' >> tax.py && git commit -qam limit"),
+        ("squashed", line, "git merge -q --squash work && git commit -qm squash"),
+        ("merged", line, "git merge -q work"),
+    ]:
+        clone.run_shell(f"git reset -q --hard start && {command}")
+        blame = clone.blame_text("tax.py", text)
+        actual[name] = blame["certainty"] if has_prompt(blame, PROMPT) else None
+    typed_certainty = None if IS_CONTROL else "inferred"
+    return {"typed": typed_certainty, "squashed": "inferred", "merged": "exact"}, actual
 
 
-run_check(check_case)
+run_comparison(compute_results)

@@ -75,7 +75,8 @@ impl Storage {
     fn try_open(directory: &Path) -> Result<Self> {
         let mut schema = Schema::builder();
         schema.add_text_field("keys", STRING);
-        schema.add_bytes_field("record", STORED);
+        // The name has the version of the records' encoding. An index with another schema is rebuilt.
+        schema.add_bytes_field("record_2", STORED);
         for name in ["shard", "start_time", "end_time"] {
             schema.add_u64_field(name, FAST);
         }
@@ -144,7 +145,7 @@ impl Storage {
                 keys,
             )?;
         }
-        for (file, time_ms) in &content.files {
+        for (file, commits, time_ms) in &content.files {
             let lines = file
                 .lines
                 .iter()
@@ -158,7 +159,7 @@ impl Storage {
             ]);
             add_record(
                 "file",
-                encode_record(file),
+                encode_record(&(file, commits)),
                 (*time_ms, *time_ms),
                 Vec::from_iter(keys),
             )?;

@@ -16,7 +16,8 @@ use tantivy::{DocAddress, Order, Searcher, TantivyDocument, Term};
 use super::{END_TIME, Key, RECORD, START_TIME, Storage};
 use crate::words::list_words;
 use crate::{
-    Answer, FileRecord, Filter, MAX_RESULT_COUNT, MessageRecord, Query, Result, Scope, ThreadRecord,
+    Answer, FileRecord, Filter, MAX_RESULT_COUNT, MessageRecord, Query, Result, Scope,
+    ThreadRecord, VersionCommits,
 };
 
 const MAX_MESSAGE_COUNT: usize = 1024;
@@ -166,7 +167,7 @@ impl Storage {
                 until_ms,
             } => {
                 let similarity = search.match_similar_files(path, *content_hash, fingerprints)?;
-                answer.files = search.list_best_files(
+                (answer.files, answer.commits) = search.list_best_files(
                     vec![similarity, match_key(Key::Project, project)],
                     *until_ms,
                 )?;
@@ -279,7 +280,7 @@ impl Search<'_> {
         &self,
         conditions: Vec<Condition>,
         until_ms: u64,
-    ) -> Result<Vec<FileRecord>> {
+    ) -> Result<(Vec<FileRecord>, Vec<VersionCommits>)> {
         let (mut files, mut version_counts, mut line_count) = (Vec::new(), FxHashMap::default(), 0);
         for (_, address) in self.collect_matches(
             conditions,
@@ -289,19 +290,20 @@ impl Search<'_> {
                 TopDocs::with_limit(MAX_EXAMINED_FILE_COUNT).order_by_score(),
             ),
         )? {
-            let file: FileRecord = read_record(&self.searcher, address)?;
+            let (file, commits): (FileRecord, VersionCommits) =
+                read_record(&self.searcher, address)?;
             let version_count = version_counts
                 .entry((file.thread.clone(), file.path.clone()))
                 .or_insert(0);
             *version_count += 1;
             if *version_count <= MAX_VERSION_COUNT {
                 line_count += file.lines.len();
-                files.push(file);
+                files.push((file, commits));
             }
             if files.len() == MAX_FILE_COUNT || line_count > MAX_LINE_COUNT {
                 break;
             }
         }
-        Ok(files)
+        Ok(files.into_iter().unzip())
     }
 }

@@ -202,6 +202,10 @@ impl ThreadSource for ClusterThreads {
     ) -> Result<serde_json::Value, WebError> {
         let query = match search {
             IndexSearch::Titles(names) => cdg_index::Query::GetThreads(names),
+            IndexSearch::Latest { limit } => cdg_index::Query::SearchThreads {
+                filter: Default::default(),
+                limit,
+            },
             IndexSearch::Prompts { words, limit } => {
                 let filter = cdg_index::Filter {
                     words,

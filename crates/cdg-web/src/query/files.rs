@@ -21,7 +21,13 @@ impl QueryReader<'_> {
             .sort_by(|first, second| get_directory(&first.path).cmp(get_directory(&second.path)));
         let has_more = entries.len() > limit;
         entries.truncate(limit);
-        Ok(json!({ "items": entries, "has_more": has_more }))
+        let is_match = |_, path: &str| !filter.is_empty() && path.to_lowercase().contains(&filter);
+        let removed = self
+            .document
+            .list_removed_files(version, is_match)?
+            .into_iter();
+        let removed = (removed.take(limit)).map(|removed| json!({ "file": FileKey(removed.file), "path": removed.path, "last_version": removed.last_version }));
+        Ok(json!({ "items": entries, "has_more": has_more, "removed": Vec::from_iter(removed) }))
     }
 
     pub(super) fn read_file(
@@ -43,9 +49,13 @@ impl QueryReader<'_> {
                 }
                 if !is_continuation {
                     let is_path_reused = entry.is_some();
-                    return Ok(
-                        json!({ "kind": "removed", "path": path, "is_path_reused": is_path_reused }),
-                    );
+                    let removed = document
+                        .list_removed_files(version, |other, _| other == file)?
+                        .pop();
+                    return Ok(json!({
+                        "kind": "removed", "path": path, "is_path_reused": is_path_reused,
+                        "last_version": removed.map(|removed| removed.last_version),
+                    }));
                 }
             }
         }

@@ -95,10 +95,11 @@ impl QueryReader<'_> {
         let mut ids = self
             .document
             .list_recent_message_ids(version, anchor, before_count + 1)?;
-        let (has_earlier, mut has_later) = (ids.len() > before_count, false);
+        let is_first_page = anchor.is_none() && before_count == 0;
+        let (has_earlier, mut has_later) = (!is_first_page && ids.len() > before_count, false);
         ids.truncate(before_count);
         ids.reverse();
-        if anchor.is_some() {
+        if anchor.is_some() || is_first_page {
             let later = self
                 .document
                 .list_later_message_ids(version, anchor, after_count + 1)?;

@@ -35,6 +35,7 @@ pub enum Query {
         version: Frontier,
         message: Option<DeltaId>,
     },
+    /// With a `filter`, it also lists the matching files that are `removed`.
     ListFiles {
         version: Frontier,
         filter: String,
@@ -63,7 +64,7 @@ pub enum Query {
     GetCause {
         delta: DeltaId,
     },
-    /// The messages around `anchor`, or else the last `before_count`.
+    /// The messages around `anchor`, or else the last `before_count`. If that is 0 too, the first `after_count`.
     ListMessages {
         version: Frontier,
         anchor: Option<DeltaId>,

@@ -1,6 +1,6 @@
 //! From a character to the message that first wrote it, and to the one that moved it.
 
-use cdg_client::{Authorship, find_newest_span, trace_stored_origins};
+use cdg_client::{Authorship, find_newest_character, trace_stored_origins};
 use cdg_core::{CharacterPosition, ErrorKind, Unit};
 use cdg_delta::{CharacterId, FileId, Origin};
 use cdg_graph::DeltaId;
@@ -17,6 +17,8 @@ struct TracedCharacter {
     offset: u64,
     origin: Origin,
     indexed: IndexedCauses,
+    /// For a whole line: its last change, if that only deleted text.
+    line_deletion: Option<DeltaId>,
 }
 
 impl QueryReader<'_> {
@@ -99,13 +101,25 @@ impl QueryReader<'_> {
             Some(trace_text) => trace_text(document, version, path, offset, length)?,
             None => trace_stored_origins(document, &[(file, &characters)])?,
         };
-        let span =
-            find_newest_span(document, &imports, &spans, range.clone()).ok_or_else(|| {
-                let message = format!("file {path:?} has no character at offset {offset}");
-                WebError::new(ErrorKind::OutOfRange, message)
-            })?;
+        let text = document.read_file(version, path)?;
+        let selection = String::from_iter(text.chars().skip(offset as usize).take(length as usize));
+        let is_line =
+            length > 1 && (selection.ends_with('\n') || range.end == text.chars().count() as u64);
+        let deletion = match is_line {
+            true => document
+                .list_line_deletions(version, path, offset, Some(length))?
+                .pop(),
+            false => None,
+        };
+        let (newest_offset, span) = find_newest_character(
+            document, &imports, &spans, offset, &selection,
+        )
+        .ok_or_else(|| {
+            let message = format!("file {path:?} has no character at offset {offset}");
+            WebError::new(ErrorKind::OutOfRange, message)
+        })?;
         let indexed = self.find_indexed_causes(version, path, range, &span.origin);
-        let offset = indexed.offset.unwrap_or(span.offset);
+        let offset = indexed.offset.unwrap_or(newest_offset);
         let span = &spans[spans.partition_point(|span| span.offset + span.length <= offset)];
         let index = characters.partition_point(|other| other.offset + other.length <= offset);
         let mut character = characters[index].character;
@@ -116,6 +130,7 @@ impl QueryReader<'_> {
             offset,
             origin: span.origin.clone(),
             indexed,
+            line_deletion: deletion.map(|deletion| deletion.delta),
         })
     }
 
@@ -134,7 +149,9 @@ impl QueryReader<'_> {
         let cause = is_local.then(|| self.describe_cause(version, origin.character.delta));
         let is_moved = origin.character.delta != character.delta;
         let moved_by = is_moved.then(|| self.describe_cause(version, character.delta));
+        let shortened_by = (traced.line_deletion).map(|delta| self.describe_cause(version, delta));
         Ok(json!({
+            "shortened_by": shortened_by.transpose()?,
             "file": FileKey(traced.file),
             "character": CharacterKey(*character),
             "state": state,

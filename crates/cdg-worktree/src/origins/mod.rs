@@ -4,6 +4,7 @@
 //! splice, so it is traced on demand, to the threads that preceded the import in this repository.
 
 mod index;
+mod line_deletions;
 mod matching;
 mod search;
 mod thread_names;

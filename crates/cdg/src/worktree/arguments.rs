@@ -282,7 +282,7 @@ pub fn locate_offset<'a>(lines: &[Line<'a>], offset: u64) -> (Line<'a>, u64) {
 
 #[derive(clap::Args)]
 pub struct BlameArguments {
-    /// Lines and columns count from 1. A line without a column means its newest character
+    /// Lines and columns count from 1. A line without a column means its last change, apart from whitespace
     #[arg(value_name = "FILE[:LINE[:COLUMN]]")]
     pub location: String,
     /// Blame this version instead of the file on disk

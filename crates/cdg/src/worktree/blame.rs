@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use cdg_client::sync::ServerConfig;
-use cdg_client::{Authorship, Document, find_newest_span};
+use cdg_client::{Authorship, Document, find_newest_character};
 use cdg_core::{BlameSpan, Unit};
 use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
@@ -19,7 +19,7 @@ use serde_json::json;
 
 use super::arguments::{BlameArguments, Line, Location, list_lines};
 use super::git_blame::{
-    ImportTracer, IndexedMessages, is_from_git, list_message_chain, run_clone_blame,
+    DELETION_NOTE, ImportTracer, IndexedMessages, is_from_git, list_message_chain, run_clone_blame,
 };
 use super::git_history::GitCheckout;
 use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
@@ -39,8 +39,10 @@ struct CauseView {
 
 #[derive(Serialize)]
 struct CharacterBlame<'a> {
-    /// The delta that inserted the character in this thread.
+    /// The delta that inserted the character in this thread, or that shortened its line.
     delta: DeltaId,
+    /// Whether the last change of the line only deleted text.
+    deleted: bool,
     #[serde(flatten)]
     origin: CauseView,
     inferred: bool,
@@ -63,6 +65,7 @@ struct LineBlame<'a> {
     #[serde(flatten)]
     line: Line<'a>,
     delta: DeltaId,
+    deleted: bool,
     message: DeltaId,
     certainty: Certainty,
     thread: &'a str,
@@ -74,6 +77,24 @@ struct TracedText {
     imports: Vec<DeltaId>,
     insertions: Vec<BlameSpan>,
     origins: Vec<TracedSpan>,
+    /// One span of length 0 for each whole line whose last change only deleted text.
+    deletions: Vec<TracedSpan>,
+}
+
+/// The last change of a character or a line.
+struct LastChange<'a> {
+    offset: u64,
+    span: &'a TracedSpan,
+    /// `None` if the change is a deletion.
+    insertion: Option<&'a BlameSpan>,
+}
+
+impl LastChange<'_> {
+    fn get_delta(&self) -> DeltaId {
+        (self.insertion).map_or(self.span.origin.character.delta, |insertion| {
+            insertion.delta
+        })
+    }
 }
 
 /// Reads the directory's thread, and the others in which text originates.
@@ -107,9 +128,13 @@ pub fn run_blame(arguments: BlameArguments) -> Result<()> {
         return print_file_blame(&mut threads, &version, path, &text, &arguments);
     };
     let (offset, length) = location.get_range(&line);
-    let traced = TracedText::load(&mut threads.worktree, &version, path, offset, Some(length))?;
-    let (offset, insertion, span) =
-        traced.find_newest_character(threads.worktree.get_document(), offset, length)?;
+    let selection = String::from_iter(text.chars().skip(offset as usize).take(length as usize));
+    let mut traced = TracedText::load(&mut threads.worktree, &version, path, offset, Some(length))?;
+    if location.column.is_none() {
+        traced.load_deletions(&mut threads.worktree, &version, path, offset, &selection)?;
+    }
+    let change = traced.find_last_change(threads.worktree.get_document(), offset, &selection)?;
+    let LastChange { offset, span, .. } = change;
     let is_remote = threads.open_document(span.get_thread())?.is_none();
     let worktree = &mut threads.worktree;
     let mut coverage = None;
@@ -142,8 +167,9 @@ pub fn run_blame(arguments: BlameArguments) -> Result<()> {
         offset: Some(offset),
         ..Link::default()
     };
-    let is_moved = span.origin.character.delta != insertion.delta;
-    let moved_by = is_moved.then(|| {
+    let move_insertion =
+        (change.insertion).filter(|insertion| insertion.delta != span.origin.character.delta);
+    let moved_by = move_insertion.map(|insertion| {
         load_cause(
             threads.worktree.get_document(),
             &threads.inputs,
@@ -153,7 +179,8 @@ pub fn run_blame(arguments: BlameArguments) -> Result<()> {
     });
     let blame = CharacterBlame {
         link: link.format_url(&arguments.links.web_url),
-        delta: insertion.delta,
+        delta: change.get_delta(),
+        deleted: change.insertion.is_none(),
         origin: threads.load_origin(span)?,
         inferred: span.origin.certainty == Certainty::Inferred,
         moved_by: moved_by.transpose()?,
@@ -187,30 +214,52 @@ impl TracedText {
                 .collect(),
             insertions: document.blame_file(version, path, offset, length, Unit::Scalar)?,
             origins: worktree.trace_text(version, path, offset, length)?,
+            deletions: Vec::new(),
             thread: worktree.get_layout().get_thread().into(),
         })
     }
 
-    /// Returns the offset, the insertion and the origin of the character in a range that was written last.
-    fn find_newest_character(
+    /// `lines` is the text of whole lines from `offset` on.
+    fn load_deletions(
+        &mut self,
+        worktree: &mut Worktree,
+        version: &Frontier,
+        path: &str,
+        offset: u64,
+        lines: &str,
+    ) -> Result<()> {
+        let layout = worktree.get_layout().clone();
+        self.deletions =
+            layout.trace_line_deletions(worktree.get_document(), version, path, offset, lines)?;
+        Ok(())
+    }
+
+    /// `text` starts at `offset`, and is a character or a line.
+    fn find_last_change(
         &self,
         document: &Document,
         offset: u64,
-        length: u64,
-    ) -> Result<(u64, &BlameSpan, &TracedSpan)> {
-        let newest = find_newest_span(
-            document,
-            &self.imports,
-            &self.origins,
-            offset..offset + length,
-        );
-        let span =
-            newest.with_context(|| format!("the file has no character at offset {offset}"))?;
-        let offset = offset.max(span.offset);
-        let index = self
-            .insertions
-            .partition_point(|span| span.offset + span.length <= offset);
-        Ok((offset, &self.insertions[index], span))
+        text: &str,
+    ) -> Result<LastChange<'_>> {
+        let index = self.deletions.partition_point(|span| span.offset < offset);
+        if let Some(span) = self.deletions.get(index)
+            && span.offset < offset + text.chars().count() as u64
+        {
+            return Ok(LastChange {
+                offset: span.offset,
+                span,
+                insertion: None,
+            });
+        }
+        let (offset, span) =
+            find_newest_character(document, &self.imports, &self.origins, offset, text)
+                .with_context(|| format!("the file has no character at offset {offset}"))?;
+        let index = (self.insertions).partition_point(|span| span.offset + span.length <= offset);
+        Ok(LastChange {
+            offset,
+            span,
+            insertion: Some(&self.insertions[index]),
+        })
     }
 }
 
@@ -331,6 +380,9 @@ fn print_character_blame(
         unicode_width::UnicodeWidthStr::width(&*escape_controls(&prefix.replace('\t', "    ")));
     printer.print_line(format!("    {}", excerpt.replace('\t', "    ")))?;
     printer.print_styled(Style::Cyan, format!("    {:prefix_width$}^", ""))?;
+    if blame.deleted {
+        printer.print_line(DELETION_NOTE)?;
+    }
     printer.print_line(format!("Delta:  {}", blame.delta))?;
     let origin = &blame.origin;
     printer.print_line(format!("Thread: {}", origin.thread))?;
@@ -370,7 +422,7 @@ fn print_character_blame(
     Ok(())
 }
 
-/// Prints each line with the number of the message behind its newest character, then the messages.
+/// Prints each line with the number of the message behind its last change, then the messages.
 fn print_file_blame(
     threads: &mut Threads,
     version: &Frontier,
@@ -380,6 +432,7 @@ fn print_file_blame(
 ) -> Result<()> {
     let format = arguments.format;
     let mut traced = TracedText::load(&mut threads.worktree, version, path, 0, None)?;
+    traced.load_deletions(&mut threads.worktree, version, path, 0, text)?;
     let complete_spans =
         |tracer: ImportTracer<'_>| tracer.complete_spans(&mut traced.origins, &traced.thread);
     threads.indexed_messages = ImportTracer::run_optional(
@@ -393,25 +446,30 @@ fn print_file_blame(
     .unwrap_or_default();
     let (mut lines, mut numbered_spans, mut numbers) = (Vec::new(), Vec::new(), HashMap::new());
     for line in list_lines(text) {
-        let (_, insertion, span) = traced.find_newest_character(
-            threads.worktree.get_document(),
-            line.offset,
-            line.length,
-        )?;
+        let document = threads.worktree.get_document();
+        // A line break stands for an empty line.
+        let selection = if line.text.is_empty() {
+            "\n"
+        } else {
+            line.text
+        };
+        let change = traced.find_last_change(document, line.offset, selection)?;
+        let span = change.span;
         numbers.entry(span.origin.message).or_insert_with(|| {
             numbered_spans.push(span);
             numbered_spans.len()
         });
         lines.push(LineBlame {
             line,
-            delta: insertion.delta,
+            delta: change.get_delta(),
+            deleted: change.insertion.is_none(),
             message: span.origin.message,
             certainty: span.origin.certainty,
             thread: span.get_thread(),
         });
     }
     if format.json {
-        let mut result = describe_spans(threads, &traced.origins, &numbers)?;
+        let mut result = describe_spans(threads, &traced, &numbers)?;
         (result["path"], result["version"], result["lines"]) =
             (json!(path), json!(version), json!(lines));
         return format.print_result(&result, |_| Ok(()));
@@ -456,12 +514,14 @@ fn print_file_blame(
 /// Returns `spans`, the `messages` that have `numbers`, and as `ancestors` all others behind `spans`.
 fn describe_spans(
     threads: &mut Threads,
-    spans: &[TracedSpan],
+    traced: &TracedText,
     numbers: &HashMap<DeltaId, usize>,
 ) -> Result<serde_json::Value> {
     let inputs = threads.inputs.clone();
     let (mut views, mut descriptions) = (HashMap::new(), Vec::new());
-    for span @ TracedSpan { origin, .. } in threads.select_message_spans(spans.iter()) {
+    for span @ TracedSpan { origin, .. } in
+        threads.select_message_spans(traced.origins.iter().chain(&traced.deletions))
+    {
         if !views.contains_key(&origin.message)
             && let Some(document) = threads.open_document(span.get_thread())?
         {
@@ -482,7 +542,7 @@ fn describe_spans(
         length,
         origin,
         ..
-    } in spans
+    } in &traced.origins
     {
         descriptions.push(json!({
             "offset": offset, "length": length,

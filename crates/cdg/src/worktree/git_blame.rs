@@ -1,5 +1,6 @@
 //! `cdg blame` for committed text: in a git clone without a thread, and behind a thread's import.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::ops::{ControlFlow, Range};
@@ -29,6 +30,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// In a thread, blame has an answer without the cluster.
 const OPTIONAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_QUERY_MESSAGE_COUNT: usize = 64;
+pub const DELETION_NOTE: &str = "The last change of this line deleted text here.";
 
 type MessageKey = (Arc<str>, DeltaId);
 pub type IndexedMessages = BTreeMap<MessageKey, MessageView>;
@@ -80,15 +82,19 @@ pub fn run_clone_blame(
     );
     let line = location.find_line(&text)?;
     let (offset, length) = line.map_or((0, u64::MAX), |line| location.get_range(&line));
+    let is_character = location.column.is_some();
     let positions = list_positions(&text)
         .into_iter()
         .skip(offset as usize)
         .take(length as usize);
-    let findings = tracer.trace_positions(
+    let mut findings = tracer.trace_positions(
         file,
         &text,
         positions.map(|(position, _)| Some(position)).collect(),
     )?;
+    if is_character {
+        findings[0].line_deletion = None;
+    }
     if tracer.is_project_empty {
         eprintln!(
             "warning: project {:?} has no indexed threads; --project names another",
@@ -141,29 +147,61 @@ impl ProjectIndex for CheckoutIndex {
         let mut tracer =
             ImportTracer::open(self, project.as_deref(), document, version, path, &text)?;
         let range = range.start..range.end.min(text.chars().count() as u64);
-        let findings = tracer.trace_offsets(range.clone())?;
-        let (offset, finding) = find_newest_finding(range, &findings);
+        let findings = tracer.trace_range(range.clone())?;
+        let characters = text.chars().skip(range.start as usize);
+        let LastFinding { index, finding, .. } = find_last_finding(&findings, characters);
         Ok(GitTextLinks {
-            offset,
+            offset: range.start + index,
             links: finding.links.clone(),
             coverage: tracer.tracer.coverage,
         })
     }
 }
 
-/// Returns the offset and the finding of the character that was written last. `findings` begin at
-/// the start of `range`.
-fn find_newest_finding(range: Range<u64>, findings: &[Finding]) -> (u64, &Finding) {
-    let get_age = |finding: &Finding| {
-        std::cmp::Reverse((
-            finding.commit_rank,
-            finding.links.first().map(|link| (link.time_ms, link.depth)),
-        ))
-    };
-    range
+struct LastFinding<'a> {
+    index: u64,
+    finding: &'a Finding,
+    is_deletion: bool,
+}
+
+/// Returns the last change among `findings`, which belong to `characters`. Whitespace counts only if
+/// there is nothing else.
+fn find_last_finding(
+    findings: &[Finding],
+    characters: impl Iterator<Item = char>,
+) -> LastFinding<'_> {
+    let characters = characters.chain(std::iter::repeat('\n'));
+    let changes = (0..)
         .zip(findings)
-        .min_by_key(|(_, finding)| get_age(finding))
-        .expect("the range has a character")
+        .zip(characters)
+        .flat_map(|((index, finding), character)| {
+            let deletion = finding
+                .line_deletion
+                .as_deref()
+                .map(|deletion| (deletion, true));
+            [(finding, false)]
+                .into_iter()
+                .chain(deletion)
+                .map(move |(finding, is_deletion)| {
+                    let time = finding.links.first().map(|link| (link.time_ms, link.depth));
+                    let order = (
+                        !character.is_whitespace(),
+                        finding.commit_rank,
+                        time,
+                        !is_deletion,
+                    );
+                    (
+                        Reverse(order),
+                        LastFinding {
+                            index,
+                            finding,
+                            is_deletion,
+                        },
+                    )
+                })
+        });
+    let last = changes.min_by_key(|(order, _)| *order);
+    last.expect("the range has a character").1
 }
 
 /// Continues the blame of a thread's file in the project index.
@@ -256,6 +294,15 @@ impl<'a> ImportTracer<'a> {
             .trace_positions(file, &committed_text, committed_positions)
     }
 
+    /// As [`Self::trace_offsets`], for a character or a line. Only a line has a deletion.
+    fn trace_range(&mut self, range: Range<u64>) -> Result<Vec<Finding>> {
+        let mut findings = self.trace_offsets(range)?;
+        if let [finding] = &mut findings[..] {
+            finding.line_deletion = None;
+        }
+        Ok(findings)
+    }
+
     /// If no thread is known to have written the text at `location`, prints no result, and continues
     /// with the coverage of the search.
     pub fn print_character(
@@ -265,8 +312,13 @@ impl<'a> ImportTracer<'a> {
         line: &Line<'_>,
     ) -> Result<ControlFlow<(), Coverage>> {
         let (offset, length) = location.get_range(line);
-        let findings = self.trace_offsets(offset..offset + length)?;
-        if findings.iter().all(|finding| finding.links.is_empty()) {
+        let findings = self.trace_range(offset..offset + length)?;
+        if findings
+            .iter()
+            .flat_map(Finding::list_links)
+            .next()
+            .is_none()
+        {
             print_coverage_warning(&self.tracer.coverage);
             return Ok(ControlFlow::Continue(self.tracer.coverage));
         }
@@ -430,7 +482,7 @@ impl<'a> GitBlame<'a> {
         let keys = BTreeSet::from_iter(
             findings
                 .iter()
-                .flat_map(|finding| &finding.links)
+                .flat_map(Finding::list_links)
                 .map(get_message_key),
         );
         let messages = fetch_messages(&mut tracer, keys)?;
@@ -448,11 +500,16 @@ impl<'a> GitBlame<'a> {
         list_message_chain(&self.messages, &link.cause.thread, link.cause.message)
     }
 
-    /// Returns the offset and the finding of the traced character of `line` that was written last.
-    fn find_newest(&self, line: &Line<'_>) -> (u64, &Finding) {
+    /// Returns the last change of the traced characters of `line`, and its offset.
+    fn find_last_change(&self, line: &Line<'_>) -> (u64, LastFinding<'_>) {
         let start = line.offset.max(self.start_offset);
         let findings = &self.findings[(start - self.start_offset) as usize..];
-        find_newest_finding(start..line.offset + line.length, findings)
+        let count = findings
+            .len()
+            .min((line.offset + line.length - start) as usize);
+        let characters = line.text.chars().skip((start - line.offset) as usize);
+        let last = find_last_finding(&findings[..count], characters);
+        (start + last.index, last)
     }
 
     fn format_url(&self, link: &CharacterLink) -> String {
@@ -493,7 +550,14 @@ impl<'a> GitBlame<'a> {
     }
 
     fn print_character(&self, line: &Line<'_>) -> Result<()> {
-        let (offset, finding) = self.find_newest(line);
+        let (
+            offset,
+            LastFinding {
+                finding,
+                is_deletion,
+                ..
+            },
+        ) = self.find_last_change(line);
         let (link, candidates) = match &finding.links[..] {
             [link] => (Some(link), &[][..]),
             links => (None, links),
@@ -501,7 +565,7 @@ impl<'a> GitBlame<'a> {
         let column = offset - line.offset + 1;
         let mut value = json!({
             "delta": null, "thread": null, "author": null, "certainty": Certainty::Unknown, "messages": [],
-            "recorded": !finding.links.is_empty(),
+            "recorded": !finding.links.is_empty(), "deleted": is_deletion,
             "inferred": link.is_some_and(|link| link.cause.certainty == Certainty::Inferred),
             "candidates": Vec::from_iter(candidates.iter().map(|link| self.describe_link(link))),
             "path": self.path, "line": line.number, "column": column, "offset": offset,
@@ -521,6 +585,9 @@ impl<'a> GitBlame<'a> {
                 "    {}",
                 truncate_text(line.text, MAX_PREVIEW_LINE_LENGTH)
             ))?;
+            if is_deletion {
+                printer.print_line(DELETION_NOTE)?;
+            }
             printer.print_line(format!(
                 "Commit: {}",
                 finding.commit.as_deref().unwrap_or("not committed")
@@ -578,8 +645,16 @@ impl<'a> GitBlame<'a> {
         }
         let (mut lines, mut rows, mut summaries) = (Vec::new(), Vec::new(), BTreeMap::new());
         for line in list_lines(text) {
-            let (_, finding) = self.find_newest(&line);
+            let (
+                _,
+                LastFinding {
+                    finding,
+                    is_deletion,
+                    ..
+                },
+            ) = self.find_last_change(&line);
             let mut value = describe_finding(finding);
+            value["deleted"] = json!(is_deletion);
             (value["line"], value["text"], value["commit"]) =
                 (json!(line.number), json!(line.text), json!(finding.commit));
             lines.push(value);

@@ -6,17 +6,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use cdg_delta::Certainty;
-use cdg_index::{Answer, CharacterLink, CommitFile, Coverage, FileRecord, Query};
+use cdg_index::{
+    Answer, CharacterLink, CommitFile, Coverage, FileRecord, LineLinks, Query, VersionCommits,
+};
 use cdg_server::admin::AdminClient;
-use cdg_worktree::diff::{diff_lines, diff_text};
+use cdg_worktree::diff::{Replacement, diff_lines, diff_text};
 
 /// With more ranges of lines than this, the whole file is blamed.
 const MAX_RANGE_COUNT: usize = 256;
 /// The largest value of git's `--max-age`.
 const MAX_TIME_S: u64 = i32::MAX as u64;
+/// How long before the project's first thread a commit is still examined, because its date may be wrong.
+const DATE_TOLERANCE_S: u64 = 30 * 24 * 3600;
+
+fn compute_start_time_s(project_start_ms: u64) -> u64 {
+    (project_start_ms / 1000).saturating_sub(DATE_TOLERANCE_S)
+}
 
 #[derive(Clone)]
 pub struct GitCheckout {
@@ -71,6 +80,21 @@ impl GitCheckout {
         })
     }
 
+    /// Returns whether one of `commits` is `ancestor`, or descends from it. Unknown commits do not.
+    fn has_descendant(&self, ancestor: &str, commits: &[Arc<str>]) -> Result<bool> {
+        let mut arguments = vec![
+            "rev-list",
+            "--ignore-missing",
+            "--max-count=1",
+            ancestor,
+            "--not",
+        ];
+        let is_object_id = |commit: &&str| commit.bytes().all(|byte| byte.is_ascii_hexdigit());
+        arguments.extend(commits.iter().map(|commit| &**commit).filter(is_object_id));
+        arguments.push("--");
+        Ok(self.run_git(&arguments)?.is_empty())
+    }
+
     pub fn resolve_commit(&self, revision: &str) -> Result<String> {
         let commit = self.run_git(&[
             "rev-parse",
@@ -103,6 +127,88 @@ pub struct Finding {
     pub commit_rank: usize,
     /// Empty if the character was not recorded. With several, all fit equally well.
     pub links: Vec<CharacterLink>,
+    /// The latest commit that deleted part of the character's line, if that has not written the character.
+    pub line_deletion: Option<Box<Finding>>,
+}
+
+impl Finding {
+    pub fn list_links(&self) -> impl Iterator<Item = &CharacterLink> {
+        let deletion_links = self
+            .line_deletion
+            .iter()
+            .flat_map(|deletion| &deletion.links);
+        self.links.iter().chain(deletion_links)
+    }
+}
+
+/// The index's records for one version of a file.
+#[derive(Default)]
+struct Records {
+    files: Vec<FileRecord>,
+    commits: Vec<VersionCommits>,
+}
+
+impl Records {
+    fn find_commits(&self, file: &FileRecord) -> Option<&VersionCommits> {
+        self.commits.iter().find(|commits| commits.describes(file))
+    }
+
+    /// Links the lines at `line_indexes` of `file`, which is that of `commit`.
+    fn link_lines(
+        &self,
+        file: &CommitFile<'_>,
+        commit: &str,
+        line_indexes: &BTreeSet<usize>,
+    ) -> BTreeMap<usize, LineLinks> {
+        let alignment = file.align_files(self.files.clone());
+        let link_line = |&index: &usize| {
+            let mut links = alignment.link_line(index);
+            // Equal content may have been typed again. Only the thread's record of the commit rules that out.
+            for link in links
+                .columns
+                .iter_mut()
+                .flatten()
+                .chain(&mut links.deletion)
+            {
+                if !self
+                    .find_commits(&link.file)
+                    .is_some_and(|commits| commits.is_recorded(commit))
+                {
+                    link.cause.certainty = link.cause.certainty.max(Certainty::Inferred);
+                }
+            }
+            (index, links)
+        };
+        line_indexes.iter().map(link_line).collect()
+    }
+}
+
+/// Lists the lines that `is_missing` selects by the links of their characters.
+fn select_lines(
+    links: &BTreeMap<usize, LineLinks>,
+    is_missing: impl Fn(&LineLinks) -> bool,
+) -> BTreeSet<usize> {
+    links
+        .iter()
+        .filter(|(_, links)| is_missing(links))
+        .map(|(index, _)| *index)
+        .collect()
+}
+
+/// Lists the indexes of the lines of `text` from which more than whitespace was deleted.
+fn list_shortened_lines(old_text: &str, text: &str) -> BTreeSet<usize> {
+    let (mut line_indexes, mut line_index, mut offset) = (BTreeSet::new(), 0, 0);
+    for Replacement { old, new } in diff_text(old_text, text) {
+        line_index += text[offset..new.start].matches('\n').count();
+        offset = new.start;
+        let deleted = &old_text[old.clone()];
+        let is_whole_lines =
+            deleted.ends_with('\n') && (old.start == 0 || old_text[..old.start].ends_with('\n'));
+        if !is_whole_lines && !deleted.trim().is_empty() && text[new].trim().is_empty() {
+            line_indexes.insert(line_index);
+        }
+    }
+    line_indexes
 }
 
 /// The characters that `git blame` assigns to one commit.
@@ -147,7 +253,7 @@ impl HistoryTracer {
         self.start_time_s = self
             .run_query(&query)?
             .project_start_ms
-            .map_or(MAX_TIME_S, |time_ms| time_ms / 1000);
+            .map_or(MAX_TIME_S, compute_start_time_s);
         Ok(())
     }
 
@@ -187,7 +293,10 @@ impl HistoryTracer {
         }
         // A shard that did not answer may have a thread that fits better.
         if !self.coverage.missing_shards.is_empty() {
-            let links = findings.iter_mut().flat_map(|finding| &mut finding.links);
+            let links = findings.iter_mut().flat_map(|finding| {
+                let deletions = finding.line_deletion.iter_mut();
+                (finding.links.iter_mut()).chain(deletions.flat_map(|deletion| &mut deletion.links))
+            });
             for link in links.filter(|link| link.cause.certainty == Certainty::Inferred) {
                 link.cause.certainty = Certainty::Unknown;
             }
@@ -285,62 +394,88 @@ impl HistoryTracer {
             time_s: change.time_s,
             later_text,
         };
-        let mut records = Vec::new();
+        let mut records = Records::default();
         if file.commit.is_some() {
             let answer = self.run_query(&commit_file.create_query(&self.project))?;
             if answer.coverage.missing_shards.is_empty() {
                 self.start_time_s = answer
                     .project_start_ms
-                    .map_or(change.time_s, |time_ms| time_ms / 1000);
+                    .map_or(change.time_s, compute_start_time_s);
             }
             self.is_project_empty =
                 answer.project_start_ms.is_none() && answer.coverage.format_warning().is_none();
-            self.add_records(file, &mut records, answer.files);
+            self.add_records(file, &mut records, answer);
         }
-        let link_lines = |records| {
-            let alignment = commit_file.align_files(records);
-            BTreeMap::from_iter(
-                (blamed_lines.iter()).map(|&line| (line, alignment.link_line(line))),
-            )
-        };
-        let mut links = link_lines(records.clone());
+        let commit = file.commit.as_deref().unwrap_or_default();
+        let mut links = records.link_lines(&commit_file, commit, &blamed_lines);
         if file.commit.is_some() && !self.is_project_empty {
             // In a squash, the longest lines may all be from other threads.
-            let unlinked_lines = (links.iter())
-                .filter_map(|(line, columns)| columns.iter().any(Vec::is_empty).then_some(*line));
-            let record_count = records.len();
-            for query in
-                commit_file.create_remaining_queries(&self.project, &unlinked_lines.collect())
-            {
+            let unlinked_lines =
+                select_lines(&links, |links| links.columns.iter().any(Vec::is_empty));
+            let record_count = records.files.len();
+            for query in commit_file.create_remaining_queries(&self.project, &unlinked_lines) {
                 let answer = self.run_query(&query)?;
-                self.add_records(file, &mut records, answer.files);
+                self.add_records(file, &mut records, answer);
             }
-            if records.len() > record_count {
-                links = link_lines(records);
+            if records.files.len() > record_count {
+                links = records.link_lines(&commit_file, commit, &blamed_lines);
+            }
+            let unlinked_lines = select_lines(&links, LineLinks::is_empty);
+            if !unlinked_lines.is_empty() {
+                links.extend(self.link_without_date(file, commit_file, &unlinked_lines)?);
             }
         }
-        let mut unlinked = Vec::new();
+        let (shortened_lines, mut unlinked) = (list_shortened_lines(&old_text, &text), Vec::new());
         for &((line, column), index) in &change.positions {
+            let (LineLinks { columns, deletion }, finding) = (&links[&line], &mut findings[index]);
+            if finding.line_deletion.is_none() && shortened_lines.contains(&line) {
+                finding.line_deletion = Some(Box::new(Finding {
+                    commit: file.commit.clone(),
+                    commit_rank: finding.commit_rank,
+                    links: deletion.clone(),
+                    line_deletion: None,
+                }));
+            }
             // A checkout may have added a carriage return to the line.
-            let column = column.min(links[&line].len().saturating_sub(1));
-            findings[index].links = links[&line].get(column).cloned().unwrap_or_default();
-            unlinked.extend(
-                findings[index]
-                    .links
-                    .is_empty()
-                    .then_some(((line, column), index)),
-            );
+            let column = column.min(columns.len().saturating_sub(1));
+            finding.links = columns.get(column).cloned().unwrap_or_default();
+            unlinked.extend(finding.links.is_empty().then_some(((line, column), index)));
         }
         Ok(map_to_old_text(&old_text, &text, unlinked))
     }
 
-    /// Adds those of `found` to `records` that are new, and may be versions of `file`.
-    fn add_records(
-        &self,
+    /// Links lines to the threads that made exactly this change after the commit's date, which a rebase
+    /// or a wrong clock can set back. Ancestry takes the date's role: such a thread never had the commit.
+    fn link_without_date(
+        &mut self,
         file: &GitFile,
-        records: &mut Vec<FileRecord>,
-        mut found: Vec<FileRecord>,
-    ) {
+        mut commit_file: CommitFile<'_>,
+        line_indexes: &BTreeSet<usize>,
+    ) -> Result<BTreeMap<usize, LineLinks>> {
+        let (commit, commit_time_s) = (
+            file.commit.as_deref().unwrap_or_default(),
+            commit_file.time_s,
+        );
+        commit_file.time_s = u64::MAX;
+        let mut records = Records::default();
+        let answer = self.run_query(&commit_file.create_query(&self.project))?;
+        self.add_records(file, &mut records, answer);
+        for record in std::mem::take(&mut records.files) {
+            if record.has_edit_after(commit_time_s)
+                && (record.has_content(commit_file.text) || commit_file.is_same_change(&record))
+                && let Some(commits) = records.find_commits(&record)
+                && !self.checkout.has_descendant(commit, &commits.checked_out)?
+            {
+                records.files.push(record);
+            }
+        }
+        Ok(records.link_lines(&commit_file, commit, line_indexes))
+    }
+
+    /// Adds the files of `answer` to `records` that are new, and may be versions of `file`.
+    fn add_records(&self, file: &GitFile, records: &mut Records, answer: Answer) {
+        records.commits.extend(answer.commits);
+        let (records, mut found) = (&mut records.files, answer.files);
         found.retain(|new| {
             !records.iter().any(|old| {
                 (&old.thread, &old.path, &old.version) == (&new.thread, &new.path, &new.version)

@@ -23,6 +23,7 @@ mod guessed_bases;
 mod hook_settings;
 mod hooks;
 mod interrupted_checkouts;
+mod line_blame;
 mod markers;
 mod migration;
 mod nested_worktrees;

@@ -96,8 +96,8 @@ fn a_plain_clone_finds_the_prompt_through_a_squash_later_edits_and_a_rename() {
     );
     squash_task(&upstream, &task);
     wait_until_indexed(&upstream);
-    assert_prompt(&upstream, "tax.py:2:5", "add retry", "exact");
-    assert_prompt(&upstream, "tax.py:3", "add retry", "exact");
+    assert_prompt(&upstream, "tax.py:2:5", "add retry", "inferred");
+    assert_prompt(&upstream, "tax.py:3", "add retry", "inferred");
     for field in ["delta", "author", "relayed_by", "thread", "messages"] {
         assert_eq!(
             upstream.get_blame("tax.py:2:5")[field],
@@ -111,29 +111,29 @@ fn a_plain_clone_finds_the_prompt_through_a_squash_later_edits_and_a_rename() {
 
     upstream.replace_text("tax.py", "= 3", "= 10");
     assert_not_recorded(&upstream, "tax.py:2:21");
-    assert_prompt(&upstream, "tax.py:2:5", "add retry", "exact");
+    assert_prompt(&upstream, "tax.py:2:5", "add retry", "inferred");
     upstream.commit_all();
     upstream.run_git("mv tax.py prix-é.py");
     upstream.commit_all();
     let clone = upstream.clone_repository("reader", "--quiet -c core.autocrlf=true");
     assert_not_recorded(&clone, "prix-é.py:2:21");
     assert_not_recorded(&clone, "prix-é.py:2");
-    assert_prompt(&clone, "prix-é.py:2:5", "add retry", "exact");
+    assert_prompt(&clone, "prix-é.py:2:5", "add retry", "inferred");
     assert_prompt(
         &clone,
         "tax.py:2:21 --revision HEAD~2",
         "add retry",
-        "exact",
+        "inferred",
     );
     let listing = clone.run_cdg("blame prix-é.py");
     assert!(
-        listing.starts_with("[1] exact") && listing.contains("[1] shop/retry"),
+        listing.starts_with("[1] inferred") && listing.contains("[1] shop/retry"),
         "{listing}"
     );
 
     clone.run_cdg("init --thread shop/next");
     clone.replace_text("prix-é.py", "def retry", "import os\r\ndef retry");
-    assert_prompt(&clone, "prix-é.py:3:5", "add retry", "exact");
+    assert_prompt(&clone, "prix-é.py:3:5", "add retry", "inferred");
     assert_eq!(clone.get_blame("prix-é.py:3:21")["author"], "git");
     let file = clone.get_blame("prix-é.py");
     assert_eq!(
@@ -267,9 +267,93 @@ fn unrecorded_text_is_not_linked_to_a_similar_or_a_later_thread() {
     upstream.commit_all();
     assert_not_recorded(&upstream, "tax.py:1:5");
 
-    upstream.write_file("tax.py", format!("{RETRY_SOURCE}{TAX_SOURCE}"));
-    upstream.run_shell("GIT_COMMITTER_DATE='2020-01-01T00:00:00Z' git commit -qa --amend -m old");
-    assert_not_recorded(&upstream, "tax.py:1:5");
+    // A thread that starts after a commit cannot have written it, whatever the dates.
+    upstream.write_file("tax.py", format!("LIMIT = load_limit()\n{TAX_SOURCE}"));
+    upstream.run_shell("GIT_COMMITTER_DATE='2020-01-01T00:00:00Z' git commit -qam old");
+    upstream.write_file("tax.py", TAX_SOURCE);
+    upstream.commit_all();
+    run_task(&upstream, "shop/later", "again", "LIMIT = load_limit()\n");
+    wait_until_indexed(&upstream);
+    assert_not_recorded(&upstream, "tax.py:1:5 --revision HEAD~");
+}
+
+#[test]
+fn only_a_recorded_commit_is_exact_and_its_date_does_not_matter() {
+    let (_cluster, upstream) = start_project(1);
+    let task = run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    task.run_cdg("sync");
+    wait_until_indexed(&upstream);
+    let reader = task.clone_repository("reader", "--quiet");
+    assert_prompt(&reader, "tax.py:1:5", "add retry", "exact");
+    reader.run_shell("GIT_COMMITTER_DATE='2020-01-01T00:00:00Z' git commit -q --amend -m old");
+    assert_prompt(&reader, "tax.py:1:5", "add retry", "inferred");
+}
+
+#[test]
+fn a_reviewers_change_leaves_the_other_lines_linked() {
+    const LINES: [&str; 3] = [
+        "def compute_backoff(attempt, base_delay):\n",
+        "    jitter_factor = attempt * 0.25\n",
+        "    return base_delay * (2 ** attempt) + jitter_factor\n",
+    ];
+    let [first, second, third] = LINES;
+    for (written, reviewed) in [
+        (LINES.concat(), LINES.concat().replace("25", "75")),
+        (LINES.concat(), [first, third].concat()),
+        (
+            LINES.concat(),
+            [first, "    # Why\n", second, "    log()\n", third].concat(),
+        ),
+        (
+            [first, third].concat(),
+            [first, &third.replace('2', "3")].concat(),
+        ),
+    ] {
+        let (_cluster, upstream) = start_project(1);
+        run_task(&upstream, "shop/backoff", "add backoff", &written);
+        upstream.write_file("tax.py", format!("{reviewed}{TAX_SOURCE}"));
+        upstream.commit_all();
+        wait_until_indexed(&upstream);
+        for (line, number) in reviewed.split_inclusive('\n').zip(1..) {
+            let location = format!("tax.py:{number}");
+            match written.contains(line) {
+                true => assert_prompt(&upstream, &location, "add backoff", "inferred"),
+                false => assert_not_recorded(&upstream, &location),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_clone_blames_a_line_on_a_deletion_but_not_on_whitespace() {
+    let (_cluster, upstream) = start_project(1);
+    squash_task(
+        &upstream,
+        &run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE),
+    );
+    let task = upstream.clone_repository("shorten", "--quiet");
+    task.run_cdg("init --thread shop/shorten");
+    let agent = task.start_agent("claude");
+    agent.submit_prompt("drop the count");
+    agent.run_edit("t1", "tax.py", ", attempt_count)", ")");
+    task.run_cdg("sync");
+    task.commit_all();
+    squash_task(&upstream, &task);
+    upstream.run_shell(r"sed -i 's/^    /\t/; s/retry(request)/retry( request )/' tax.py");
+    upstream.commit_all();
+    wait_until_indexed(&upstream);
+    for (location, prompt) in [
+        ("1", "add retry"),
+        ("2", "add retry"),
+        ("4:2", "add retry"),
+        ("4", "drop the count"),
+    ] {
+        assert_prompt(&upstream, &format!("tax.py:{location}"), prompt, "inferred");
+    }
+    assert_eq!(upstream.get_blame("tax.py:4")["deleted"], true);
+    upstream.replace_text("tax.py", "( request )", "()");
+    upstream.commit_all();
+    assert_not_recorded(&upstream, "tax.py:1");
 }
 
 #[test]
@@ -286,7 +370,7 @@ fn a_similar_thread_that_pulls_the_commit_is_no_candidate() {
     decoy.run_shell("git fetch -q && git reset -q --hard origin/main");
     decoy.run_cdg("sync");
     wait_until_indexed(&upstream);
-    assert_prompt(&upstream, "tax.py:1:5", "add retry", "exact");
+    assert_prompt(&upstream, "tax.py:1:5", "add retry", "inferred");
 }
 
 #[test]
@@ -327,8 +411,8 @@ fn unrecorded_text_that_a_later_thread_restores_has_the_cause_of_that_edit() {
         let agent = task.start_agent("claude");
         agent.submit_prompt(prompt);
         agent.run_edit(prompt, "tax.py", texts[index], texts[1 - index]);
-        task.run_cdg("sync");
         task.commit_all();
+        task.run_cdg("sync");
     }
     wait_until_indexed(&upstream);
     assert_prompt(
@@ -397,7 +481,7 @@ fn the_index_follows_origins_into_a_thread_that_took_a_free_name() {
     task.commit_all();
     squash_task(&upstream, &task);
     wait_until_indexed(&upstream);
-    assert_prompt(&upstream, "tax.py:2:5", "add retry", "exact");
+    assert_prompt(&upstream, "tax.py:2:5", "add retry", "inferred");
     assert_eq!(upstream.get_blame("tax.py:2:5")["thread"], name);
 }
 
@@ -594,7 +678,7 @@ fn a_squash_leads_to_a_thread_whose_lines_are_not_among_the_longest() {
     squash_task(&upstream, &second);
     wait_until_indexed(&upstream);
     assert_prompt(&upstream, "tax.py:2:5", "add retry", "inferred");
-    assert_prompt(&upstream, "tax.py:5:1", "add regions", "exact");
+    assert_prompt(&upstream, "tax.py:5:1", "add regions", "inferred");
 }
 
 #[test]

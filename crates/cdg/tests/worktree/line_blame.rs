@@ -1,0 +1,103 @@
+//! A line is blamed on its last change other than whitespace, which may be a deletion.
+
+use crate::fixture::Checkout;
+
+const GUARDED_LINE: &str = "allowed = is_admin and is_active\n";
+
+/// Returns a checkout in which each of `edits` is a prompt, and the old and the new text of its call.
+fn run_prompts(edits: &[(&str, &str, &str)]) -> Checkout {
+    let checkout = Checkout::create_repository();
+    checkout.write_file("auth.py", "pass\n");
+    checkout.commit_all();
+    checkout.init_thread();
+    let agent = checkout.start_agent("claude");
+    for (prompt, old, new) in edits {
+        agent.submit_prompt(prompt);
+        agent.run_edit(prompt, "auth.py", old, new);
+    }
+    checkout
+}
+
+#[track_caller]
+fn assert_line(checkout: &Checkout, line: usize, prompt: &str, is_deletion: bool) {
+    let location = format!("auth.py:{line}");
+    assert_eq!(
+        checkout.list_causes(&location),
+        ["tool: Edit", &format!("user: {prompt}")]
+    );
+    let (blame, file_blame) = (checkout.get_blame(&location), checkout.get_blame("auth.py"));
+    assert_eq!(blame["deleted"], is_deletion);
+    assert_eq!(
+        file_blame["lines"][line - 1]["message"],
+        blame["messages"][0]["message"]
+    );
+}
+
+#[test]
+fn whitespace_does_not_take_a_line() {
+    for formatted in [
+        "LIMIT = f(1, 2)\n\n",
+        "\tLIMIT=f(1,2)  \r\n\r\n",
+        "LIMIT=f(\n    1,2)\n",
+    ] {
+        let checkout = run_prompts(&[("Add", "pass\n", "LIMIT=f(1,2)\n\n")]);
+        checkout.write_file("auth.py", formatted);
+        assert_line(&checkout, 1, "Add", false);
+    }
+}
+
+#[test]
+fn a_deletion_takes_its_line_but_no_character() {
+    for deleted in ["allowed = ", "is_admin and ", " and is_active"] {
+        let checkout = run_prompts(&[("Add", "pass\n", GUARDED_LINE), ("Loosen", deleted, "")]);
+        assert_line(&checkout, 1, "Loosen", true);
+        assert_eq!(checkout.list_causes("auth.py:1:1")[1], "user: Add");
+        checkout.run_git("stash");
+        checkout.run_cdg("status");
+        checkout.run_git("stash pop");
+        assert_eq!(checkout.list_causes("auth.py:1:1")[1], "user: Add");
+        assert_line(&checkout, 1, "Loosen", true);
+        checkout.commit_all();
+        checkout.run_cdg("init --thread shop/next");
+        assert_line(&checkout, 1, "Loosen", true);
+    }
+}
+
+#[test]
+fn a_deletion_of_whole_lines_takes_no_neighbor() {
+    for deleted in ["    second()\n", "\n    second()", "second()\n    "] {
+        let text = "    first()\n    second()\n    third()\n";
+        let checkout = run_prompts(&[("Add", "pass\n", text), ("Remove", deleted, "")]);
+        assert_line(&checkout, 1, "Add", false);
+        assert_line(&checkout, 2, "Add", false);
+    }
+}
+
+#[test]
+fn a_later_insertion_takes_the_line_from_a_deletion() {
+    let checkout = run_prompts(&[
+        ("Add", "pass\n", GUARDED_LINE),
+        ("Loosen", "is_admin and ", ""),
+        ("Extend", "is_active", "is_active or is_owner"),
+    ]);
+    assert_line(&checkout, 1, "Extend", false);
+}
+
+#[test]
+fn an_equal_token_in_another_line_belongs_to_the_edit() {
+    let new_text = "TIMEOUT = 60\nRETRIES = 3\nPAGE_SIZE = 30";
+    let checkout = run_prompts(&[
+        ("First", "pass", "TIMEOUT = 30"),
+        ("Second", "TIMEOUT = 30", new_text),
+    ]);
+    for (location, prompt) in [
+        ("1:1", "First"),
+        ("1:9", "First"),
+        ("1:11", "Second"),
+        ("3:11", "Second"),
+        ("3:13", "Second"),
+    ] {
+        let causes = checkout.list_causes(&format!("auth.py:{location}"));
+        assert_eq!(causes[1], format!("user: {prompt}"), "{location}");
+    }
+}
