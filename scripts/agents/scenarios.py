@@ -104,7 +104,7 @@ def check_codex_subagent(workspace: Workspace) -> None:
 
 
 def check_login_and_enable(workspace: Workspace) -> None:
-    """No other command runs in the checkout, so the hooks alone must start threads and uploads."""
+    """Until both links are found, the hooks alone must start threads and uploads."""
     with workspace.run_cluster() as (server, token):
         workspace.run_program(workspace.programs.cdg, "login", "--server", server, input_text=token)
         workspace.run_cdg("enable", "--project=shop", "--idle-timeout=2")
@@ -120,6 +120,9 @@ def check_login_and_enable(workspace: Workspace) -> None:
             return [clone.run_cdg("blame", location) for location in locations]
 
         wait_until(lambda: all(len(blame["messages"]) == 3 for blame in list_blames()))
+        # Both links are inferred until a scan has recorded the commit.
+        workspace.run_cdg("sync")
+        wait_until(lambda: all(blame["certainty"] == "exact" for blame in list_blames()))
         clone.assert_link(locations[0], "exact", "Write", "Notes.", claude_prompt)
         clone.assert_link(locations[1], "exact", "apply_patch", "A patch.", codex_prompt)
         assert len({blame["thread"] for blame in list_blames()}) == 2

@@ -46,7 +46,7 @@ pub struct CharacterLink {
     pub delta: DeltaId,
     pub depth: u64,
     pub time_ms: u64,
-    /// It is exact only if the thread has exactly the commit's version of the file.
+    /// It is exact only if the thread has recorded the commit, and has exactly its version of the file.
     pub cause: Cause,
 }
 
@@ -72,6 +72,7 @@ type LinePair = (usize, usize);
 struct Candidate {
     file: Arc<FileRecord>,
     is_exact: bool,
+    is_recorded: bool,
     /// Maps the index of an added line to the index of its record in `file`.
     matches: BTreeMap<usize, usize>,
     /// The weight of the lines that the thread wrote before the commit, and that the commit adds.
@@ -139,7 +140,12 @@ impl<'a> CommitFile<'a> {
         }
     }
 
-    pub fn align_files(&self, files: Vec<FileRecord>) -> Alignment<'a> {
+    /// `is_recorded` tells whether the thread of a file has recorded the commit.
+    pub fn align_files(
+        &self,
+        files: Vec<FileRecord>,
+        is_recorded: impl Fn(&FileRecord) -> bool,
+    ) -> Alignment<'a> {
         let lines = Vec::from_iter(self.text.split_inclusive('\n'));
         let fingerprints = Vec::from_iter(lines.iter().copied().map(compute_fingerprint));
         let committed = FxHashSet::from_iter(
@@ -148,11 +154,9 @@ impl<'a> CommitFile<'a> {
                 .map(compute_fingerprint)
                 .chain(fingerprints.clone()),
         );
-        let mut candidates = Vec::from_iter(
-            files
-                .into_iter()
-                .filter_map(|file| self.match_file(file, &fingerprints, &committed)),
-        );
+        let mut candidates = Vec::from_iter(files.into_iter().filter_map(|file| {
+            self.match_file(is_recorded(&file), file, &fingerprints, &committed)
+        }));
         let mut is_superseded = Vec::from_iter(candidates.iter().map(|candidate| {
             candidates
                 .iter()
@@ -181,6 +185,7 @@ impl<'a> CommitFile<'a> {
 
     fn match_file(
         &self,
+        is_recorded: bool,
         file: FileRecord,
         fingerprints: &[u64],
         committed: &FxHashSet<u64>,
@@ -215,6 +220,7 @@ impl<'a> CommitFile<'a> {
         (is_exact || committed_weight > 0).then(|| Candidate {
             file: file.into(),
             is_exact,
+            is_recorded,
             matches,
             committed_weight,
             missing_weight,
@@ -486,7 +492,8 @@ impl Alignment<'_> {
             .insertion
             .filter(|insertion| insertion.time_s <= self.time_s)?;
         let mut cause = candidate.file.causes.get(insertion.cause_index)?.clone();
-        if !candidate.is_exact {
+        // Equal content may have been typed again. Only the thread's record of the commit rules that out.
+        if !(candidate.is_exact && candidate.is_recorded) {
             cause.certainty = cause.certainty.max(Certainty::Inferred);
         }
         Some(CharacterLink {

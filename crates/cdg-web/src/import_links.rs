@@ -8,7 +8,6 @@ use std::ops::Range;
 
 use cdg_client::Document;
 use cdg_core::Unit;
-use cdg_delta::Certainty;
 use cdg_graph::DeltaId;
 use cdg_index::{Answer, CharacterLink, CommitFile, Coverage, FileRecord, IMPORT_AUTHOR, Query};
 use cdg_protocol::ThreadName;
@@ -111,7 +110,7 @@ fn link_line(
     line_index: usize,
 ) -> Vec<Vec<CharacterLink>> {
     let link_records = |records: &[FileRecord]| {
-        file.align_files(records.to_vec())
+        file.align_files(records.to_vec(), |_| false)
             .link_line(line_index)
             .columns
     };
@@ -122,9 +121,6 @@ fn link_line(
                 links.clear();
             }
         }
-    }
-    for link in columns.iter_mut().flatten() {
-        link.cause.certainty = link.cause.certainty.max(Certainty::Inferred);
     }
     columns
 }

@@ -1,5 +1,6 @@
 //! Traces a line to an edit that only deleted part of it, in this thread or in an earlier one.
 
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 
 use cdg_client::{Document, TracedSpan, trace_line_deletions};
@@ -84,8 +85,8 @@ impl OriginFinder<'_> {
                 if source.path != path || source.event != LineEvent::Inserted || !is_earlier {
                     continue;
                 }
-                if !sources.contains_key(&id) {
-                    sources.insert(id, self.read_deletions(&source)?);
+                if let Entry::Vacant(entry) = sources.entry(id) {
+                    entry.insert(self.read_deletions(&source)?);
                 }
                 if let Some(Some(mut deletion)) = sources[&id].get(&hash).cloned()
                     && self.is_from_git(version, path, &range, line)?

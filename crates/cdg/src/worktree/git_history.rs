@@ -160,26 +160,15 @@ impl Records {
         commit: &str,
         line_indexes: &BTreeSet<usize>,
     ) -> BTreeMap<usize, LineLinks> {
-        let alignment = file.align_files(self.files.clone());
-        let link_line = |&index: &usize| {
-            let mut links = alignment.link_line(index);
-            // Equal content may have been typed again. Only the thread's record of the commit rules that out.
-            for link in links
-                .columns
-                .iter_mut()
-                .flatten()
-                .chain(&mut links.deletion)
-            {
-                if !self
-                    .find_commits(&link.file)
-                    .is_some_and(|commits| commits.is_recorded(commit))
-                {
-                    link.cause.certainty = link.cause.certainty.max(Certainty::Inferred);
-                }
-            }
-            (index, links)
+        let is_recorded = |file: &FileRecord| {
+            self.find_commits(file)
+                .is_some_and(|commits| commits.is_recorded(commit))
         };
-        line_indexes.iter().map(link_line).collect()
+        let alignment = file.align_files(self.files.clone(), is_recorded);
+        line_indexes
+            .iter()
+            .map(|&index| (index, alignment.link_line(index)))
+            .collect()
     }
 }
 
