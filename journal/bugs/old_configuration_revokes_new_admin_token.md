@@ -1,11 +1,8 @@
 # A node with the old configuration revokes a new administrator token
-- Status: open
-- Kind: other
-- Known issue: In a cluster of five nodes, if the only node with a new administrator token fails, and one with the old token restarts or leaves a partition, the new token is refused
-- Advice: Restart the nodes with the new configuration
+- Status: fixed
 - Scripts: `old_configuration_revokes_new_admin_token`
 - Finder: a model that checked the fixes
 - Symptom: In a cluster of five nodes, if the only node with a new administrator token fails, and one with the old token restarts or leaves a partition, the new token is refused.
 - Cause: `is_configured_on_running_member` skips unreachable members, so `revoke_replaced_tokens` revokes the successor.
-- Fix: Not applied. Listing the nodes that have started with a token in its record, and keeping the token while all of those are unreachable, made both forms of the scenario pass, but has had no independent check. Concurrent starts can overwrite each other's entries in that list.
-- Test: the scenario of the same name, an expected failure
+- Fix: An unreachable member counted as one without the token. Now a node revokes a token without a successor only when every member has answered, and asks again until then. After a deliberate return to the original token beside a dead member, `cdg token revoke` ends the other one. Generation numbers were not built: they would end the documented procedure, and are not needed for this.
+- Test: the scenario of the same name, in both forms

@@ -16,12 +16,12 @@ use cdg_protocol::{Identity, NODE_USER, Refusal};
 use parking_lot::RwLock;
 use tokio_util::sync::CancellationToken;
 
-use crate::TokenHash;
 use crate::admin::AdminClient;
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::refusal::create_retry_refusal;
 use crate::tokens::{CACHE_LIFETIME, TokenRecord};
+use crate::{DRILL_TOKEN_PREFIX, TokenHash};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// A node that cannot read the token shard for this long closes the connections of user tokens.
@@ -80,7 +80,9 @@ impl TokenCache {
         let mut previous = std::mem::take(&mut self.tokens);
         for record in records {
             let hash = record.hash;
-            let token = previous.remove(&hash).unwrap_or_else(|| CachedToken {
+            let cached = previous.remove(&hash);
+            let cached = cached.filter(|cached| cached.record.suspension.is_none());
+            let token = cached.unwrap_or_else(|| CachedToken {
                 record,
                 revocation: CancellationToken::new(),
             });
@@ -95,6 +97,9 @@ impl TokenCache {
             .get(&hash)
             .ok_or("the token is unknown or has been revoked")?;
         match token.record.get_remaining_lifetime() {
+            _ if token.record.suspension.is_some() => Err(
+                "a restore has suspended the token; an administrator can run `cdg token enable`",
+            ),
             Some(Duration::ZERO) => Err("the token has expired"),
             lifetime => Ok(Grant {
                 identity: Arc::new(token.record.identity.clone()),
@@ -115,6 +120,7 @@ pub(crate) struct Authenticator {
     /// What a client may learn about the cluster before it is authenticated.
     pub cluster_hash: ClusterHash,
     configured_identities: HashMap<TokenHash, Arc<Identity>>,
+    is_drill: bool,
     cache: RwLock<TokenCache>,
     refresher: Arc<tokio::sync::Mutex<Refresher>>,
     counters: Arc<Counters>,
@@ -140,6 +146,7 @@ impl Authenticator {
         Self {
             cluster_hash: ClusterHash::compute(&config.get_cluster_id().0),
             configured_identities,
+            is_drill: config.is_drill,
             cache: RwLock::default(),
             refresher,
             counters,
@@ -147,14 +154,27 @@ impl Authenticator {
     }
 
     pub async fn authenticate(self: &Arc<Self>, token: &str) -> Result<Grant, Refusal> {
+        let drill_token = token.strip_prefix(DRILL_TOKEN_PREFIX);
+        let token = drill_token.unwrap_or(token);
         let hash = TokenHash::compute(token);
         let find_identity = |hash| self.configured_identities.get(&hash).cloned();
-        if let Some(identity) = TokenHash::compute_alternatives(token).find_map(find_identity) {
-            return Ok(Grant {
-                identity,
-                lifetime: None,
-                revocation: CancellationToken::new(),
-            });
+        let identity = TokenHash::compute_alternatives(token).find_map(find_identity);
+        let is_node = identity
+            .as_ref()
+            .is_some_and(|identity| *identity.user == *NODE_USER);
+        // The refusal is temporary, so that the client continues with its other servers.
+        if self.is_drill != drill_token.is_some() && !is_node {
+            return Err(create_retry_refusal(match self.is_drill {
+                true => format!(
+                    "this node runs a restore drill, which needs {DRILL_TOKEN_PREFIX:?} before the token"
+                ),
+                false => format!(
+                    "the token starts with {DRILL_TOKEN_PREFIX:?}, but this node runs no restore drill"
+                ),
+            }));
+        }
+        if let Some(identity) = identity {
+            return Ok(Grant::new_permanent(identity));
         }
         if let Some(grant) = self.find_fresh_grant(hash) {
             return Ok(grant);

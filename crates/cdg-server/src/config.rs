@@ -30,6 +30,9 @@ pub struct Config {
     pub cluster_id: Option<ClusterId>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub restore_id: RestoreId,
+    /// A drill serves only clients whose token has [`crate::DRILL_TOKEN_PREFIX`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_drill: bool,
     /// After a rotation, it only keys blob receipts and fingerprints, and gives no access.
     pub cluster_secret: ClusterSecret,
     /// The content of [`SECRET_FILE`].

@@ -48,7 +48,7 @@ pub use address::{AddressError, NodeAddress, Service};
 pub use cluster_id::{ClusterId, RestoreId};
 pub use error::ServerError;
 pub use index::run_index_worker;
-pub use secret::{ClusterSecret, TokenHash};
+pub use secret::{ClusterSecret, DRILL_TOKEN_PREFIX, TokenHash};
 pub use server::run_server;
 pub use viewer::run_viewer_worker;
 pub use worker::WorkerCommandFactory;

@@ -8,6 +8,7 @@
 //! node-ID/           self-contained and relocatable: cdg.toml, certificates, data/
 //! ```
 
+use std::collections::HashSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
@@ -33,9 +34,10 @@ use crate::secret::{MemberSecrets, append_certificate_pin, generate_token_secret
 use crate::server::open_disk;
 use crate::site::SiteConfig;
 use crate::tls::read_certificate_pin;
-use crate::tokens::{TOKEN_SHARD, remove_replaced_admin_tokens};
+use crate::tokens::{TOKEN_SHARD, restrict_admin_tokens};
 use crate::{
-    AddressError, ClusterId, ClusterSecret, NodeAddress, RestoreId, ServerError, TokenHash,
+    AddressError, ClusterId, ClusterSecret, DRILL_TOKEN_PREFIX, NodeAddress, RestoreId,
+    ServerError, TokenHash,
 };
 
 pub use cdg_replication::DEFAULT_SHARD_COUNT;
@@ -95,6 +97,8 @@ pub enum InitialContent {
     Restored {
         backup: Box<Backup>,
         previous_directory: Option<ClusterDirectory>,
+        /// A drill takes a new cluster ID, so no store, backup or node takes it for the real cluster.
+        is_drill: bool,
     },
 }
 
@@ -104,6 +108,8 @@ struct ClusterRecord {
     cluster_id: Option<ClusterId>,
     #[serde(default)]
     restore_id: RestoreId,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_drill: bool,
     shard_count: u32,
     tls_mode: TlsMode,
     cluster_secret: ClusterSecret,
@@ -117,6 +123,7 @@ struct ClusterRecord {
 pub struct ClusterDirectory {
     path: PathBuf,
     record: ClusterRecord,
+    suspended_tokens: Vec<TokenHash>,
 }
 
 impl ClusterDirectory {
@@ -128,16 +135,22 @@ impl ClusterDirectory {
         Ok(Self {
             path: path.to_owned(),
             record: read_toml_file(&path.join(RECORD_FILE))?,
+            suspended_tokens: Vec::new(),
         })
     }
 
     /// Creates a cluster with a new secret, which no node of an earlier cluster can join.
     pub fn create(path: &Path, spec: ClusterSpec) -> Result<Self, ServerError> {
+        let is_drill = matches!(
+            spec.content,
+            InitialContent::Restored { is_drill: true, .. }
+        );
         let (shard_count, backup, previous_directory) = match spec.content {
             InitialContent::Empty { shard_count } => (shard_count, None, None),
             InitialContent::Restored {
                 backup,
                 previous_directory,
+                ..
             } => (backup.get_shard_count(), Some(*backup), previous_directory),
         };
         let nodes: Vec<_> = (1..)
@@ -166,11 +179,13 @@ impl ClusterDirectory {
             cluster_id: Some(
                 backup_id
                     .or(previous_id)
+                    .filter(|_| !is_drill)
                     .unwrap_or_else(|| ClusterId(rand::random())),
             ),
             restore_id: backup.as_ref().map_or_else(RestoreId::default, |backup| {
                 create_restore_id(backup, previous_directory.as_ref())
             }),
+            is_drill,
             shard_count,
             tls_mode: spec.tls_mode,
             cluster_secret: ClusterSecret::generate(),
@@ -178,9 +193,10 @@ impl ClusterDirectory {
             rotation_node_ids: None,
             nodes,
         };
-        let cluster = Self {
+        let mut cluster = Self {
             path: path.to_owned(),
             record,
+            suspended_tokens: Vec::new(),
         };
         cluster.check_unused()?;
 
@@ -201,7 +217,7 @@ impl ClusterDirectory {
     }
 
     fn write_files(
-        &self,
+        &mut self,
         backup: Option<&Backup>,
         previous: Option<&Self>,
     ) -> Result<(), ServerError> {
@@ -215,6 +231,7 @@ impl ClusterDirectory {
         .map_err(ServerError::wrap_file("read", &token_path))?
         .duration_since(std::time::UNIX_EPOCH)
         .map_or(0, |time| time.as_millis() as u64);
+        let mut suspended_tokens = HashSet::new();
         for member in self.list_members() {
             self.write_node_files(member)?;
             let config = Config::load(&self.get_config_path(member.id))?;
@@ -226,17 +243,27 @@ impl ClusterDirectory {
             for page in backup.into_iter().flat_map(Backup::read_pages) {
                 let (shard, mut batch) = page?;
                 if shard == TOKEN_SHARD {
-                    remove_replaced_admin_tokens(
+                    suspended_tokens.extend(restrict_admin_tokens(
                         &mut batch,
                         config.admin_token_hash,
                         replacement_ms,
-                    );
+                    ));
                 }
                 builder.write_batch(shard, &batch)?;
             }
             builder.finish()?;
         }
+        self.suspended_tokens = Vec::from_iter(suspended_tokens);
         self.save_record()
+    }
+
+    /// Lists the tokens that the restore in [`Self::create`] has suspended.
+    pub fn list_suspended_tokens(&self) -> &[TokenHash] {
+        &self.suspended_tokens
+    }
+
+    pub fn is_drill(&self) -> bool {
+        self.record.is_drill
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {
@@ -275,6 +302,16 @@ impl ClusterDirectory {
         Ok(read_text_file(&self.get_admin_token_path())?
             .trim()
             .to_owned())
+    }
+
+    /// Returns the administrator token as a client presents it.
+    pub fn read_client_token(&self) -> Result<String, ServerError> {
+        let prefix = if self.is_drill() {
+            DRILL_TOKEN_PREFIX
+        } else {
+            ""
+        };
+        Ok(format!("{prefix}{}", self.read_admin_token()?))
     }
 
     /// Fails unless `status` is from the cluster, and the restore of it, that this directory created.
@@ -565,6 +602,7 @@ impl ClusterDirectory {
             shard_count: self.record.shard_count,
             cluster_id: Some(self.get_cluster_id()),
             restore_id: self.record.restore_id,
+            is_drill: self.record.is_drill,
             cluster_secret: self.record.cluster_secret.clone(),
             admin_token_hash: TokenHash::compute(&self.read_admin_token()?),
             allow_plaintext: self.record.tls_mode == TlsMode::Plaintext,

@@ -7,6 +7,8 @@ use crate::ClusterId;
 
 /// Lets secret scanners recognize a leaked token.
 const TOKEN_PREFIX: &str = "cdg_";
+/// Precedes the token of a client that asks for a restore drill.
+pub const DRILL_TOKEN_PREFIX: &str = "drill-";
 const NODE_TOKEN_SEPARATOR: &str = "+";
 
 /// The key whose possession makes a process a member of the cluster. It is never transmitted.

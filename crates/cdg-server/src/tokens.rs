@@ -38,6 +38,16 @@ pub struct TokenRecord {
     /// A node has started with this token as its `admin_token_hash`.
     #[serde(default)]
     pub is_configured: bool,
+    /// While this is set, `expires_ms` is 0, so that releases without the field refuse the token too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub suspension: Option<Suspension>,
+}
+
+/// Marks a token that may have been replaced after the backup from which it was restored.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Suspension {
+    /// The value to restore when the suspension ends.
+    pub expires_ms: Option<u64>,
 }
 
 impl TokenRecord {
@@ -51,6 +61,7 @@ impl TokenRecord {
             created_ms: convert_to_ms(now),
             expires_ms,
             is_configured: false,
+            suspension: None,
         }
     }
 
@@ -62,10 +73,7 @@ impl TokenRecord {
 
 pub(crate) fn create_put_batch(record: &TokenRecord) -> WriteBatch {
     let mut batch = create_version_batch();
-    batch.put(
-        create_record_key(record.hash),
-        serde_json::to_vec(record).expect("records are serializable"),
-    );
+    batch.put(create_record_key(record.hash), encode_record(record));
     batch
 }
 
@@ -76,27 +84,42 @@ pub(crate) fn create_delete_batch(hash: TokenHash) -> WriteBatch {
     batch
 }
 
-/// Removes the records of configured administrator tokens other than `current_hash` from `page`, which
-/// is being restored to the token shard. They never expire, and only their successor revokes them.
+/// Ends the access of earlier administrator tokens in `page`, which is being restored to the token shard.
+/// Returns the hashes of those that it has only suspended.
 ///
-/// A token may have been configured after the backup. That is assumed for each token of the
-/// administrator that was created before `replacement_ms`, when the current one was installed.
-pub(crate) fn remove_replaced_admin_tokens(
+/// A configured token other than `current_hash` has been replaced, and is removed. Any other token of the
+/// administrator that was created before `replacement_ms`, when the current one was installed, may have been
+/// configured and replaced after the backup. Only the operator knows, so it is suspended.
+pub(crate) fn restrict_admin_tokens(
     page: &mut WriteBatch,
     current_hash: TokenHash,
     replacement_ms: u64,
-) {
-    let is_replaced = |record: TokenRecord| {
-        let is_candidate =
-            record.identity == Identity::new_admin("admin") && record.created_ms < replacement_ms;
-        (record.is_configured || is_candidate) && record.hash != current_hash
-    };
-    page.operations.retain(|operation| match operation {
-        WriteOperation::Put { key, value } if key.starts_with(RECORD_KEYS.start) => {
-            !serde_json::from_slice(value).is_ok_and(is_replaced)
+) -> Vec<TokenHash> {
+    let mut suspended_hashes = Vec::new();
+    page.operations.retain_mut(|operation| {
+        if let WriteOperation::Put { key, value } = operation
+            && key.starts_with(RECORD_KEYS.start)
+            && let Ok(mut record) = serde_json::from_slice::<TokenRecord>(value)
+            && record.hash != current_hash
+        {
+            if record.is_configured {
+                return false;
+            }
+            if record.identity == Identity::new_admin("admin") && record.created_ms < replacement_ms
+            {
+                let expires_ms = record.expires_ms.replace(0);
+                record.suspension.get_or_insert(Suspension { expires_ms });
+                *value = encode_record(&record).into();
+                suspended_hashes.push(record.hash);
+            }
         }
-        _ => true,
+        true
     });
+    suspended_hashes
+}
+
+fn encode_record(record: &TokenRecord) -> Vec<u8> {
+    serde_json::to_vec(record).expect("records are serializable")
 }
 
 fn create_version_batch() -> WriteBatch {

@@ -1,12 +1,16 @@
 """A restore drill at a listed address must not fail a sync with the real cluster.
 
 The token is newer than the drill's backup. The client dials a random server first, so it syncs 40
-times. --control runs the drill at an address that the client does not list.
+times. --control runs the drill at an address that the client does not list. Without `drill`,
+the operator omits --drill.
 """
 
 # /// cases
 # default = { duration_s = 6, failure = 'got .*unknown or has been revoked' }
+# drill = { duration_s = 6 }
 # ///
+
+import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
@@ -20,6 +24,7 @@ def compute_results():
     cluster.run_command("backup", ROOT / "backup")
     variables = cluster.variables | cluster.create_token("alice", "web=write")
     options = ["--backup", ROOT / "backup", "--previous-dir", cluster.directory]
+    options += ["--drill"] * ("drill" in sys.argv)
     drill = Cluster("drill", node_count=1, restore_options=options)
     if not IS_CONTROL:
         variables["CDG_SERVER"] += f",{drill.addresses[1]}"

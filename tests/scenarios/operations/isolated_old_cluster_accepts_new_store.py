@@ -1,19 +1,20 @@
-"""A delta that a new store uploads after a restore must be on the restored cluster if acknowledged.
+"""A delta that old nodes acknowledge after a restore reaches the restored cluster at the next sync.
 
-All nodes are paused, so the operator restores at new addresses. Clients list the addresses of both
-clusters. Then the old nodes return, while the restored ones are down for a restart. --control kills
-the old nodes instead, so the upload waits for the restored cluster.
+Twins: all nodes are paused, and then resume. Meanwhile the operator has restored at new addresses,
+and those nodes are down for a restart; or, with `pause`, has done nothing. The client lists the
+same servers, and gets an acknowledgement, in both. --control kills the old nodes instead.
 """
 
 # /// cases
-# default = { duration_s = 4, failure = 'got \[\]' }
+# default = { duration_s = 8 }
+# pause = { duration_s = 4 }
 # ///
 
 import signal
-from contextlib import suppress
+import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison
-from support.local_cluster import Cluster, RpcError
+from support.local_cluster import Cluster, allocate_address
 from support.releases import stop_nodes
 
 THREAD = "web/task"
@@ -24,26 +25,25 @@ def compute_results():
     cluster.run_command("backup", backup)
     for node in cluster.nodes.values():
         node.send_signal(signal.SIGSTOP)
-    restored = Cluster(
-        "restored", restore_options=["--backup", backup, "--previous-dir", cluster.directory]
-    )
+    addresses, current = [allocate_address() for _ in range(3)], cluster
+    if "pause" not in sys.argv:
+        options = ["--backup", backup, "--previous-dir", cluster.directory]
+        current = Cluster("restored", addresses=addresses, restore_options=options)
+        stop_nodes(current)
+    is_killed = IS_CONTROL and current is not cluster
     for node in cluster.nodes.values():
-        node.send_signal(signal.SIGKILL if IS_CONTROL else signal.SIGCONT)
-    stop_nodes(restored)
-    servers = ",".join([*cluster.addresses.values(), *restored.addresses.values()])
-    with restored.open_replica(THREAD, variables={"CDG_SERVER": servers}) as replica:
+        node.send_signal(signal.SIGKILL if is_killed else signal.SIGCONT)
+    servers = ",".join([*cluster.addresses.values(), *addresses])
+    with current.open_replica(THREAD, variables={"CDG_SERVER": servers}) as replica:
         replica.call_method("append_message", role="user", text="text")
-        is_acknowledged = False
-        with suppress(RpcError):
-            replica.call_method("sync", timeout_ms=3000 if IS_CONTROL else 30000)
-            is_acknowledged = True
-        if not is_acknowledged:
-            restored.start_nodes(*restored.addresses)
+        if not is_killed:
             replica.call_method("sync", timeout_ms=60000)
-    if is_acknowledged:
-        restored.start_nodes(*restored.addresses)
-    restored.require_health()
-    return ["text"], restored.read_messages(THREAD)
+        if current is not cluster:
+            cluster.kill_nodes()
+            current.start_nodes(*current.addresses)
+            replica.call_method("sync", timeout_ms=60000)
+    current.require_health()
+    return ["text"], current.read_messages(THREAD, "reader")
 
 
 run_comparison(compute_results)

@@ -7,7 +7,8 @@ the restart of node 3.
 """
 
 # /// cases
-# default = { duration_s = 40, failure = 'got .*: True', intermittent = true }
+# default = { duration_s = 40 }
+# partition = { duration_s = 40 }
 # ///
 
 import json

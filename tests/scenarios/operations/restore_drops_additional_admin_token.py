@@ -1,16 +1,18 @@
-"""An additional administrator token that was never replaced must work after a restore.
+"""A restore suspends a token that may have been replaced, and one command enables it.
 
-The file `admin.token` gets a new modification time, as by a copy. --control keeps its time.
+The file `admin.token` gets a new modification time, as by a copy. Its twin is
+`restore_revives_reverted_admin_token`, in which a replacement and a return have written the file.
+--control keeps its time, so the token works at once.
 """
 
 # /// cases
-# default = { duration_s = 14, failure = 'got False$' }
+# default = { duration_s = 14 }
 # ///
 
 import json
 import time
 
-from support.case import IS_CONTROL, ROOT, run_comparison
+from support.case import IS_CONTROL, ROOT, run_comparison, wait_until
 from support.local_cluster import Cluster
 
 
@@ -25,8 +27,15 @@ def compute_results():
         (cluster.directory / "admin.token").touch()
     cluster = cluster.restore_backup("restored", ROOT / "backup")
     time.sleep(6)
-    result = cluster.run_command("token", "list", variables=variables, check=False)
-    return True, result.returncode == 0
+
+    def is_accepted():
+        return not cluster.run_command("token", "list", variables=variables, check=False).returncode
+
+    [record] = json.loads(cluster.run_command("token", "list", "--json").stdout)["tokens"]
+    actual = {"is_accepted": is_accepted(), "is_listed_as_suspended": record["suspended"]}
+    cluster.run_command("token", "enable", record["id"])
+    expected = {"is_accepted": IS_CONTROL, "is_listed_as_suspended": not IS_CONTROL}
+    return (expected, True), (actual, bool(wait_until(is_accepted, 30)))
 
 
 run_comparison(compute_results)

@@ -53,6 +53,8 @@ class Cluster:
             *[f"--node={a}" for a in self.addresses.values()],
         )
         self.variables["CDG_TOKEN"] = (self.directory / "admin.token").read_text().strip()
+        if "--drill" in (restore_options or []):
+            self.variables["CDG_TOKEN"] = "drill-" + self.variables["CDG_TOKEN"]
         self.start_nodes(*self.addresses)
         self.require_health()
 

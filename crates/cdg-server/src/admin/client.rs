@@ -32,6 +32,17 @@ pub struct AdminClient {
     config: ServerConfig,
 }
 
+/// Whether any member has a token as its `admin_token_hash`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum TokenConfiguration {
+    Present,
+    Absent,
+    /// No reachable member has it, and `node_id` is unreachable.
+    Unknown {
+        node_id: NodeId,
+    },
+}
+
 impl AdminClient {
     pub fn new(config: ServerConfig, timeout: Duration) -> Result<Self, SyncError> {
         Ok(Self {
@@ -141,6 +152,15 @@ impl AdminClient {
         Ok((append_certificate_pin(secret, pin), record))
     }
 
+    /// Ends the suspension of `record`, if it has one. Returns the resulting record.
+    pub fn enable_token(&mut self, mut record: TokenRecord) -> Result<TokenRecord, SyncError> {
+        if let Some(suspension) = record.suspension.take() {
+            record.expires_ms = suspension.expires_ms;
+            self.send_request(&AdminRequest::PutToken(record.clone()))?;
+        }
+        Ok(record)
+    }
+
     /// Returns once no node accepts a new connection with any of the tokens.
     pub fn revoke_tokens(&mut self, hashes: &[TokenHash]) -> Result<(), SyncError> {
         for &hash in hashes {
@@ -153,7 +173,8 @@ impl AdminClient {
     }
 
     /// Revokes the stored tokens that the configured administrator token `hash` has replaced. If it is a
-    /// stored token that was not configured before, marks it as their successor.
+    /// stored token that was not configured before, marks it as their successor. Fails while that
+    /// depends on a member that does not answer.
     pub(crate) fn register_admin_token(&mut self, hash: TokenHash) -> Result<(), SyncError> {
         let records = self.list_tokens()?;
         let successor = records
@@ -164,9 +185,19 @@ impl AdminClient {
             .filter(|record| record.is_configured && record.hash != hash)
         {
             // Without a successor, this node's configuration may be the outdated one.
-            if successor.is_some() || !self.is_configured_on_running_member(previous.hash)? {
-                self.exchange_json::<()>(&AdminRequest::DeleteToken(previous.hash))?;
+            if successor.is_none() {
+                match self.find_token_configuration(previous.hash)? {
+                    TokenConfiguration::Present => continue,
+                    TokenConfiguration::Absent => {}
+                    TokenConfiguration::Unknown { node_id } => {
+                        let reason = format!(
+                            "node {node_id} is unreachable, and may have another administrator token"
+                        );
+                        return Err(SyncError::Unavailable(reason.into()));
+                    }
+                }
             }
+            self.exchange_json::<()>(&AdminRequest::DeleteToken(previous.hash))?;
         }
         let Some(record) = successor else {
             return Ok(());
@@ -174,23 +205,33 @@ impl AdminClient {
         let record = TokenRecord {
             is_configured: true,
             expires_ms: None,
+            suspension: None,
             ..record.clone()
         };
         self.send_request(&AdminRequest::PutToken(record)).map(drop)
     }
 
-    fn is_configured_on_running_member(&mut self, hash: TokenHash) -> Result<bool, SyncError> {
-        let mut members = self.read_membership()?.nodes;
-        members.retain(|member| member.is_reachable && member.state != MemberState::NoReplicas);
-        for node_id in members.iter().map(|member| member.id) {
+    /// Asks the members whether one has `hash` as its `admin_token_hash`.
+    pub fn find_token_configuration(
+        &mut self,
+        hash: TokenHash,
+    ) -> Result<TokenConfiguration, SyncError> {
+        let mut result = TokenConfiguration::Absent;
+        let members = self.read_membership()?.nodes.into_iter();
+        for member in members.filter(|member| member.state != MemberState::NoReplicas) {
+            let node_id = member.id;
+            if !member.is_reachable {
+                result = TokenConfiguration::Unknown { node_id };
+                continue;
+            }
             match self.exchange_json(&AdminRequest::CheckConfiguredToken { node_id, hash }) {
                 Ok(false) => {}
                 // A node of release 0.3 cannot answer. It repeats this check at its upgrade.
-                Ok(true) | Err(SyncError::Invalid(_)) => return Ok(true),
+                Ok(true) | Err(SyncError::Invalid(_)) => return Ok(TokenConfiguration::Present),
                 Err(error) => return Err(error),
             }
         }
-        Ok(false)
+        Ok(result)
     }
 
     pub fn list_tokens(&mut self) -> Result<Vec<TokenRecord>, SyncError> {

@@ -9,8 +9,8 @@ mod service;
 
 use cdg_index::{Query, Scope};
 use cdg_node::{MembershipChange, NodeId};
-pub use client::AdminClient;
 pub(crate) use client::create_decode_error;
+pub use client::{AdminClient, TokenConfiguration};
 pub(crate) use scan::{KnownContent, MAX_PAGE_BYTES, PageDigest, ScanPage, ScanRequest};
 use serde::{Deserialize, Serialize};
 pub(crate) use service::AdminService;

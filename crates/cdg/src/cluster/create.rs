@@ -8,6 +8,7 @@ use cdg_server::backup::Backup;
 use cdg_server::provision::{
     ClusterDirectory, ClusterSpec, DEFAULT_SHARD_COUNT, InitialContent, NodeLocation, TlsMode,
 };
+use cdg_server::{DRILL_TOKEN_PREFIX, TokenHash};
 
 const MAX_SHARD_COUNT: i64 = 4096;
 
@@ -31,6 +32,10 @@ pub struct RestoreArguments {
     /// so that existing tokens keep working
     #[arg(long, conflicts_with_all = ["plaintext", "supply_certificates"])]
     previous_dir: Option<PathBuf>,
+    /// Create a separate cluster for a test of the backup. It serves only clients that put "drill-"
+    /// before their token
+    #[arg(long)]
+    drill: bool,
     #[command(flatten)]
     layout: LayoutArguments,
 }
@@ -104,6 +109,7 @@ pub fn restore_cluster(arguments: RestoreArguments) -> Result<()> {
         InitialContent::Restored {
             backup: backup.into(),
             previous_directory,
+            is_drill: arguments.drill,
         },
     )
 }
@@ -130,6 +136,16 @@ fn create_cluster(
         );
     }
     print_client_environment(&directory);
+    for id in directory
+        .list_suspended_tokens()
+        .iter()
+        .map(TokenHash::get_id)
+    {
+        eprintln!(
+            "warning: the administrator's token {id} is suspended, because it may have been replaced after the backup; \
+             if it was not, run `cdg token enable {id}`"
+        );
+    }
     Ok(())
 }
 
@@ -146,5 +162,10 @@ pub fn print_client_environment(directory: &ClusterDirectory) {
         .replace('\'', r"'\''");
     println!("To connect as the administrator:");
     println!("  export CDG_SERVER='{}'", addresses.join(","));
-    println!("  export CDG_TOKEN=\"$(cat '{token_path}')\"");
+    let prefix = if directory.is_drill() {
+        DRILL_TOKEN_PREFIX
+    } else {
+        ""
+    };
+    println!("  export CDG_TOKEN=\"{prefix}$(cat '{token_path}')\"");
 }

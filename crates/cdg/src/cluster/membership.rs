@@ -151,7 +151,7 @@ fn check_admin_token(
     read_status: fn(&mut AdminClient) -> Result<ClusterStatus, SyncError>,
 ) -> Result<ClusterStatus> {
     let mut config = connection.load_config()?;
-    config.token = directory.read_admin_token()?;
+    config.token = directory.read_client_token()?;
     match read_status(&mut AdminClient::new(config, connection.timeout)?) {
         Err(error @ SyncError::Unauthorized(_)) => Err(error).with_context(|| {
             format!(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cdg_protocol::{AccessRole, Identity};
-use cdg_server::admin::AdminClient;
+use cdg_server::admin::{AdminClient, TokenConfiguration};
 use cdg_server::tokens::TokenRecord;
 use serde_json::{Value, json};
 
@@ -43,6 +43,11 @@ enum Command {
     },
     /// List the tokens that have not been revoked
     List,
+    /// End the suspension of a token by a restore
+    Enable {
+        /// The ID shown by `cdg token list`
+        id: String,
+    },
     /// Revoke tokens and close their connections
     Revoke {
         /// The ID shown by `cdg token list`
@@ -79,6 +84,15 @@ pub fn run_token_command(arguments: Arguments) -> Result<()> {
             Ok(())
         }
         Command::List => print_tokens(client.list_tokens()?, arguments.json),
+        Command::Enable { id } => {
+            let record = client
+                .list_tokens()?
+                .into_iter()
+                .find(|record| record.hash.get_id() == id);
+            let record =
+                record.with_context(|| format!("no token matches {id:?}; see `cdg token list`"))?;
+            print_tokens(vec![client.enable_token(record)?], arguments.json)
+        }
         Command::Revoke { id, user } => {
             print_tokens(revoke_tokens(&mut client, id, user)?, arguments.json)
         }
@@ -99,7 +113,17 @@ fn revoke_tokens(
         "no token matches {:?}; see `cdg token list`",
         id.or(user).unwrap_or_default()
     );
-    let configured = Vec::from_iter(records.extract_if(.., |record| record.is_configured));
+    let mut configured = Vec::new();
+    for record in std::mem::take(&mut records) {
+        let is_in_use = record.is_configured
+            && client.find_token_configuration(record.hash)? == TokenConfiguration::Present;
+        if is_in_use {
+            &mut configured
+        } else {
+            &mut records
+        }
+        .push(record);
+    }
     client.revoke_tokens(&records.iter().map(|record| record.hash).collect::<Vec<_>>())?;
     if let Some(record) = configured.first() {
         bail!(
@@ -129,7 +153,10 @@ fn print_tokens(mut records: Vec<TokenRecord>, is_json: bool) -> Result<()> {
             .iter()
             .map(|(project, role)| format!("{project}={role}"))
             .collect();
-        let expiry = record.expires_ms.map_or("never".to_owned(), format_time);
+        let expiry = match record.suspension {
+            Some(_) => "suspended".to_owned(),
+            None => record.expires_ms.map_or("never".to_owned(), format_time),
+        };
         [
             record.hash.get_id(),
             record.identity.user.to_string(),
@@ -148,6 +175,7 @@ fn describe_token(record: &TokenRecord) -> Value {
         "roles": record.identity.roles,
         "created_ms": record.created_ms,
         "expires_ms": record.expires_ms,
+        "suspended": record.suspension.is_some(),
     })
 }
 

@@ -68,7 +68,7 @@ pub fn run_local_cluster(arguments: Arguments) -> Result<()> {
         nodes.0.push(start_node(&directory, member)?);
     }
     let description = ClusterDescription {
-        token: directory.read_admin_token()?,
+        token: directory.read_client_token()?,
         ca_file: directory.get_ca_path(),
         nodes: nodes
             .0
