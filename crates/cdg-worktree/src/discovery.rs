@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use crate::capture::Capture;
 use crate::digest::compute_digest;
 use crate::disk::STATE_DIRECTORY_NAME;
 use crate::error::{Error, Result};
@@ -42,7 +43,7 @@ impl Layout {
             Some(known) if known == directory => {}
             None => directory.register().and_then(|()| layout.activate())?,
             // A copy: two directories with one state would record each other's edits as reverted.
-            Some(_) => {
+            Some(known) => {
                 let id = compute_digest(&format!("{} {}", directory.id, root.display()));
                 let copy = Directory { id, ..directory };
                 let _lock = acquire_setup_lock(&copy.repository_directory)?;
@@ -54,6 +55,9 @@ impl Layout {
                     &layout.get_thread_directory().join(MEMBERSHIP_FILE_NAME),
                     &layout.membership,
                 )?;
+                if let Some(original) = known.load_layout(&known.get_state_directory())? {
+                    Capture::open(layout.clone())?.inherit_as_copy(&Capture::open(original)?)?;
+                }
                 layout.activate()?;
                 return Ok(Some(layout));
             }

@@ -442,6 +442,10 @@ impl Layout {
         self.get_thread_directory().join("capture.sqlite")
     }
 
+    pub(crate) fn get_scan_time_path(&self) -> PathBuf {
+        self.get_thread_directory().join("scan_time")
+    }
+
     pub(crate) fn get_seed_database_path(&self) -> PathBuf {
         self.get_thread_directory().join("seed.sqlite")
     }

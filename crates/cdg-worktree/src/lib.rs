@@ -12,6 +12,7 @@
 //!
 //! Edits always come from the disk; hooks only name their cause. Recording never waits for the network.
 
+mod admission;
 mod agent_trace;
 mod automatic;
 mod blob_collection;
@@ -53,6 +54,7 @@ mod transcripts;
 mod watch;
 mod worktree;
 
+pub use admission::UnrecordedFile;
 pub use agent_trace::build_agent_trace;
 pub use automatic::{
     disable_repository, enable_repository, find_enabled_project, find_project, list_setup_warnings,

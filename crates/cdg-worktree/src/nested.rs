@@ -132,9 +132,12 @@ fn create_fork(
     call_start_ms: Option<u64>,
 ) -> Result<Layout> {
     let previous = Layout::load(root)?;
-    let is_created_by_call = call_start_ms.is_some_and(|start_ms| {
+    // Set if the call has created the worktree.
+    let call_start_time = (call_start_ms
+        .map(|start_ms| UNIX_EPOCH + Duration::from_millis(start_ms)))
+    .filter(|start_time| {
         let creation_time = root.metadata().and_then(|metadata| metadata.created());
-        creation_time.is_ok_and(|time| time >= UNIX_EPOCH + Duration::from_millis(start_ms))
+        creation_time.is_ok_and(|time| time >= *start_time)
     });
     let name = root.file_name().unwrap_or_default().to_string_lossy();
     let layout = Directory::prepare(root)?.join_thread(
@@ -158,18 +161,17 @@ fn create_fork(
             .map(|(_, commit)| commit);
         load_commit(&capture, None, repository, commit.as_deref(), None)?;
     }
-    let note_preexisting_paths = |capture: &Capture| {
-        if is_created_by_call {
+    let note_untracked_files = |capture: &Capture| {
+        if call_start_time.is_some() {
             // Only a copy of one of the parent's files can predate the thread.
-            return capture.inherit_preexisting_paths(&Capture::open(parent.clone())?);
+            return capture.inherit_listed_paths(&Capture::open(parent.clone())?, call_start_time);
         }
         let previous = previous.clone().map(Capture::open).transpose()?;
-        capture.note_preexisting_paths(previous.as_ref())?;
-        capture.inherit_preexisting_files(&Capture::open(parent.clone())?)
+        capture.note_untracked_files(previous.as_ref())
     };
     // Each step waits for its own git processes, and the agent waits for all of them.
     let steps: [SetupStep<'_>; 3] = [
-        &note_preexisting_paths,
+        &note_untracked_files,
         &|capture| capture.refresh_rules().map(drop),
         &Capture::confirm_seeded_head,
     ];

@@ -229,7 +229,7 @@ impl Worktree {
             let mut capture = Capture::open(layout.clone())?;
             let mut has_changes = !capture.get_database().list_spooled_paths()?.is_empty();
             capture.observe_disk(&Scope::Changed, |scan| {
-                has_changes |= !scan.changes.is_empty() || !scan.unsettled_paths.is_empty();
+                has_changes |= scan.has_any_change();
                 false
             })?;
             Ok::<_, crate::Error>(has_changes)

@@ -80,6 +80,23 @@ pub fn read_inode_birth(directory: impl AsFd, name: &str) -> io::Result<(u64, i6
     Ok((stat.st_ino, stat.st_birthtime, stat.st_birthtime_nsec))
 }
 
+/// Linux reports bind mounts too, since 5.8. Otherwise only a change of the device tells.
+pub fn is_mount_point(directory: &File) -> io::Result<bool> {
+    use rustix::fs::{AtFlags, fstat, statat};
+
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{StatxAttributes, StatxFlags, statx};
+
+        if let Ok(stat) = statx(directory, "", AtFlags::EMPTY_PATH, StatxFlags::empty())
+            && (stat.stx_attributes_mask).contains(StatxAttributes::MOUNT_ROOT)
+        {
+            return Ok(stat.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
+        }
+    }
+    Ok(fstat(directory)?.st_dev != statat(directory, "..", AtFlags::empty())?.st_dev)
+}
+
 #[cfg(target_os = "linux")]
 pub fn create_fifo(path: &Path) -> io::Result<()> {
     let mode = rustix::fs::Mode::from_raw_mode(0o600);

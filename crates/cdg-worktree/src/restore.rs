@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use cdg_core::{ConflictKind, FileEntry, Unit};
 use cdg_graph::Frontier;
 
+use crate::diff::diff_lines;
+use crate::disk::content::FileContent;
 use crate::disk::is_within_path;
 use crate::error::Result;
 use crate::record::{
@@ -12,6 +14,40 @@ use crate::record::{
     read_untracked_content, write_updates,
 };
 use crate::worktree::Worktree;
+
+/// Returns `revealed` without the lines that it has added to `previous` and that `current` lacks.
+fn drop_deleted_lines(
+    previous: Option<&FileContent>,
+    revealed: &FileContent,
+    current: Option<&FileContent>,
+) -> FileContent {
+    let contents = [previous, Some(revealed), current];
+    let lines =
+        contents.map(|content| Some(Vec::from_iter(content?.as_text()?.split_inclusive('\n'))));
+    let [Some(previous_lines), Some(lines), Some(current_lines)] = lines else {
+        return revealed.clone();
+    };
+    let deletions = diff_lines(&lines, &current_lines).into_iter();
+    let deleted_indexes = BTreeSet::from_iter(deletions.flat_map(|change| change.old));
+    let (mut text, mut end_index) = (String::new(), 0);
+    for change in diff_lines(&previous_lines, &lines) {
+        text.extend(lines[end_index..change.new.start].iter().copied());
+        end_index = change.new.end;
+        let is_undone = !change.new.is_empty()
+            && (change.new.clone()).all(|index| deleted_indexes.contains(&index));
+        if is_undone {
+            text.extend(previous_lines[change.old].iter().copied());
+        } else {
+            let kept_indexes = change.new.filter(|index| !deleted_indexes.contains(index));
+            text.extend(kept_indexes.map(|index| lines[index]));
+        }
+    }
+    text.extend(lines[end_index..].iter().copied());
+    FileContent {
+        mode: revealed.mode,
+        bytes: text.into(),
+    }
+}
 
 impl Worktree {
     /// Makes the files within `prefixes` equal to those of `source`, by new deltas at the head.
@@ -101,14 +137,13 @@ impl Worktree {
             );
             if let (Some((_, restored)), Some((.., previous, revealed))) = (&mut new, hidden_change)
             {
+                let current = old.as_ref().map(|(_, content)| content);
+                let revealed = drop_deleted_lines(previous.as_ref(), revealed, current);
                 let merged =
                     (previous.as_ref().zip(repository.as_ref())).map(|(previous, repository)| {
                         repository.merge_contents(&previous.bytes, &restored.bytes, &revealed.bytes)
                     });
-                restored.bytes = merged
-                    .transpose()?
-                    .flatten()
-                    .unwrap_or(revealed.bytes.clone());
+                restored.bytes = merged.transpose()?.flatten().unwrap_or(revealed.bytes);
             }
             if let (Some((path, _)), Some((new_path, _))) = (&old, &mut new)
                 && fixed_paths.contains(path.as_str())

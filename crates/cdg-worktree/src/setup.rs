@@ -95,7 +95,7 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
         if !is_new {
             worktree
                 .capture
-                .note_preexisting_paths(Some(&previous.capture))?;
+                .note_untracked_files(Some(&previous.capture))?;
         }
     }
     worktree.open_recorder()?.verify_index()?;
@@ -230,7 +230,7 @@ fn seed_checkout(
         .get_database()
         .save_copy(&capture.get_layout().get_seed_database_path())?;
     capture.confirm_seeded_head()?;
-    capture.note_preexisting_paths(previous)?;
+    capture.note_untracked_files(previous)?;
     Ok(manifest)
 }
 
@@ -319,7 +319,7 @@ pub fn fork_worktree(
         worktree.capture.inherit_ignore_rules(&parent.capture)?;
         worktree
             .capture
-            .inherit_preexisting_paths(&parent.capture)?;
+            .inherit_listed_paths(&parent.capture, None)?;
         if !(is_repeated && is_unused_branch(parent.get_document(), branch))
             && let Err(error) = parent.replica.create_branch(branch, Some(version), None)
         {

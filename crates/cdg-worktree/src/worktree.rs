@@ -9,6 +9,7 @@ use cdg_client::{Document, Replica, Store, TracedSpan, Transaction};
 
 use cdg_graph::{DeltaId, Frontier};
 
+use crate::admission::UnrecordedFile;
 use crate::capture::event_files::EventFiles;
 use crate::capture::{Capture, Warning};
 use crate::clock::get_time_ms;
@@ -262,15 +263,16 @@ impl Worktree {
             return Err(Error::NotRecorded { path, reason });
         }
         let reason = match self.get_document().find_file(&version, path)? {
-            None if self.capture.is_ignored(path)? => "it matches an ignore rule",
-            None if self.capture.list_preexisting_paths()?.contains(path) => {
-                "it is untracked, and predates the thread"
+            Some(_) => None,
+            None if let Some(reason) = self.capture.find_listed_reason(path)? => {
+                Some(reason.to_string())
             }
-            _ => return Ok(version),
+            None => (self.capture.is_ignored(path)?)
+                .then(|| "it matches an ignore rule; `cdg add` records it".to_owned()),
         };
-        Err(Error::NotRecorded {
-            path: path.to_owned(),
-            reason: format!("{reason}; `cdg add` records it"),
+        let path = path.to_owned();
+        reason.map_or(Ok(version), |reason| {
+            Err(Error::NotRecorded { path, reason })
         })
     }
 
@@ -438,9 +440,10 @@ impl Worktree {
         Ok(value)
     }
 
-    /// Records the file at `path` from now on, even if an ignore rule matches it.
-    pub fn force_file(&mut self, path: &str) -> Result<()> {
-        self.capture.force_file(path)
+    /// Records the file at `path` from now on, even if an ignore rule matches it. For a directory, it
+    /// records the listed files inside it.
+    pub fn add_path(&mut self, path: &str) -> Result<()> {
+        self.capture.add_path(path)
     }
 
     /// Drops the ignore rules that are no longer in any `.gitignore`.
@@ -452,18 +455,9 @@ impl Worktree {
         self.capture.list_warnings()
     }
 
-    /// Lists the untracked files on disk that predate the thread, and so are not recorded.
-    pub fn list_preexisting_paths(&self) -> Result<Vec<String>> {
-        let paths = self.capture.list_preexisting_paths()?.into_iter();
-        Ok(paths
-            .filter(|path| {
-                self.get_layout()
-                    .get_root()
-                    .join(path)
-                    .symlink_metadata()
-                    .is_ok()
-            })
-            .collect())
+    /// Lists what is neither recorded nor ignored, as of the last recording.
+    pub fn list_unrecorded_files(&self) -> Result<Vec<UnrecordedFile>> {
+        self.capture.list_unrecorded_files()
     }
 
     pub fn clear_warnings(&self) -> Result<()> {

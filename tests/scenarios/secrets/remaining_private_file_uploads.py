@@ -6,7 +6,7 @@ The argument selects a trigger that its fix does not cover. --control omits the 
 # /// cases
 # fork = { duration_s = 2 }
 # nested = { duration_s = 2 }
-# renames = { duration_s = 2, failure = '''got \['notes/a.md'\]''' }
+# renames = { duration_s = 2 }
 # worktree = { duration_s = 3 }
 # ///
 

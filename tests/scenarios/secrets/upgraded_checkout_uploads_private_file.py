@@ -7,9 +7,9 @@
 
 # /// cases
 # filter = { needs = ["0.3"], duration_s = 3 }
-# "filter unscanned" = { needs = ["0.3"], failure = 'txt' }
+# "filter unscanned" = { needs = ["0.3"] }
 # nested = { needs = ["0.3"], duration_s = 3 }
-# "nested unscanned" = { needs = ["0.3"], failure = 'txt' }
+# "nested unscanned" = { needs = ["0.3"] }
 # ///
 
 import sys

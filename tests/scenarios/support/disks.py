@@ -13,12 +13,12 @@ FS_IOC_SHUTDOWN, SHUTDOWN_WITHOUT_LOG_FLUSH = 0x8004587D, 2
 
 
 class Disk:
-    """An ext4 file system with default options in an image file."""
+    """An ext4 file system with the `options` of mkfs, in an image file."""
 
-    def __init__(self, name="disk", size_mib=64):
+    def __init__(self, name="disk", size_mib=64, options=()):
         self.image_path, self.root = ROOT / f"{name}.img", ROOT / name
         subprocess.run(
-            ["mkfs.ext4", "-q", "-b", "4096", self.image_path, f"{size_mib}M"],
+            ["mkfs.ext4", "-q", "-b", "4096", *options, self.image_path, f"{size_mib}M"],
             check=True,
             capture_output=True,
         )

@@ -5,7 +5,7 @@ A person adds a line while git hides the file, clears the flag and deletes the l
 """
 
 # /// cases
-# default = { duration_s = 3, failure = 'got 1$' }
+# default = { duration_s = 3 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

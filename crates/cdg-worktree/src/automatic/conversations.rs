@@ -11,7 +11,6 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 
 use super::{AutomaticSettings, Recording, find_recording, start_watcher};
-use crate::capture::Capture;
 use crate::digest::compute_digest;
 use crate::error::{Error, IoContext, Result};
 use crate::git::Repository;
@@ -161,8 +160,6 @@ pub(crate) fn prepare_worktree(
             ..*context
         };
         let layout = start_conversation(&context, &root, &name, &settings)?;
-        Capture::open(layout.clone())?
-            .inherit_preexisting_files(&Capture::open(current.clone())?)?;
         // The conversation's later hooks do not update its phase here.
         save_conversation(&layout, &name, Phase::AwaitingPrompt)?;
         start_watcher(&layout, &settings)?;

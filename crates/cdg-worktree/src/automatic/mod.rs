@@ -22,7 +22,6 @@ pub use health::list_setup_warnings;
 
 use crate::capture::Capture;
 use crate::clock::get_time_ms;
-use crate::disk::handle::Metadata;
 use crate::error::{Error, IoContext, Result};
 use crate::hooks::{Agent, install_user_hooks, uninstall_hooks};
 use crate::json::{read_json_file, write_json_file};
@@ -166,7 +165,7 @@ pub fn enable_repository(
     Ok(project)
 }
 
-/// If recording is disabled, makes the unrecorded new files count as older than the thread.
+/// If recording is disabled, lists the files that have appeared as not recorded.
 pub(crate) fn exclude_unrecorded_files(repository_directory: &Path) -> Result<()> {
     if !matches!(
         Recording::load(repository_directory),
@@ -174,16 +173,12 @@ pub(crate) fn exclude_unrecorded_files(repository_directory: &Path) -> Result<()
     ) {
         return Ok(());
     }
-    let path = repository_directory.join(SETTINGS_FILE_NAME);
-    let time_ms = Metadata::read(&path)
-        .add_context("inspect", &path)?
-        .get_change_time_ms();
     for layout in Layout::list_active(repository_directory)? {
         // If its store is damaged, every new file of the directory is excluded.
         let mut recorded = Worktree::open(layout.clone())
             .and_then(|worktree| Ok((worktree.load_state()?, worktree)))
             .ok();
-        Capture::open(layout)?.exclude_new_files(time_ms, |path| match &mut recorded {
+        Capture::open(layout)?.note_appeared_files(|path| match &mut recorded {
             Some((state, worktree)) => {
                 read_content(worktree.get_document(), state.get_base(path), path)
             }
@@ -207,7 +202,7 @@ pub fn disable_repository(start: &Path) -> Result<()> {
         // After a failure, `cdg enable` excludes more files.
         for layout in Layout::list_active(&directory).unwrap_or_default() {
             crate::lock_timeout::run_with_timeout(crate::hooks::LOCK_TIMEOUT, || {
-                Capture::open(layout)?.note_unscanned_files()
+                Capture::open(layout)?.note_new_files()
             })
             .ok();
         }

@@ -148,7 +148,11 @@ impl Database {
             .execute_batch("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")?)
     }
 
+    /// Inside another transaction, `write` becomes part of that one.
     pub fn run_transaction<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
+        if !self.connection.is_autocommit() {
+            return write();
+        }
         self.check_file()?;
         let transaction =
             Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
@@ -361,10 +365,10 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("capture.sqlite");
         let database = Database::open(&path).unwrap();
-        database.execute("PRAGMA user_version = 3", []).unwrap();
+        database.execute("PRAGMA user_version = 4", []).unwrap();
         assert!(matches!(
             Database::open(&path),
-            Err(Error::UnsupportedDatabase(3))
+            Err(Error::UnsupportedDatabase(4))
         ));
     }
 }

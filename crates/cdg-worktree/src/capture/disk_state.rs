@@ -4,9 +4,40 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use cdg_delta::BlobId;
 
+use crate::admission::scan_time::ScanTime;
+use crate::admission::state::{AdmissionState, HiddenLines, SeenFiles};
 use crate::disk::content::FileChange;
 use crate::disk::index::DirectoryRecord;
 use crate::git::{AccessTimes, GitState, RemovalTime};
+
+/// What the admission rule has decided in a scan. It is saved together with the scan.
+#[derive(Default)]
+pub(super) struct AdmissionUpdate {
+    pub state: AdmissionState,
+    /// `None` if the scan has listed no directory.
+    pub seen_files: Option<SeenFiles>,
+    /// The files that this scan has put on the list.
+    pub listed_paths: BTreeSet<String>,
+    /// The admitted files whose text existed before the previous scan.
+    pub older_paths: Vec<String>,
+    /// The ignored or listed paths to which a recorded file has moved.
+    pub moved_paths: Vec<String>,
+    /// The admitted files that wait for a later scan.
+    pub delayed_paths: BTreeSet<String>,
+    pub removed_digests: Vec<u64>,
+}
+
+impl AdmissionUpdate {
+    /// Reverses the decision to list the file at `path`.
+    pub fn admit_listed_file(&mut self, path: &str) {
+        self.listed_paths.remove(path);
+        self.state.listed_paths.remove(path);
+        if let Some(seen) = &mut self.seen_files {
+            let identity = (seen.private_entries.remove(path)).and_then(|entry| entry.identity);
+            seen.public_files.insert(path.to_owned(), identity);
+        }
+    }
+}
 
 /// A scan, and the repository at the previous scan and at this one.
 #[derive(Default)]
@@ -17,10 +48,11 @@ pub struct DiskState {
     pub unsettled_paths: BTreeSet<String>,
     /// Files and directories whose text stays out of the thread, and that may have changed.
     pub ignored_paths: Vec<String>,
-    /// Those of them that the scan left out by name.
-    pub(super) excluded_paths: Vec<String>,
+    pub(super) admission: AdmissionUpdate,
+    /// When the scan started, if it covered every changed file.
+    pub(super) start_time: Option<ScanTime>,
     /// The changed files that git hides, by `skip-worktree` or `assume-unchanged`.
-    pub(super) hidden_paths: Vec<String>,
+    pub(super) hidden_files: BTreeMap<String, HiddenLines>,
     /// The files that were read or found absent.
     pub(super) inspected_paths: Vec<String>,
     pub(super) created_paths: HashSet<String>,
@@ -71,6 +103,13 @@ impl DiskState {
         self.old_git
             .as_ref()
             .is_some_and(|old| *old != self.new_git)
+    }
+
+    /// Also counts the files that are being written, and those that the scan has put on the list.
+    pub fn has_any_change(&self) -> bool {
+        !(self.changes.is_empty()
+            && self.unsettled_paths.is_empty()
+            && self.admission.listed_paths.is_empty())
     }
 
     /// Returns whether a file was created or removed.

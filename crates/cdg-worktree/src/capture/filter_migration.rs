@@ -21,7 +21,11 @@ impl Capture {
     /// Lists the indexed files that have a filter, until [`Self::finish_filter_migration`].
     pub fn list_unmigrated_filtered_paths(&self) -> Result<Vec<String>> {
         match self.may_have_unfiltered_files()? {
-            true => self.list_indexed_filtered_paths(&self.get_settings()?),
+            true => {
+                let mut paths = self.list_indexed_filtered_paths(&self.get_settings()?)?;
+                paths.retain(|path| self.has_file(path));
+                Ok(paths)
+            }
             false => Ok(Vec::new()),
         }
     }
@@ -35,7 +39,6 @@ impl Capture {
             let names = DirectoryRecord::decode(&bytes)?.files.into_keys();
             paths.extend(names.map(|name| join_path(&directory, &name)));
         }
-        paths.retain(|path| self.has_file(path));
         repository.select_filtered_paths(settings, paths)
     }
 

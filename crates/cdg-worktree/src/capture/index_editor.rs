@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use super::database::Database;
+use crate::admission::state::{SEEN_FILES_KEY, SeenFiles};
 use crate::disk::index::{DirectoryRecord, IndexEntry};
 use crate::disk::split_path;
 use crate::error::Result;
@@ -10,6 +11,7 @@ use crate::error::Result;
 pub struct IndexEditor<'a> {
     database: &'a Database,
     records: HashMap<String, DirectoryRecord>,
+    forgotten_paths: Vec<String>,
 }
 
 impl<'a> IndexEditor<'a> {
@@ -19,7 +21,11 @@ impl<'a> IndexEditor<'a> {
 
     /// `records` replace the stored records of the same directories.
     pub fn with_records(database: &'a Database, records: HashMap<String, DirectoryRecord>) -> Self {
-        Self { database, records }
+        Self {
+            database,
+            records,
+            forgotten_paths: Vec::new(),
+        }
     }
 
     pub fn into_records(self) -> HashMap<String, DirectoryRecord> {
@@ -59,7 +65,7 @@ impl<'a> IndexEditor<'a> {
         Ok(())
     }
 
-    /// Removes the entry. If the file still exists, the next scan finds it as a new file.
+    /// Removes the entry. If the file still exists, the next scan decides on it as on any new file.
     pub fn remove_entry(&mut self, path: &str) -> Result<()> {
         let (directory, name) = split_path(path);
         let record = self.get_directory(directory)?;
@@ -68,8 +74,23 @@ impl<'a> IndexEditor<'a> {
         Ok(())
     }
 
+    /// Removes the entry of a file that stays on disk, so that the next scan records it as a new one.
+    pub fn forget_entry(&mut self, path: &str) -> Result<()> {
+        if self.get_entry(path)?.is_some() {
+            self.forgotten_paths.push(path.to_owned());
+        }
+        self.remove_entry(path)
+    }
+
     /// Call this inside a database transaction.
     pub fn save(&self) -> Result<()> {
+        if !self.forgotten_paths.is_empty() {
+            let mut seen: SeenFiles =
+                (self.database.get_value(SEEN_FILES_KEY)?).unwrap_or_default();
+            (seen.public_files)
+                .extend(self.forgotten_paths.iter().map(|path| (path.clone(), None)));
+            self.database.set_value(SEEN_FILES_KEY, &seen)?;
+        }
         let mut records = self.records.iter();
         records.try_for_each(|(path, record)| self.database.write_directory(path, record))
     }

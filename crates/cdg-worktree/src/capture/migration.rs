@@ -1,14 +1,15 @@
-//! Creates the capture database, or migrates it from format 1, in one transaction.
+//! Creates the capture database, or migrates it from format 1 or 2, in one transaction.
 
 use std::path::Path;
 
 use rusqlite::functions::FunctionFlags;
 use rusqlite::{Connection, OpenFlags, Transaction, TransactionBehavior};
 
+use super::admission_migration::migrate_admission;
 use super::checksum::{ENTRY_KEY, append_checksum};
 use crate::error::{Error, Result};
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// True from the migration until [`Capture::finish_filter_migration`] has run.
 pub(super) const UNFILTERED_KEY: &str = "has_unfiltered_files";
 
@@ -39,17 +40,24 @@ fn read_version(connection: &Connection) -> Result<u32> {
 pub fn migrate_database(connection: &Connection, path: &Path) -> Result<()> {
     match read_version(connection)? {
         0 => connection.execute_batch("PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL;")?,
-        1 => {}
+        1 | 2 => {}
         FORMAT_VERSION => return Ok(()),
         version => return Err(Error::UnsupportedDatabase(version)),
     }
     let transaction = Transaction::new_unchecked(connection, TransactionBehavior::Immediate)?;
-    match read_version(connection)? {
+    let version = read_version(connection)?;
+    match version {
         0 => connection.execute_batch(FORMAT_1_TABLES)?,
         1 => replace_page_checksums(connection, path)?,
+        2 => {}
         _ => return Ok(()),
     }
-    connection.execute_batch(FORMAT_2_ADDITIONS)?;
+    if version < 2 {
+        connection.execute_batch(FORMAT_2_ADDITIONS)?;
+    }
+    if version > 0 {
+        migrate_admission(connection)?;
+    }
     connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
     Ok(transaction.commit()?)
 }
@@ -74,9 +82,8 @@ fn replace_page_checksums(connection: &Connection, path: &Path) -> Result<()> {
             ))
         },
     )?;
-    // Without its fingerprint, each directory is listed again, which finds its ignored files.
     Ok(connection.execute_batch(&format!(
-        "UPDATE directories SET record = append_checksum(path, CAST(zeroblob(8) || substr(record, 9) AS BLOB));
+        "UPDATE directories SET record = append_checksum(path, record);
          UPDATE properties SET value = append_checksum(key, value);
          INSERT INTO properties VALUES ('{UNFILTERED_KEY}', append_checksum('{UNFILTERED_KEY}', CAST('true' AS BLOB)));
          UPDATE spool SET observation = append_checksum('{ENTRY_KEY}', observation);

@@ -3,6 +3,7 @@
 //! The spool keeps each intermediate state of a file, so two tool calls that edit one file stay
 //! distinct although no watcher runs. The `record` module turns the spool into deltas.
 
+mod admission_migration;
 pub mod checksum;
 mod commits;
 pub mod database;
@@ -10,18 +11,21 @@ pub mod discards;
 pub(crate) mod disk_state;
 mod emptied_files;
 pub mod event_files;
+mod existing_files;
 mod file_rules;
 mod filter_migration;
-mod forced_files;
+mod filtered_files;
 mod fork_rules;
 pub mod git_changes;
+pub(crate) mod hidden_edits;
 pub mod index_editor;
 mod large_values;
 pub mod markers;
 mod migration;
 mod moves;
+mod named_files;
 mod private_files;
-mod private_moves;
+mod provenance;
 mod removed_files;
 pub(crate) mod running_commands;
 pub mod scanning;
@@ -75,6 +79,7 @@ pub struct Capture {
 
 impl Capture {
     pub fn open(layout: Layout) -> Result<Self> {
+        existing_files::create_scan_time(&layout)?;
         Self::open_at(&layout.get_database_path(), layout)
     }
 
@@ -143,9 +148,6 @@ impl Capture {
         };
         let _lock = self.layout.acquire_lock(LockKind::Scan)?;
         event.scan_start_ms = Some(get_time_ms());
-        if let EventKind::ToolStart(call) = &event.kind {
-            self.note_absent_files(&event.format_call_key(call), &call.paths)?;
-        }
         let EventKind::ToolEnd(call) = &event.kind else {
             let state = self.scan_disk(&scope, None)?;
             event
@@ -157,7 +159,6 @@ impl Capture {
             self.scan_disk(&scope, Some(&call.list_written_paths()))?,
             event.format_call_key(call),
         );
-        self.confirm_created_files(&call_key, &call.paths)?;
         event.is_unscanned = state
             .unsettled_paths
             .iter()
@@ -198,6 +199,7 @@ impl Capture {
         (state.inspected_paths).retain(|path| !state.unsettled_paths.contains(path));
         sync_files(&self.open_root()?, &state.inspected_paths)
             .add_context("sync the changed files in", self.layout.get_root())?;
+        let start_time = state.start_time;
         database.run_transaction(|| {
             database.append_unspooled_events()?;
             database.add_ignored_paths(&state.ignored_paths)?;
@@ -239,7 +241,8 @@ impl Capture {
                 self.reset_attributes_time()?;
             }
             self.save_index(state)
-        })
+        })?;
+        self.save_scan_time(start_time)
     }
 
     /// If `HEAD` has moved since the last scan, returns when the first of the changed files was written.
@@ -288,9 +291,6 @@ impl Capture {
 
     pub fn list_warnings(&self) -> Result<Vec<Warning>> {
         let mut counts = BTreeMap::from_iter(self.database.list_warnings()?);
-        for (path, reason) in self.list_skipped_paths()? {
-            counts.insert(format!("{path} is not recorded: {reason}"), 1);
-        }
         for message in list_failures(&self.layout) {
             *counts.entry(message).or_default() += 1;
         }

@@ -1,41 +1,41 @@
-//! Invariant: a file whose text has stayed out of the thread does so until `git add` or `cdg add`
-//! admits it. A move does not, nor does a change of the ignore rules or attributes, which anyone can send.
+//! Applies the admission rule to the new files of a scan, and maintains the list of unrecorded files.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::time::SystemTime;
-
-use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use super::Capture;
-use super::disk_state::DiskState;
-use super::file_rules::{ADMITTED_PATHS_KEY, FileIdentity};
+use super::disk_state::{AdmissionUpdate, DiskState};
+use super::file_rules::FileRules;
 use super::index_editor::IndexEditor;
+use super::provenance::{FileStatuses, ProvenanceIndex};
+use super::temporary_copies::list_temporary_copies;
+use crate::admission::scan_time::ScanTime;
+use crate::admission::state::{
+    ADMISSION_KEY, AdmissionState, PrivateEntry, SEEN_FILES_KEY, SeenFiles,
+};
+use crate::admission::{
+    Admission, Naming, PathFacts, Provenance, Reason, UnrecordedFile, decide_admission,
+};
 use crate::disk::ignore_rules::is_ignored_by_default;
 use crate::disk::index::IndexEntry;
-use crate::disk::scan::Scan;
+use crate::disk::scan::{DiskChange, Scan, has_other_mount};
 use crate::disk::{list_ancestors, split_path};
 use crate::error::Result;
-use crate::git::{Conversion, ConversionReport, Settings};
+use crate::layout::Layout;
 
-/// The files and directories that scans have left out, and that existed at the last complete one.
-const EXCLUDED_ENTRIES_KEY: &str = "excluded_entries";
-/// The paths of those that have lost their ignore rule.
-const PRIVATE_PATHS_KEY: &str = "private_paths";
-/// The files whose text a filter has kept out of the thread.
-const FILTERED_PATHS_KEY: &str = "filtered_paths";
-
-#[derive(Serialize, Deserialize)]
-struct ExcludedEntry {
-    is_directory: bool,
-    identity: Option<FileIdentity>,
-}
-
-/// Editors and downloads write under such a name, and then move the file into place.
-pub(super) fn is_staging_path(path: &str) -> bool {
-    is_ignored_by_default(path) && !split_path(path).1.starts_with(".env")
-}
+/// The spooled files that had text before they were admitted, until that is recorded.
+const ADMITTED_PATHS_KEY: &str = "admitted_paths";
+/// The time after which a possible temporary copy is taken to stay.
+const MAX_TEMPORARY_COPY_AGE_MS: u64 = 5_000;
 
 impl Capture {
+    pub(super) fn load_admission_state(&self) -> Result<AdmissionState> {
+        Ok(self.database.get_value(ADMISSION_KEY)?.unwrap_or_default())
+    }
+
+    pub(super) fn load_seen_files(&self) -> Result<SeenFiles> {
+        Ok(self.database.get_value(SEEN_FILES_KEY)?.unwrap_or_default())
+    }
+
     pub(super) fn load_paths(&self, key: &str) -> Result<BTreeSet<String>> {
         Ok(self.database.get_value(key)?.unwrap_or_default())
     }
@@ -45,418 +45,359 @@ impl Capture {
         key: &str,
         new_paths: impl IntoIterator<Item = String>,
     ) -> Result<()> {
-        let mut paths = self.load_paths(key)?;
-        let old_count = paths.len();
-        paths.extend(new_paths);
-        if paths.len() > old_count {
-            self.database.set_value(key, &paths)?;
-        }
-        Ok(())
-    }
-
-    pub(super) fn list_private_paths(&self) -> Result<BTreeSet<String>> {
-        self.load_paths(PRIVATE_PATHS_KEY)
-    }
-
-    pub(super) fn list_filtered_paths(&self) -> Result<BTreeSet<String>> {
-        self.load_paths(FILTERED_PATHS_KEY)
-    }
-
-    /// Notes each indexed file that has a filter, and whose stored form differs from the disk.
-    pub(super) fn note_filtered_files(
-        &self,
-        index: &mut IndexEditor<'_>,
-        settings: &Settings,
-    ) -> Result<()> {
-        if !settings.has_filters {
+        let mut new_paths = BTreeSet::from_iter(new_paths);
+        if new_paths.is_empty() {
             return Ok(());
         }
-        let (known_paths, mut new_paths) = (self.list_filtered_paths()?, Vec::new());
-        for path in self.list_indexed_filtered_paths(settings)? {
-            if !known_paths.contains(&path)
-                && let Some(entry) = index.get_entry(&path)?
-                && (self.read_disk_file(&path))
-                    .is_none_or(|content| IndexEntry::new(&content).blob != entry.blob)
-            {
-                new_paths.push(path);
+        new_paths.append(&mut self.load_paths(key)?);
+        self.database.set_value(key, &new_paths)
+    }
+
+    pub(super) fn remove_paths(&self, key: &str, old_paths: &[String]) -> Result<()> {
+        if old_paths.is_empty() {
+            return Ok(());
+        }
+        self.database.run_transaction(|| {
+            let mut paths = self.load_paths(key)?;
+            for path in old_paths {
+                paths.remove(path);
+            }
+            self.database.set_value(key, &paths)
+        })
+    }
+
+    /// Removes from `scan` the new files that are not admitted, and adds the recorded files that have
+    /// moved to a path which it left out. `written_paths` are those of a call that has just succeeded.
+    pub(super) fn admit_files(
+        &self,
+        scan: &mut Scan,
+        rules: &FileRules,
+        mut state: AdmissionState,
+        written_paths: &[String],
+    ) -> Result<AdmissionUpdate> {
+        let edits = scan.changes.iter().filter(|change| change.file.is_some());
+        let hidden_paths = edits.filter(|change| rules.hidden_paths.contains(&change.path));
+        (scan.ignored_paths).extend(hidden_paths.map(|change| change.path.clone()));
+        let mut update = AdmissionUpdate::default();
+        if scan.records.is_empty() && scan.ignored_paths.is_empty() {
+            return Ok(AdmissionUpdate { state, ..update });
+        }
+        let mut seen = self.load_seen_files()?;
+        let statuses = self.inspect_unrecorded_paths(scan)?;
+        let index = self.index_provenance(scan, rules, &state, &seen, &statuses)?;
+        state.has_private_removal |= index.has_private_removal;
+        let mut facts = self.collect_facts(&state, &index, &statuses, written_paths)?;
+        update.delayed_paths =
+            self.mark_temporary_copies(scan, rules, &mut facts, written_paths)?;
+        self.mark_tracked_files(
+            &mut facts,
+            &mut update.delayed_paths,
+            index.has_filtered_removal,
+        )?;
+        self.follow_filters(scan, rules, &index, &facts)?;
+        let vanished_paths = scan
+            .list_new_paths()
+            .filter(|path| !statuses.contains_key(*path));
+        update.delayed_paths.extend(vanished_paths.cloned());
+
+        let (mut admitted_paths, mut listed_paths) = (BTreeSet::new(), BTreeSet::new());
+        for (path, facts) in facts {
+            let was_private = matches!(facts.provenance, Provenance::Private(_));
+            match decide_admission(&facts) {
+                Admission::Record => {
+                    let is_older = state.has_full_scan
+                        && (was_private || facts.provenance == Provenance::Unknown)
+                        && (!facts.is_born_after_scan || index.has_seen(&path, &statuses));
+                    update.older_paths.extend(is_older.then(|| path.clone()));
+                    admitted_paths.insert(path);
+                }
+                Admission::List(reason) if !statuses[&path].is_staged => {
+                    state.listed_paths.insert(path.clone(), reason);
+                    listed_paths.insert(path);
+                }
+                _ => {}
             }
         }
-        self.add_paths(FILTERED_PATHS_KEY, new_paths)
-    }
+        let ProvenanceIndex {
+            absent_paths,
+            ignored_moves,
+            removed_digests,
+            ..
+        } = index;
+        let moved_paths = (admitted_paths.iter())
+            .filter(|path| state.listed_paths.contains_key(*path) || ignored_moves.contains(*path));
+        update.moved_paths = self.add_moved_files(scan, moved_paths.cloned().collect())?;
+        remove_new_files(scan, &listed_paths);
 
-    pub(super) fn inherit_private_paths(&self, other: &Capture) -> Result<()> {
-        // A rule may have changed since the last scan of `other`.
-        if other.layout.get_root() == self.layout.get_root() {
-            (self.database).set_value(EXCLUDED_ENTRIES_KEY, &other.load_excluded_entries()?)?;
+        for path in absent_paths.iter().chain(&scan.inspected_paths) {
+            seen.private_entries.remove(path);
         }
-        self.add_paths(PRIVATE_PATHS_KEY, other.list_private_paths()?)?;
-        self.add_paths(FILTERED_PATHS_KEY, other.list_filtered_paths()?)
+        for path in &scan.ignored_paths {
+            let status = statuses.get(path).filter(|status| !status.is_staged);
+            let entry = status
+                .map(|status| status.create_private_entry(state.listed_paths.get(path).copied()));
+            seen.private_entries
+                .extend(entry.map(|entry| (path.clone(), entry)));
+        }
+        for path in admitted_paths {
+            seen.private_entries.remove(&path);
+            state.listed_paths.remove(&path);
+            let identity = statuses.get(&path).and_then(|status| status.identity);
+            seen.public_files.insert(path, identity);
+        }
+        Ok(AdmissionUpdate {
+            state,
+            seen_files: Some(seen),
+            removed_digests,
+            listed_paths,
+            ..update
+        })
     }
 
-    pub(super) fn clear_private_paths(&self) -> Result<()> {
-        self.database.remove_value(EXCLUDED_ENTRIES_KEY)?;
-        self.database.remove_value(PRIVATE_PATHS_KEY)
+    /// Returns the facts of each file that the rule must decide. A file under an editor's temporary
+    /// name gets those that it would have under its final name, while its birth is still recent.
+    fn collect_facts(
+        &self,
+        state: &AdmissionState,
+        index: &ProvenanceIndex,
+        statuses: &FileStatuses,
+        written_paths: &[String],
+    ) -> Result<BTreeMap<String, PathFacts>> {
+        let scan_time = ScanTime::load(&self.layout)?;
+        let written_paths = HashSet::<_>::from_iter(written_paths);
+        let mut all_facts = BTreeMap::new();
+        for (path, status) in statuses {
+            let provenance = index.find_provenance(path, status);
+            let is_moved_to_list =
+                provenance == Provenance::Recorded && state.listed_paths.contains_key(path);
+            if status.metadata.is_dir()
+                || (status.is_left_out && !status.is_staged && !is_moved_to_list)
+            {
+                continue;
+            }
+            let naming = (status.is_forced.then_some(Naming::Add))
+                .or(state.named_paths.get(path).copied())
+                .or(written_paths.contains(path).then_some(Naming::Call));
+            let facts = PathFacts {
+                naming,
+                provenance,
+                is_born_after_scan: scan_time
+                    .is_some_and(|time| time.precedes_birth(&status.metadata)),
+                has_private_removal: state.has_private_removal,
+                ..PathFacts::default()
+            };
+            all_facts.insert(path.clone(), facts);
+        }
+        all_facts.extend(index.ignored_moves.iter().map(|path| {
+            let facts = PathFacts {
+                is_ignored: true,
+                provenance: Provenance::RecordedDespiteRule,
+                ..PathFacts::default()
+            };
+            (path.clone(), facts)
+        }));
+        Ok(all_facts)
     }
 
-    pub(super) fn forget_filter(&self, path: &str) -> Result<()> {
-        let mut paths = self.list_filtered_paths()?;
-        paths.remove(path);
-        self.database.set_value(FILTERED_PATHS_KEY, &paths)
+    /// Returns the possible copies that are so young that they may still vanish.
+    fn mark_temporary_copies(
+        &self,
+        scan: &Scan,
+        rules: &FileRules,
+        facts: &mut BTreeMap<String, PathFacts>,
+        written_paths: &[String],
+    ) -> Result<BTreeSet<String>> {
+        let mut young_paths = BTreeSet::new();
+        if facts.is_empty() {
+            return Ok(young_paths);
+        }
+        let private_paths = &self.list_filtered_paths()? | &rules.hidden_paths;
+        let root = self.layout.get_root();
+        for copy in list_temporary_copies(root, scan, &private_paths, written_paths) {
+            if copy.age_ms < MAX_TEMPORARY_COPY_AGE_MS {
+                young_paths.insert(copy.path);
+            } else if let Some(facts) = facts.get_mut(&copy.path) {
+                facts.is_temporary_copy = copy.is_certain;
+            }
+        }
+        Ok(young_paths)
     }
 
-    /// Forgets the filter of each file that git's index has without one, and in clear text: the file
-    /// equals its entry.
-    pub(super) fn admit_unfiltered_files(&self, tracked_paths: &BTreeSet<String>) -> Result<()> {
+    /// Asks git's index only about the files for which the answer matters, or about all if `is_needed`.
+    fn mark_tracked_files(
+        &self,
+        facts: &mut BTreeMap<String, PathFacts>,
+        delayed_paths: &mut BTreeSet<String>,
+        is_needed: bool,
+    ) -> Result<()> {
         let Some(repository) = self.get_checkout() else {
             return Ok(());
         };
-        let paths = self.list_filtered_paths()?;
-        let paths = repository
-            .select_unfiltered_paths(paths.intersection(tracked_paths).cloned().collect())?;
-        let entries = repository.list_index_entries(&paths.iter().map(String::as_str).collect())?;
-        let root = self.open_root()?;
-        for entry in entries {
-            let path = &entry.path;
-            let saved = root.find_file(path).and_then(|(directory, metadata)| {
-                directory.read_file(split_path(path).1, &metadata).ok()
-            });
-            let indexed = repository
-                .read_files(std::slice::from_ref(&entry))?
-                .pop()
-                .flatten();
-            if let Some((saved, indexed)) = saved.zip(indexed)
-                && saved.bytes == indexed.bytes
-            {
-                self.forget_filter(path)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Notes that those of `paths` which a scan has left out have a text that no recorded call wrote.
-    pub(super) fn admit_excluded_paths(&self, mut paths: Vec<String>) -> Result<()> {
-        if !paths.is_empty() {
-            let entries = self.load_excluded_entries()?;
-            let files =
-                HashSet::<_>::from_iter(entries.values().filter_map(|entry| entry.identity));
-            paths.retain(|path| {
-                entries.contains_key(path)
-                    || self
-                        .identify_file(path)
-                        .is_some_and(|file| files.contains(&file))
-            });
-        }
-        self.add_paths(ADMITTED_PATHS_KEY, paths)
-    }
-
-    /// Lists those of `paths` at which an unrecorded file predates the thread, with its creation time.
-    pub fn list_preexisting_times(
-        &self,
-        paths: &BTreeSet<String>,
-    ) -> Result<Vec<(String, SystemTime)>> {
-        let paths = paths & &self.list_preexisting_paths()?;
-        if paths.is_empty() {
-            return Ok(Vec::new());
-        }
-        let mut files = self.list_preexisting_files()?;
-        let entries = self.load_excluded_entries()?.into_values();
-        files.extend(entries.filter_map(|entry| entry.identity));
-        let times = paths.into_iter().filter_map(|path| {
-            let (_, time) = self
-                .identify_file(&path)
-                .filter(|file| files.contains(file))?;
-            Some((path, time))
+        let undecided = facts.iter().filter(|(path, facts)| {
+            let is_recorded = decide_admission(facts) == Admission::Record;
+            !is_ignored_by_default(path)
+                && (is_needed || !is_recorded || delayed_paths.contains(*path))
         });
-        Ok(times.collect())
-    }
-
-    pub(super) fn forget_excluded_entry(&self, path: &str) -> Result<()> {
-        let mut entries = self.load_excluded_entries()?;
-        if entries.remove(path).is_some() {
-            self.database.set_value(EXCLUDED_ENTRIES_KEY, &entries)?;
+        let paths = undecided.map(|(path, _)| path.as_str()).collect();
+        for entry in repository.list_index_entries(&paths)? {
+            delayed_paths.remove(&entry.path);
+            facts.entry(entry.path).or_default().naming = Some(Naming::Add);
         }
         Ok(())
     }
 
-    fn load_excluded_entries(&self) -> Result<BTreeMap<String, ExcludedEntry>> {
-        Ok(self
-            .database
-            .get_value(EXCLUDED_ENTRIES_KEY)?
-            .unwrap_or_default())
-    }
-
-    /// Makes the next scan list every directory, if none has noted the excluded entries yet.
-    pub(super) fn request_excluded_entries(&self, index: &mut IndexEditor<'_>) -> Result<()> {
-        if self
-            .database
-            .get_value::<serde::de::IgnoredAny>(EXCLUDED_ENTRIES_KEY)?
-            .is_none()
-        {
-            for path in self.database.list_directories()? {
-                index.get_directory(&path)?.fingerprint = Default::default();
+    /// Adds to `scan` those of `paths` that it has left out. Returns them.
+    fn add_moved_files(&self, scan: &mut Scan, mut paths: BTreeSet<String>) -> Result<Vec<String>> {
+        for change in &scan.changes {
+            paths.remove(&change.path);
+        }
+        let (root, mut added_paths) = (self.open_root()?, Vec::new());
+        let mut index =
+            IndexEditor::with_records(&self.database, std::mem::take(&mut scan.records));
+        for path in paths {
+            let name = split_path(&path).1;
+            let Some((directory, metadata)) = root.find_file(&path) else {
+                continue;
+            };
+            match directory.read_file(name, &metadata) {
+                Ok(content) => {
+                    let entry = IndexEntry {
+                        identity: directory.read_identity(name),
+                        ..IndexEntry::new(&content)
+                    };
+                    index.insert_entry(&path, entry)?;
+                    scan.add_change(DiskChange::new(
+                        path.clone(),
+                        None,
+                        Some((content, metadata)),
+                    ));
+                    added_paths.push(path);
+                }
+                Err(error) => scan.skipped.push((path, error.to_string())),
             }
         }
-        Ok(())
-    }
-
-    pub(super) fn is_absent(&self, scan: &Scan, path: &str) -> bool {
-        scan.records.contains_key(split_path(path).0)
-            && self
-                .layout
-                .get_root()
-                .join(path)
-                .symlink_metadata()
-                .is_err()
-    }
-
-    /// A partial scan confirms nothing, because it may have missed the other half of a move.
-    pub(super) fn is_confirmed_absent(&self, state: &DiskState, path: &str) -> bool {
-        state.is_complete
-            && state.records.contains_key(split_path(path).0)
-            && self
-                .layout
-                .get_root()
-                .join(path)
-                .symlink_metadata()
-                .is_err()
+        scan.records = index.into_records();
+        (scan.ignored_paths).retain(|path| added_paths.binary_search(path).is_err());
+        scan.sort_changes();
+        Ok(added_paths)
     }
 
     /// Call this inside the database transaction that spools the changes of `state`.
-    pub(super) fn save_excluded_entries(&self, state: &DiskState) -> Result<()> {
-        if state.records.is_empty() {
-            return Ok(());
-        }
-        let (mut entries, root) = (self.load_excluded_entries()?, self.layout.get_root());
-        self.save_text_samples(state)?;
-        entries.retain(|path, _| !self.is_confirmed_absent(state, path));
-        for change in &state.changes {
-            entries.remove(&change.path);
-        }
-        for path in state
-            .excluded_paths
-            .iter()
-            .filter(|path| !is_staging_path(path))
-        {
-            let is_directory = root
-                .join(path)
-                .symlink_metadata()
-                .is_ok_and(|metadata| metadata.is_dir());
-            entries.insert(
-                path.clone(),
-                ExcludedEntry {
-                    is_directory,
-                    identity: self.identify_file(path),
-                },
-            );
-        }
-        self.database.set_value(EXCLUDED_ENTRIES_KEY, &entries)
-    }
-
-    /// Excludes each new file of `scan` that is, or is inside, an entry that the last scan excluded:
-    /// it has that entry's path, or the entry is gone and had its name, inode or text. Returns whether there are any.
-    pub(super) fn follow_excluded_entries(
-        &self,
-        scan: &Scan,
-        written_paths: &[String],
-    ) -> Result<bool> {
-        let mut new_entries = BTreeSet::new();
-        for change in scan
-            .changes
-            .iter()
-            .filter(|change| change.old_entry.is_none() && change.file.is_some())
-        {
-            new_entries.extend(
-                list_ancestors(&change.path)
-                    .skip(1)
-                    .map(|path| (path, true)),
-            );
-            new_entries.insert((change.path.as_str(), false));
-        }
-        if new_entries.is_empty() {
-            return Ok(false);
-        }
-        let new_files = new_entries.iter().filter(|(_, is_directory)| !is_directory);
-        if self.follow_preexisting_checkouts(
-            &Vec::from_iter(new_files.map(|(path, _)| *path)),
-            written_paths,
-        )? {
-            return Ok(true);
-        }
-        let entries = self.load_excluded_entries()?;
-        let (mut by_name, mut by_identity) = (HashMap::new(), HashMap::new());
-        for (path, entry) in &entries {
-            by_identity.extend(entry.identity.map(|identity| (identity, path)));
-            if self.is_absent(scan, path) {
-                by_name.insert((split_path(path).1, entry.is_directory), path);
-            }
-        }
-        let (preexisting_paths, mut moved_paths, mut private_paths) =
-            (self.list_preexisting_paths()?, Vec::new(), Vec::new());
-        let mut old_index = IndexEditor::new(&self.database);
-        let mut arrived_entries = Vec::new();
-        for (path, is_directory) in new_entries {
-            let (parent, name) = split_path(path);
-            if !is_directory
-                || !old_index
-                    .get_directory(parent)?
-                    .subdirectories
-                    .contains(name)
-            {
-                arrived_entries.push((path, is_directory));
-            }
-        }
-        let mut sources = self.find_sources_by_text(scan, written_paths)?;
-        sources.retain(|_, source| entries.contains_key(source));
-        let arrived_paths = arrived_entries.iter().map(|(path, _)| *path);
-        sources.append(&mut self.find_source_directories(scan, arrived_paths)?);
-        for (path, is_directory) in arrived_entries {
-            let name = split_path(path).1;
-            let own = entries
-                .get_key_value(path)
-                .filter(|(_, entry)| entry.is_directory == is_directory);
-            let is_written = written_paths.iter().any(|written| written == path);
-            let source = own.map(|(path, _)| path).or_else(|| {
-                let named = by_name.get(&(name, is_directory)).filter(|_| !is_written);
-                named
-                    .or_else(|| by_identity.get(&self.identify_file(path)?))
-                    .copied()
+    pub(super) fn save_admission(&self, state: &mut DiskState) -> Result<()> {
+        let mut update = std::mem::take(&mut state.admission);
+        let find_entry = |path: &str| {
+            let (directory, name) = split_path(path);
+            Some(state.records.get(directory)?.files.get(name))
+        };
+        let has_entry = |path: &str| find_entry(path).flatten().is_some_and(IndexEntry::is_read);
+        // A checkout has written the thread's file there.
+        (update.state.listed_paths).retain(|path, _| !has_entry(path));
+        if let Some(seen) = &mut update.seen_files {
+            seen.public_files.retain(|path, _| {
+                let is_absent = || state.is_complete && !self.has_file(path);
+                !(has_entry(path) || update.listed_paths.contains(path) || is_absent())
             });
-            match source.or(sources.get(path)) {
-                Some(source) if preexisting_paths.contains(source) => {
-                    moved_paths.push(path.to_owned())
-                }
-                Some(_) => private_paths.push(path.to_owned()),
-                None => {}
-            }
+            // The files of a directory that scans now enter have entries of their own.
+            let is_entered = |path: &String, entry: &PrivateEntry| {
+                entry.is_directory && state.is_complete && state.records.contains_key(path)
+            };
+            (seen.private_entries).retain(|path, entry| !is_entered(path, entry));
+            self.database.set_value(SEEN_FILES_KEY, seen)?;
         }
-        if moved_paths.is_empty() && private_paths.is_empty() {
-            return Ok(false);
+        if state.is_complete {
+            update.state.named_paths.clear();
+            (update.state.has_private_removal, update.state.has_full_scan) = (false, true);
         }
-        self.database.run_transaction(|| {
-            for path in &private_paths {
-                let message = format!("{path} has lost its ignore rule, but is recorded only after `git add` or `cdg add`");
-                self.database.add_warning(&message, 1)?;
-            }
-            self.add_paths(PRIVATE_PATHS_KEY, private_paths)?;
-            self.add_preexisting_paths(moved_paths)
-        })?;
-        Ok(true)
+        // What git has written is git's, however old it is.
+        let edited_paths = HashSet::<_>::from_iter(state.changes.iter().map(|file| &file.path));
+        (update.older_paths)
+            .retain(|path| edited_paths.contains(path) || state.unsettled_paths.contains(path));
+        self.add_paths(ADMITTED_PATHS_KEY, update.older_paths)?;
+        self.save_removed_digests(update.removed_digests)?;
+        self.note_moved_files(update.moved_paths)?;
+        self.database.set_value(ADMISSION_KEY, &update.state)
     }
 
-    /// Admits each recorded file that has moved to the path of one that predates the thread.
-    /// Returns whether there are any.
-    pub(super) fn admit_moved_files(
-        &self,
-        scan: &Scan,
-        preexisting_paths: &BTreeSet<String>,
-    ) -> Result<bool> {
-        let removed_digests =
-            HashSet::<u64>::from_iter(scan.list_removals().map(|(_, digest)| digest));
-        if removed_digests.is_empty() {
-            return Ok(false);
-        }
-        let entries = self.load_excluded_entries()?;
-        let is_new = |path: &&String| {
-            entries
-                .get(*path)
-                .is_none_or(|entry| entry.identity != self.identify_file(path))
-        };
-        if self.follow_forced_files(scan, scan.ignored_paths.iter().filter(is_new))? {
-            return Ok(true);
-        }
-        let is_moved = |path: &&String| {
-            preexisting_paths.contains(*path)
-                && is_new(path)
-                && self
-                    .read_disk_digest(path)
-                    .is_some_and(|digest| removed_digests.contains(&digest))
-        };
-        let paths = Vec::from_iter(scan.ignored_paths.iter().filter(is_moved).cloned());
-        if paths.is_empty() {
-            return Ok(false);
-        }
-        let mut index = IndexEditor::new(&self.database);
-        self.database.run_transaction(|| {
-            self.admit_preexisting_paths(&mut index, &paths)?;
-            index.save()
-        })?;
-        self.remove_admitted_paths(&paths)?;
-        Ok(true)
+    /// Lists the files that had text before they were admitted, which is not recorded yet.
+    pub fn list_admitted_paths(&self) -> Result<BTreeSet<String>> {
+        self.load_paths(ADMITTED_PATHS_KEY)
     }
 
-    /// Notes the new path of each filtered file that `scan` found moved. Returns all filtered paths.
-    pub(super) fn follow_filtered_files(
-        &self,
-        scan: &Scan,
-        written_paths: &[String],
-    ) -> Result<BTreeSet<String>> {
-        if scan.changes.iter().all(|change| change.old_entry.is_some()) {
-            return Ok(BTreeSet::new());
-        }
-        let paths = self.list_filtered_paths()?;
-        let removals = scan
-            .list_removals()
-            .filter(|(path, _)| paths.contains(*path));
-        let (old_paths, digests): (Vec<_>, HashSet<_>) = removals
-            .map(|(path, digest)| (path.as_str(), digest))
-            .unzip();
-        if old_paths.is_empty() {
-            return Ok(paths);
-        }
-        // A file that was also edited keeps its name or most of its text, or after `git mv` its object in git's index.
-        let names = HashSet::<_>::from_iter(old_paths.iter().map(|path| split_path(path).1));
-        let mut staged_paths = HashSet::new();
-        if let Some(repository) = self.get_checkout() {
-            // `HEAD` may have no commit.
-            let old_entries = repository.list_tree("HEAD", &old_paths).unwrap_or_default();
-            let objects =
-                HashSet::<_>::from_iter(old_entries.into_iter().map(|entry| entry.object));
-            let entries = repository.list_index_entries(
-                &scan
-                    .changes
-                    .iter()
-                    .map(|change| change.path.as_str())
-                    .collect(),
-            )?;
-            staged_paths.extend(
-                entries
-                    .into_iter()
-                    .filter(|entry| objects.contains(&entry.object))
-                    .map(|entry| entry.path),
-            );
-        }
-        let sources = self.find_sources_by_text(scan, written_paths)?;
-        let moves = scan.changes.iter().filter(|change| {
-            (change.old_entry.is_none()
-                && (names.contains(split_path(&change.path).1)
-                    || sources.contains_key(change.path.as_str())
-                    || staged_paths.contains(&change.path)))
-                || (self.read_disk_digest(&change.path))
-                    .is_some_and(|digest| digests.contains(&digest))
-        });
-        self.add_paths(FILTERED_PATHS_KEY, moves.map(|change| change.path.clone()))?;
-        Ok(paths)
+    pub fn remove_admitted_paths(&self, recorded_paths: &[String]) -> Result<()> {
+        self.remove_paths(ADMITTED_PATHS_KEY, recorded_paths)
     }
 
-    /// Adds a failure to `report` for each file that has lost its filter. `results` say for each
-    /// path whether the conversion changed its bytes.
-    pub(super) fn check_filters<'a>(
-        &self,
-        conversion: Conversion,
-        results: impl Iterator<Item = (&'a str, bool)>,
-        report: &mut ConversionReport,
-    ) -> Result<()> {
-        let (known_paths, mut new_paths) = (self.list_filtered_paths()?, Vec::new());
-        let current_paths = BTreeSet::from_iter(report.filtered_paths.clone());
-        for (path, is_changed) in results {
-            if current_paths.contains(path) {
-                new_paths.extend(is_changed.then(|| path.to_owned()));
-            } else if known_paths.contains(path) && !matches!(conversion, Conversion::Smudge) {
-                let reason = "it has lost its git filter; `cdg add` records it in clear text";
-                report.failures.insert(path.to_owned(), reason.to_owned());
-                report.filtered_paths.push(path.to_owned());
+    /// Returns why the file at `path`, which need not exist, is on the list.
+    pub fn find_listed_reason(&self, path: &str) -> Result<Option<Reason>> {
+        Ok(self.load_admission_state()?.listed_paths.remove(path))
+    }
+
+    /// Lists the files of the list that are on disk, and that no rule ignores.
+    pub fn list_listed_files(&self) -> Result<BTreeMap<String, Reason>> {
+        let (mut index, mut reasons) = (IndexEditor::new(&self.database), BTreeMap::new());
+        for (path, reason) in self.load_admission_state()?.listed_paths {
+            if self.has_file(&path) && index.get_entry(&path)?.is_none() {
+                reasons.insert(path, reason);
             }
         }
-        self.add_paths(FILTERED_PATHS_KEY, new_paths)
+        if !reasons.is_empty() {
+            let candidates = reasons.keys().map(|path| (path.clone(), false));
+            for path in self.select_ignored_paths(candidates.collect())? {
+                reasons.remove(&path);
+            }
+        }
+        Ok(reasons)
+    }
+
+    /// Returns those of `paths` that scans skip because a mount has changed. A file that was written
+    /// there would vanish when the recorded files return.
+    pub fn select_unmounted_paths(&self, paths: &BTreeSet<String>) -> Result<Vec<String>> {
+        let (root, mut index) = (self.open_root()?, IndexEditor::new(&self.database));
+        let mut directories =
+            BTreeSet::from_iter(paths.iter().flat_map(|path| list_ancestors(path)));
+        for path in directories.clone() {
+            let record = index.get_directory(path)?;
+            // The write reports a directory that cannot be opened.
+            let is_unmounted = record.identity.is_some()
+                && (root.open_descendant(path, false).ok().flatten()).is_some_and(|handle| {
+                    (handle.read_own_identity())
+                        .is_ok_and(|identity| has_other_mount(&handle, record, identity))
+                });
+            if !is_unmounted {
+                directories.remove(path);
+            }
+        }
+        let is_inside =
+            |path: &&String| list_ancestors(path).any(|path| directories.contains(path));
+        Ok(paths.iter().filter(is_inside).cloned().collect())
+    }
+
+    /// Also lists what the last scan of all files could not record.
+    pub fn list_unrecorded_files(&self) -> Result<Vec<UnrecordedFile>> {
+        let files = self.list_listed_files()?.into_iter();
+        let mut reasons =
+            BTreeMap::from_iter(files.map(|(path, reason)| (path, reason.to_string())));
+        for (path, reason) in self.list_skipped_paths()? {
+            let absolute = self.layout.get_root().join(&path);
+            // A fork or a worktree inside this directory records its own files.
+            if !(absolute.is_dir() && matches!(Layout::load(&absolute), Ok(Some(_)))) {
+                reasons.insert(path, reason);
+            }
+        }
+        let files = (reasons.into_iter()).map(|(path, reason)| UnrecordedFile { path, reason });
+        Ok(files.collect())
+    }
+}
+
+/// Makes `scan` equal to one that has left out the new files at `paths`.
+fn remove_new_files(scan: &mut Scan, paths: &BTreeSet<String>) {
+    scan.changes.retain(|change| !paths.contains(&change.path));
+    scan.inspected_paths.retain(|path| !paths.contains(path));
+    for path in paths {
+        let (directory, name) = split_path(path);
+        if let Some(record) = scan.records.get_mut(directory) {
+            record.files.remove(name);
+        }
+        scan.ignored_paths.push(path.clone());
     }
 }

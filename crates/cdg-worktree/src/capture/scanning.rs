@@ -10,9 +10,10 @@ use super::Capture;
 use super::disk_state::DiskState;
 use super::file_rules::FileRules;
 use super::git_changes::{GitChange, extract_git_change, list_overwritten_files};
+use super::hidden_edits::hash_lines;
 use super::index_editor::IndexEditor;
 use super::running_commands::RunningCommands;
-use super::temporary_copies::{TEMPORARY_COPY_REASON, list_temporary_copies};
+use crate::admission::scan_time::ScanTime;
 use crate::clock::get_time_ms;
 use crate::disk::content::FileChange;
 use crate::disk::handle::DirectoryHandle;
@@ -28,10 +29,6 @@ const UNSETTLED_GIT_KEY: &str = "unsettled_git";
 const SKIPPED_PATHS_KEY: &str = "skipped_paths";
 /// The paths that the next complete scan inspects, although no notification may name them.
 const REQUESTED_PATHS_KEY: &str = "requested_paths";
-/// The files that have changed while git hid them, and that no scan has found visible since.
-const HIDDEN_EDITS_KEY: &str = "hidden_edits";
-/// Those that a scan has then spooled, until they are recorded.
-const REVEALED_PATHS_KEY: &str = "revealed_paths";
 /// For each unsettled path, the number of consecutive scans that have left it out.
 const DELAY_COUNTS_KEY: &str = "delay_counts";
 /// A file that stays open, such as a log, delays other changes by at most this many scans.
@@ -153,17 +150,7 @@ impl Capture {
         let is_urgent = written_paths.is_some() || matches!(scope, Scope::All);
         let written_paths = written_paths.unwrap_or_default();
         self.admit_unscanned_writes()?;
-        let preexisting_paths = self.list_preexisting_paths()?;
-        if written_paths
-            .iter()
-            .any(|path| preexisting_paths.contains(path))
-        {
-            let mut index = IndexEditor::new(&self.database);
-            self.database.run_transaction(|| {
-                self.admit_preexisting_paths(&mut index, written_paths)?;
-                index.save()
-            })?;
-        }
+        self.name_written_paths(written_paths)?;
         let old_git: Option<GitState> = self.database.get_value(GIT_STATE_KEY)?;
         let access_times = self.get_checkout().and_then(Repository::read_access_times);
         let known_git = old_git.clone().unwrap_or_default();
@@ -172,13 +159,9 @@ impl Capture {
         let mut is_complete = !matches!(scope, Scope::Paths(_))
             || new_git != known_git
             || !undecided_paths.is_empty();
-        let mut has_moved_file = false;
         for attempt_count in 1.. {
             let rules = self.refresh_rules()?;
-            if std::mem::take(&mut has_moved_file) {
-                // A moved file is exempt from ignore rules after this attempt only if git tracks it.
-                self.invalidate_rules()?;
-            }
+            let (start_time, admission) = (ScanTime::read_clock(), self.load_admission_state()?);
             let scope = if is_complete {
                 self.widen_scope(scope)?
             } else {
@@ -186,9 +169,9 @@ impl Capture {
             };
             let exclusions = Exclusions {
                 ignore_rules: self.create_ignore_rules(&rules.settings)?,
-                paths: self.list_preexisting_paths()?,
+                paths: admission.listed_paths.keys().cloned().collect(),
             };
-            let scan = scan_tree(
+            let mut scan = scan_tree(
                 self.layout.get_root(),
                 &scope,
                 &self.database.read_directories(&scope)?,
@@ -202,14 +185,7 @@ impl Capture {
                 .iter()
                 .filter(|change| change.old_entry.is_none() && change.file.is_some());
             let created_paths = Vec::from_iter(creations.map(|change| &change.path));
-            if self.follow_checkout_rules(&created_paths)?
-                || self.follow_preexisting_files(created_paths)?
-                || self.follow_excluded_entries(&scan, written_paths)?
-            {
-                continue;
-            }
-            if self.admit_moved_files(&scan, &exclusions.paths)? {
-                has_moved_file = true;
+            if self.follow_checkout_rules(&created_paths)? {
                 continue;
             }
             if scan
@@ -239,18 +215,21 @@ impl Capture {
                     self.find_removal_time(&scan, times.listing_time_ms, written_paths)?,
                 ))
             });
-            self.admit_older_forced_files(&scan)?;
+            let mut admission = self.admit_files(&mut scan, &rules, admission, written_paths)?;
             let mut delayed_paths = self.list_unsettled_moves(&scan, is_urgent)?;
+            delayed_paths.append(&mut admission.delayed_paths);
             if !is_urgent {
                 delayed_paths
                     .append(&mut self.list_edits_after_git(&scan, [&known_git, &new_git])?);
             }
-            let state = self.select_changes(scan, &rules, written_paths, delayed_paths)?;
+            let state = self.select_changes(scan, &rules, delayed_paths)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
             let latest_git = self.refresh_git_state(&new_git)?;
             if latest_git == new_git || attempt_count > MAX_SCAN_ATTEMPT_COUNT {
                 let is_exhaustive = matches!(scope, Scope::All);
                 return Ok(DiskState {
+                    admission,
+                    start_time: is_complete.then_some(start_time),
                     is_complete,
                     is_exhaustive,
                     old_git,
@@ -433,43 +412,17 @@ impl Capture {
         &self,
         mut scan: Scan,
         rules: &FileRules,
-        written_paths: &[String],
         mut unsettled_paths: BTreeSet<String>,
     ) -> Result<DiskState> {
-        let mut refused_paths = BTreeSet::new();
         unsettled_paths.append(&mut self.list_possible_git_removals(&scan));
-        let mut private_paths = self.follow_filtered_files(&scan, written_paths)?;
-        private_paths.extend(rules.hidden_paths.iter().cloned());
-        let mut copies =
-            list_temporary_copies(self.layout.get_root(), &scan, &private_paths, written_paths);
-        if let Some(repository) = self.get_checkout() {
-            let tracked = repository
-                .list_index_entries(&copies.iter().map(|copy| copy.path.as_str()).collect())?;
-            copies.retain(|copy| tracked.iter().all(|entry| entry.path != copy.path));
-        }
-        for copy in copies {
-            if copy.age_ms < OPEN_FILE_IDLE_MS {
-                unsettled_paths.insert(copy.path);
-            } else if copy.is_certain {
-                scan.skipped
-                    .push((copy.path.clone(), TEMPORARY_COPY_REASON.to_owned()));
-                refused_paths.insert(copy.path);
-            }
-        }
-        scan.changes
-            .retain(|change| !refused_paths.contains(&change.path));
         // Every scan finds the files outside a sparse checkout absent.
         (scan.inspected_paths).retain(|path| !rules.hidden_paths.contains(path));
         let mut index = IndexEditor::with_records(&self.database, scan.records);
-        refused_paths
-            .iter()
-            .try_for_each(|path| index.remove_entry(path))?;
         let mut state = DiskState {
             unsettled_paths,
             inspected_paths: scan.inspected_paths,
             skipped: scan.skipped,
             rename_time_ms: scan.rename_time_ms,
-            excluded_paths: scan.ignored_paths.clone(),
             ignored_paths: scan.ignored_paths,
             ..DiskState::default()
         };
@@ -515,7 +468,11 @@ impl Capture {
         for (change, disk_content) in changes.into_iter().zip(disk_contents) {
             let path = change.path.clone();
             if rules.hidden_paths.contains(&path) {
-                state.hidden_paths.push(path.clone());
+                let lines = disk_content
+                    .as_ref()
+                    .filter(|_| change.is_loaded)
+                    .and_then(hash_lines);
+                state.hidden_files.insert(path.clone(), lines);
                 state.ignored_paths.push(path);
             } else if !change.is_loaded
                 || state.unsettled_paths.contains(&path)
@@ -762,8 +719,8 @@ impl Capture {
 
     /// Call this inside the database transaction that spools the changes of `state`.
     pub(super) fn save_index(&self, mut state: DiskState) -> Result<()> {
-        self.save_excluded_entries(&state)?;
-        self.save_hidden_edits(&state)?;
+        self.save_admission(&mut state)?;
+        self.save_hidden_edits(&mut state)?;
         if !state.changes.is_empty()
             || !state.inspected_paths.is_empty()
             || state.has_git_activity()
@@ -800,39 +757,6 @@ impl Capture {
             self.database.set_value(SKIPPED_PATHS_KEY, &state.skipped)?;
         }
         IndexEditor::with_records(&self.database, state.records).save()
-    }
-
-    fn save_hidden_edits(&self, state: &DiskState) -> Result<()> {
-        self.add_paths(HIDDEN_EDITS_KEY, state.hidden_paths.iter().cloned())?;
-        let mut paths = self.load_paths(HIDDEN_EDITS_KEY)?;
-        let visible_paths = BTreeSet::from_iter(
-            state
-                .inspected_paths
-                .iter()
-                .filter(|path| paths.remove(*path)),
-        );
-        if visible_paths.is_empty() {
-            return Ok(());
-        }
-        let edits = (state.changes.iter())
-            .filter(|change| change.content.is_some() && visible_paths.contains(&change.path));
-        self.add_paths(REVEALED_PATHS_KEY, edits.map(|change| change.path.clone()))?;
-        self.database.set_value(HIDDEN_EDITS_KEY, &paths)
-    }
-
-    /// Lists the spooled files whose changes git had hidden.
-    pub fn list_revealed_paths(&self) -> Result<BTreeSet<String>> {
-        self.load_paths(REVEALED_PATHS_KEY)
-    }
-
-    pub fn remove_revealed_paths(&self, recorded_paths: &[String]) -> Result<()> {
-        self.database.run_transaction(|| {
-            let mut paths = self.list_revealed_paths()?;
-            for path in recorded_paths {
-                paths.remove(path);
-            }
-            self.database.set_value(REVEALED_PATHS_KEY, &paths)
-        })
     }
 
     fn load_delay_counts(&self) -> Result<BTreeMap<String, u8>> {

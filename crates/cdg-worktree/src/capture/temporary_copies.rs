@@ -12,8 +12,6 @@ use crate::disk::scan::Scan;
 use crate::disk::split_path;
 use crate::lineage::is_unrelated;
 
-pub const TEMPORARY_COPY_REASON: &str =
-    "it looks like a temporary copy of an ignored file; `cdg add` records it";
 /// Files are compared by prefixes of this size.
 const SAMPLE_BYTES: u64 = 256 << 10;
 /// `mkstemp` ends a name with this many letters and digits.

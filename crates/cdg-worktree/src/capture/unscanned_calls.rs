@@ -1,4 +1,4 @@
-//! A closing hook admits the older untracked files that its call has written. If it could not scan,
+//! A closing hook names the files that its call has written. If it could not scan,
 //! the next scan does.
 
 use std::collections::BTreeMap;
@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use super::Capture;
 use super::database::Database;
 use super::index_editor::IndexEditor;
+use crate::admission::Naming;
 use crate::error::Result;
 use crate::hooks::event::{EventKind, HookEvent};
 
@@ -52,15 +53,9 @@ impl Capture {
         database.run_transaction(|| {
             calls.append(&mut database.load_unscanned_calls()?);
             let mut index = IndexEditor::new(database);
-            let preexisting_paths = self.list_preexisting_paths()?;
-            for paths in calls.values_mut() {
-                paths.retain(|path| preexisting_paths.contains(path));
-                self.admit_preexisting_paths(&mut index, &*paths)?;
-                self.request_scan(paths.clone())?;
-            }
+            self.name_paths(&mut index, calls.values().flatten(), Naming::Call)?;
             database.remove_value(UNSCANNED_CALLS_KEY)?;
             index.save()
-        })?;
-        (calls.iter()).try_for_each(|(call_key, paths)| self.confirm_created_files(call_key, paths))
+        })
     }
 }

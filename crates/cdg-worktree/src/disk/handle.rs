@@ -4,11 +4,13 @@ use std::fs::File;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use cdg_delta::{FileMode, limits};
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 
 use super::content::{FileContent, decode_mode};
 use super::split_path;
@@ -20,8 +22,16 @@ pub struct Fingerprint(pub u64);
 
 /// A hash of a file's inode number and birth time. A rename keeps it, and a new file that reuses the
 /// inode number has another. Without birth times, the modification time stands in.
-#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Serialize, Deserialize)]
 pub struct FileIdentity(pub u64);
+
+/// Changes when a directory is replaced, or a file system is mounted or unmounted there.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct DirectoryIdentity {
+    /// Of the inode number and, if there is one, the birth time.
+    pub hash: u64,
+    pub is_mount_point: bool,
+}
 
 #[derive(Clone, Copy)]
 pub struct FilePermissions {
@@ -149,6 +159,15 @@ impl DirectoryHandle {
             .ok()?
             .hash(&mut hasher);
         Some(FileIdentity(hasher.finish()))
+    }
+
+    pub fn read_own_identity(&self) -> io::Result<DirectoryIdentity> {
+        let (metadata, mut hasher) = (self.0.metadata()?, DefaultHasher::new());
+        (metadata.ino(), metadata.created().ok()).hash(&mut hasher);
+        Ok(DirectoryIdentity {
+            hash: hasher.finish(),
+            is_mount_point: platform::is_mount_point(&self.0)?,
+        })
     }
 
     pub fn list_names(&self) -> io::Result<Vec<Vec<u8>>> {

@@ -3,7 +3,6 @@
 //! Recording is automatic, so checking out a commit from before the rule for `.env`, or receiving
 //! a remote edit that removes it, would otherwise upload the file.
 
-use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -14,6 +13,7 @@ use gix_ignore::glob::pattern::Case;
 use gix_ignore::glob::wildmatch::Mode;
 
 use super::handle::DirectoryHandle;
+use super::split_path;
 use crate::error::{IoContext, Result};
 
 pub const IGNORE_FILE_NAME: &str = ".gitignore";
@@ -32,8 +32,6 @@ pub struct IgnoreRules {
     case: Case,
     matchers: OnceLock<Vec<Vec<Pattern>>>,
     is_directory_ignored: OnceLock<bool>,
-    /// Files and directories that are ignored whatever the rules say.
-    private_paths: Arc<BTreeSet<String>>,
 }
 
 enum RuleSource {
@@ -47,11 +45,7 @@ enum RuleSource {
 
 impl IgnoreRules {
     /// Returns the rules that have a lower priority than the root's `.gitignore`.
-    pub fn create_base(
-        files: Vec<PathBuf>,
-        ignores_case: bool,
-        private_paths: BTreeSet<String>,
-    ) -> Arc<Self> {
+    pub fn create_base(files: Vec<PathBuf>, ignores_case: bool) -> Arc<Self> {
         let case = if ignores_case {
             Case::Fold
         } else {
@@ -61,7 +55,7 @@ impl IgnoreRules {
             files,
             read_failure: OnceLock::new(),
         };
-        Self::new(None, "", source, case, private_paths.into())
+        Self::new(None, "", source, case)
     }
 
     pub fn enter_directory(self: &Arc<Self>, directory: &str, texts: &[String]) -> Arc<Self> {
@@ -70,7 +64,6 @@ impl IgnoreRules {
             directory,
             RuleSource::Versions(texts.to_vec()),
             self.case,
-            self.private_paths.clone(),
         )
     }
 
@@ -89,7 +82,6 @@ impl IgnoreRules {
         directory: &str,
         source: RuleSource,
         case: Case,
-        private_paths: Arc<BTreeSet<String>>,
     ) -> Arc<Self> {
         Arc::new(Self {
             parent,
@@ -98,7 +90,6 @@ impl IgnoreRules {
             case,
             matchers: OnceLock::new(),
             is_directory_ignored: OnceLock::new(),
-            private_paths,
         })
     }
 
@@ -110,7 +101,6 @@ impl IgnoreRules {
         });
         let mut levels = std::iter::successors(Some(self), |rules| rules.parent.as_deref());
         *is_directory_ignored
-            || self.private_paths.contains(path)
             || levels.find_map(|rules| rules.match_path(path, is_directory)) == Some(true)
     }
 
@@ -127,18 +117,17 @@ impl IgnoreRules {
                     .last()?;
                 match_patterns(current, relative, is_directory, rules.case)
             });
-        !self.private_paths.contains(path)
-            && match self
-                .parent
-                .as_ref()
-                .filter(|_| self.is_directory_ignored.get() == Some(&true))
-            {
-                Some(parent) => {
-                    !result.unwrap_or_else(|| is_ignored_by_default(path))
-                        && parent.is_negated(&self.directory, true)
-                }
-                None => result == Some(false),
+        match self
+            .parent
+            .as_ref()
+            .filter(|_| self.is_directory_ignored.get() == Some(&true))
+        {
+            Some(parent) => {
+                !result.unwrap_or_else(|| is_ignored_by_default(path))
+                    && parent.is_negated(&self.directory, true)
             }
+            None => result == Some(false),
+        }
     }
 
     /// Returns whether this level ignores `path`, or `None` if no rule mentions it.
@@ -221,6 +210,11 @@ pub fn is_ignored_by_default(path: &str) -> bool {
     match_patterns(&PATTERNS, path, false, Case::Sensitive) == Some(true)
 }
 
+/// Editors and downloads write under such a name, and then move the file into place.
+pub fn is_staging_path(path: &str) -> bool {
+    is_ignored_by_default(path) && !split_path(path).1.starts_with(".env")
+}
+
 fn list_rules(text: &str) -> impl Iterator<Item = &str> {
     let lines = text.lines().map(|line| line.trim_start_matches('\u{feff}'));
     lines.filter(|line| !line.trim().is_empty() && !line.starts_with('#'))
@@ -274,7 +268,7 @@ mod tests {
 
     #[test]
     fn nested_rules_override_outer_rules_but_not_ignored_directories() {
-        let base = IgnoreRules::create_base(Vec::new(), false, BTreeSet::new());
+        let base = IgnoreRules::create_base(Vec::new(), false);
         let root = base.enter_directory("", &["\u{feff}*.log\r\n/build/\r\n".into()]);
         let source = root.enter_directory("src", &["!keep.log".into()]);
         let build = root.enter_directory("build", &["!keep.log".into()]);

@@ -7,7 +7,7 @@
 //! There is one record for each directory, so a hook decodes and writes only what it needs:
 //!
 //! ```text
-//! record = fingerprint:u64le  count file*  count subdirectory:str*  count ignore_text:str*
+//! record = fingerprint:u64le  count file*  count subdirectory:str*  count ignore_text:str*  [flags:u8  [identity:u64le]]
 //! file   = name:str  fingerprint:u64le  blob:[u8; 32]  mode:varint  flags:u8  [disk_digest:u64le]  [identity:u64le]
 //! ```
 
@@ -17,7 +17,7 @@ use cdg_delta::binary::{Reader, write_bytes, write_varint};
 use cdg_delta::{BlobId, DecodeError, FileMode};
 
 use super::content::{FileContent, decode_mode, encode_mode};
-use super::handle::{FileIdentity, Fingerprint};
+use super::handle::{DirectoryIdentity, FileIdentity, Fingerprint};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct IndexEntry {
@@ -40,6 +40,11 @@ const STALE_FLAG: u8 = 2;
 const CONVERTED_FLAG: u8 = 4;
 /// The file's identity follows. Releases up to 0.3.1 stored none.
 const IDENTITY_FLAG: u8 = 8;
+
+/// The flags of a directory, which releases up to 0.3.1 did not store. Its identity follows the first.
+const DIRECTORY_IDENTITY_FLAG: u8 = 1;
+const MOUNT_POINT_FLAG: u8 = 2;
+const NESTED_CHECKOUT_FLAG: u8 = 4;
 
 impl IndexEntry {
     /// Matches no file, so the next scan reports the file as changed.
@@ -67,6 +72,11 @@ impl IndexEntry {
         }
     }
 
+    /// Returns `false` for the entry that only makes a scan read a new file.
+    pub fn is_read(&self) -> bool {
+        (self.blob, self.disk_digest) != (Self::UNREAD.blob, Self::UNREAD.disk_digest)
+    }
+
     pub fn has_same_content(&self, other: &IndexEntry) -> bool {
         (self.blob, self.mode) == (other.blob, other.mode)
     }
@@ -84,6 +94,10 @@ pub struct DirectoryRecord {
     pub subdirectories: BTreeSet<String>,
     /// The retained versions of the directory's `.gitignore`; the last is the current one.
     pub ignore_texts: Vec<String>,
+    /// As of the last listing. `None` accepts any directory.
+    pub identity: Option<DirectoryIdentity>,
+    /// Whether it was in a submodule or another checkout then, so that no new file was added.
+    pub is_nested_checkout: bool,
 }
 
 impl DirectoryRecord {
@@ -109,17 +123,49 @@ impl DirectoryRecord {
         }
         write_strings(&mut output, self.subdirectories.iter());
         write_strings(&mut output, self.ignore_texts.iter());
+        let flags = [
+            (self.identity.is_some(), DIRECTORY_IDENTITY_FLAG),
+            (
+                self.identity
+                    .is_some_and(|identity| identity.is_mount_point),
+                MOUNT_POINT_FLAG,
+            ),
+            (self.is_nested_checkout, NESTED_CHECKOUT_FLAG),
+        ];
+        output.push(
+            flags
+                .iter()
+                .filter(|(is_set, _)| *is_set)
+                .map(|(_, flag)| flag)
+                .sum(),
+        );
+        if let Some(identity) = self.identity {
+            output.extend(identity.hash.to_le_bytes());
+        }
         output
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
-        let record = Self {
+        let mut record = Self {
             fingerprint: read_fingerprint(&mut reader)?,
             files: read_list(&mut reader, read_file)?,
             subdirectories: read_list(&mut reader, read_string)?,
             ignore_texts: read_list(&mut reader, read_string)?,
+            ..Self::default()
         };
+        let flags = if reader.is_empty() {
+            0
+        } else {
+            reader.read_u8()?
+        };
+        record.is_nested_checkout = flags & NESTED_CHECKOUT_FLAG != 0;
+        if flags & DIRECTORY_IDENTITY_FLAG != 0 {
+            record.identity = Some(DirectoryIdentity {
+                hash: u64::from_le_bytes(reader.read_array()?),
+                is_mount_point: flags & MOUNT_POINT_FLAG != 0,
+            });
+        }
         reader.expect_end()?;
         Ok(record)
     }

@@ -2,7 +2,7 @@
 //!
 //! An unchanged tree costs one `fstatat` for each file, in parallel over directories. A directory
 //! is listed, and a file read, only when its fingerprint has changed. A file that cannot be read
-//! gives a warning, never a removal.
+//! is skipped, never removed, and so are the files of a file system that has been unmounted.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
@@ -14,10 +14,10 @@ use rayon::prelude::*;
 
 use super::aliases::{Alias, classify_aliases};
 use super::content::FileContent;
-use super::handle::{DirectoryHandle, Fingerprint, Metadata};
+use super::handle::{DirectoryHandle, DirectoryIdentity, Fingerprint, Metadata};
 use super::ignore_rules::{IGNORE_FILE_NAME, IgnoreRules, update_ignore_texts};
 use super::index::{DirectoryRecord, IndexEntry};
-use super::{STATE_DIRECTORY_NAME, is_reserved_name, join_path, list_ancestors};
+use super::{STATE_DIRECTORY_NAME, is_reserved_name, join_path, list_ancestors, split_path};
 use crate::clock::get_time_ms;
 use crate::error::{IoContext, Result};
 
@@ -25,6 +25,9 @@ use crate::error::{IoContext, Result};
 const INDEX_BYTES_PER_THREAD: usize = 100_000;
 const MAX_RETAINED_FILE_BYTES: usize = 256 << 10;
 const RESERVED_DESCRIPTOR_COUNT: i32 = 512;
+const NESTED_CHECKOUT_REASON: &str = "it is a submodule or another checkout; run `cdg init` there";
+const CHANGED_MOUNT_REASON: &str =
+    "a file system was mounted or unmounted there; `cdg add` records the removal of its files";
 
 #[derive(Clone)]
 pub enum Scope {
@@ -67,6 +70,27 @@ pub struct DiskChange {
     pub is_loaded: bool,
 }
 
+impl DiskChange {
+    pub fn new(
+        path: String,
+        old_entry: Option<IndexEntry>,
+        mut file: Option<(FileContent, Metadata)>,
+    ) -> Self {
+        let large_file = file
+            .as_mut()
+            .filter(|(content, _)| content.bytes.len() > MAX_RETAINED_FILE_BYTES);
+        let is_loaded = large_file
+            .map(|(content, _)| std::mem::take(&mut content.bytes))
+            .is_none();
+        Self {
+            path,
+            old_entry,
+            file,
+            is_loaded,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Scan {
     /// Sorted by path.
@@ -75,9 +99,10 @@ pub struct Scan {
     pub inspected_paths: Vec<String>,
     /// The records that differ from the stored ones.
     pub records: HashMap<String, DirectoryRecord>,
-    /// `(path, reason)` for each file that could not be recorded.
+    /// `(path, reason)` for each file or directory that could not be recorded.
     pub skipped: Vec<(String, String)>,
-    /// The unrecorded files and directories in the directories that were listed.
+    /// The excluded files and directories in the directories that were listed, and the changed files
+    /// that a rule has come to ignore.
     pub ignored_paths: Vec<String>,
     /// When a name last changed in a directory that was listed.
     pub rename_time_ms: u64,
@@ -86,6 +111,29 @@ pub struct Scan {
 }
 
 impl Scan {
+    pub fn add_change(&mut self, change: DiskChange) {
+        self.inspected_paths.push(change.path.clone());
+        self.changes.push(change);
+    }
+
+    pub fn sort_changes(&mut self) {
+        (self.changes).sort_unstable_by(|left, right| left.path.cmp(&right.path));
+    }
+
+    /// Returns the new index entry of a file in a changed directory.
+    pub fn find_entry(&self, path: &str) -> Option<&IndexEntry> {
+        let (directory, name) = split_path(path);
+        self.records.get(directory)?.files.get(name)
+    }
+
+    /// Lists the files that no earlier scan has read.
+    pub fn list_new_paths(&self) -> impl Iterator<Item = &String> {
+        let creations = self.changes.iter().filter(|change| {
+            change.file.is_some() && !change.old_entry.is_some_and(|entry| entry.is_read())
+        });
+        creations.map(|change| &change.path)
+    }
+
     /// Lists the path and the last disk digest of each removed file.
     pub fn list_removals(&self) -> impl Iterator<Item = (&String, u64)> {
         let removals = self.changes.iter().filter(|change| change.file.is_none());
@@ -129,14 +177,25 @@ pub fn scan_tree(
         time_ms: get_time_ms(),
         scan: Mutex::default(),
     };
-    let scan_root = || scanner.scan_directory("", &handle, &exclusions.ignore_rules);
+    let scan_root = || scanner.scan_directory("", &handle, &exclusions.ignore_rules, false);
     pool.map_or_else(scan_root, |pool| pool.install(scan_root))?;
     exclusions.ignore_rules.check_reads()?;
     let mut scan = scanner.scan.into_inner();
-    scan.changes
-        .sort_unstable_by(|left, right| left.path.cmp(&right.path));
+    scan.sort_changes();
     scan.skipped.sort_unstable();
     Ok(scan)
+}
+
+/// Returns whether files of `record` are missing because the directory is now that of another mount.
+pub fn has_other_mount(
+    handle: &DirectoryHandle,
+    record: &DirectoryRecord,
+    identity: DirectoryIdentity,
+) -> bool {
+    let mut names = record.files.keys().chain(&record.subdirectories);
+    (record.identity).is_some_and(|old| {
+        old.hash != identity.hash && (old.is_mount_point || identity.is_mount_point)
+    }) && names.any(|name| !matches!(handle.get_child_metadata(name), Ok(Some(_))))
 }
 
 struct Scanner<'a> {
@@ -163,10 +222,23 @@ impl Scanner<'_> {
         path: &str,
         handle: &DirectoryHandle,
         parent_rules: &Arc<IgnoreRules>,
+        is_parent_nested: bool,
     ) -> Result<()> {
         let mut record = self.decode_record(path)?;
         let metadata = handle.get_metadata().add_context("inspect", path)?;
-        let should_list = metadata.get_fingerprint() != record.fingerprint;
+        // The `.git` entry may have been that of an ancestor.
+        let should_list = metadata.get_fingerprint() != record.fingerprint
+            || (record.is_nested_checkout
+                && !is_parent_nested
+                && !self.is_in_nested_checkout(path)?);
+        if should_list && !path.is_empty() {
+            let identity = handle.read_own_identity().add_context("inspect", path)?;
+            if has_other_mount(handle, &record, identity) {
+                self.skip_path(path.to_owned(), CHANGED_MOUNT_REASON);
+                return Ok(());
+            }
+            record.identity = Some(identity);
+        }
         let may_have_rules = should_list
             || !record.ignore_texts.is_empty()
             || record.files.contains_key(IGNORE_FILE_NAME);
@@ -205,6 +277,9 @@ impl Scanner<'_> {
             let mut scan = self.scan.lock();
             scan.rename_time_ms = scan.rename_time_ms.max(metadata.get_change_time_ms());
         }
+        if record.is_nested_checkout && !is_parent_nested {
+            self.skip_path(path.to_owned(), NESTED_CHECKOUT_REASON);
+        }
 
         if directory.is_modified
             && handle
@@ -220,7 +295,14 @@ impl Scanner<'_> {
             }
             let child_path = join_path(path, name);
             match handle.open_child(name) {
-                Ok(Some(child)) => return self.scan_directory(&child_path, &child, &rules),
+                Ok(Some(child)) => {
+                    return self.scan_directory(
+                        &child_path,
+                        &child,
+                        &rules,
+                        record.is_nested_checkout,
+                    );
+                }
                 Ok(None) => return self.remove_directory(&child_path),
                 Err(error) => self.skip_path(child_path, error),
             }
@@ -292,22 +374,10 @@ impl Scanner<'_> {
         &self,
         path: String,
         old_entry: Option<IndexEntry>,
-        mut file: Option<(FileContent, Metadata)>,
+        file: Option<(FileContent, Metadata)>,
     ) {
-        let large_file = file
-            .as_mut()
-            .filter(|(content, _)| content.bytes.len() > MAX_RETAINED_FILE_BYTES);
-        let is_loaded = large_file
-            .map(|(content, _)| std::mem::take(&mut content.bytes))
-            .is_none();
-        let mut scan = self.scan.lock();
-        scan.inspected_paths.push(path.clone());
-        scan.changes.push(DiskChange {
-            path,
-            old_entry,
-            file,
-            is_loaded,
-        });
+        let change = DiskChange::new(path, old_entry, file);
+        self.scan.lock().add_change(change);
     }
 
     fn skip_path(&self, path: String, reason: impl ToString) {
@@ -378,6 +448,7 @@ impl DirectoryScanner<'_> {
             self.scanner.scan.lock().inspected_paths.push(path);
         } else {
             if !entry.is_forced && self.rules.is_ignored(&path, false) {
+                self.scanner.scan.lock().ignored_paths.push(path);
                 return Err(io::Error::other(
                     "it is modified, but matches an ignore rule; `cdg add` records it",
                 ));
@@ -408,7 +479,8 @@ impl DirectoryScanner<'_> {
             }
         }
         self.reconcile_names(record, &mut names)?;
-        if self.scanner.is_in_nested_checkout(self.path)? {
+        record.is_nested_checkout = self.scanner.is_in_nested_checkout(self.path)?;
+        if record.is_nested_checkout {
             return Ok(());
         }
         for name in names {

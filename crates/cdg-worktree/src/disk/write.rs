@@ -40,6 +40,8 @@ pub enum WriteError {
     Quarantined,
     #[error("a running tool call names the file, or may have changed it")]
     InUse,
+    #[error("a file system was mounted or unmounted at a parent directory")]
+    ChangedMount,
     #[error("it has conflict markers; remove them, or run `cdg resolve`")]
     Marked,
     #[error("{0}")]

@@ -180,11 +180,6 @@ impl Repository {
         Ok(paths)
     }
 
-    /// Lists the files that git tracks although an ignore rule matches them.
-    pub(crate) fn list_forced_paths(&self) -> Result<BTreeSet<String>> {
-        self.list_files(&["--cached", "--ignored", "--exclude-standard"])
-    }
-
     /// A nested checkout is one path that ends with `/`.
     pub(crate) fn list_untracked_paths(&self) -> Result<BTreeSet<String>> {
         self.list_files(&["--others", "--exclude-standard"])

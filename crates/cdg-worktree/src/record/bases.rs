@@ -262,7 +262,7 @@ impl Recorder<'_> {
             let Some(file) = document.find_file(base, path)? else {
                 match unimported_files.get(path) {
                     Some(entry) => index.insert_entry(path, *entry)?,
-                    None => index.remove_entry(path)?,
+                    None => index.forget_entry(path)?,
                 }
                 continue;
             };

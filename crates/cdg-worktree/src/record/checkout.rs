@@ -183,6 +183,11 @@ impl Recorder<'_> {
                 report.block_file(path, &WriteError::Quarantined);
             }
         }
+        for path in self.capture.select_unmounted_paths(&paths)? {
+            paths.remove(&path);
+            report.block_file(&path, &WriteError::ChangedMount);
+            redaction_count = self.state.redaction_count;
+        }
         let checkout = PendingCheckout {
             nonce: rand::random(),
             target,

@@ -100,14 +100,15 @@ impl Recorder<'_> {
         paths: &BTreeSet<String>,
         is_requested: bool,
     ) -> Result<BTreeSet<String>> {
-        let mut files = self.capture.list_preexisting_times(paths)?;
+        let mut files = self.capture.list_birth_times(paths)?;
         if is_requested && !files.is_empty() {
             let document = self.replica.get_document();
             let start_time_ms = match find_first_import(document, target)? {
                 Some((import, _)) => document.get_run_header(import)?.time_ms,
                 None => 0,
             };
-            files.retain(|(_, time)| *time < UNIX_EPOCH + Duration::from_millis(start_time_ms));
+            let start_time = UNIX_EPOCH + Duration::from_millis(start_time_ms);
+            files.retain(|(_, time)| time.is_none_or(|time| time < start_time));
         }
         Ok(files.into_iter().map(|(path, _)| path).collect())
     }

@@ -417,7 +417,7 @@ impl<'a> Recorder<'a> {
         database.run_transaction(|| {
             let mut index = IndexEditor::new(database);
             for (path, error) in refusals {
-                index.remove_entry(path)?;
+                index.forget_entry(path)?;
                 database.add_warning(&format!("{path} is not recorded: {error}"), 1)?;
             }
             index.save()

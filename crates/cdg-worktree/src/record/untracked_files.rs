@@ -10,6 +10,7 @@ use cdg_graph::{DeltaId, Frontier};
 
 use super::attribution::Attribution;
 use super::{Cause, Origin, Recorder, read_content};
+use crate::capture::hidden_edits::rebuild_text;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 
@@ -27,7 +28,7 @@ impl Recorder<'_> {
         time_ms: u64,
     ) -> Result<()> {
         let (admitted_paths, mut creations) = (self.capture.list_admitted_paths()?, Vec::new());
-        let revealed_paths = self.capture.list_revealed_paths()?;
+        let revealed_files = self.capture.list_revealed_files()?;
         for FileChange { path, content } in changes {
             let is_admitted = admitted_paths.contains(path)
                 && (self.replica.get_document())
@@ -35,12 +36,18 @@ impl Recorder<'_> {
                     .is_none();
             if let Some(mut content) = content
                 .clone()
-                .filter(|_| is_admitted || revealed_paths.contains(path))
+                .filter(|_| is_admitted || revealed_files.contains_key(path))
             {
-                if let Some(text) = content
-                    .as_text()
-                    .and_then(|text| attribution.reverse_edits(path, text))
-                {
+                let earlier_text = match (content.as_text(), revealed_files.get(path)) {
+                    (Some(text), Some(Some(hashes))) => {
+                        let base = self.state.get_base(path);
+                        let recorded = read_content(self.replica.get_document(), base, path)?;
+                        let recorded = recorded.as_ref().and_then(FileContent::as_text);
+                        Some(rebuild_text(hashes, [text, recorded.unwrap_or_default()]))
+                    }
+                    (text, _) => text.and_then(|text| attribution.reverse_edits(path, text)),
+                };
+                if let Some(text) = earlier_text {
                     content.bytes = text.into();
                 }
                 creations.push(FileChange {
@@ -66,7 +73,7 @@ impl Recorder<'_> {
             time_ms,
         )?;
         self.replica.get_store().flush()?;
-        self.capture.remove_revealed_paths(&paths)?;
+        self.capture.remove_revealed_files(&paths)?;
         self.capture.remove_admitted_paths(&paths)
     }
 }

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use cdg_core::Unit;
-use cdg_worktree::{Layout, Worktree};
+use cdg_worktree::{Layout, UnrecordedFile, Worktree};
 use serde_json::json;
 
 use super::conflicts::{describe_conflicts, print_conflicts, write_markers};
 use super::output::{FormatArguments, Printer, escape_controls, format_count};
 use super::sync::print_checkout;
+use super::unrecorded::{format_unrecorded_files, print_unrecorded_files};
 
 /// Longer than a scan postpones a file that is open, or that may be a temporary copy.
 const SOURCE_WRITE_TIMEOUT: Duration = Duration::from_secs(6);
@@ -39,7 +40,9 @@ pub struct MergeArguments {
 /// As in git, the exit status is 1 if there are conflicts. Unlike in git, the merge is complete.
 pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
     let mut worktree = super::open_recorded_worktree()?;
-    let (branch, mut unmerged_branches) = record_source_branch(&mut worktree, arguments.branch)?;
+    let mut source_files = Vec::new();
+    let (branch, mut unmerged_branches) =
+        record_source_branch(&mut worktree, arguments.branch, &mut source_files)?;
     let target = worktree.get_head()?;
     let source = worktree.get_document().get_head(&branch)?;
     let git_bases = worktree.read_git_bases(&target, &source)?;
@@ -77,10 +80,12 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
         (conflicts, merged, Some(report))
     };
     let description = describe_conflicts(&mut worktree, &merged, &conflicts)?;
+    let unrecorded_files = worktree.list_unrecorded_files()?;
     let result = json!({
         "branch": branch, "merged": !was_merged && !arguments.dry_run, "version": worktree.get_head()?,
         "paths": paths, "conflicts": description.conflicts, "chains": description.chains,
         "checkout": report, "unmerged_branches": unmerged_branches,
+        "unrecorded_files": unrecorded_files, "unrecorded_source_files": source_files,
     });
     arguments.format.print_result(&result, |printer| {
         match &report {
@@ -91,6 +96,7 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
             }
             None => print_dry_run(printer, &branch, &paths, conflicts.len())?,
         }
+        print_unrecorded_files(printer, &unrecorded_files)?;
         for name in &unmerged_branches {
             printer.print_line(format!(
                 "The fork's work on another git branch is not merged (use `cdg merge {name}`)."
@@ -129,10 +135,12 @@ fn print_dry_run(
         .try_for_each(|path| printer.print_line(format!("  {path}")))
 }
 
-/// Records the pending changes of a branch or a directory. Returns [`Worktree::find_source_branches`].
+/// Records the pending changes of a branch or a directory. Returns [`Worktree::find_source_branches`],
+/// and adds the directories' `unrecorded_files`.
 fn record_source_branch(
     worktree: &mut Worktree,
     argument: String,
+    unrecorded_files: &mut Vec<UnrecordedFile>,
 ) -> Result<(String, Vec<Arc<str>>)> {
     if worktree.get_document().get_head(&argument).is_err()
         && Path::new(&argument).is_dir()
@@ -140,7 +148,7 @@ fn record_source_branch(
     {
         if worktree.get_layout().is_linked_to(&layout) {
             let mut source = Worktree::open_other(layout)?;
-            record_source_directory(&mut source)?;
+            unrecorded_files.append(&mut record_source_directory(&mut source)?);
             return Ok(worktree.find_source_branches(source.get_branch())?);
         }
         if layout.get_thread() != worktree.get_layout().get_thread() {
@@ -148,7 +156,7 @@ fn record_source_branch(
         }
     }
     for mut source in worktree.open_source_directories(&argument)? {
-        record_source_directory(&mut source)?;
+        unrecorded_files.append(&mut record_source_directory(&mut source)?);
     }
     for root in worktree.list_missing_forks(&argument)? {
         eprintln!(
@@ -165,22 +173,14 @@ fn record_source_branch(
     Ok((branch, other_branches))
 }
 
-/// Names each change that the merge will lack.
-fn record_source_directory(source: &mut Worktree) -> Result<()> {
+/// Names each change that the merge will lack, and returns the files that are not recorded.
+fn record_source_directory(source: &mut Worktree) -> Result<Vec<UnrecordedFile>> {
     let paths = source.record_after_writes(SOURCE_WRITE_TIMEOUT)?.iter();
     let mut messages = Vec::from_iter(
         paths.map(|path| format!("{path} is still being written; a later merge will bring it")),
     );
-    let layout = source.get_layout();
-    if !layout
-        .get_repository_directory()
-        .starts_with(layout.get_root())
-    {
-        let paths = source.list_preexisting_paths()?.into_iter();
-        messages.extend(paths.map(|path| {
-            format!("{path} has the path of an untracked file that predates the thread; `cdg add` there records it")
-        }));
-    }
+    let unrecorded_files = source.list_unrecorded_files()?;
+    messages.extend(format_unrecorded_files(&unrecorded_files));
     messages.extend(
         source
             .list_warnings()?
@@ -191,7 +191,7 @@ fn record_source_directory(source: &mut Worktree) -> Result<()> {
         let root = source.get_layout().get_root();
         eprintln!("warning: in {root:?}: {}", escape_controls(&message));
     }
-    Ok(())
+    Ok(unrecorded_files)
 }
 
 fn format_thread_error(source: &str, thread: &str) -> String {

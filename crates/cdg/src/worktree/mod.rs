@@ -22,6 +22,7 @@ mod setup;
 mod show;
 mod status;
 mod sync;
+mod unrecorded;
 mod watch;
 
 use std::io::ErrorKind;
@@ -69,7 +70,7 @@ pub enum Command {
     Restore(diff::RestoreArguments),
     /// Add a comment to a range of text, or list comments
     Comment(comment::CommentArguments),
-    /// Record files that are ignored, or that are untracked and predate the thread
+    /// Record files that are ignored, or listed as not recorded
     Add(setup::AddArguments),
     /// Create a branch in its own directory, for a subagent
     Fork(setup::ForkArguments),

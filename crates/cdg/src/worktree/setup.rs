@@ -66,7 +66,7 @@ pub struct SwitchArguments {
 
 #[derive(clap::Args)]
 pub struct AddArguments {
-    /// Files to record from now on. New files that no rule ignores are recorded without this command
+    /// Files to record from now on, or directories whose listed files to record. New files that no rule ignores need no command
     #[arg(value_name = "FILE", required_unless_present = "reset_ignore_rules")]
     paths: Vec<PathBuf>,
     /// Stop applying the rules that have been removed from .gitignore files
@@ -82,7 +82,7 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
     let local_thread = worktree.get_layout().get_local_thread().clone();
     let (thread, unrecorded_count) = (
         local_thread.get_name(),
-        worktree.list_preexisting_paths()?.len(),
+        worktree.list_unrecorded_files()?.len(),
     );
     let warnings = worktree.list_warnings()?;
     let mut result = serde_json::to_value(&outcome)?;
@@ -106,8 +106,8 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
         }
         if unrecorded_count > 0 {
             printer.print_line(format!(
-                "Left out {} (use `cdg add FILE`).",
-                format_count(unrecorded_count, "untracked file")
+                "Left out {} (use `cdg status`).",
+                format_count(unrecorded_count, "file")
             ))?;
         }
         if !warnings.is_empty() {
@@ -206,7 +206,7 @@ pub fn run_add(arguments: AddArguments) -> Result<()> {
     let mut worktree = super::open_settled_worktree()?;
     let mut paths = BTreeSet::new();
     for path in PathFilter::new(&worktree, &arguments.paths)?.prefixes {
-        worktree.force_file(&path)?;
+        worktree.add_path(&path)?;
         paths.extend(worktree.release_quarantined_file(&path)?);
     }
     if arguments.reset_ignore_rules {

@@ -8,8 +8,8 @@ use anyhow::Result;
 
 use cdg_graph::Frontier;
 use cdg_worktree::{
-    BlockedFile, BranchStatus, Error, HoldStatus, LocalThread, QUARANTINE_ADVICE, Warning,
-    find_enabled_project, is_held_branch, list_setup_warnings, record_removed_directories,
+    BlockedFile, BranchStatus, Error, HoldStatus, LocalThread, QUARANTINE_ADVICE, UnrecordedFile,
+    Warning, find_enabled_project, is_held_branch, list_setup_warnings, record_removed_directories,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -55,8 +55,9 @@ struct Status {
     /// Files whose conflicts depend on a pending transcript.
     unchecked_paths: BTreeSet<Arc<str>>,
     pending_paths: Vec<String>,
-    /// Untracked files that predate the thread.
     unrecorded_paths: Vec<String>,
+    /// The same paths, each with its reason.
+    unrecorded_files: Vec<UnrecordedFile>,
     quarantined_paths: Vec<String>,
     outdated_paths: Vec<String>,
     blocked_files: Vec<BlockedFile>,
@@ -109,6 +110,7 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
         .iter()
         .map(|unsynced| unsynced.thread.get_name().to_owned());
     let counts = worktree.get_store().get_counts()?;
+    let unrecorded_files = worktree.list_unrecorded_files()?;
     let status = Status {
         thread: layout.get_thread().to_owned(),
         rename_notice: super::sync::format_rename_notice(layout.get_local_thread()),
@@ -136,8 +138,12 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
         conflicted_paths: paths.conflicted,
         unchecked_paths: paths.unchecked,
         pending_paths: worktree.list_spooled_paths()?,
-        unrecorded_paths: worktree.list_preexisting_paths()?,
         quarantined_paths: worktree.list_quarantined_paths()?,
+        unrecorded_paths: unrecorded_files
+            .iter()
+            .map(|file| file.path.clone())
+            .collect(),
+        unrecorded_files,
         outdated_paths: worktree.list_outdated_paths()?,
         blocked_files: worktree.list_blocked_files()?,
         warnings: worktree.list_warnings()?,
@@ -238,8 +244,8 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
     )?;
     print_section(
         printer,
-        "Untracked files that predate the thread (use `cdg add FILE`)",
-        status.unrecorded_paths.iter(),
+        "Files that are neither recorded nor ignored",
+        status.unrecorded_files.iter().map(ToString::to_string),
     )?;
     print_section(
         printer,

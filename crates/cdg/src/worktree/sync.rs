@@ -19,6 +19,7 @@ use serde_json::json;
 
 use super::holds::{list_holds, print_hold};
 use super::output::{FormatArguments, Printer, Style, escape_controls, format_count};
+use super::unrecorded::print_unrecorded_files;
 
 const DEFAULT_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(30));
 /// How long a sync waits for a file that is open for writing.
@@ -273,6 +274,8 @@ fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
     result["previous_threads"] = json!(previous_threads);
     let quarantined_paths = worktree.list_quarantined_paths()?;
     result["quarantined_paths"] = json!(quarantined_paths);
+    let unrecorded_files = worktree.list_unrecorded_files()?;
+    result["unrecorded_files"] = json!(unrecorded_files);
     arguments.format.print_result(&result, |printer| {
         let uploaded = format_count(report.uploaded_count, "delta");
         printer.print_line(format!(
@@ -281,6 +284,7 @@ fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
         ))?;
         print_checkout(printer, &checkout)?;
         (holds.iter()).try_for_each(|status| print_hold(printer, status))?;
+        print_unrecorded_files(printer, &unrecorded_files)?;
         let rename_notice = format_rename_notice(&thread).filter(|_| thread.get_name() != old_name);
         let departure = branch.departure.iter().filter(|_| branch != old_branch);
         for notice in departure.map(ToString::to_string).chain(rename_notice) {

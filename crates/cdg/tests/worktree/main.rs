@@ -1,5 +1,6 @@
 //! The working directory commands, through the real `cdg` and `git` programs.
 
+mod admission;
 mod automatic;
 mod causes;
 mod commands;

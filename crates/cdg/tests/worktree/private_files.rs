@@ -213,7 +213,6 @@ fn git_admits_neither_other_private_files_nor_an_edit_of_a_filtered_file() {
             &[
                 ": > .git/info/exclude; touch other",
                 "git add lib/first; sleep 0.02; sed -i s/x/y/ lib/key",
-                "echo $secret > lib/new",
             ][..],
         ),
         (

@@ -420,7 +420,7 @@ fn a_call_is_withheld_for_ignored_files_that_it_does_not_name() {
         assert_not_stored(&checkout, SECRET);
     }
     for command in [
-        "rm first",
+        "rm fourth",
         "mv second third",
         "sed -i s/7/8/ tax.py",
         "mkdir empty",

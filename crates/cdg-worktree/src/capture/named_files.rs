@@ -1,0 +1,210 @@
+//! The ways to name a file: git's index, `cdg add`, and an edit call that has succeeded.
+//!
+//! The first two also exempt it from the ignore rules. Git's index does so for as long as it has the
+//! file, and for one that a built-in rule matches, such as `.env`, only if that was recorded before.
+
+use std::collections::BTreeSet;
+use std::io::{Error, ErrorKind};
+
+use super::Capture;
+use super::file_rules::FileRules;
+use super::index_editor::IndexEditor;
+use crate::admission::state::ADMISSION_KEY;
+use crate::admission::{Admission, Naming, PathFacts, Provenance, decide_admission};
+use crate::disk::ignore_rules::is_ignored_by_default;
+use crate::disk::index::{DirectoryRecord, IndexEntry};
+use crate::disk::scan::Scope;
+use crate::disk::{is_recordable_path, is_within_path, join_path, split_path};
+use crate::error::{IoContext, Result};
+use crate::layout::LockKind;
+
+/// The paths that `cdg add` has exempted from the ignore rules.
+const NAMED_PATHS_KEY: &str = "named_paths";
+/// The paths that a built-in rule matches, and that are or were recorded.
+const TRACKED_DEFAULT_PATHS_KEY: &str = "tracked_default_paths";
+
+impl Capture {
+    /// Takes those of `paths` that `naming` admits off the list, so that the next scan finds them. Call
+    /// this inside a database transaction.
+    pub(super) fn name_paths<'a>(
+        &self,
+        index: &mut IndexEditor<'_>,
+        paths: impl IntoIterator<Item = &'a String>,
+        naming: Naming,
+    ) -> Result<()> {
+        let (mut state, mut named_paths) = (self.load_admission_state()?, Vec::new());
+        for path in paths {
+            let reason = state.listed_paths.get(path);
+            let facts = PathFacts {
+                naming: Some(naming),
+                provenance: reason
+                    .map_or(Provenance::Unknown, |reason| Provenance::Private(*reason)),
+                ..PathFacts::default()
+            };
+            if decide_admission(&facts) == Admission::Record {
+                if state.listed_paths.remove(path).is_some() {
+                    index.get_directory(split_path(path).0)?.fingerprint = Default::default();
+                }
+                let known = state.named_paths.entry(path.clone()).or_insert(naming);
+                *known = naming.max(*known);
+                named_paths.push(path.clone());
+            }
+        }
+        if named_paths.is_empty() {
+            return Ok(());
+        }
+        self.request_scan(named_paths)?;
+        self.database.set_value(ADMISSION_KEY, &state)
+    }
+
+    /// Names those `written_paths` of a call that are on the list.
+    pub(super) fn name_written_paths(&self, written_paths: &[String]) -> Result<()> {
+        if written_paths.is_empty() {
+            return Ok(());
+        }
+        let listed_paths = self.load_admission_state()?.listed_paths;
+        if !written_paths
+            .iter()
+            .any(|path| listed_paths.contains_key(path))
+        {
+            return Ok(());
+        }
+        let mut index = IndexEditor::new(&self.database);
+        self.database.run_transaction(|| {
+            self.name_paths(&mut index, written_paths, Naming::Call)?;
+            index.save()
+        })
+    }
+
+    /// Names `paths`, and exempts them from the ignore rules.
+    fn force_paths(&self, index: &mut IndexEditor<'_>, paths: &BTreeSet<String>) -> Result<()> {
+        let mut new_paths = Vec::new();
+        for path in (paths.iter()).filter(|path| is_recordable_path(path) && self.has_file(path)) {
+            let entry = index.get_entry(path)?.unwrap_or(IndexEntry::UNREAD);
+            if !entry.is_forced {
+                let is_forced = true;
+                index.insert_entry(path, IndexEntry { is_forced, ..entry })?;
+                new_paths.push(path);
+            }
+        }
+        self.name_paths(index, new_paths, Naming::Add)
+    }
+
+    /// Applies a new state of git's index. Call this inside a database transaction.
+    pub(super) fn name_tracked_paths(
+        &self,
+        index: &mut IndexEditor<'_>,
+        rules: &FileRules,
+        tracked_paths: &BTreeSet<String>,
+    ) -> Result<()> {
+        if self.repository.is_none() {
+            // The import has set the flags.
+            return Ok(());
+        }
+        let mut listed_paths = self.load_admission_state()?.listed_paths;
+        listed_paths.retain(|path, _| tracked_paths.contains(path) && self.has_file(path));
+        self.name_paths(index, listed_paths.keys(), Naming::Add)?;
+        let mut candidates = BTreeSet::new();
+        for path in tracked_paths
+            .iter()
+            .filter(|_| self.get_checkout().is_some())
+        {
+            if index.get_entry(path)?.is_none()
+                && !is_ignored_by_default(path)
+                && self.has_file(path)
+            {
+                candidates.insert((path.clone(), false));
+            }
+        }
+        let mut ignored_paths = tracked_paths & &self.load_paths(TRACKED_DEFAULT_PATHS_KEY)?;
+        ignored_paths.extend(self.apply_ignore_rules(rules, candidates)?);
+        self.force_paths(index, &ignored_paths)?;
+        self.update_forced_flags(index, |path| {
+            tracked_paths.contains(path) || rules.hidden_paths.contains(path)
+        })
+    }
+
+    fn update_forced_flags(
+        &self,
+        index: &mut IndexEditor<'_>,
+        is_tracked: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        let (named_paths, mut default_paths) = (self.load_paths(NAMED_PATHS_KEY)?, Vec::new());
+        for (directory, bytes) in self.database.read_directories(&Scope::All)? {
+            for (name, stored) in DirectoryRecord::decode(&bytes)?.files {
+                let path = join_path(&directory, &name);
+                let is_forced = match is_tracked(&path) {
+                    true if is_ignored_by_default(&path) => {
+                        default_paths.extend(stored.is_forced.then(|| path.clone()));
+                        stored.is_forced
+                    }
+                    true => true,
+                    false => stored.is_forced && named_paths.contains(&path),
+                };
+                if is_forced != stored.is_forced
+                    && let Some(entry) = index.get_entry(&path)?
+                {
+                    index.insert_entry(&path, IndexEntry { is_forced, ..entry })?;
+                }
+            }
+        }
+        self.add_paths(TRACKED_DEFAULT_PATHS_KEY, default_paths)
+    }
+
+    /// Lets git's index exempt the recorded files that have moved to the ignored `paths`.
+    pub(super) fn note_moved_files(&self, mut paths: Vec<String>) -> Result<()> {
+        if paths.is_empty() {
+            return Ok(());
+        }
+        paths.retain(|path| is_ignored_by_default(path));
+        self.add_paths(TRACKED_DEFAULT_PATHS_KEY, paths)?;
+        self.invalidate_rules()
+    }
+
+    /// Makes scans record the file at `path`, even if it is ignored. For a directory, it names the listed
+    /// files inside it, and accepts what it has now if a file system was mounted or unmounted there.
+    pub fn add_path(&mut self, path: &str) -> Result<()> {
+        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let (root, rules) = (self.open_root()?, self.refresh_rules()?);
+        let mut index = IndexEditor::new(&self.database);
+        if root
+            .open_descendant(path, false)
+            .add_context("add", path)?
+            .is_some()
+        {
+            let record = index.get_directory(path)?;
+            if record.is_nested_checkout {
+                return Err(Error::other("it is another checkout; run `cdg init` there"))
+                    .add_context("add", path);
+            }
+            record.identity = None;
+            let mut paths = self.list_listed_files()?;
+            paths.retain(|listed, _| is_within_path(listed, path));
+            return self.database.run_transaction(|| {
+                self.name_paths(&mut index, paths.keys(), Naming::Add)?;
+                index.save()
+            });
+        }
+        let check_file = || {
+            if !is_recordable_path(path) {
+                return Err(Error::other("the path is reserved"));
+            }
+            if rules.hidden_paths.contains(path) {
+                return Err(Error::other(
+                    "git hides its changes, by skip-worktree or assume-unchanged",
+                ));
+            }
+            let (directory, name) = split_path(path);
+            let handle = (root.open_descendant(directory, false)?).ok_or(ErrorKind::NotFound)?;
+            let metadata = (handle.get_child_metadata(name)?).ok_or(ErrorKind::NotFound)?;
+            handle.read_file(name, &metadata)
+        };
+        check_file().add_context("add", path)?;
+        self.database.run_transaction(|| {
+            self.add_paths(NAMED_PATHS_KEY, [path.to_owned()])?;
+            self.force_paths(&mut index, &[path.to_owned()].into())?;
+            self.forget_filters(&[path.to_owned()])?;
+            index.save()
+        })
+    }
+}
