@@ -41,7 +41,7 @@ fn a_malformed_line_gets_an_error_and_the_next_line_is_served() {
             None,
         ),
         (b"7", -32600, None),
-        (br#"["2.0",1,"get_status",{}]"#, -32600, None),
+        (b"[]", -32600, None),
         (br#"{"jsonrpc":"2.0","id":1}"#, -32600, Some(1)),
         (
             br#"{"jsonrpc":"1.0","method":"get_status","id":1}"#,
@@ -135,4 +135,133 @@ fn files_beyond_the_memory_limit_of_a_result_are_read_whole() {
         expected[path] = text.into();
     }
     assert!(replica.request("read_files", json!({}))["files"] == expected);
+}
+
+/// Reduces each response to its ID and its error code, or `null` for a result.
+fn summarize_response(response: &Value) -> Value {
+    if let Some(responses) = response.as_array() {
+        return responses.iter().map(summarize_response).collect();
+    }
+    assert_eq!(response["jsonrpc"], "2.0");
+    assert_ne!(
+        response.get("result").is_some(),
+        response.get("error").is_some()
+    );
+    json!({ "id": response.get("id").unwrap(), "code": response["error"]["code"] })
+}
+
+fn assert_responses(input: &str, expected: Value) {
+    let input = input.replace('@', r#""jsonrpc":"2.0""#);
+    let responses = Value::from(exchange_lines(input.as_bytes()));
+    assert_eq!(summarize_response(&responses), expected, "{:.200}", input);
+}
+
+#[test]
+fn a_notification_gets_no_response_even_if_it_fails() {
+    for notification in [
+        r#"{@,"method":"read_file","params":["a"]}"#,
+        r#"{@,"method":"read_file","params":{"path":"missing"}}"#,
+        r#"{@,"method":"read_file","params":{"\ud800":1}}"#,
+        r#"{@,"method":"get_status","params":[]}"#,
+        r#"{@,"method":"unknown","params":[1]}"#,
+        r#"{@,"method":"sync","params":{"timeout_ms":"soon"}}"#,
+        r#"[{@,"method":"get_status"},{@,"method":"unknown"}]"#,
+    ] {
+        assert_responses(notification, json!([]));
+    }
+}
+
+#[test]
+fn a_request_gets_the_error_code_that_json_rpc_specifies() {
+    for (request, id, code) in [
+        (r#"{@,"id":null,"method":"get_status"}"#, json!(null), None),
+        (
+            r#"{@,"id":-1.5,"method":"get_status","params":[]}"#,
+            json!(-1.5),
+            None,
+        ),
+        (
+            r#"{@,"id":"é","method":"unknown","params":[1]}"#,
+            json!("é"),
+            Some(-32601),
+        ),
+        (
+            r#"{@,"id":1,"method":"get_status","params":[null]}"#,
+            json!(1),
+            Some(-32602),
+        ),
+        (
+            r#"{@,"id":1,"method":"get_status","params":"a"}"#,
+            json!(1),
+            Some(-32600),
+        ),
+        (
+            r#"{@,"method":"get_status","params":3}"#,
+            json!(null),
+            Some(-32600),
+        ),
+        (r#"{@,"method":1}"#, json!(null), Some(-32600)),
+        (
+            r#"[{@,"id":1,"method":"get_status"},{@,"method"]"#,
+            json!(null),
+            Some(-32700),
+        ),
+    ] {
+        assert_responses(request, json!([{ "id": id, "code": code }]));
+    }
+}
+
+#[test]
+fn a_batch_runs_in_order_and_gets_one_array() {
+    let batch = [
+        r#"{@,"id":1,"method":"read_file","params":{"path":"a"}}"#,
+        r#"{@,"method":"create_file","params":{"path":"a","text":"TEXT"}}"#,
+        r#"{@,"id":2,"method":"read_file","params":{"path":"a"}}"#,
+        r#"7,["2.0",1,"get_status",{}]"#,
+        r#"{@,"id":3,"method":"unknown"}"#,
+    ];
+    let expected = json!([[
+        { "id": 1, "code": -32000 },
+        { "id": 2, "code": null },
+        { "id": null, "code": -32600 },
+        { "id": null, "code": -32600 },
+        { "id": 3, "code": -32601 },
+    ]]);
+    for text in ["short".to_owned(), "long".repeat(1 << 20)] {
+        let input = format!(" [{}]", batch.join(",")).replace("TEXT", &text);
+        assert_responses(&input, expected.clone());
+    }
+    let oversized = format!("[{}1]", "1,".repeat(65_536));
+    assert_responses(&oversized, json!([{ "id": null, "code": -32000 }]));
+}
+
+#[test]
+fn a_batch_waits_for_its_sync_and_delays_no_later_request() {
+    // The listener never answers, so the sync ends at its timeout.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let lines = [
+        json!([
+            { "jsonrpc": "2.0", "id": 1, "method": "sync", "params": { "timeout_ms": 2000 } },
+            { "jsonrpc": "2.0", "id": 2, "method": "get_status" },
+        ]),
+        json!([{ "jsonrpc": "2.0", "id": 3, "method": "get_status" }]),
+    ];
+    let input_path = directory.path().join("input");
+    fs::write(&input_path, format!("{}\n{}\n", lines[0], lines[1])).unwrap();
+    let output = create_command("rpc", &directory.path().join("store"))
+        .args(["--thread", THREAD])
+        .env("CDG_SERVER", listener.local_addr().unwrap().to_string())
+        .env("CDG_TOKEN", "token")
+        .stdin(fs::File::open(input_path).unwrap())
+        .output()
+        .unwrap();
+    let responses = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+    assert_eq!(
+        summarize_response(&responses.map(Result::unwrap).collect()),
+        json!([
+            [{ "id": 3, "code": null }],
+            [{ "id": 1, "code": -32000 }, { "id": 2, "code": null }],
+        ])
+    );
 }

@@ -3,55 +3,57 @@
 use std::time::Instant;
 
 use cdg_client::{ErrorKind, Replica};
-use cdg_graph::DeltaId;
 use serde_json::value::RawValue;
 
 use super::error::{Result, RpcError};
-use super::input::{Line, MAX_LINE_BYTES};
+use super::fetching::WaitingRequest;
 use super::methods::{Handler, find_handler, get_branch_parameter};
-use super::output::JsonObject;
+use super::output::{JsonObject, Recipient};
 use super::request::{Parameters, Request, find_request_id, parse_request};
 use super::session::Session;
 use super::writes::WriteCall;
 
 impl Session {
-    /// Runs one request and buffers its response.
-    pub fn handle_line(&mut self, line: Line) {
-        match line {
-            Line::Complete(line) if line.trim_ascii().is_empty() => {}
-            Line::Complete(line) => match parse_request(line) {
-                Ok(request) => self.handle_request(request),
-                Err(error) if error.is_parse_error() => {
-                    self.output.push_response(RawValue::NULL, Err(error))
-                }
-                Err(error) => self.output.push_response(find_request_id(line), Err(error)),
-            },
-            Line::Oversized(prefix) => {
-                let message = format!("the request exceeds the limit of {MAX_LINE_BYTES} bytes");
-                let error = RpcError::new(ErrorKind::LimitExceeded, message);
-                self.output
-                    .push_response(find_request_id(prefix), Err(error));
-            }
+    /// Buffers `error` as the response to the invalid request in `bytes`, or to one that starts so.
+    pub fn refuse_request(&mut self, bytes: &[u8], error: RpcError) {
+        let id = match error.is_parse_error() {
+            true => RawValue::NULL,
+            false => find_request_id(bytes),
+        };
+        let recipient = self.output.add_recipient(id);
+        self.output.push_response(Some(recipient), Err(error));
+    }
+
+    /// Runs the request in `bytes` and buffers its response.
+    pub fn handle_request(&mut self, bytes: &[u8]) {
+        match parse_request(bytes) {
+            Ok(request) => self.run_request(request),
+            Err(error) => self.refuse_request(bytes, error),
         }
         self.last_activity_time = Instant::now();
     }
 
-    fn handle_request(&mut self, request: Request) {
-        let parameters = request.params.unwrap_or_default();
-        let (id, method) = (request.id, &request.method);
+    fn run_request(&mut self, request: Request) {
+        let (method, parameters) = (&request.method, request.params.unwrap_or_default());
+        let mut recipient = request.id.map(|id| self.output.add_recipient(id));
         match find_handler(method, &parameters) {
+            Ok(_) if request.has_invalid_parameters => {
+                let message = "`params` must be an object of named parameters";
+                let error = RpcError::new(ErrorKind::InvalidArgument, message);
+                self.send_response(recipient, Err(error));
+            }
             Ok(Handler::Sync) => {
-                if let Err(error) = self.start_sync(id, &parameters) {
-                    self.send_response(id, Err(error));
+                if let Err(error) = self.start_sync(&mut recipient, &parameters) {
+                    self.send_response(recipient, Err(error));
                 }
             }
             Ok(handler) => {
                 let result = self.run_handler(method, handler, &parameters, true);
-                self.respond_or_fetch(id, result, |session, delta| {
-                    session.defer_request(id, method, handler, &parameters, delta)
+                self.respond_or_fetch(recipient, result, |session| {
+                    session.defer_request(method, handler, &parameters)
                 });
             }
-            Err(error) => self.send_response(id, Err(error)),
+            Err(error) => self.send_response(recipient, Err(error)),
         }
     }
 
@@ -81,31 +83,30 @@ impl Session {
         }
     }
 
-    /// Buffers `result` as the response, unless it reports pending text and `start_fetch` succeeds.
+    /// Buffers `result` as the response, unless it reports pending text. The request that `defer`
+    /// returns then waits for that text.
     pub(super) fn respond_or_fetch(
         &mut self,
-        id: Option<&RawValue>,
+        mut recipient: Option<Recipient>,
         result: Result<JsonObject>,
-        start_fetch: impl FnOnce(&mut Self, DeltaId) -> Result<()>,
+        defer: impl FnOnce(&mut Self) -> Result<WaitingRequest>,
     ) {
         let Some(delta) = result
             .as_ref()
             .err()
             .and_then(|error| error.missing_transcript)
         else {
-            return self.send_response(id, result);
+            return self.send_response(recipient, result);
         };
-        if let Err(error) = start_fetch(self, delta) {
-            self.send_response(id, Err(error));
+        let result =
+            defer(self).and_then(|request| self.start_fetch(request, &mut recipient, delta));
+        if let Err(error) = result {
+            self.send_response(recipient, Err(error));
         }
     }
 
-    fn send_response(&mut self, id: Option<&RawValue>, result: Result<JsonObject>) {
-        match (id, result) {
-            (Some(id), result) => self.output.push_response(id, result),
-            (None, Err(error)) => tracing::warn!(?error, "refused a request that has no id"),
-            (None, Ok(_)) => {}
-        }
+    fn send_response(&mut self, recipient: Option<Recipient>, result: Result<JsonObject>) {
+        self.output.push_response(recipient, result);
         self.publish_change();
     }
 

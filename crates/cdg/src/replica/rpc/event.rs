@@ -3,7 +3,8 @@
 use std::time::Instant;
 
 use cdg_client::sync::{SyncError, SyncReport};
-use serde_json::value::RawValue;
+
+use super::output::Recipient;
 
 pub enum Event {
     SyncFinished(FinishedSync),
@@ -17,7 +18,7 @@ pub enum Event {
 }
 
 pub struct FinishedSync {
-    pub(super) id: Option<Box<RawValue>>,
+    pub(super) recipient: Option<Recipient>,
     pub(super) result: std::result::Result<SyncReport, SyncError>,
     /// Until when the response waits for snapshots, if it does.
     pub snapshot_deadline: Option<Instant>,

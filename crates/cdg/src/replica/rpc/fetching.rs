@@ -8,18 +8,18 @@ use std::time::Instant;
 
 use cdg_client::{ErrorKind, TranscriptFetcher};
 use cdg_graph::DeltaId;
-use serde_json::value::RawValue;
 
 use super::error::{Result, RpcError};
 use super::event::Event;
 use super::methods::Handler;
+use super::output::Recipient;
 use super::reads::open_version;
 use super::request::{OwnedParameters, Parameters};
 use super::session::Session;
 use super::syncing::get_timeout;
 
 pub struct WaitingRequest {
-    id: Option<Box<RawValue>>,
+    recipient: Option<Recipient>,
     method: String,
     handler: Handler,
     parameters: OwnedParameters,
@@ -29,15 +29,13 @@ pub struct WaitingRequest {
 }
 
 impl Session {
-    /// Starts to fetch the text of `delta`, which the first attempt of a request has lacked.
+    /// Prepares a request whose first attempt has lacked pending text for a later attempt.
     pub(super) fn defer_request(
         &mut self,
-        id: Option<&RawValue>,
         method: &str,
         handler: Handler,
         parameters: &Parameters,
-        delta: DeltaId,
-    ) -> Result<()> {
+    ) -> Result<WaitingRequest> {
         let (completion, receiver) = channel();
         let mut owned_parameters = parameters.to_owned_parameters();
         if let Handler::Write(_) = handler {
@@ -49,18 +47,23 @@ impl Session {
             })?;
             owned_parameters.set_version(&version);
         }
-        let request = WaitingRequest {
-            id: id.map(ToOwned::to_owned),
+        Ok(WaitingRequest {
+            recipient: None,
             method: method.to_owned(),
             handler,
             parameters: owned_parameters,
             fetcher: (get_timeout(parameters)?.map(TranscriptFetcher::new)).unwrap_or_default(),
             _completion: completion,
-        };
-        self.start_fetch(request, delta)
+        })
     }
 
-    fn start_fetch(&mut self, mut request: WaitingRequest, delta: DeltaId) -> Result<()> {
+    /// Starts to fetch the text of `delta`. It takes `recipient` only if it succeeds.
+    pub(super) fn start_fetch(
+        &mut self,
+        mut request: WaitingRequest,
+        recipient: &mut Option<Recipient>,
+        delta: DeltaId,
+    ) -> Result<()> {
         let (store, events) = (self.replica.get_store().clone(), self.events.clone());
         let key = (self.waiting_requests.last_key_value()).map_or(0, |(key, _)| key + 1);
         let driver = self.get_driver().map_err(|error| {
@@ -73,16 +76,17 @@ impl Session {
                 // The receiver is gone only when the process is exiting after a failure.
                 events.send(Event::FetchFinished(key, result)).ok();
             })?;
+        request.recipient = recipient.take();
         self.waiting_requests.insert(key, request);
         Ok(())
     }
 
     pub fn finish_fetch(&mut self, key: u64, result: std::result::Result<(), cdg_client::Error>) {
-        let request = self
+        let mut request = self
             .waiting_requests
             .remove(&key)
             .expect("a fetch finishes once");
-        let id = request.id.clone();
+        let recipient = request.recipient.take();
         let (method, handler) = (&request.method, request.handler);
         let parameters = request.parameters.borrow_parameters();
         let result = match result {
@@ -93,8 +97,6 @@ impl Session {
             Err(error) => Err(error.into()),
         };
         self.last_activity_time = Instant::now();
-        self.respond_or_fetch(id.as_deref(), result, |session, delta| {
-            session.start_fetch(request, delta)
-        });
+        self.respond_or_fetch(recipient, result, |_| Ok(request));
     }
 }

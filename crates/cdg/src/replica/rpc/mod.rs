@@ -1,4 +1,4 @@
-//! `cdg rpc`: a replica as JSON-RPC 2.0, one object a line.
+//! `cdg rpc`: a replica as JSON-RPC 2.0, one request or batch a line.
 //!
 //! The main thread reads requests and runs them in order, with no hand-off. A background thread
 //! takes the same session lock to answer finished `sync` calls and fetches, to publish remote changes
@@ -29,13 +29,15 @@ use std::process::ExitCode;
 use std::sync::mpsc;
 
 use anyhow::Context;
-use cdg_client::{Maintenance, Replica, Store, get_default_author};
+use cdg_client::{ErrorKind, Maintenance, Replica, Store, get_default_author};
 use cdg_protocol::ThreadName;
-use parking_lot::FairMutex;
+use parking_lot::{FairMutex, FairMutexGuard};
 
 use background::run_background_loop;
+use error::RpcError;
 use event::Event;
-use input::LineReader;
+use input::{Line, LineReader, MAX_LINE_BYTES};
+use request::parse_batch;
 use session::Session;
 
 const UNACKNOWLEDGED_EXIT_STATUS: u8 = 3;
@@ -101,17 +103,45 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn serve_requests(session: &FairMutex<Session>) -> anyhow::Result<()> {
-    let mut input = LineReader::new(std::io::stdin().lock(), input::MAX_LINE_BYTES);
+    let mut input = LineReader::new(std::io::stdin().lock(), MAX_LINE_BYTES);
     while let Some(line) = input.read_line().context("failed to read stdin")? {
         let mut session = session.lock();
-        session.handle_line(line);
-        if let Some(completion) = session.waiting_write.take() {
-            session.flush()?;
-            drop(session);
-            completion.recv().ok();
-        } else if !input.has_buffered_line() || session.output.is_due() {
+        handle_line(&mut session, line)?;
+        if !input.has_buffered_line() || session.output.is_due() {
             session.flush()?;
         }
+    }
+    Ok(())
+}
+
+fn handle_line(session: &mut FairMutexGuard<Session>, line: Line) -> anyhow::Result<()> {
+    match line {
+        Line::Complete(line) if line.trim_ascii().is_empty() => {}
+        Line::Complete(line) => match parse_batch(line) {
+            Ok(None) => run_request(session, line)?,
+            Ok(Some(requests)) => {
+                session.output.open_batch();
+                for request in requests {
+                    run_request(session, request.get().as_bytes())?;
+                }
+                session.output.close_batch();
+            }
+            Err(error) => session.refuse_request(line, error),
+        },
+        Line::Oversized(prefix) => {
+            let message = format!("the request exceeds the limit of {MAX_LINE_BYTES} bytes");
+            session.refuse_request(prefix, RpcError::new(ErrorKind::LimitExceeded, message));
+        }
+    }
+    Ok(())
+}
+
+/// Returns when the next request may start.
+fn run_request(session: &mut FairMutexGuard<Session>, bytes: &[u8]) -> anyhow::Result<()> {
+    session.handle_request(bytes);
+    if let Some(completion) = session.waiting_write.take() {
+        session.flush()?;
+        FairMutexGuard::unlocked(session, || completion.recv().ok());
     }
     Ok(())
 }

@@ -12,6 +12,8 @@ use serde_json::value::RawValue;
 use super::error::{INVALID_REQUEST, PARSE_ERROR, Result, RpcError};
 use super::spool::write_json;
 
+const MAX_BATCH_REQUEST_COUNT: usize = 65_536;
+
 #[derive(Deserialize)]
 pub struct Request<'a, P = Parameters<'a>> {
     jsonrpc: String,
@@ -20,6 +22,9 @@ pub struct Request<'a, P = Parameters<'a>> {
     pub id: Option<&'a RawValue>,
     pub method: String,
     pub params: Option<P>,
+    /// Whether `params` was an array with elements, or had a name that is not Unicode. No method takes those.
+    #[serde(skip)]
+    pub has_invalid_parameters: bool,
 }
 
 /// Named parameters whose values are parsed on demand. A `null` value counts as absent.
@@ -46,30 +51,64 @@ impl OwnedParameters {
     }
 }
 
+fn create_refusal(code: i32, message: impl ToString) -> RpcError {
+    RpcError::new(ErrorKind::InvalidArgument, message).with_code(code)
+}
+
+/// Returns the requests of `line` if it is a batch. Each may still be invalid.
+pub fn parse_batch(line: &[u8]) -> Result<Option<Vec<&RawValue>>> {
+    if !line.trim_ascii_start().starts_with(b"[") {
+        return Ok(None);
+    }
+    let create_parse_error =
+        |error| create_refusal(PARSE_ERROR, format!("the batch is not JSON: {error}"));
+    // This list takes no memory.
+    let elements: Vec<IgnoredAny> = serde_json::from_slice(line).map_err(create_parse_error)?;
+    match elements.len() {
+        0 => Err(create_refusal(
+            INVALID_REQUEST,
+            "a batch must have a request",
+        )),
+        1..=MAX_BATCH_REQUEST_COUNT => serde_json::from_slice(line).map_err(create_parse_error),
+        count => Err(RpcError::new(
+            ErrorKind::LimitExceeded,
+            format!("the batch has {count} requests, above the limit of {MAX_BATCH_REQUEST_COUNT}"),
+        )),
+    }
+}
+
 pub fn parse_request(line: &[u8]) -> Result<Request<'_>> {
-    let refuse =
-        |code, message: String| RpcError::new(ErrorKind::InvalidArgument, message).with_code(code);
-    let text = str::from_utf8(line)
-        .map_err(|error| refuse(PARSE_ERROR, format!("the request is not UTF-8: {error}")))?;
+    let text = str::from_utf8(line).map_err(|error| {
+        create_refusal(PARSE_ERROR, format!("the request is not UTF-8: {error}"))
+    })?;
     let is_object = text.trim_start().starts_with('{');
     match serde_json::from_str::<Request>(text) {
         Ok(request) if is_object && request.jsonrpc == "2.0" => return Ok(request),
         _ => {}
     }
-    // Only a refused request is parsed again, to name the outermost defect.
-    serde_json::from_str::<IgnoredAny>(text)
-        .map_err(|error| refuse(PARSE_ERROR, format!("the request is not JSON: {error}")))?;
-    Err(match serde_json::from_str::<Request<IgnoredAny>>(text) {
-        _ if !is_object => refuse(INVALID_REQUEST, "a request must be one JSON object".into()),
-        Err(error) => refuse(INVALID_REQUEST, format!("invalid request: {error}")),
-        Ok(request) if request.jsonrpc != "2.0" => {
-            refuse(INVALID_REQUEST, "`jsonrpc` must be \"2.0\"".into())
+    // Only an unusual request is parsed again, to name the outermost defect.
+    serde_json::from_str::<IgnoredAny>(text).map_err(|error| {
+        create_refusal(PARSE_ERROR, format!("the request is not JSON: {error}"))
+    })?;
+    let message = match serde_json::from_str::<Request<&RawValue>>(text) {
+        _ if !is_object => "a request must be a JSON object".to_owned(),
+        Err(error) => format!("invalid request: {error}"),
+        Ok(request) if request.jsonrpc != "2.0" => "`jsonrpc` must be \"2.0\"".to_owned(),
+        Ok(request) => {
+            let parameters = request.params.unwrap_or(RawValue::NULL).get();
+            if parameters.starts_with(['[', '{']) {
+                return Ok(Request {
+                    jsonrpc: request.jsonrpc,
+                    id: request.id,
+                    method: request.method,
+                    params: None,
+                    has_invalid_parameters: serde_json::from_str::<[(); 0]>(parameters).is_err(),
+                });
+            }
+            "`params` must be an object of named parameters".to_owned()
         }
-        Ok(_) => RpcError::new(
-            ErrorKind::InvalidArgument,
-            "`params` must be an object of named parameters",
-        ),
-    })
+    };
+    Err(create_refusal(INVALID_REQUEST, message))
 }
 
 /// Returns the `id` of a request that is invalid or cut short, or `null` if it has no valid one.

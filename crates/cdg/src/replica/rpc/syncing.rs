@@ -9,11 +9,10 @@ use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTime
 use cdg_client::{ErrorKind, Store};
 use cdg_protocol::ThreadName;
 use cdg_worktree::LocalThread;
-use serde_json::value::RawValue;
 
 use super::error::{Result, RpcError};
 use super::event::{Event, FinishedSync};
-use super::output::JsonObject;
+use super::output::{JsonObject, Recipient};
 use super::request::Parameters;
 use super::session::Session;
 
@@ -85,13 +84,18 @@ impl Session {
         Ok(self.driver.insert(driver))
     }
 
-    pub fn start_sync(&mut self, id: Option<&RawValue>, parameters: &Parameters) -> Result<()> {
+    /// Takes `recipient` only if it succeeds.
+    pub fn start_sync(
+        &mut self,
+        recipient: &mut Option<Recipient>,
+        parameters: &Parameters,
+    ) -> Result<()> {
         let timeout = get_timeout(parameters)?;
         let until = parameters.get_optional("until")?.unwrap_or_default();
         let wait_for_snapshots: Option<bool> = parameters.get_optional("wait_for_snapshots")?;
         let deadline = Instant::now() + timeout.unwrap_or(Duration::MAX).min(MAX_SNAPSHOT_TIMEOUT);
         let timeout = timeout.map_or(DEFAULT_SYNC_TIMEOUT, SyncTimeout::Deadline);
-        let (id, events) = (id.map(ToOwned::to_owned), self.events.clone());
+        let events = self.events.clone();
         let store = self.replica.get_store().clone();
         let large_delta_count = store.get_delta_count()? + LARGE_DOWNLOAD_DELTA_COUNT;
         if parameters.get_optional("adopt_cluster")?.unwrap_or(false) {
@@ -107,10 +111,11 @@ impl Session {
             wait_for_snapshots.unwrap_or(!(is_rejoining && has_downloaded))
                 && (store.get_delta_count()).is_ok_and(|count| count >= large_delta_count)
         };
+        let recipient = recipient.take();
         driver.start_sync_until(until, timeout, move |result| {
             let snapshot_deadline = result.as_ref().is_ok_and(should_wait).then_some(deadline);
             let sync = FinishedSync {
-                id,
+                recipient,
                 result,
                 snapshot_deadline,
             };
@@ -121,7 +126,12 @@ impl Session {
         Ok(())
     }
 
-    pub fn finish_sync(&mut self, FinishedSync { id, result, .. }: FinishedSync) {
+    pub fn finish_sync(
+        &mut self,
+        FinishedSync {
+            recipient, result, ..
+        }: FinishedSync,
+    ) {
         self.pending_sync_count -= 1;
         self.last_activity_time = Instant::now();
         let result = result.map_err(RpcError::from).and_then(|report| {
@@ -136,9 +146,7 @@ impl Session {
                 .with("bytes_sent", report.bytes_sent)
                 .with("bytes_received", report.bytes_received))
         });
-        if let Some(id) = id {
-            self.output.push_response(&id, result);
-        }
+        self.output.push_response(recipient, result);
     }
 
     pub fn connect(&mut self, parameters: &Parameters) -> Result<JsonObject> {
