@@ -20,7 +20,7 @@ pub struct ServerConfig {
     pub address_map: Vec<(String, String)>,
     /// Turns TLS off. Otherwise only loopback addresses are ever dialed without it.
     pub is_plaintext: bool,
-    /// The `http://` URL of a CONNECT proxy, which is raced with the direct route.
+    /// The `http://` or `https://` URL of a CONNECT proxy, which is raced with the direct route.
     pub proxy: Option<String>,
     /// The comma-separated hosts, domains and networks for which `proxy` is not used.
     pub no_proxy: String,
@@ -86,7 +86,7 @@ impl ServerConfig {
         }
     }
 
-    /// Reads `CDG_CA_FILE`, `CDG_ADDRESS_MAP`, `CDG_PLAINTEXT`, `HTTPS_PROXY` and `NO_PROXY`.
+    /// Reads `CDG_CA_FILE`, `CDG_ADDRESS_MAP`, `CDG_PLAINTEXT`, `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY`.
     pub fn apply_environment(self) -> Result<Self, SyncError> {
         let mut config = self;
         config.ca_file = env::var_os("CDG_CA_FILE")
@@ -100,7 +100,8 @@ impl ServerConfig {
                 .into_iter()
                 .find(|value| !value.is_empty())
         };
-        config.proxy = read_first(["HTTPS_PROXY", "https_proxy"]);
+        config.proxy = read_first(["HTTPS_PROXY", "https_proxy"])
+            .or_else(|| read_first(["ALL_PROXY", "all_proxy"]));
         config.no_proxy = read_first(["NO_PROXY", "no_proxy"]).unwrap_or_default();
         for pair in split_list(&read_variable("CDG_ADDRESS_MAP")) {
             let (advertised, reachable) = pair.split_once('=').ok_or_else(|| {

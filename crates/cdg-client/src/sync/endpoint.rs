@@ -25,6 +25,8 @@ pub(super) enum Route {
 struct Proxy {
     name: String,
     authorization: Option<String>,
+    /// The TLS configuration and the name of an `https://` proxy.
+    tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
 }
 
 pub(super) struct Endpoint {
@@ -69,12 +71,15 @@ impl Endpoint {
             None => None,
         };
         let is_encrypted = node_tls.is_some() || ingress.is_some();
+        let proxy = match is_encrypted && !UNPROXIED_HOSTS.contains(&&*reachable_host.to_str()) {
+            true => find_proxy(config, tls, reachable_name)?,
+            false => None,
+        };
         Ok(Self {
             address: address.to_owned(),
             name: reachable_name.to_owned(),
             server_name,
-            proxy: find_proxy(config, reachable_name)
-                .filter(|_| is_encrypted && !UNPROXIED_HOSTS.contains(&&*reachable_host.to_str())),
+            proxy,
             ingress,
             node_tls: node_tls.transpose()?,
         })
@@ -98,24 +103,28 @@ impl Endpoint {
     }
 
     pub fn create_layers(&self, route: Route) -> io::Result<LayerStack> {
-        let create_tls = |config: &Arc<ClientConfig>, requires_protocol| {
-            let connection = ClientConnection::new(config.clone(), self.server_name.clone());
-            io::Result::Ok(Box::new(TlsLayer {
-                connection: connection.map_err(io::Error::other)?,
-                requires_protocol,
-            }))
-        };
+        let create_tls =
+            |config: &Arc<ClientConfig>, name: &ServerName<'static>, requires_protocol| {
+                let connection = ClientConnection::new(config.clone(), name.clone());
+                io::Result::Ok(Box::new(TlsLayer {
+                    connection: connection.map_err(io::Error::other)?,
+                    requires_protocol,
+                }))
+            };
         let mut layers: Vec<Box<dyn Layer>> = Vec::new();
         if let Some(proxy) = self.get_proxy(route) {
+            if let Some((config, name)) = &proxy.tls {
+                layers.push(create_tls(config, name, false)?);
+            }
             let authorization = proxy.authorization.as_deref();
             layers.push(Box::new(Preamble::new_tunnel(&self.name, authorization)));
         }
         if let Some((config, uri)) = self.ingress.as_deref() {
-            layers.push(create_tls(config, false)?);
+            layers.push(create_tls(config, &self.server_name, false)?);
             layers.push(Box::new(WebSocketLayer::start_upgrade(uri.clone())?));
         }
         match &self.node_tls {
-            Some(config) => layers.push(create_tls(config, true)?),
+            Some(config) => layers.push(create_tls(config, &self.server_name, true)?),
             None if layers.is_empty() => layers.push(Box::new(Preamble::new_greeting())),
             None => {}
         }
@@ -135,19 +144,47 @@ fn parse_ingress(location: &str) -> Option<(String, Uri)> {
     (!location.contains(['?', '#'])).then_some((name, uri))
 }
 
-fn find_proxy(config: &ServerConfig, name: &str) -> Option<Proxy> {
-    let matcher = Matcher::builder().https(config.proxy.as_deref()?);
-    let target = format!("https://{name}").parse().ok()?;
-    let proxy = matcher
-        .no(&config.no_proxy)
-        .build_lossy()
-        .intercept(&target)?;
-    let uri = Some(proxy.uri()).filter(|uri| uri.scheme_str() == Some("http"))?;
+/// Returns the proxy for `name`, a `host:port`. One that cannot be used is an error, never a direct route.
+fn find_proxy(
+    config: &ServerConfig,
+    tls: &mut TlsConfigs,
+    name: &str,
+) -> Result<Option<Proxy>, SyncError> {
+    let Some(url) = config.proxy.as_deref() else {
+        return Ok(None);
+    };
+    let target: Uri =
+        (format!("https://{name}").parse()).map_err(|_| create_address_error(name))?;
+    let match_proxy = |url: &str| {
+        let matcher = Matcher::builder().https(url).no(&config.no_proxy);
+        matcher.build_lossy().intercept(&target)
+    };
+    // The matcher gives no proxy for an invalid `url` either, so a valid one tests `no_proxy`.
+    if match_proxy("http://proxy.invalid").is_none() {
+        return Ok(None);
+    }
+    let create_error = || {
+        let host = target.host().unwrap_or(name).to_owned();
+        SyncError::Invalid(Cause::UnsupportedProxy { host })
+    };
+    let proxy = match_proxy(url).ok_or_else(create_error)?;
+    let uri = proxy.uri();
+    let (host, is_encrypted) = match (uri.host(), uri.scheme_str()) {
+        (Some(host), Some(scheme @ ("http" | "https"))) => (host, scheme == "https"),
+        _ => return Err(create_error()),
+    };
+    let name = match uri.authority().map(|authority| authority.as_str()) {
+        Some(authority) if authority != host => authority.to_owned(),
+        _ => format!("{host}:{}", if is_encrypted { 443 } else { 80 }),
+    };
+    let server_name = parse_host(&name).map_err(|_| create_error())?;
+    let tls_config = is_encrypted.then(|| tls.get_config(config, Verification::Ingress));
     let authorization = proxy.basic_auth().and_then(|value| value.to_str().ok());
-    Some(Proxy {
-        name: format!("{}:{}", uri.host()?, uri.port_u16().unwrap_or(80)),
+    Ok(Some(Proxy {
+        name,
         authorization: authorization.map(str::to_owned),
-    })
+        tls: tls_config.transpose()?.map(|config| (config, server_name)),
+    }))
 }
 
 /// Returns the host of `name`, which is a `host:port`.
@@ -213,6 +250,36 @@ mod tests {
         assert!(find_proxy(&config, "localhost:1").is_none());
         config.is_plaintext = true;
         assert!(find_proxy(&config, "node.invalid:1").is_none());
+    }
+
+    #[test]
+    fn a_proxy_that_cannot_be_used_is_an_error_unless_the_host_is_excluded() {
+        let mut config = ServerConfig::new("", "secret.pin");
+        config.no_proxy = "excluded.invalid".into();
+        for (url, expected_name) in [
+            ("proxy.invalid:3128", Some("proxy.invalid:3128")),
+            ("http://proxy.invalid/", Some("proxy.invalid:80")),
+            ("https://a:password@[::1]", Some("[::1]:443")),
+            ("socks5://a:password@proxy.invalid:1080", None),
+            ("socks5h://proxy.invalid", None),
+            ("ftp://proxy.invalid", None),
+            ("http://proxy.invalid:99999", None),
+            ("http://proxy invalid", None),
+        ] {
+            config.proxy = Some(url.into());
+            match parse_endpoint(&config, "node.invalid:1") {
+                Ok(endpoint) => assert_eq!(Some(&*endpoint.proxy.unwrap().name), expected_name),
+                Err(error) => {
+                    let message = error.to_string();
+                    assert!(
+                        expected_name.is_none() && message.contains("NO_PROXY"),
+                        "{url}"
+                    );
+                    assert!(!message.contains("password"));
+                }
+            }
+            assert!((parse_endpoint(&config, "excluded.invalid:1").unwrap().proxy).is_none());
+        }
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! The protocols between TCP and the sync protocol, without I/O.
 //!
 //! ```text
-//! direct       TCP [CONNECT] TLS
-//! ingress      TCP [CONNECT] TLS WebSocket [TLS]
+//! direct       TCP [[TLS] CONNECT] TLS
+//! ingress      TCP [[TLS] CONNECT] TLS WebSocket [TLS]
 //! plaintext    TCP greeting
 //! ```
 //!

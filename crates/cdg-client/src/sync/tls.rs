@@ -25,7 +25,7 @@ pub(super) enum Verification {
     PinnedNode,
     /// A node with a certificate for its name, from `ca_file` or the system's roots.
     NamedNode,
-    /// An HTTP server with such a certificate.
+    /// An HTTP server or proxy with such a certificate.
     Ingress,
 }
 

@@ -44,6 +44,12 @@ pub enum Cause {
     InvalidAddress { address: String },
     #[error("invalid CDG_ADDRESS_MAP entry {entry:?}: expected ADVERTISED=REACHABLE")]
     InvalidAddressMapping { entry: String },
+    /// It omits the URL, which may have a password.
+    #[error(
+        "the proxy in HTTPS_PROXY or ALL_PROXY is not a valid http:// or https:// URL, and SOCKS is not \
+         supported: set HTTPS_PROXY to an HTTP proxy, or add {host} to NO_PROXY to connect directly"
+    )]
+    UnsupportedProxy { host: String },
     #[error("cannot read certificates from {}: {reason}", path.display())]
     UnreadableCertificates { path: PathBuf, reason: String },
     /// A local step before any connection has failed.
