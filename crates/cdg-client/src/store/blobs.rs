@@ -45,7 +45,11 @@ impl Store {
 
     /// Returns whether the blob needs no download: it is stored, or it was redacted.
     pub fn has_blob(&self, id: BlobId) -> Result<bool> {
-        let is_stored = |store: &Store| Ok(store.find_item(&id.0)?.is_some());
+        let is_stored = |store: &Store| {
+            Ok(store
+                .remove_blob_if_damaged(id, store.find_item(&id.0))?
+                .is_some())
+        };
         Ok(self.holds_for_any_blob_store(is_stored)? || self.is_blob_redacted(id)?)
     }
 
@@ -228,7 +232,8 @@ impl Store {
 
     /// Returns the blob's content, or `None` when it is absent or erased.
     pub fn read_blob(&self, id: BlobId) -> Result<Option<Bytes>> {
-        let mut contents = (self.list_blob_stores()).map(|store| store.read_item(&id.0));
+        let mut contents = (self.list_blob_stores())
+            .map(|store| store.remove_blob_if_damaged(id, store.read_item(&id.0)));
         let mut content = contents.find_map(Result::transpose).transpose()?;
         for store in self.list_blob_stores() {
             let redactions = store.lock_state()?.redactions.clone();

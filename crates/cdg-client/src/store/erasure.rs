@@ -4,6 +4,7 @@
 //! files, snapshots, unused data files and the gaps of used ones. Every step can be repeated, so after a
 //! crash the next process to open the store starts again.
 
+use super::damaged_blobs::Damage;
 use super::disk::ignore_not_found;
 use super::error::{IoContext, Result};
 use super::state::Edit;
@@ -52,7 +53,7 @@ impl Store {
             self.remove_snapshots()?;
             let path = self.get_directory().join(PARTIAL_DOWNLOAD_FILE);
             ignore_not_found(std::fs::remove_file(&path)).add_context("remove", &path)?;
-            if self.try_seal_log()? {
+            if self.try_seal_log(&Damage::default())? {
                 self.erase_unused_bytes()?;
                 (self.shared.log).commit(|_, _| Ok(Some(vec![Edit::MarkErased(count)])))?;
             }

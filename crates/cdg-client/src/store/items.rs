@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Store;
+use super::damaged_blobs::is_corrupt;
 use super::data_files::{DataFileId, DataFiles, DataWriter, Extent, Payload};
 use super::error::{Result, StoreError};
 
@@ -130,6 +131,22 @@ pub(super) fn visit_items(
 }
 
 impl ItemTable {
+    /// Replaces `tables` by copies without their damaged pages, and returns whether there were any.
+    pub fn omit_damaged_pages(files: &DataFiles, tables: &mut [Arc<Self>]) -> bool {
+        let mut has_damage = false;
+        for table in tables {
+            let mut pages = table.pages.clone();
+            pages.retain(|&(_, extent)| !is_corrupt(&read_page(files, extent)));
+            has_damage |= pages.len() < table.pages.len();
+            *table = Arc::new(Self {
+                item_count: table.item_count,
+                pages,
+                files: table.files.clone(),
+            });
+        }
+        has_damage
+    }
+
     /// Lists the extents of the pages and of their payloads.
     pub fn list_extents(&self, files: &DataFiles) -> Result<Vec<Extent>> {
         let mut extents = Vec::new();

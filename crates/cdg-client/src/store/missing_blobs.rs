@@ -15,28 +15,40 @@ use super::{Batch, Store};
 /// a thread: the last such value that it has seen.
 const BLOB_EPOCH_KEY: &str = "blob_epoch";
 
+fn create_epoch_batch(epoch: Option<Vec<u8>>) -> Batch {
+    Batch {
+        metadata: vec![(BLOB_EPOCH_KEY.into(), epoch)],
+        ..Batch::default()
+    }
+}
+
 impl Store {
+    /// Makes each thread that uses the blobs of this store request those that it lacks.
+    pub(super) fn announce_lost_blobs(&self) -> Result<()> {
+        if !self.get_thread().is_empty() {
+            return self.request_missing_blobs();
+        }
+        let epoch = self.shared.disk.generate_id().to_le_bytes();
+        self.commit(create_epoch_batch(Some(epoch.into())))
+            .map(drop)
+    }
+
     /// Detects a possible loss of blobs. `had_watermark` is whether that file existed before the open.
     pub(super) fn update_blob_epoch(&self, had_watermark: bool) -> Result<()> {
-        let create_batch = |epoch| Batch {
-            metadata: vec![(BLOB_EPOCH_KEY.into(), epoch)],
-            ..Batch::default()
-        };
         if self.get_thread().is_empty() && !had_watermark {
-            let epoch = self.shared.disk.generate_id().to_le_bytes();
-            self.commit(create_batch(Some(epoch.into())))?;
+            self.announce_lost_blobs()?;
         } else if let Some(blob_store) = &self.shared.blob_store {
             let epoch = blob_store.get_metadata(BLOB_EPOCH_KEY)?;
             if epoch != self.get_metadata(BLOB_EPOCH_KEY)? {
                 self.request_missing_blobs()?;
-                self.commit_unsynced(create_batch(epoch))?;
+                self.commit_unsynced(create_epoch_batch(epoch))?;
             }
         }
         Ok(())
     }
 
     /// Lists the blobs that the stored deltas need, and that are neither stored nor erased.
-    pub(crate) fn list_missing_blobs(&self) -> Result<Vec<BlobId>> {
+    pub fn list_missing_blobs(&self) -> Result<Vec<BlobId>> {
         let mut ids = Vec::new();
         for id in self.list_used_blobs()? {
             ids.extend(self.request_blob_if_missing(id)?.then_some(id));

@@ -20,6 +20,7 @@ mod blobs;
 mod check;
 mod chunks;
 mod commit;
+mod damaged_blobs;
 mod data_files;
 mod direct_io;
 mod disk;

@@ -11,6 +11,7 @@ use cdg_delta::BlobId;
 
 use super::Store;
 use super::chunks::{ChunkEntry, report_corrupt_chunk};
+use super::damaged_blobs::{Damage, is_corrupt};
 use super::data_files::{DataFileId, DataWriter, Extent, Payload};
 use super::error::{Result, StoreError};
 use super::items::{Item, ItemTable, TableBuilder, visit_items};
@@ -25,37 +26,43 @@ const MAX_TABLE_PAYLOAD_BYTES: usize = 256;
 const MAX_LOCKED_FILE_COUNT: usize = 64;
 
 /// The part of the state that a seal rewrites.
-struct SealInput {
+struct SealInput<'a> {
     generation: u64,
     chunks: Vec<Arc<ChunkEntry>>,
     tables: Vec<Arc<ItemTable>>,
     items: Vec<Item>,
     redactions: Arc<Redactions>,
+    damage: &'a Damage,
 }
 
 impl Store {
     /// Seals the log, unless another process does so first, and removes the files that this leaves
     /// unused. Commits call it by themselves.
     pub fn seal(&self) -> Result<()> {
-        self.try_seal_log()?;
+        self.try_seal_log(&Damage::default())?;
         self.remove_unused_files()
     }
 
-    /// Returns false if another process fenced the generation or stored a redaction first.
-    pub(super) fn try_seal_log(&self) -> Result<bool> {
+    /// Omits the items of `damage` that are still damaged. Returns false if another process fenced the
+    /// generation or stored a redaction first.
+    pub(super) fn try_seal_log(&self, damage: &Damage) -> Result<bool> {
         let log = &self.shared.log;
         let is_sealed = log.retry_read(|| {
             let generation = log.get_generation()?;
             let state = log.lock_state()?;
-            let input = SealInput {
+            let mut input = SealInput {
                 generation,
                 chunks: state.chunks.clone(),
                 tables: state.items.tables.clone(),
                 items: state.items.recent.clone(),
                 redactions: state.redactions.clone(),
+                damage,
             };
             let is_fenced = state.is_fenced;
             drop(state);
+            if damage.has_pages {
+                ItemTable::omit_damaged_pages(&self.shared.files, &mut input.tables);
+            }
             Ok(!is_fenced && self.commit_fence(&input)?)
         })?;
         log.start_next_generation().map(|()| is_sealed)
@@ -131,7 +138,7 @@ impl Store {
         Ok(replacements)
     }
 
-    /// Merges the recent items with the smallest tables, or with all tables after a redaction.
+    /// Merges the recent items with the smallest tables, or with all tables after a redaction or damage.
     fn rewrite_items(
         &self,
         input: &SealInput,
@@ -141,7 +148,9 @@ impl Store {
         let (files, redactions) = (&self.shared.files, &input.redactions);
         let (mut kept_tables, mut merged_count) = (&input.tables[..], input.items.len());
         while let [earlier @ .., last] = kept_tables
-            && (redactions.has_unapplied_blobs || last.item_count < 2 * merged_count)
+            && (redactions.has_unapplied_blobs
+                || !input.damage.is_empty()
+                || last.item_count < 2 * merged_count)
         {
             (kept_tables, merged_count) = (earlier, merged_count + last.item_count);
         }
@@ -151,7 +160,9 @@ impl Store {
         let mut builder = TableBuilder::default();
         let add_item = |(key, mut payload): Item| {
             let id = BlobId(key);
-            if redactions.erased_blobs.contains(&id) {
+            if redactions.erased_blobs.contains(&id)
+                || (input.damage.contains_key(&key) && is_corrupt(&files.read_payload(&payload)))
+            {
                 return Ok(());
             }
             if redactions.has_unapplied_blobs

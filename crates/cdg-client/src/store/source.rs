@@ -23,7 +23,11 @@ impl Source for Store {
     }
 
     fn read_blob(&mut self, blob: BlobId) -> Result<Option<Bytes>, SourceError> {
-        let content = Store::read_blob(self, blob)?;
+        let content = match Store::read_blob(self, blob) {
+            // The read has removed a damaged blob, which a sync now downloads.
+            Err(StoreError::Corrupt { .. }) if matches!(self.has_blob(blob), Ok(false)) => None,
+            result => result?,
+        };
         if content.is_none() {
             self.request_blob_if_missing(blob)?;
         }

@@ -137,3 +137,49 @@ fn check_damaged_log(commit_batch: impl Fn(&Store, Batch)) {
     let runs = read_all_runs(&Store::open_existing(copy.path()).unwrap()).unwrap();
     assert!(!runs.is_empty() && read_all_runs(&store).unwrap().starts_with(&runs));
 }
+
+#[test]
+fn a_damaged_blob_becomes_missing_and_can_be_stored_again() {
+    // Small blobs lie in the pages of a table, which only a store without requests can drop.
+    for (thread, byte_count) in [(THREAD, 100_000), ("", 100_000), ("", 100)] {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path(), thread).unwrap();
+        let blobs = Vec::from_iter((0..100).map(|seed| {
+            let text = generate_text(seed, if seed < 3 { byte_count } else { 100 });
+            (
+                cdg_delta::BlobId::compute(text.as_bytes()),
+                bytes::Bytes::from(text),
+            )
+        }));
+        let batch = Batch {
+            blobs: blobs.clone(),
+            ..Batch::default()
+        };
+        store.commit(batch.clone()).unwrap();
+        store.seal().unwrap();
+        for entry in fs::read_dir(directory.path().join("data")).unwrap() {
+            let path = entry.unwrap().path();
+            let mut bytes = fs::read(&path).unwrap();
+            if let Some(offset) = bytes.windows(50).position(|part| part == &blobs[1].1[..50]) {
+                bytes[offset] ^= 1;
+                fs::write(path, bytes).unwrap();
+            }
+        }
+        assert!(store.check_integrity().is_err());
+        let error = store.read_blob(blobs[1].0).unwrap_err();
+        assert_eq!(error.get_kind(), ErrorKind::Corrupt);
+        assert!(!store.has_blob(blobs[1].0).unwrap());
+        store.check_integrity().unwrap();
+        let stored_count = blobs
+            .iter()
+            .filter(|(id, _)| store.has_blob(*id).unwrap())
+            .count();
+        assert!(stored_count >= if byte_count > 100 { 99 } else { 60 });
+
+        store.commit(batch).unwrap();
+        let store = Store::open(directory.path(), thread).unwrap();
+        for (id, content) in blobs {
+            assert_eq!(store.read_blob(id).unwrap(), Some(content));
+        }
+    }
+}

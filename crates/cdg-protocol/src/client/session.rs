@@ -435,7 +435,7 @@ impl Session {
                 self.uploader.blobs.is_restoring = true;
                 let removal_ids = store.list_removal_ids()?.into_iter().flatten();
                 (self.uploader.blobs).add_redactions(removal_ids.map(BlobRedaction::new_erasure));
-                for header in store.list_blob_headers()? {
+                for header in store.list_offered_blob_headers()? {
                     self.uploader.blobs.add_header(&header);
                 }
             }

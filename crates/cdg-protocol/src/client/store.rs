@@ -165,6 +165,11 @@ pub trait ReplicaStore {
     /// timeline, so it may read the whole store.
     fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>, StoreError>;
 
+    /// Lists those headers in order to upload their blobs to a cluster that may have lost them.
+    fn list_offered_blob_headers(&mut self) -> Result<Vec<RunHeader>, StoreError> {
+        self.list_blob_headers()
+    }
+
     /// Replaces or removes the pieces of an unfinished download. They are a cache, so this need not
     /// be durable and may fail silently.
     fn replace_partial_download(&mut self, _bytes: Option<&[u8]>) {}

@@ -338,6 +338,17 @@ impl FingerprintSet {
         (self.fingerprints.iter()).any(|stored| stored.hash == hash && stored.thread.is_none())
     }
 
+    /// Returns the text whose fingerprint stands for all messages with `external_id`.
+    pub fn format_message_text(external_id: &str) -> String {
+        format!("\0external ID\0{external_id}")
+    }
+
+    /// Returns whether the messages with `external_id` are redacted as a whole.
+    pub fn covers_message(&self, cluster: &ClusterId, external_id: &str) -> bool {
+        let hash = compute_text_hash(cluster, Self::format_message_text(external_id).as_bytes());
+        self.fingerprints.iter().any(|stored| stored.hash == hash)
+    }
+
     /// Returns `None` if the set is empty.
     pub fn get_max_text_bytes(&self) -> Option<usize> {
         (self.fingerprints.iter().map(|stored| stored.byte_count)).max()

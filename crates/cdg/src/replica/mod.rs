@@ -1,5 +1,6 @@
 //! The commands that work directly on a local store: `rpc`, `verify` and `redact`.
 
+mod download;
 mod redact;
 mod rpc;
 mod verify;

@@ -1,10 +1,16 @@
 //! `cdg verify`.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
-use cdg_client::{VerifyReport, verify_store};
+use cdg_client::sync::{ServerConfig, SyncDriver, SyncTimeout};
+use cdg_client::{Store, VerifyReport, verify_store};
 
 use super::StoreArgument;
+use super::download::DownloadOnlyStore;
+use crate::worktree::output::escape_controls;
+
+const SYNC_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(10));
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -16,7 +22,17 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let report = verify_store(&arguments.store.open_store()?.0)?;
+    let store = arguments.store.open_store()?.0;
+    if store.remove_damaged_blobs()? {
+        eprintln!("Removed the blobs that failed their checksums");
+        if let Err(error) = download_missing_blobs(&store) {
+            eprintln!(
+                "warning: cannot download them: {}",
+                escape_controls(&format!("{error:#}"))
+            );
+        }
+    }
+    let report = verify_store(&store)?;
     if arguments.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
@@ -28,6 +44,24 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         "the store lacks {missing_count} blobs of its history; sync to download them"
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// Syncs `store` without uploading, if a server is configured.
+fn download_missing_blobs(store: &Store) -> anyhow::Result<()> {
+    let Some(server) = ServerConfig::find(None)? else {
+        return Ok(());
+    };
+    // A damaged manifest part hides the blobs of its files until it is downloaded.
+    let mut requested_ids = Vec::new();
+    while let ids = store.list_missing_blobs()?
+        && !ids.is_empty()
+        && ids != requested_ids
+    {
+        let view = DownloadOnlyStore(store.clone());
+        SyncDriver::start(server.clone(), store.get_thread().parse()?, view)?.sync(SYNC_TIMEOUT)?;
+        requested_ids = ids;
+    }
+    Ok(())
 }
 
 fn print_report(report: &VerifyReport) {

@@ -1,6 +1,5 @@
 //! `cdg redact`.
 
-mod download;
 mod file_range;
 mod project;
 mod report;

@@ -4,11 +4,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
+use cdg_client::Replica;
 use cdg_client::Store;
 use cdg_client::sync::{RequestClient, SyncError};
 use cdg_core::Redaction;
 use cdg_delta::BlobId;
 use cdg_protocol::ThreadName;
+use cdg_protocol::host::FingerprintSet;
 use cdg_protocol::wire::FINGERPRINT_TEXT_BYTES;
 use cdg_server::redaction::{
     Search, ThreadReport, erase_blob_matches, search_blobs, search_project,
@@ -223,10 +225,18 @@ impl Redactor<'_> {
         Ok(())
     }
 
-    /// Extends `--thread-only` to the later uploads of `thread`. A failed sync is already reported.
+    /// Extends `--thread-only` or `--message` to the later uploads of `thread`. A failed sync is already
+    /// reported.
     pub(super) fn add_thread_fingerprint(&mut self, thread: &StoredThread) -> Result<()> {
-        if let (Some(text), DownloadStatus::Complete) =
-            (&self.arguments.target.text, &thread.download)
+        let text = match self.arguments.target.message {
+            Some(message) => {
+                let mut replica = Replica::from_store(thread.store.clone(), "")?;
+                let header = replica.get_document().get_run_header(message)?;
+                (header.get_external_id()).map(FingerprintSet::format_message_text)
+            }
+            None => self.arguments.target.text.clone(),
+        };
+        if let (Some(text), DownloadStatus::Complete) = (&text, &thread.download)
             && !self.arguments.dry_run
         {
             let name: ThreadName = thread.store.get_thread().parse()?;

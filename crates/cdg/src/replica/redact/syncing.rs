@@ -10,7 +10,7 @@ use cdg_protocol::client::ReplicaStore;
 use cdg_worktree::{Error, LocalThread, start_sync_driver};
 
 use super::Redactor;
-use super::download::DownloadOnlyStore;
+use crate::replica::download::DownloadOnlyStore;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -43,7 +43,7 @@ impl ReplicaStore for DownloadOnlyStore {
     }
 
     /// With an empty list, the store would record that a restored cluster has all its blobs.
-    fn list_blob_headers(&mut self) -> Result<Vec<RunHeader>> {
+    fn list_offered_blob_headers(&mut self) -> Result<Vec<RunHeader>> {
         if self.0.get_counts()?.delta_count == 0 {
             return Ok(Vec::new());
         }
@@ -58,6 +58,7 @@ impl ReplicaStore for DownloadOnlyStore {
         list_pending_transcripts() -> Result<Vec<PendingTranscript>>;
         commit_progress(progress: &Progress) -> Result<u64>;
         reset_progress(cluster: ClusterId) -> Result<()>;
+        list_blob_headers() -> Result<Vec<RunHeader>>;
         clear_downloads() -> Result<()>;
         contains_blob(id: &BlobId) -> Result<bool>;
         read_blob(id: &BlobId) -> Result<Option<Bytes>>;
