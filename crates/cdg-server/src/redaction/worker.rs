@@ -192,6 +192,10 @@ impl Worker {
             }
             matches.add_occurrences(user, self.compute_tag(&task.thread, &text), found);
         }
+        let is_erased_whole = |id: &str| task.fingerprints.covers_message(&cluster, id);
+        for (author, redaction) in document.locate_message_copies(is_erased_whole)? {
+            matches.redactions.push((author, 0, redaction));
+        }
         Ok((report, matches))
     }
 }

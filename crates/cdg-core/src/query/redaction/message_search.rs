@@ -19,8 +19,8 @@ const MAX_COMPARED_CHAIN_COUNT: usize = 64;
 /// The text of one delta, from `start_byte` on.
 #[derive(Clone, Copy)]
 pub(super) struct MessageChunk<'a> {
-    delta: DeltaId,
-    text: &'a str,
+    pub delta: DeltaId,
+    pub text: &'a str,
     start_byte: usize,
 }
 
@@ -30,7 +30,7 @@ impl<'a> MessageChunk<'a> {
     }
 }
 
-fn list_chunks(run: &Run) -> impl Iterator<Item = MessageChunk<'_>> {
+pub(super) fn list_chunks(run: &Run) -> impl Iterator<Item = MessageChunk<'_>> {
     (run.body.list_texts().zip(0..)).map(|(text, index)| MessageChunk {
         delta: run.header.id.advance_by(index),
         text,
@@ -122,7 +122,7 @@ fn visit_concurrent_chunks(
 }
 
 /// Lists the ranges of deltas that hold the text of `message`, in the order of that text.
-fn list_message_stream(index: &Index, message: DeltaId) -> Vec<(DeltaId, u32)> {
+pub(super) fn list_message_stream(index: &Index, message: DeltaId) -> Vec<(DeltaId, u32)> {
     let mut ranges = Vec::from_iter(index.list_message_ranges(message, None));
     ranges[1..].sort_by_key(|&(id, _)| index.get_order_key(id));
     ranges

@@ -5,6 +5,7 @@ mod encodings;
 mod erased;
 mod history;
 mod history_search;
+mod message_copies;
 mod message_search;
 mod remnants;
 mod replacements;
