@@ -21,3 +21,17 @@ whose blob a forced recovery has lost. These options were compared on paper:
 | Download again once the cluster has verified its copy (chosen) | Every blob that arrives with redacted ranges is downloaded twice. Until then each sync asks its shard. |
 
 While only redacted copies exist and they differ, nobody can tell which is right, and each replica keeps its own.
+
+## Recording the result of a redaction
+
+A cluster that had verified a blob forgot that when it lost the blob, as in a forced recovery. Any writer could then supply it for
+threads that were already acknowledged, and an honest copy only made both unavailable. Compared on paper:
+
+| Option | Problem |
+| --- | --- |
+| The redacting client records the hash of its result | A dishonest writer redacts first and records the hash of its own content. The first record would then also lock out honest copies. |
+| Every redacted copy needs an administrator | Redacting a committed secret before the first sync is the common case, and that file would reach nobody. |
+| The node records a keyed hash when it redacts a verified copy (chosen) | A restore changes the key, so there the comparison above remains. |
+
+The hash is stored as the erasure of a reserved ID, like the removal of a fingerprint. So it needs no new frame, reaches every shard and
+store, and returns with the first store that syncs. It costs one more write in every shard for each redaction of a blob.

@@ -16,6 +16,7 @@ use super::socket::Socket;
 use super::upload_queue::{QueuedUpload, SentDeltas, UploadQueue};
 use super::{Cause, ReplicaStore, SyncError};
 use crate::range::count_deltas;
+use crate::wire::blobs::RESULT_ID_PREFIX;
 use crate::wire::{ClientFrame, ContentHash, MAX_OFFER_COUNT, Upload, compute_content_hash};
 use crate::{DeltaRange, DeltaRanges, UploaderRecord};
 
@@ -338,7 +339,7 @@ impl Uploader {
             || *is_sample
             || count_deltas(ranges) > MAX_EARLY_DELTA_COUNT
             // A restored cluster must get these first, or it would erase text that was allowed.
-            || store.list_removal_ids()?.is_some_and(|ids| !ids.is_empty())
+            || store.list_removal_ids()?.is_some_and(|ids| ids.iter().any(|id| !id.0.starts_with(&RESULT_ID_PREFIX)))
         {
             return Ok(());
         }

@@ -32,6 +32,9 @@ const COMPRESSION_LEVEL: i32 = 3;
 /// The start of each ID whose erasure records the removal of a fingerprint. No blob has such an ID,
 /// and it sorts after those of all blobs.
 pub(crate) const REMOVAL_ID_PREFIX: [u8; 12] = [u8::MAX; 12];
+/// The start of each ID whose erasure records the result of redacting a verified blob. Stores keep
+/// these among the removal IDs.
+pub(crate) const RESULT_ID_PREFIX: [u8; 16] = [u8::MAX; 16];
 
 /// Compressed content with a verified hash. The hash is not sent: the receiver computes it.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -559,23 +559,108 @@ fn unverified_content_is_not_served_for_another_uploaders_file() {
     }
 }
 
-/// An expected failure: see the known issues in README.md.
+/// Deletes the blobs and their redactions, as a forced recovery can, and returns the result IDs that
+/// replicas have kept.
+fn lose_blobs(world: &mut World) -> Vec<BlobOperation> {
+    world.advance_time(100);
+    let listing = BlobOperation::ListRedactions {
+        shard_key: 0,
+        blob: None,
+        after: Bytes::from_static(&[u8::MAX; 12]),
+    };
+    let Some(BlobResult::Redactions { redactions, .. }) =
+        send_operations(world, vec![listing]).pop()
+    else {
+        panic!("the redactions are not listed");
+    };
+    let (mut shards, mut batch) = (world.nodes[0].shards.clone(), WriteBatch::default());
+    batch.delete_range("B", "C");
+    (0..SHARD_COUNT).for_each(|shard| shards.apply(shard, &batch));
+    world.restore_backup(&shards);
+    redactions.into_iter().map(Into::into).collect()
+}
+
 #[test]
-#[should_panic(expected = "the substituted content is served")]
 fn substituted_content_is_not_served() {
+    let sizes = [100, 2 * BLOB_PIECE_BYTES + 1];
+    for (byte_count, is_substituted_first, is_redacted_first) in (sizes.into_iter())
+        .flat_map(|size| [0, 1, 2, 3].map(|flags| (size, flags & 1 > 0, flags & 2 > 0)))
+    {
+        let (mut world, content) = (World::new(), generate_bytes(byte_count));
+        let (id, wrong_content) = (BlobId::compute(&content), vec![7; byte_count]);
+        let range = create_byte_range(id, 0);
+        let expected = Bytes::from(redact_blob(id, &content, &[range]).unwrap());
+        if is_redacted_first {
+            send_redaction(&mut world, range);
+        }
+        assert!(upload_content(&mut world, id, &content));
+        if !is_redacted_first {
+            send_redaction(&mut world, range);
+        }
+        upload_content(&mut world, id, &wrong_content);
+        assert!(read_stored_blob(&mut world, id) == Some(expected.clone()));
+
+        let results = lose_blobs(&mut world);
+        send_redaction(&mut world, range);
+        if is_substituted_first {
+            upload_content(&mut world, id, &wrong_content);
+        }
+        send_operations(&mut world, results);
+        upload_content(&mut world, id, &wrong_content);
+        assert!(read_stored_blob(&mut world, id).is_none());
+        assert!((0..2).any(|_| upload_content(&mut world, id, &expected)));
+        upload_content(&mut world, id, &wrong_content);
+        assert!(read_stored_blob(&mut world, id) == Some(expected));
+    }
+}
+
+#[test]
+fn a_copy_that_matches_no_recorded_result_needs_an_administrator() {
     let (mut world, content) = (World::new(), generate_bytes(100));
+    let id = BlobId::compute(&content);
+    let ranges = [0, 50].map(|offset| create_byte_range(id, offset));
+    assert!(upload_content(&mut world, id, &content));
+    send_redaction(&mut world, ranges[0]);
+    let results = lose_blobs(&mut world);
+    send_operations(&mut world, results);
+    // The second range was redacted while no node had the blob.
+    (ranges.iter()).for_each(|&range| send_redaction(&mut world, range));
+    let copy = redact_blob(id, &content, &ranges).unwrap();
+    for (token, expected) in [(WRITER_TOKEN, None), ("root:admin", Some(&copy[..]))] {
+        let request = Request::Blobs {
+            project: "project".into(),
+            operations: vec![BlobOperation::new_put(id, &copy, 0)],
+        };
+        world.send_request(token, request).unwrap();
+        assert_eq!(read_stored_blob(&mut world, id).as_deref(), expected);
+    }
+}
+
+/// No node has seen the original, so an honest and a forged redacted copy are twins.
+#[test]
+fn a_blob_that_was_never_verified_is_served_only_while_all_its_copies_agree() {
+    let content = generate_bytes(100);
     let (id, wrong_content) = (BlobId::compute(&content), Bytes::from(vec![7; 100]));
     let range = create_byte_range(id, 0);
-    let substitute = redact_blob(id, &wrong_content, &[range]).map(Bytes::from);
-    let (writer, reader) = (add_file(&mut world, THREAD, &content), world.add_replica());
-    let store = &mut world.replicas[writer].store;
-    store.erase_blobs(&[], &[range]).unwrap();
-    store.replace_unverified_blob(id, wrong_content).unwrap();
-    world.sync_replica(writer).unwrap();
-    assert!(
-        sync_and_read(&mut world, reader, id) != substitute,
-        "the substituted content is served"
-    );
+    let [honest, forged] = [&content, &wrong_content]
+        .map(|content| Bytes::from(redact_blob(id, content, &[range]).unwrap()));
+    for (first, second) in [(&honest, &forged), (&forged, &honest)] {
+        let mut world = World::new();
+        let (writer, reader) = (add_file(&mut world, THREAD, &content), world.add_replica());
+        let store = &mut world.replicas[writer].store;
+        store.erase_blobs(&[], &[range]).unwrap();
+        store.replace_unverified_blob(id, first.clone()).unwrap();
+        world.sync_replica(writer).unwrap();
+        assert_eq!(sync_and_read(&mut world, reader, id).as_ref(), Some(first));
+        let store = &mut world.replicas[reader].store;
+        assert_eq!(store.list_unverified_blobs(), Ok(vec![id]));
+
+        upload_content(&mut world, id, second);
+        assert!(download_blob(&mut world, id).is_none());
+        assert!(upload_content(&mut world, id, &content));
+        upload_content(&mut world, id, &forged);
+        assert_eq!(sync_and_read(&mut world, reader, id), Some(honest.clone()));
+    }
 }
 
 #[test]

@@ -6,6 +6,8 @@
 mod erasures;
 mod expiry;
 mod format1;
+mod piece_offsets;
+mod results;
 mod storage;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -26,7 +28,7 @@ use super::jobs::{JobClass, get_request_queue};
 use super::{ConnectionId, Host, HostOutput};
 use crate::store::{ShardReader, WriteBatch};
 use crate::wire::blobs::{collect_batch, get_blob_shard_key};
-use crate::wire::{BlobOperation, BlobResult, MAX_PIECE_BYTES, Request, Response};
+use crate::wire::{BlobOperation, BlobRedaction, BlobResult, MAX_PIECE_BYTES, Request, Response};
 use crate::{AccessRole, Refusal, ShardId, get_project_shard};
 
 pub fn get_blob_shard(id: &BlobId, shard_count: u32) -> ShardId {
@@ -41,10 +43,13 @@ enum Requester {
         may_forward: bool,
         /// Another node uploads blobs only to migrate them.
         is_node: bool,
+        is_administrator: bool,
     },
     Migration,
     Expiry,
     Erasure(u64),
+    /// Records result IDs. After a failure, the blob only lacks that proof.
+    Results,
 }
 
 struct PendingRequest {
@@ -200,6 +205,7 @@ impl Host {
             id,
             may_forward: !state.is_final,
             is_node: state.identity.is_node(),
+            is_administrator: state.identity.has_role(&project, AccessRole::Admin),
         };
         match state.identity.check_role(&project, role) {
             Ok(()) => self.start_blob_request(requester, project, operations),
@@ -383,6 +389,13 @@ impl Host {
             project,
             receipt_keys: self.config.receipt_keys,
             timeline: cluster.timeline,
+            is_administrator: matches!(
+                requester,
+                Requester::Client {
+                    is_administrator: true,
+                    ..
+                }
+            ),
         });
         let run = move |reader: &mut dyn ShardReader| {
             Ok::<_, Refusal>(scope?.execute_operations(reader, operations)?)
@@ -401,20 +414,25 @@ impl Host {
             let Some(task) = host.blobs.tasks.get_mut(&id) else {
                 return;
             };
-            let batch;
-            (task.results, batch) = match admission.and(outcome) {
+            let (project, batch, result_ids);
+            (task.results, batch, result_ids) = match admission.and(outcome) {
                 Ok(outcome) if outcome.has_dropped_piece && task.access == Access::Shared => {
                     task.access = Access::Exclusive;
                     return host.requeue_blob_task(shard, id);
                 }
-                Ok(outcome) => (outcome.results, outcome.batch),
+                Ok(outcome) => (outcome.results, outcome.batch, outcome.result_ids),
                 Err(refusal) => return host.fail_blob_task(id, &refusal.to_string()),
             };
-            task.operations = Vec::new();
+            (task.operations, project) = (Vec::new(), task.project.clone());
             if batch.operations.is_empty() {
                 host.finish_blob_task(id);
             } else {
                 host.propose_batch(shard, batch, Completion::Blobs(id));
+            }
+            if !result_ids.is_empty() {
+                let erasures = result_ids.into_iter().map(BlobRedaction::new_erasure);
+                let operations = erasures.map(Into::into).collect();
+                host.start_blob_request(Requester::Results, project, operations);
             }
         });
     }
@@ -463,7 +481,7 @@ impl Host {
                 self.answer_request(connection, id, Ok(Response::Blobs(request.results)))
             }
             Requester::Migration => self.handle_migration_results(&request.results),
-            Requester::Expiry => {}
+            Requester::Expiry | Requester::Results => {}
             Requester::Erasure(id) => self.handle_erasure_results(id, &request.results),
         }
     }

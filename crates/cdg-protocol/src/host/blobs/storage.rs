@@ -12,8 +12,10 @@
 //! Chaining values and records sort before their pieces, so a backup that scans a changing shard in
 //! ascending order never holds one without them.
 //!
-//! A copy that was redacted before its upload does not hash to its ID. Every later uploader must
-//! therefore send its own copy, the *candidate*, and the blob is served only while all are equal.
+//! A copy that was redacted before its upload does not hash to its ID. If a node has verified the blob
+//! before, the copy must have a [result ID](super::results) or come from an administrator. Otherwise
+//! every later uploader must send its own copy, the *candidate*, and the blob is served only while all
+//! are equal. A verified copy is never replaced.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -24,6 +26,8 @@ use cdg_delta::binary::{Reader, write_varint};
 use cdg_delta::{BlobId, BlobRange, DecodeError, decode_manifest_part, redact_blob};
 
 use super::format1;
+use super::piece_offsets::PieceOffsets;
+use super::results::{BLOB_PREFIX_BYTES, compute_result_ids};
 use crate::ShardId;
 use crate::store::{ReadError, ShardReader, WriteBatch};
 use crate::wire::blobs::{
@@ -99,6 +103,7 @@ pub struct BlobScope {
     pub project: Arc<str>,
     pub receipt_keys: ReceiptKeys,
     pub timeline: u64,
+    pub is_administrator: bool,
 }
 
 /// The effects of the operations of a job.
@@ -108,6 +113,8 @@ pub struct BlobOutcome {
     pub batch: WriteBatch,
     /// Whether a piece was not stored, because it can be redacted only after the preceding one.
     pub has_dropped_piece: bool,
+    /// The new result IDs, which all shards must record.
+    pub result_ids: Vec<BlobId>,
 }
 
 /// What is stored about a piece of an unfinished blob, as it was uploaded.
@@ -152,6 +159,7 @@ impl BlobScope {
             batch: WriteBatch::default(),
             end_offsets: BTreeMap::new(),
             has_dropped_piece: false,
+            result_ids: Vec::new(),
         };
         let results = operations
             .into_iter()
@@ -160,6 +168,7 @@ impl BlobScope {
             results: results.collect::<Result<_, _>>()?,
             batch: storage.batch,
             has_dropped_piece: storage.has_dropped_piece,
+            result_ids: storage.result_ids,
         })
     }
 
@@ -296,6 +305,17 @@ struct BlobStorage<'a> {
     /// The ends of the scalar ranges in `batch`, by blob and piece index.
     end_offsets: BTreeMap<(BlobId, u32), u64>,
     has_dropped_piece: bool,
+    result_ids: Vec<BlobId>,
+}
+
+/// What is known about the content of an upload.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trust {
+    Verified,
+    /// No node is known to have verified the blob, so there is only the uploader's word.
+    Unverified,
+    /// It differs from every recorded result.
+    Rejected,
 }
 
 const MISSING: BlobResult = BlobResult::Missing {
@@ -462,8 +482,48 @@ impl BlobStorage<'_> {
         Ok(())
     }
 
+    /// Reads the result IDs of the blob `id`.
+    fn read_result_ids(&mut self, id: BlobId) -> Result<BTreeSet<BlobId>, ReadError> {
+        let (scope, mut ids) = (self.scope, BTreeSet::new());
+        for sample in compute_result_ids(&scope.receipt_keys, &scope.project, id, id) {
+            let start = scope.build_key(b'r', &sample.0[..BLOB_PREFIX_BYTES]);
+            let end = [&start[..], &[u8::MAX; 32]].concat();
+            self.reader
+                .scan(scope.shard, &start, &end, &mut |_, value| {
+                    ids.extend(value.first_chunk().copied().map(BlobId));
+                    true
+                })?;
+        }
+        Ok(ids)
+    }
+
+    /// Records that redacting the verified blob `id` has given content with `content_hash`.
+    fn add_result(&mut self, id: BlobId, content_hash: BlobId) -> Result<(), ReadError> {
+        let scope = self.scope;
+        let [result, _] = compute_result_ids(&scope.receipt_keys, &scope.project, id, content_hash);
+        if !self.read_result_ids(id)?.contains(&result) {
+            self.result_ids.push(result);
+        }
+        Ok(())
+    }
+
+    /// `hashes` are those of a copy as it was uploaded, and with all of the blob's redactions applied.
+    fn check_copy(&mut self, id: BlobId, hashes: [BlobId; 2]) -> Result<Trust, ReadError> {
+        let (scope, recorded_ids) = (self.scope, self.read_result_ids(id)?);
+        let mut ids = (hashes.into_iter())
+            .flat_map(|hash| compute_result_ids(&scope.receipt_keys, &scope.project, id, hash));
+        Ok(match () {
+            _ if hashes[0] == id => Trust::Verified,
+            _ if recorded_ids.is_empty() => Trust::Unverified,
+            _ if scope.is_administrator || ids.any(|id| recorded_ids.contains(&id)) => {
+                Trust::Verified
+            }
+            _ => Trust::Rejected,
+        })
+    }
+
     fn put_piece(&mut self, id: BlobId, mut piece: BlobPiece) -> Result<BlobResult, ReadError> {
-        let (record, is_verified) = (self.read_record(id)?, piece.hash == id.0);
+        let (record, mut is_verified) = (self.read_record(id)?, piece.hash == id.0);
         match (piece.index, record.state) {
             _ if record.is_final() => return Ok(self.issue_receipt(BlobKind::File, id)),
             (Some(index), _) => {
@@ -472,20 +532,26 @@ impl BlobStorage<'_> {
             }
             (None, State::Intact) if is_verified => {}
             (None, State::Intact) => return Ok(MISSING),
-            (None, State::Conflicting) if !is_verified => {
-                return Ok(self.issue_receipt(BlobKind::File, id));
-            }
-            (None, _) => {
-                let content = decompress_piece(&piece.compressed)?;
-                let content = redact_blob(id, &content, &self.read_ranges(id)?).unwrap_or(content);
-                if record.state == State::Unverified && !is_verified {
-                    if self.hash_redacted_pieces(id, 0..record.piece_count)?
-                        != blake3::hash(&content)
-                    {
-                        self.record_conflict(id);
+            (None, state) => {
+                let (content, ranges) =
+                    (decompress_piece(&piece.compressed)?, self.read_ranges(id)?);
+                let content = redact_blob(id, &content, &ranges).unwrap_or(content);
+                let hash = BlobId::compute(&content);
+                let trust = self.check_copy(id, [BlobId(piece.hash), hash])?;
+                match (trust, state) {
+                    (Trust::Verified, _) => self.add_result(id, hash)?,
+                    (Trust::Rejected, _) | (_, State::Conflicting) => {
+                        return Ok(self.issue_receipt(BlobKind::File, id));
                     }
-                    return Ok(self.issue_receipt(BlobKind::File, id));
+                    (_, State::Unverified) => {
+                        if self.hash_redacted_pieces(id, 0..record.piece_count, &ranges)? != hash {
+                            self.record_conflict(id);
+                        }
+                        return Ok(self.issue_receipt(BlobKind::File, id));
+                    }
+                    _ => {}
                 }
+                is_verified = trust == Trust::Verified;
                 self.erase_pieces(id, 1);
                 piece.compressed = compress_piece(&content);
             }
@@ -517,41 +583,20 @@ impl BlobStorage<'_> {
         self.write_record(id, State::Conflicting, 0);
     }
 
-    /// Returns the hash of the pieces at `indexes`, with all of the blob's redactions applied.
+    /// Returns the hash of the pieces at `indexes`, with `ranges` applied.
     fn hash_redacted_pieces(
         &mut self,
         id: BlobId,
         indexes: Range<u32>,
-    ) -> Result<blake3::Hash, ReadError> {
-        let ranges = self.read_ranges(id)?;
+        ranges: &[BlobRange],
+    ) -> Result<BlobId, ReadError> {
         let (mut hasher, mut offsets) = (blake3::Hasher::new(), PieceOffsets::default());
         for index in indexes {
             let content = decompress_piece(&self.read_piece(id, index)?)?;
-            let redacted = offsets.redact_next_piece(id, &content, &ranges);
+            let redacted = offsets.redact_next_piece(id, &content, ranges);
             hasher.update(&redacted.unwrap_or(content));
         }
-        Ok(hasher.finalize())
-    }
-
-    /// Compares a candidate of `piece_count` pieces with the unverified copy, and erases it.
-    fn compare_candidate(
-        &mut self,
-        id: BlobId,
-        record: Record,
-        piece_count: u32,
-        is_verified: bool,
-    ) -> Result<BlobResult, ReadError> {
-        let indexes = CANDIDATE_START_INDEX..CANDIDATE_START_INDEX + piece_count;
-        let stored_hash = self.hash_redacted_pieces(id, 0..record.piece_count)?;
-        if self.hash_redacted_pieces(id, indexes)? == stored_hash {
-            self.erase_pieces(id, CANDIDATE_START_INDEX);
-            return Ok(self.complete_upload(id, record, record.piece_count, is_verified));
-        }
-        self.record_conflict(id);
-        Ok(match is_verified {
-            true => MISSING,
-            false => self.issue_receipt(BlobKind::File, id),
-        })
+        Ok(BlobId(hasher.finalize().into()))
     }
 
     fn finish_blob(
@@ -564,42 +609,67 @@ impl BlobStorage<'_> {
         if record.is_final() {
             return Ok(self.issue_receipt(BlobKind::File, id));
         }
-        let (hashes, is_verified) = (self.read_piece_hashes(id)?, content_hash == id);
+        let hashes = self.read_piece_hashes(id)?;
         match hashes.get(..piece_count as usize) {
             Some(hashes) if piece_count < 2 || merge_piece_hashes(hashes) != content_hash => {
                 return Ok(MISSING);
             }
-            Some(_) if is_verified || record.state != State::Intact => {}
+            Some(_) if record.state != State::Intact => {
+                return self.finish_redacted_blob(id, record, piece_count, content_hash);
+            }
+            Some(_) if content_hash == id => {}
             _ => {
                 return Ok(BlobResult::Missing {
                     stored_piece_count: hashes.len() as u32,
                 });
             }
         }
-        match record.state {
-            State::Intact => {}
-            State::Unverified => {
-                return self.compare_candidate(id, record, piece_count, is_verified);
-            }
-            State::Conflicting if !is_verified => {
-                self.erase_pieces(id, 0);
-                return Ok(self.issue_receipt(BlobKind::File, id));
-            }
-            _ => {
-                let ranges = self.read_ranges(id)?;
-                if !self.rewrite_pieces(id, piece_count, &ranges)? {
-                    return Ok(BlobResult::Incomplete);
-                }
-                // Another uploader's copy may have been longer.
-                self.erase_pieces(id, piece_count);
-                return Ok(self.complete_upload(id, record, piece_count, is_verified));
-            }
-        }
         for index in 0..hashes.len() {
             self.batch
                 .delete(self.scope.build_hash_key(id, index as u32));
         }
-        Ok(self.complete_upload(id, record, piece_count, is_verified))
+        Ok(self.complete_upload(id, record, piece_count, true))
+    }
+
+    /// Finishes the upload of a blob with redacted ranges. Beside an unverified copy, it is a candidate.
+    fn finish_redacted_blob(
+        &mut self,
+        id: BlobId,
+        record: Record,
+        piece_count: u32,
+        content_hash: BlobId,
+    ) -> Result<BlobResult, ReadError> {
+        let (ranges, start_index) = (self.read_ranges(id)?, record.get_upload_index());
+        let hash =
+            self.hash_redacted_pieces(id, start_index..start_index + piece_count, &ranges)?;
+        let trust = self.check_copy(id, [content_hash, hash])?;
+        let is_verified = trust == Trust::Verified;
+        if is_verified {
+            self.add_result(id, hash)?;
+        }
+        match (trust, record.state) {
+            (Trust::Rejected, _) | (Trust::Unverified, State::Conflicting) => {
+                self.erase_pieces(id, start_index);
+                Ok(self.issue_receipt(BlobKind::File, id))
+            }
+            (_, State::Unverified) => {
+                if self.hash_redacted_pieces(id, 0..record.piece_count, &ranges)? == hash {
+                    self.erase_pieces(id, start_index);
+                    return Ok(self.complete_upload(id, record, record.piece_count, is_verified));
+                }
+                self.record_conflict(id);
+                Ok(match is_verified {
+                    true => MISSING,
+                    false => self.issue_receipt(BlobKind::File, id),
+                })
+            }
+            _ if !self.rewrite_pieces(id, piece_count, &ranges)? => Ok(BlobResult::Incomplete),
+            _ => {
+                // Another uploader's copy may have been longer.
+                self.erase_pieces(id, piece_count);
+                Ok(self.complete_upload(id, record, piece_count, is_verified))
+            }
+        }
     }
 
     /// A redacted or invalid part lists no files.
@@ -644,7 +714,10 @@ impl BlobStorage<'_> {
         max_bytes: u32,
     ) -> Result<BlobResult, ReadError> {
         let Record { state, piece_count } = self.read_record(id)?;
-        if index >= piece_count {
+        // Result IDs can return after an unverified copy was stored, which then needs a new upload.
+        if index >= piece_count
+            || (state == State::Unverified && !self.read_result_ids(id)?.is_empty())
+        {
             return Ok(if state == State::Erased {
                 BlobResult::Erased
             } else {
@@ -690,12 +763,15 @@ impl BlobStorage<'_> {
             state => state,
         };
         self.write_record(id, state, record.piece_count);
-        Ok(
-            match self.rewrite_pieces(id, record.piece_count, &redaction.ranges)? {
-                true => BlobResult::Done,
-                false => BlobResult::Incomplete,
-            },
-        )
+        if !self.rewrite_pieces(id, record.piece_count, &redaction.ranges)? {
+            return Ok(BlobResult::Incomplete);
+        }
+        if record.is_final() {
+            let ranges = [&self.read_ranges(id)?[..], &redaction.ranges].concat();
+            let hash = self.hash_redacted_pieces(id, 0..record.piece_count, &ranges)?;
+            self.add_result(id, hash)?;
+        }
+        Ok(BlobResult::Done)
     }
 
     /// Erases the pieces from `start_index` on, and all chaining values.
@@ -768,78 +844,5 @@ impl BlobStorage<'_> {
                 next.is_empty()
             })?;
         Ok((redactions.into_iter().collect::<Result<_, _>>()?, next))
-    }
-}
-
-/// The position in a blob at which its next piece starts.
-#[derive(Default)]
-struct PieceOffsets {
-    byte_count: u64,
-    scalar_count: u64,
-}
-
-impl PieceOffsets {
-    /// As [`redact_blob`], for one piece, which may start and end inside a character.
-    fn redact_next_piece(
-        &mut self,
-        id: BlobId,
-        piece: &[u8],
-        ranges: &[BlobRange],
-    ) -> Option<Vec<u8>> {
-        // One prepended byte stands for the character that the previous piece has started.
-        let shifted_ranges = Vec::from_iter(ranges.iter().filter_map(|range| {
-            let base = if range.is_text {
-                self.scalar_count
-            } else {
-                self.byte_count
-            };
-            let [start, end] = [0, range.length].map(|length| {
-                let offset = (u64::from(range.offset) + u64::from(length) + 1).saturating_sub(base);
-                offset.min(piece.len() as u64 + 1) as u32
-            });
-            (start < end).then_some(BlobRange {
-                offset: start,
-                length: end - start,
-                ..*range
-            })
-        }));
-        self.byte_count += piece.len() as u64;
-        self.scalar_count += piece.iter().filter(|&&byte| byte & 0xc0 != 0x80).count() as u64;
-        shifted_ranges.first()?;
-        Some(redact_blob(id, &[b"*", piece].concat(), &shifted_ranges)?.split_off(1))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn redaction_by_pieces_equals_redaction_of_the_whole() {
-        let (blob, content) = (BlobId([0; 32]), "aé漢😀b😀漢éc".as_bytes());
-        for (is_text, piece_bytes) in (1..8).flat_map(|size| [(false, size), (true, size)]) {
-            for (offset, length) in
-                (0..22).flat_map(|offset| [0, 1, 2, 5, u32::MAX].map(|length| (offset, length)))
-            {
-                let ranges = [BlobRange {
-                    blob,
-                    is_text,
-                    offset,
-                    length,
-                }];
-                let mut offsets = PieceOffsets::default();
-                let pieces = content.chunks(piece_bytes).flat_map(|piece| {
-                    offsets
-                        .redact_next_piece(blob, piece, &ranges)
-                        .unwrap_or(piece.to_vec())
-                });
-                let expected = redact_blob(blob, content, &ranges).unwrap_or(content.to_vec());
-                assert_eq!(
-                    Vec::from_iter(pieces),
-                    expected,
-                    "{ranges:?} in pieces of {piece_bytes}"
-                );
-            }
-        }
     }
 }
