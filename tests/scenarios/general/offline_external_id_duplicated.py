@@ -2,13 +2,14 @@
 files-first sync. --control syncs completely.
 
 old_cluster: release 0.3 runs the nodes, and reads the result.
-old_writer: release 0.3 writes the messages.
+old_writer: release 0.3 writes the messages, so a repeated and a new ID are twins. Both writes must
+be saved, and after the sync each ID must be listed once.
 """
 
 # /// cases
 # current = { duration_s = 4 }
 # old_cluster = { duration_s = 4, needs = ["0.3"] }
-# old_writer = { duration_s = 4, needs = ["0.3"], failure = "got '[0-9]+ messages'", attempts = 10 }
+# old_writer = { duration_s = 4, needs = ["0.3"] }
 # ///
 
 import os
@@ -34,8 +35,10 @@ def compute_results(case_name):
         replica.call_method("sync", until="complete" if IS_CONTROL else "files")
         replica.process.kill()
     with cluster.open_replica(THREAD, "reader") as replica:
-        for external_id in texts:
-            replica.call_method("append_message", role="tool", text="copy", external_id=external_id)
+        texts["new-event"] = "new"
+        for external_id, text in texts.items():
+            copy = text[:100] if case_name == "old_writer" else "copy"
+            replica.call_method("append_message", role="tool", text=copy, external_id=external_id)
         replica.call_method("sync")
     select_release(cluster_release)
     return f"{len(texts)} messages", f"{len(cluster.read_messages(THREAD, 'reader'))} messages"

@@ -1,11 +1,12 @@
-"""Replicas with equal deltas have equal files.
+"""Replicas with equal deltas and equal redactions have equal files.
 
-Two threads import one file, and a range of it is redacted in the first. One of two replicas of
-the second thread then syncs. With --control both do.
+Two threads import one file. For an offline replica of the second thread, a redaction in the first
+and no redaction are twins: it must show the same text in both. After a sync it must equal a new
+replica. --control omits the redaction.
 """
 
 # /// cases
-# default = { duration_s = 1, failure = '''got 'KEY=Qm7xT2pLw9Rk4ZsB\\n'''' }
+# default = { duration_s = 1 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison
@@ -26,12 +27,16 @@ def compute_results():
             text = replica.call_method("read_file", path="settings.py")["text"]
             return replica.call_method("get_status")["version"], text
 
-    assert read_state("synced") == read_state("offline")
-    first.run_shell(f"cdg redact --path settings.py --offset 4 --length {len(SECRET)}; cdg sync")
-    version, text = read_state("synced")
-    other_version, other_text = read_state("offline", IS_CONTROL)
-    assert version == other_version, "the replicas have different deltas"
-    return text, other_text
+    original = read_state("offline")
+    expected = original
+    if not IS_CONTROL:
+        assert read_state("offline") == read_state("twin") == original
+        first.run_shell(
+            f"cdg redact --path settings.py --offset 4 --length {len(SECRET)}; cdg sync"
+        )
+        expected = original[0], f"KEY={'*' * len(SECRET)}\n"
+    states = [read_state("offline", False), read_state("new"), read_state("offline")]
+    return [original, expected, expected], states
 
 
 run_comparison(compute_results)
