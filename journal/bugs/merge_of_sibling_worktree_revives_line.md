@@ -4,5 +4,5 @@
 - Finder: a model that tested the clients
 - Symptom: The parent merged a worktree's line and deleted it. Another worktree took that commit by `git merge`, and merging it added the line again.
 - Cause: The base gains what git brought from the source into the target, but not the reverse.
-- Fix: For each path, a commit also counts as shared if the `HEAD` of another checkout of the thread contains it, the target has that checkout's last edit which gave the committed file, and the target's own git has not changed the path since. A removed worktree has the `HEAD` of its last scan. This needs the repository of that checkout. Two earlier attempts were undone. Taking as the base any version of the target whose changes git had made in the source dropped a pulled or reapplied commit that equalled an undone edit. Requiring that the undo is later than git's write did not fix the scenario.
+- Fix: For each path, a commit also counts as shared if another checkout has recorded it, the target has every change of that path before the record, and the target's own git has not changed the path since. Commits that release 0.3.1 or an earlier one saw have no record. Two earlier attempts were undone. Taking as the base any version of the target whose changes git had made in the source dropped a pulled or reapplied commit that equalled an undone edit. Requiring that the undo is later than git's write did not fix the scenario.
 - Test: both scenarios

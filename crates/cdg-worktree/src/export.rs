@@ -9,6 +9,7 @@ mod commits;
 mod file_history;
 mod files;
 mod ignored_files;
+mod overlays;
 mod redacted_lines;
 mod renames;
 mod target_hunks;
@@ -28,6 +29,7 @@ use crate::worktree::Worktree;
 use commits::{SharedHistory, check_no_later_export};
 use files::{FileSides, read_file_sides};
 use ignored_files::{IGNORED_FILES_TRAILER, list_creations, list_ignored_paths};
+use overlays::ExportOverlays;
 use renames::list_divergent_renames;
 
 const VERSION_TRAILER: &str = "Cdg-Version";
@@ -115,7 +117,9 @@ fn merge_changes(
     let settings = Settings::read(Some(repository))?;
     let (mut files, mut conflicted_paths) = (Files::new(), Vec::new());
     let mut created_paths = BTreeSet::new();
+    let overlays = ExportOverlays::find(document, version, repository, parent)?;
     for mut sides in read_file_sides(document, version, history, repository, &settings, parent)? {
+        overlays.adjust_bases(&mut sides, history.is_exported);
         if !sides.bases.is_empty() && sides.bases.iter().all(|base| *base == sides.own) {
             continue;
         }

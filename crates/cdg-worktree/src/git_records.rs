@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cdg_client::Document;
 use cdg_delta::GitRecord;
-use cdg_graph::DeltaId;
+use cdg_graph::{DeltaId, Frontier};
 
 use crate::error::Result;
 
@@ -68,4 +68,53 @@ pub fn list_commit_records(
         }
     }
     Ok(commits)
+}
+
+/// Returns the first ancestor of `version` at which a checkout had `commit` as its `HEAD`: the parents of
+/// a commit record, or the result of a change by git. It prefers the branches that `version` continues.
+pub fn find_commit_version(
+    document: &mut Document,
+    version: &[DeltaId],
+    commit: &str,
+) -> Result<Option<Frontier>> {
+    let (ancestry, mut candidates) = (document.list_branch_ancestry(version, &[])?, Vec::new());
+    for (delta, record) in document.list_git_records(version)? {
+        if *record.commit != *commit || record.previous_commit.as_deref() == Some(commit) {
+            continue;
+        }
+        let header = document.get_run_structure(delta)?;
+        let committed_version = match header.cause == delta {
+            true if header.is_commit_record() => header.parents,
+            false => document.find_last_git_write(version, delta)?.into(),
+            true => continue,
+        };
+        let is_merged = ancestry.iter().all(|(name, _)| *name != header.branch);
+        candidates.push((is_merged, committed_version));
+    }
+    let first = (candidates.into_iter()).min_by_key(|(is_merged, _)| *is_merged);
+    Ok(first.map(|(_, version)| version))
+}
+
+/// The git record at which the branch of a git worktree starts.
+pub struct StartRecord {
+    pub delta: DeltaId,
+    pub record: Arc<GitRecord>,
+}
+
+/// Returns the start of the git worktree whose branch `version` continues.
+pub fn find_start_record(
+    document: &mut Document,
+    version: &[DeltaId],
+) -> Result<Option<StartRecord>> {
+    let ancestry = document.list_branch_ancestry(version, &[])?;
+    for (delta, record) in document.list_git_records(version)?.into_iter().rev() {
+        let header = document.get_run_structure(delta)?;
+        if header.cause != delta
+            && ancestry.iter().any(|(branch, _)| *branch == header.branch)
+            && document.is_start_record(version, delta)?
+        {
+            return Ok(Some(StartRecord { delta, record }));
+        }
+    }
+    Ok(None)
 }

@@ -1,6 +1,7 @@
 //! What a merge needs from git, and from the repository's other directories and threads.
 
 mod git_bases;
+mod recorded_commits;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -147,6 +148,25 @@ impl Worktree {
         Ok(count)
     }
 
+    /// Lists the overlaid files of a git worktree that merging `branch` writes: all of them, if the
+    /// worktree has started from that branch or its parent is on it.
+    pub fn list_released_overlays(&mut self, branch: &str) -> Result<BTreeSet<String>> {
+        let state = self.load_state()?;
+        if state.overlays.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        self.replica.refresh()?;
+        let ancestry = self.get_document().list_branch_ancestry(&state.base, &[])?;
+        let parent = self.get_layout().find_parent()?;
+        let parent_branch = parent.map(|parent| parent.read_branch(self.get_store()));
+        let is_parent = ancestry.iter().skip(1).any(|(name, _)| **name == *branch)
+            || parent_branch.transpose()?.as_deref() == Some(branch);
+        Ok(match is_parent {
+            true => state.overlays.get_paths().clone(),
+            false => BTreeSet::new(),
+        })
+    }
+
     /// Merges `branch` after any other merge in this directory. Returns its conflicts and its version.
     pub fn merge_branch(
         &mut self,
@@ -154,6 +174,9 @@ impl Worktree {
         git_bases: &GitBases,
     ) -> Result<(Vec<Conflict>, Frontier)> {
         self.open_recorder()?.create_deferred_branch()?;
+        if !self.list_released_overlays(branch)?.is_empty() {
+            (self.open_recorder()?).update_state(|state| state.overlays.release())?;
+        }
         let _lock = self.get_layout().acquire_lock(LockKind::Record)?;
         self.is_checkout_requested = true;
         self.replica.refresh()?;

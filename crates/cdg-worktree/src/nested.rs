@@ -5,11 +5,12 @@
 
 mod start_version;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
-use self::start_version::CommittedStart;
+use self::start_version::SharedCommit;
 use crate::capture::Capture;
 use crate::clock::get_time_ms;
 use crate::disk::STATE_DIRECTORY_NAME;
@@ -17,7 +18,8 @@ use crate::error::{IoContext, Result};
 use crate::git::Repository;
 use crate::hooks::event::{EventKind, HookEvent};
 use crate::layout::{Directory, Layout, LockKind, acquire_setup_lock};
-use crate::record::{Recorder, Timeouts, append_import_message, find_first_import};
+use crate::overlays::find_overlays;
+use crate::record::{Overlays, Recorder, Timeouts, append_import_message};
 use crate::setup::load_commit;
 use crate::worktree::Worktree;
 
@@ -123,8 +125,7 @@ impl Layout {
     }
 }
 
-/// Starts from the thread's first import or a [`CommittedStart`], because a git worktree lacks the
-/// parent's uncommitted edits. The first scan records how its `HEAD` differs from that.
+/// The branch starts at the [`SharedCommit`], and the first scan records how `HEAD` differs from that.
 fn create_fork(
     parent: &Layout,
     root: &Path,
@@ -146,8 +147,8 @@ fn create_fork(
         Some(parent),
     )?;
     let (seed_path, path) = (parent.get_seed_database_path(), layout.get_database_path());
-    let is_indexed = path.exists() || seed_path.exists();
-    if !path.exists() && seed_path.exists() {
+    let (is_new, is_indexed) = (!path.exists(), path.exists() || seed_path.exists());
+    if is_new && seed_path.exists() {
         let staged_path = path.with_extension("new");
         fs::copy(seed_path, &staged_path)
             .and_then(|_| File::open(&staged_path)?.sync_all())
@@ -160,6 +161,9 @@ fn create_fork(
             .find_first_import()?
             .map(|(_, commit)| commit);
         load_commit(&capture, None, repository, commit.as_deref(), None)?;
+    }
+    if is_new && let Some(parent_repository) = parent.open_repository() {
+        SharedCommit::seed_index(&capture, [repository, &parent_repository])?;
     }
     let note_untracked_files = |capture: &Capture| {
         if call_start_time.is_some() {
@@ -222,44 +226,39 @@ impl Worktree {
         if !layout.is_nested() || self.load_state()?.has_joined() {
             return Ok(());
         }
-        let (parent_layout, mut parent_state) = (layout.find_parent()?, None);
-        if let Some(parent) = parent_layout.clone() {
+        let (shared_commit, mut parent_state) = (SharedCommit::load(&self.capture)?, None);
+        let mut version = None;
+        if let Some(parent) = layout.find_parent()? {
             let mut parent = Worktree::from_store(parent, self.get_store().clone())?;
             parent.drain_spool(Timeouts::SETTLED)?;
+            if let Some(shared_commit) = &shared_commit {
+                version = shared_commit.find_version(&mut parent)?;
+            }
             parent_state = Some(parent.load_state()?);
         }
-        self.replica.refresh()?;
-        let (head, document) = (self.replica.get_head()?, self.replica.get_document());
-        let import = find_first_import(document, &head)?;
-        let parent =
-            (parent_layout.as_ref()).zip(parent_state.as_ref().map(|state| &state.base[..]));
-        // The import is always a valid start, so an unreadable commit must not stop the recording.
-        let start = parent.zip(import.as_ref()).and_then(|(parent, import)| {
-            CommittedStart::find(document, &self.capture, parent, import).ok()?
-        });
-        let store = self.get_store().clone();
+        let import = self.find_first_import()?.map(|(delta, _)| delta);
+        let version = version.unwrap_or_else(|| import.into_iter().collect());
+        let record = shared_commit.map(|shared_commit| shared_commit.create_record());
+        let mut overlaid_paths = BTreeSet::new();
+        if let Some((record, repository)) = record.as_ref().zip(layout.open_repository()) {
+            let commit = (&repository, &*record.commit);
+            overlaid_paths
+                .extend(find_overlays(self.get_document(), &version, commit)?.into_keys());
+        }
         let mut recorder = Recorder::open(&self.capture, &mut self.replica, &self.author)?;
         if !recorder.get_state().has_joined() && !recorder.is_copy()? {
-            let version = match &start {
-                Some(start) => start.version.clone(),
-                None => import.into_iter().map(|(delta, _)| delta).collect(),
-            };
             recorder.start_branch(layout.get_first_branch(), version)?;
             recorder.write_at_base(get_time_ms(), |transaction, state| {
                 if let Some(parent) = &parent_state {
                     state.inherit_conversations(parent);
                 }
-                if let Some(CommittedStart { record, .. }) = &start {
+                if let Some(record) = &record {
                     let message = append_import_message(transaction, &record.commit)?;
-                    transaction.add_git_record(record.clone(), Some(message))?;
+                    let start = transaction.add_git_record(record.clone(), Some(message))?;
+                    state.overlays = Overlays::new(start, overlaid_paths.clone());
                 }
                 Ok(())
             })?;
-            if let Some(start) = start {
-                // After a crash, an index that is ahead of the branch would hide the commit's files.
-                store.flush()?;
-                start.update_index(&self.capture)?;
-            }
             recorder.save_checkpoint(true)?;
         }
         Ok(())

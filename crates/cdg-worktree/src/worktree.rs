@@ -257,6 +257,12 @@ impl Worktree {
     /// Returns the version in which the recorded file at `path` has the content that is on disk.
     pub fn get_disk_version(&mut self, path: &str) -> Result<Frontier> {
         self.record_deferred_files(|deferred_path| deferred_path == path)?;
+        if !self.get_store().is_read_only()
+            && self.load_state()?.overlays.get_paths().contains(path)
+        {
+            self.open_recorder()?.record_overlay(path)?;
+            self.get_store().flush()?;
+        }
         let version = self.load_state_and_deltas()?.get_shown_version(path);
         let mut skipped = self.capture.list_skipped_paths()?.into_iter();
         if let Some((path, reason)) = skipped.find(|(skipped_path, _)| skipped_path == path) {

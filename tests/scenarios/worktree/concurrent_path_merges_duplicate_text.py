@@ -1,12 +1,15 @@
 """Two RPC replicas merge a worktree of an older commit at once. Its missing line must exist once.
 
 With --control the second replica receives the first merge before its own. With the argument
-`checkouts`, two working directories merge instead.
+`checkouts`, two working directories merge instead. With `reset`, the worktree starts at HEAD, and
+git then resets it.
 """
 
 # /// cases
-# default = { duration_s = 3, failure = '''got \{'copy_count': 2\}''' }
+# default = { duration_s = 3 }
 # checkouts = { duration_s = 3 }
+# "checkouts reset" = { duration_s = 3 }
+# reset = { duration_s = 3, failure = '''got \{'copy_count': 2\}''' }
 # ///
 
 import sys
@@ -52,7 +55,10 @@ def compute_results():
     owner.run_shell("echo feature >> app.py; git commit -qam feature")
     guest = clone_repository(owner, "guest")
     owner.run_shell(f"cdg init --thread {THREAD}")
-    create_subagent_worktree(owner, "task", "HEAD~").run_shell_call("echo pass > new.py")
+    worktree = create_subagent_worktree(owner, "task", "HEAD" if "reset" in sys.argv else "HEAD~")
+    if "reset" in sys.argv:
+        worktree.run_shell_call("git reset -q --hard HEAD~")
+    worktree.run_shell_call("echo pass > new.py")
     owner.run_shell("cdg sync")
     guest.run_shell(f"cdg clone {THREAD} .")
     if "checkouts" in sys.argv:

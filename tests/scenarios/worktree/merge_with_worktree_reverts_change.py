@@ -10,7 +10,7 @@ With `uncommitted`, the commit omits an earlier edit of the owner.
 # line = { duration_s = 10 }
 # "line uncommitted" = { duration_s = 10 }
 # mode = { duration_s = 10 }
-# "mode uncommitted" = { duration_s = 10, failure = 'got .*: True' }
+# "mode uncommitted" = { duration_s = 10 }
 # remove = { duration_s = 10 }
 # "remove uncommitted" = { duration_s = 10 }
 # ///

@@ -3,13 +3,15 @@ untouched file.
 
 Argument: `fork` (default; a fork's deletion is lost), `guest` (a guest's deletion is undone),
 `comment` (a comment is detached) or `log` (the subagent's call is listed as changing the file).
+With `reset`, the worktree starts at HEAD, and git then resets it.
 The control creates the worktree at HEAD.
 """
 
 # /// cases
 # comment = { duration_s = 2 }
 # fork = { duration_s = 3 }
-# guest = { failure = 'got .*: 1' }
+# guest = { duration_s = 3 }
+# "guest reset" = { duration_s = 3, failure = 'got .*: 1' }
 # log = { duration_s = 2 }
 # ///
 
@@ -43,7 +45,10 @@ def compute_results():
         peer = create_fork(owner, "cleanup")
     peer.run_edit_call("app.py", LINE, "")
     sync_directories(peer)
-    worktree = create_subagent_worktree(owner, "fix", "HEAD" if IS_CONTROL else "HEAD~")
+    revision, has_reset = "HEAD" if IS_CONTROL else "HEAD~", "reset" in sys.argv
+    worktree = create_subagent_worktree(owner, "fix", "HEAD" if has_reset else revision)
+    if has_reset:
+        worktree.run_shell_call(f"git reset -q --hard {revision}")
     time.sleep(0.2)
     worktree.run_edit_call("other.py", "first", "second")
     owner.run_shell("cdg merge fix")

@@ -1,14 +1,14 @@
 """A merge does not conflict with a worktree's copy of edits that the owner has committed.
 
-The commit omits an earlier edit of the owner, so the worktree records it again. `superseded`: the
+The commit omits an earlier edit of the owner. `superseded`: the
 worktree merges a fork that has an earlier content of a committed file. `renamed`: the worktree
 renames a committed file, and merges the owner's edit of it after the owner has merged the worktree.
 The result may depend on random IDs, so several threads are tried. --control commits all edits.
 """
 
 # /// cases
-# renamed = { duration_s = 2, failure = '''got \['\w''' }
-# superseded = { duration_s = 2, failure = '''got \['\w''' }
+# renamed = { duration_s = 25 }
+# superseded = { duration_s = 25 }
 # ///
 
 import sys

@@ -10,7 +10,7 @@ With `uncommitted`, the commit omits an earlier edit of the owner.
 # fork = { duration_s = 15 }
 # guest = { duration_s = 15 }
 # line = { duration_s = 15 }
-# "line uncommitted" = { duration_s = 15, failure = '''got \{'conflicts': [1-9]''' }
+# "line uncommitted" = { duration_s = 15 }
 # ///
 
 import sys

@@ -288,6 +288,21 @@ impl Repository {
         Ok(output.split_terminator('\0').map(str::to_owned).collect())
     }
 
+    /// Lists `tip` and its ancestors, without `base` and its ancestors, oldest first.
+    pub(crate) fn list_commits(&self, base: &str, tip: &str) -> Result<Vec<String>> {
+        let range = format!("{base}..{tip}");
+        let arguments = [
+            "rev-list",
+            "--topo-order",
+            "--reverse",
+            "--end-of-options",
+            &range,
+            "--",
+        ];
+        let output = self.query(&arguments)?.unwrap_or_default();
+        Ok(output.lines().map(str::to_owned).collect())
+    }
+
     /// Lists the latest commits of `range` that change `path`, newest first.
     pub(crate) fn list_path_commits(&self, range: &[String], path: &str) -> Result<Vec<String>> {
         let mut arguments = vec!["rev-list", "--topo-order", "-n100"];

@@ -1,122 +1,120 @@
 //! Selects the version at which the branch of a nested git worktree starts.
 //!
-//! A branch that starts at the import records the parent's committed edits again, with new IDs, so that
-//! a deletion names only one of the two copies. One that starts at the committed version shares them.
+//! It is the version that the parent had at the latest commit of both `HEAD`s, so the two share all of
+//! that commit's text. Creating the worktree records no change: [`crate::overlays`] keeps the rest local.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use cdg_client::Document;
-use cdg_delta::{BlobId, FileMode, GitRecord};
-use cdg_graph::{DeltaId, Frontier};
+use cdg_delta::GitRecord;
+use cdg_graph::Frontier;
+use serde::{Deserialize, Serialize};
 
 use crate::capture::Capture;
 use crate::capture::index_editor::IndexEditor;
-use crate::capture::spool::Observation;
 use crate::disk::index::IndexEntry;
+use crate::disk::is_recordable_path;
 use crate::error::Result;
-use crate::git::DETACHED_HEAD;
-use crate::layout::{Layout, LockKind};
+use crate::git::{DETACHED_HEAD, Repository};
+use crate::git_records::find_commit_version;
+use crate::worktree::Worktree;
 
-/// A version of the parent whose changes since the import are all in a commit of the worktree.
-pub struct CommittedStart {
-    pub version: Frontier,
-    /// Names that commit.
-    pub record: GitRecord,
-    /// The files in which `version` differs from the import.
-    files: BTreeMap<String, Option<(FileMode, BlobId)>>,
+const SHARED_COMMIT_KEY: &str = "shared_commit";
+
+/// The merge base of a new worktree and its parent, unless that is the commit of the import.
+#[derive(Serialize, Deserialize)]
+pub struct SharedCommit {
+    commit: String,
+    import_commit: Option<String>,
+    git_branch: Option<String>,
 }
 
-impl CommittedStart {
-    /// Returns `None` if the branch starts at `import`.
-    pub fn find(
-        document: &mut Document,
-        capture: &Capture,
-        (parent, parent_version): (&Layout, &[DeltaId]),
-        (import, import_commit): &(DeltaId, String),
-    ) -> Result<Option<Self>> {
-        let (Some((head, git_branch)), Some(repository)) =
-            (read_first_head(capture)?, parent.open_repository())
-        else {
-            return Ok(None);
+impl SharedCommit {
+    /// Moves the new file index of a worktree from the import to the shared commit, and saves that.
+    /// The first scan then finds only what git has changed since.
+    pub fn seed_index(capture: &Capture, [own, parent]: [&Repository; 2]) -> Result<()> {
+        let import_commit = capture.get_scanned_head()?;
+        let head = own.resolve_commit("HEAD")?;
+        let Some(head) = head.filter(|head| Some(head) != import_commit.as_ref()) else {
+            return Ok(());
         };
-        let commit = repository.query_merge_base(&head, "HEAD")?;
-        let Some(commit) = commit.filter(|commit| commit != import_commit) else {
-            return Ok(None);
+        // The parent's `HEAD` may be unborn.
+        let commit = parent.find_merge_base(&head, "HEAD");
+        let Some(commit) = commit.filter(|commit| Some(commit) != import_commit.as_ref()) else {
+            return Ok(());
         };
-        let entries = repository.diff_commits(Some(import_commit), &commit)?;
-        let mut files = BTreeMap::new();
-        for (content, entry) in repository.read_files(&entries)?.into_iter().zip(entries) {
-            if content.is_some() || entry.mode.is_none() {
-                let digest = content.map(|file| (file.mode, BlobId::compute(&file.bytes)));
-                files.insert(entry.path, digest);
-            }
-        }
-        let Some(version) = document.find_committed_version(*import, parent_version, &files)?
-        else {
-            return Ok(None);
-        };
-        let diffs = document.list_changed_files(&[*import], &version)?;
-        let entries = (diffs.iter()).flat_map(|diff| diff.old.iter().chain(&diff.new));
-        let paths = BTreeSet::from_iter(entries.map(|entry| &*entry.path));
-        files.retain(|path, _| paths.contains(path.as_str()));
-        Ok((!files.is_empty()).then(|| Self {
-            version,
-            record: GitRecord {
-                commit: commit.into(),
-                previous_commit: Some(import_commit.as_str().into()),
-                git_branch: (git_branch.filter(|name| name != DETACHED_HEAD)).map(Into::into),
-            },
-            files,
-        }))
-    }
-
-    /// Gives the file index, which was seeded from the import, those files of the version that no scan
-    /// has spooled.
-    pub fn update_index(&self, capture: &Capture) -> Result<()> {
-        let _lock = capture.get_layout().acquire_lock(LockKind::Scan)?;
-        let (database, mut spooled_paths) = (capture.get_database(), BTreeSet::new());
-        for entry in database.list_entries()? {
-            spooled_paths.extend(database.list_changed_paths(entry.sequence)?);
-        }
-        database.run_transaction(|| {
-            let mut index = IndexEditor::new(database);
-            for (path, digest) in &self.files {
-                match *digest {
-                    _ if spooled_paths.contains(path) => {}
-                    Some((mode, blob)) => index.insert_entry(
-                        path,
-                        IndexEntry {
-                            is_forced: true,
-                            ..IndexEntry::from_blob(blob, mode)
-                        },
-                    )?,
-                    None => index.remove_entry(path)?,
+        let mut entries = own.diff_commits(import_commit.as_deref(), &commit)?;
+        entries.retain(|entry| is_recordable_path(&entry.path));
+        let database = capture.get_database();
+        let (mut index, mut files) = (IndexEditor::new(database), Vec::new());
+        for (entry, content) in entries.iter().zip(own.read_files(&entries)?) {
+            match content {
+                Some(content) => {
+                    let file = IndexEntry::from_blob(IndexEntry::new(&content).blob, content.mode);
+                    let is_forced = true;
+                    files.push((entry.path.as_str(), IndexEntry { is_forced, ..file }));
                 }
+                None if entry.mode.is_none() => index.remove_entry(&entry.path)?,
+                None => {}
             }
-            // The next scan then removes the entries outside a sparse checkout again.
-            capture.invalidate_rules()?;
-            index.save()
+        }
+        let shared = Self {
+            commit,
+            import_commit,
+            git_branch: Some(own.get_branch()?).filter(|name| name != DETACHED_HEAD),
+        };
+        database.run_transaction(|| {
+            database.set_value(SHARED_COMMIT_KEY, &shared)?;
+            index.save()?;
+            capture.seed_index(Some(&shared.commit), &files, None)
         })
     }
-}
 
-/// Returns the commit and the git branch of the worktree's first git change, which may be unscanned.
-/// Returns `None` if it has none, or if an edit precedes it.
-fn read_first_head(capture: &Capture) -> Result<Option<(String, Option<String>)>> {
-    for entry in capture.get_database().list_entries()? {
-        match entry.observation {
-            Observation::Hook(_) | Observation::Commits(_) => {}
-            Observation::Git(change) if change.left_git_branch.is_none() => {
-                return Ok(Some((change.commit, change.git_branch)));
-            }
-            _ => return Ok(None),
+    pub fn load(capture: &Capture) -> Result<Option<Self>> {
+        capture.get_database().get_value(SHARED_COMMIT_KEY)
+    }
+
+    pub fn create_record(&self) -> GitRecord {
+        GitRecord {
+            commit: self.commit.as_str().into(),
+            previous_commit: self.import_commit.as_deref().map(Into::into),
+            git_branch: self.git_branch.as_deref().map(Into::into),
         }
     }
-    match capture.get_checkout() {
-        Some(repository) if capture.has_unscanned_git_activity()? => {
-            let git_branch = Some(repository.get_branch()?);
-            Ok((repository.resolve_commit("HEAD")?).map(|commit| (commit, git_branch)))
+
+    /// Returns the version of `parent` at the commit, or `None` if the commit precedes the import.
+    pub fn find_version(&self, parent: &mut Worktree) -> Result<Option<Frontier>> {
+        if let Some(version) = parent.find_commit_version(&self.commit)? {
+            return Ok(Some(version));
         }
-        _ => Ok(None),
+        if let Some((repository, import_commit)) =
+            (parent.capture.get_checkout()).zip(self.import_commit.as_ref())
+            && repository
+                .find_merge_base(&self.commit, import_commit)
+                .as_ref()
+                == Some(&self.commit)
+        {
+            return Ok(None);
+        }
+        // No scan may have seen the commit, or its git branch may have no branch in the thread yet.
+        parent.record_git_activity()?;
+        parent.get_head()?;
+        match parent.find_commit_version(&self.commit)? {
+            None => Ok(Some(parent.load_state()?.base)),
+            version => Ok(version),
+        }
+    }
+}
+
+impl Worktree {
+    /// Scans and records the directory, if git has run in it since its last scan.
+    pub(crate) fn record_git_activity(&mut self) -> Result<()> {
+        if self.capture.get_checkout().is_some() && self.capture.has_unscanned_git_activity()? {
+            self.record_settled_changes()?;
+        }
+        Ok(())
+    }
+
+    fn find_commit_version(&mut self, commit: &str) -> Result<Option<Frontier>> {
+        let base = self.load_state()?.base;
+        self.replica.refresh()?;
+        find_commit_version(self.get_document(), &base, commit)
     }
 }

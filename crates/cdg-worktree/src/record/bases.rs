@@ -248,6 +248,12 @@ impl Recorder<'_> {
         let mut import_rules = self.load_import_rules(&self.state.base.clone())?;
         let unimported_files = self.capture.load_unimported_files()?;
         paths.extend(unimported_files.keys().cloned());
+        for path in self.state.overlays.get_paths() {
+            paths.remove(path);
+            // The base lacks the disk's content, so the next scan reads it.
+            let (is_forced, entry) = (true, IndexEntry::UNREAD);
+            index.insert_entry(path, IndexEntry { is_forced, ..entry })?;
+        }
         // The entry of such a file is ahead of its base.
         for path in database
             .list_spooled_paths()?

@@ -545,6 +545,7 @@ impl Recorder<'_> {
             if let Entry::Vacant(file) = files.entry(path) {
                 let base = self.state.get_base(file.key());
                 let content = read_content(self.replica.get_document(), base, file.key())?;
+                let content = self.convert_to_disk(file.key(), content)?;
                 carried_paths.push(file.key().clone());
                 file.insert(content);
             }
@@ -625,15 +626,14 @@ impl Recorder<'_> {
 
     /// Saves the state together with the first change, so that no crash leaves the base without them.
     fn record_git_files(&mut self, files: Files, record: &GitRecord, time_ms: u64) -> Result<()> {
+        let files = files.into_iter();
+        let mut files = Vec::from_iter(files.map(|(path, content)| FileChange { path, content }));
+        self.apply_overlays(&mut files, Some(&record.commit), time_ms)?;
         let mut changes = Vec::new();
-        for (path, content) in files {
-            if read_content(
-                self.replica.get_document(),
-                self.state.get_base(&path),
-                &path,
-            )? != content
-            {
-                changes.push(FileChange { path, content });
+        for file in files {
+            let (document, base) = (self.replica.get_document(), self.state.get_base(&file.path));
+            if read_content(document, base, &file.path)? != file.content {
+                changes.push(file);
             }
         }
         self.index_older_bases(&changes)?;
@@ -742,6 +742,7 @@ impl Recorder<'_> {
         if self.state.branches.list_deferred_paths().next().is_some() {
             self.create_deferred_branch()?;
         }
+        self.state.overlays.release();
         for path in self.list_outdated_paths(&head)? {
             let base = self.state.get_base(&path).clone();
             self.state.path_bases.insert(path, base);

@@ -91,6 +91,9 @@ struct CheckoutResult {
     path_bases: BTreeMap<String, Frontier>,
     redaction_count: usize,
     blocked_files: Vec<BlockedFile>,
+    /// The overlaid paths at which the disk now has the file of the target.
+    #[serde(default)]
+    overlaid_paths: BTreeSet<String>,
 }
 
 /// The effects of a running checkout.
@@ -168,6 +171,7 @@ impl Recorder<'_> {
         let (mut report, mut other_bases) =
             (CheckoutReport::default(), self.state.path_bases.clone());
         other_bases.retain(|path, _| !paths.contains(path));
+        let mut overlaid_paths = self.skip_overlaid_files(&mut paths, &target)?;
         let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
         let database = self.capture.get_database();
         let Some(paths_in_use) = self.list_paths_in_use(&paths)? else {
@@ -232,6 +236,9 @@ impl Recorder<'_> {
             self.expire_redacted_swaps(&mut journal);
         }
 
+        for file in &report.blocked_files {
+            overlaid_paths.remove(&file.path);
+        }
         let blocked_paths = report.blocked_files.iter().map(|file| &file.path);
         if report.has_unrecorded_changes || !paths_in_use.is_empty() || !markers.is_empty() {
             // A modified file may still hold redacted text.
@@ -245,6 +252,7 @@ impl Recorder<'_> {
                 .collect(),
             redaction_count,
             blocked_files: report.blocked_files.clone(),
+            overlaid_paths,
         };
         database.run_transaction(|| {
             database.set_value(RESULT_KEY, &result)?;
@@ -328,7 +336,9 @@ impl Recorder<'_> {
             }
         }
         let paths = entries.iter().map(|entry| entry.path.to_string());
-        Ok(paths.chain(self.state.path_bases.keys().cloned()).collect())
+        let other_paths =
+            (self.state.path_bases.keys()).chain(self.state.overlays.list_released_paths());
+        Ok(paths.chain(other_paths.cloned()).collect())
     }
 
     /// Lists the files that the last checkout could not update.
@@ -567,6 +577,7 @@ impl Recorder<'_> {
                 state.path_bases = result.path_bases;
                 state.redaction_count = result.redaction_count;
                 state.pending_checkout = None;
+                (result.overlaid_paths.iter()).for_each(|path| state.overlays.remove_path(path));
                 state
                     .unverified_paths
                     .retain(|path| state.path_bases.contains_key(path));

@@ -108,6 +108,7 @@ impl Recorder<'_> {
             remove_temporary_files(&root, directory, &journaled_names).ok();
         }
         self.update_state(|state| {
+            (path_bases.keys()).for_each(|path| state.overlays.remove_path(path));
             state.path_bases.extend(path_bases);
             state.pending_checkout = None;
         })?;

@@ -24,6 +24,8 @@ mod markers;
 mod migration;
 mod origins;
 mod outer_checkout;
+mod overlaid_causes;
+mod overlays;
 mod redactions;
 mod sessions;
 mod shelved_bases;
@@ -51,6 +53,7 @@ pub use files::{
     FileUpdate, Hunk, find_claimed_path, list_suffixed_paths, read_content, write_updates,
 };
 pub use journal::BatchFilter;
+pub use overlays::Overlays;
 pub use sessions::PendingInputs;
 pub use untracked_files::read_untracked_content;
 
@@ -244,6 +247,7 @@ impl<'a> Recorder<'a> {
                 attribution.write_time_ms = *write_time_ms;
                 let mut changes = self.capture.get_database().read_changes(entry.sequence)?;
                 self.drop_outer_git_removals(&mut changes)?;
+                self.apply_overlays(&mut changes, None, entry.time_ms)?;
                 let mut old_blobs = old_blobs.clone();
                 for path in self.select_bases(&changes, &attribution)? {
                     old_blobs.remove(path);
@@ -357,13 +361,13 @@ impl<'a> Recorder<'a> {
         let mut write_time_ms = time_ms;
         if let Origin::Disk(attribution, ..) = origin {
             write_time_ms = attribution.write_time_ms.unwrap_or(time_ms);
-            attribution.assign_causes(&mut updates);
-            apply_evidence(
-                self.capture.get_layout(),
-                self.author,
-                time_ms,
-                &mut updates,
-            );
+            let (layout, author) = (self.capture.get_layout(), self.author);
+            let assign_causes = |updates: &mut [FileUpdate]| {
+                attribution.assign_causes(updates);
+                apply_evidence(layout, author, time_ms, updates);
+            };
+            assign_causes(&mut updates);
+            self.assign_overlaid_causes(&mut updates, assign_causes)?;
         } else {
             self.assign_unscanned_causes(&mut updates)?;
         }

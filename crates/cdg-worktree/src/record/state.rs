@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::branches::BranchState;
 use super::migration::BulkCheckout;
+use super::overlays::Overlays;
 use super::redactions::Quarantine;
 use super::sessions::{CallPhase, Sessions};
 use super::shown_holds::ShownHold;
@@ -29,6 +30,9 @@ pub struct RecorderState {
     pub path_bases: BTreeMap<String, Frontier>,
     /// The directory's holds that were open at its last checkout.
     pub holds: Vec<ShownHold>,
+    /// The files that differ between a nested git worktree and its base.
+    #[serde(skip_serializing_if = "Overlays::is_empty")]
+    pub overlays: Overlays,
     /// Names the directory in the messages for its people's edits. `None` stands for its ID.
     pub source_name: Option<String>,
     /// A copy keeps the name of its original until it has recorded the edits that were pending there.

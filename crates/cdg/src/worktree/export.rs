@@ -6,7 +6,9 @@ use anyhow::Result;
 use cdg_delta::{Operation, Role};
 use cdg_graph::Frontier;
 use cdg_web::Link;
-use cdg_worktree::{Worktree, build_agent_trace, export_commit, read_with_transcripts};
+use cdg_worktree::{
+    Worktree, build_agent_trace, export_commit, find_start_record, read_with_transcripts,
+};
 use serde_json::json;
 
 use super::arguments::{LinkArguments, resolve_revision};
@@ -116,18 +118,9 @@ pub fn run_export(command: ExportCommand) -> Result<()> {
 /// started with belong to earlier commits.
 fn find_first_prompt(worktree: &mut Worktree, version: &Frontier) -> Result<Option<String>> {
     let document = worktree.get_document();
-    let (ancestry, mut starts) = (document.list_branch_ancestry(version, &[])?, Vec::new());
-    for (record, _) in document.list_git_records(version)? {
-        let header = document.get_run_structure(record)?;
-        if header.cause != record
-            && ancestry.iter().any(|(branch, _)| *branch == header.branch)
-            && document.is_start_record(version, record)?
-        {
-            starts.push(record);
-        }
-    }
+    let start = find_start_record(document, version)?.map(|start| start.delta);
     for id in document.list_message_ids(version)? {
-        if document.contains_version(&starts, &[id])? {
+        if document.contains_version(start.as_slice(), &[id])? {
             continue;
         }
         if let Operation::Message {

@@ -46,14 +46,16 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
     let target = worktree.get_head()?;
     let source = worktree.get_document().get_head(&branch)?;
     let git_bases = worktree.read_git_bases(&target, &source)?;
+    let overlaid_paths = worktree.list_released_overlays(&branch)?;
     let document = worktree.get_document();
-    let was_merged = document.contains_version(&target, &source)?;
+    let was_merged = document.contains_version(&target, &source)? && overlaid_paths.is_empty();
     let merged = document
         .get_graph()
         .reduce_frontier(&[&target[..], &source[..]].concat());
-    let paths = document.list_merge_paths(&target, &source, &git_bases)?;
     let mut all_unmerged_branches = document.list_unmerged_branches(&merged)?;
     all_unmerged_branches.retain(|name| !cdg_worktree::is_held_branch(name));
+    let mut paths = document.list_merge_paths(&target, &source, &git_bases)?;
+    paths.extend(overlaid_paths.into_iter().map(Arc::from));
     unmerged_branches.retain(|name| all_unmerged_branches.contains(name));
     let (conflicts, merged, report) = if arguments.dry_run {
         (

@@ -7,6 +7,7 @@ mod commands;
 mod commit_records;
 mod hook_faults;
 mod origins;
+mod overlays;
 
 mod duplicates;
 mod editing;

@@ -269,6 +269,24 @@ fn redact_in_store(checkout: &Checkout, texts: &[&str]) {
     }
 }
 
+#[test]
+fn a_redaction_rewrites_only_the_overlaid_files_that_have_its_text() {
+    let checkout = Checkout::create_thread();
+    checkout.run_shell(&format!(
+        "echo .claude >> .git/info/exclude; (echo {SECRET}; seq 9) > keys"
+    ));
+    checkout.run_shell("git add keys; echo 10 >> keys; echo draft >> tax.py; git commit -qm keys");
+    checkout.run_git("worktree add -q --detach .claude/worktrees/task");
+    let mut worktree = checkout.clone();
+    worktree.root.push(".claude/worktrees/task");
+    worktree.start_agent("claude").run_shell("t1", "true");
+    redact_in_store(&checkout, &[SECRET]);
+    worktree.run_cdg("restore keys");
+    assert!(!worktree.read_file("keys").contains(SECRET));
+    assert_eq!(worktree.run_git("status --short").trim(), "M keys");
+    assert_eq!(worktree.run_json("diff")["files"], json!([]));
+}
+
 fn mask_texts(content: &str, texts: &[&str]) -> String {
     (texts.iter()).fold(content.to_owned(), |content, text| {
         content.replace(text, &"*".repeat(text.chars().count()))

@@ -180,6 +180,10 @@ impl<S: Source> BaseFinder<'_, S> {
                             base = move_base([&base, &write.old, &reverted]);
                         }
                     }
+                    if self.document.repeats_start_record(id)? {
+                        // The disk never had the earlier versions, so git cannot return to them.
+                        (history, imported_count) = (Vec::new(), 0);
+                    }
                     write.new.clone()
                 }
             };
@@ -346,6 +350,9 @@ impl<S: Source> BaseFinder<'_, S> {
     /// defines its start. The first import stands for a commit that `HEAD` did not move to.
     fn infer_shared_commit(&mut self, write: &GitWrite) -> Result<Option<Option<FileVersion>>> {
         let GitChange { delta, record, .. } = &self.source_changes[write.change_index];
+        if self.document.repeats_start_record(*delta)? {
+            return Ok(Some(write.new.clone()));
+        }
         let clock = self.document.get_clock(&[*delta])?;
         // The first scan of a worktree has the previous commit of its start.
         let follows_start = self.source_changes[..write.change_index]

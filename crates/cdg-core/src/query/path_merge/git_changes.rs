@@ -65,7 +65,7 @@ impl<S: Source> Document<S> {
     }
 
     /// Returns the last delta in `version` of the change that begins with the git `record`.
-    fn find_last_git_write(&mut self, version: &[DeltaId], record: DeltaId) -> Result<DeltaId> {
+    pub fn find_last_git_write(&mut self, version: &[DeltaId], record: DeltaId) -> Result<DeltaId> {
         let filter = HistoryFilter::Cause(self.index.get_cause(record));
         // A later fork or merge may have this change as its inferred cause.
         Ok((self.list_history(version, filter)?.into_iter())

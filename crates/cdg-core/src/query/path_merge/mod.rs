@@ -5,11 +5,11 @@
 //! did. Such files get a three-way merge, and the writes that turn the union into its result.
 
 mod bases;
-mod committed_versions;
 mod file_version;
 mod git_changes;
 mod groups;
 mod restorations;
+mod start_records;
 mod target_writes;
 mod writes;
 

@@ -1,0 +1,20 @@
+//! The git changes by which a worktree records how its start version differs from its commit.
+
+use cdg_graph::DeltaId;
+
+use crate::{Document, Result, Source};
+
+impl<S: Source> Document<S> {
+    /// Returns whether the git record `delta` equals an earlier start record. Its change then returns
+    /// files to the commit at which the branch has started, and is no work of that branch.
+    pub fn repeats_start_record(&mut self, delta: DeltaId) -> Result<bool> {
+        let mut records = self.list_git_records(&[delta])?;
+        let own = records.pop().map(|(_, record)| record);
+        for (earlier, record) in records {
+            if Some(record) == own && self.is_start_record(&[delta], earlier)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
