@@ -174,7 +174,10 @@ pub fn trace_stored_origins(
             file,
             character: CharacterId { delta, offset: 0 },
             message,
-            author: author.clone(),
+            author: match document.has_incomplete_cause(delta) {
+                true => cdg_delta::UNKNOWN_AUTHOR.into(),
+                false => author.clone(),
+            },
             certainty,
         });
         origin.character.offset = (origin.character.offset).saturating_add(span.character.offset);

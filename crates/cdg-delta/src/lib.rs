@@ -53,3 +53,6 @@ pub use run::{FileMode, MAIN_BRANCH, Operation, Role, Run, RunHeader};
 pub use series::{RunSeries, SeriesKind, SeriesTable};
 pub use stream::{StreamDecoder, StreamEncoder};
 pub use transcript::TranscriptDigest;
+
+/// The author of a change that an agent's process or a person may have made.
+pub const UNKNOWN_AUTHOR: &str = "unknown";

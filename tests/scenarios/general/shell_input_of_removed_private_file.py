@@ -5,9 +5,7 @@ and creates a report beside it. --control creates no report.
 """
 
 # /// cases
-# [default]
-# duration_s = 1
-# failure = '''got \['Bash\\ncommand: sh deploy/sign\.sh swordfish'\]'''
+# default = { duration_s = 1 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

@@ -4,7 +4,7 @@ With --control, a call precedes the reply.
 """
 
 # /// cases
-# default = { duration_s = 2, failure = 'got None' }
+# default = { duration_s = 2 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

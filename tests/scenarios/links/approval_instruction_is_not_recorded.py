@@ -4,7 +4,7 @@ Other text beside a tool result is not. With --control it is an ordinary prompt.
 """
 
 # /// cases
-# default = { duration_s = 2, failure = "got 'Run the tests'" }
+# default = { duration_s = 2 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

@@ -4,7 +4,7 @@ With --control, the save follows the denial.
 """
 
 # /// cases
-# default = { duration_s = 2, failure = "got 'inferred'" }
+# default = { duration_s = 2 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

@@ -1,7 +1,7 @@
 """A denied `sed -i` of an ignored file must not be recorded. --control puts it on one line."""
 
 # /// cases
-# default = { duration_s = 2, failure = 'got True' }
+# default = { duration_s = 2 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

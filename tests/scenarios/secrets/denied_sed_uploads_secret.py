@@ -1,4 +1,7 @@
-"""The input of a denied `sed -i` is recorded only if its file is. --control denies an `echo`."""
+"""The input of a denied call is not recorded, unlike that of the same call if it completes.
+
+--control denies an `echo` instead of `sed -i`.
+"""
 
 # /// cases
 # default = { duration_s = 2 }
@@ -14,10 +17,11 @@ def compute_results():
     checkout.run_shell(f"echo {SECRET} > keys.local; sleep 0.1")
     command = f"echo {SECRET} >>" if IS_CONTROL else f"sed -i 's|{SECRET}|none|; 2d'"
     session.deny_call("Bash", {"command": f"{command} keys.local"})
-    session.deny_call("Bash", {"command": "sed -i /RATE/d tax.py; sed -n 1p keys.local"})
+    session.deny_call("Bash", {"command": "sed -i /RATE/d tax.py"})
+    session.run_bash("sed -i /LIMIT/d tax.py")
     session.end_turn()
     log = checkout.run_shell("cdg log --json")
-    return [False, True], [text in log for text in (SECRET, "/RATE/d")]
+    return [False, False, True], [text in log for text in (SECRET, "/RATE/d", "/LIMIT/d")]
 
 
 run_comparison(compute_results)

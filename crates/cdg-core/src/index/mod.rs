@@ -139,6 +139,30 @@ impl Index {
         record.map_or(Certainty::Exact, |record| record.certainty)
     }
 
+    /// Returns whether the tool call that caused `id` has completed, if it had not when `id` was recorded.
+    ///
+    /// Such an edit also lists the call as its only candidate. The call's message is extended, by its input,
+    /// when it completes.
+    fn find_call_completion(&self, id: DeltaId) -> Option<bool> {
+        let (attribution, cause) = (self.get_attribution(id)?, self.get_cause(id));
+        (*attribution.candidates == [cause])
+            .then(|| (self.list_message_ranges(cause, None)).any(|range| range != (cause, 1)))
+    }
+
+    /// Returns whether the cause of `id` is a tool call that has not completed, and so may never have run.
+    pub fn has_incomplete_cause(&self, id: DeltaId) -> bool {
+        self.find_call_completion(id) == Some(false)
+    }
+
+    /// As [`Self::get_certainty`], as readers show it. It changes when a call completes.
+    pub fn get_link_certainty(&self, id: DeltaId) -> Certainty {
+        match self.find_call_completion(id) {
+            Some(true) => Certainty::Inferred,
+            Some(false) => Certainty::Unknown,
+            None => self.get_certainty(id),
+        }
+    }
+
     pub fn get_attribution(&self, id: DeltaId) -> Option<&Arc<Attribution>> {
         self.attributions.get(&self.runs.find_record(id)?.get_id())
     }

@@ -53,7 +53,7 @@ impl FileReader<'_> {
             } else {
                 (1, span.length.into())
             };
-            let certainty = index.get_certainty(span.delta);
+            let certainty = index.get_link_certainty(span.delta);
             let attribution = index.get_attribution(span.delta);
             let origin = attribution.and_then(|attribution| attribution.origin.as_ref());
             let origin = origin.map(|origin| BlameOrigin {

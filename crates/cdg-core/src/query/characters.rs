@@ -279,9 +279,12 @@ impl<S: Source> Document<S> {
             file: self.tree.get_file(path)?.entry.file,
             character,
             message: span.message,
-            author: header.author,
-            certainty: header.certainty,
-            candidates: attribution.candidates.into(),
+            author: match self.has_incomplete_cause(character.delta) {
+                true => cdg_delta::UNKNOWN_AUTHOR.into(),
+                false => header.author,
+            },
+            certainty: span.certainty,
+            candidates: self.list_candidate_causes(character.delta).into(),
             origin: attribution.origin,
         })
     }

@@ -164,9 +164,22 @@ impl<S: Source> Document<S> {
         index.check_delta(delta)?;
         Ok((
             index.get_cause(delta),
-            index.get_certainty(delta),
+            index.get_link_certainty(delta),
             index.get_attribution(delta),
         ))
+    }
+
+    /// Returns whether the cause of `delta` is a tool call that has not completed. Its certainty is then
+    /// unknown, that call is its only candidate, and its author is to be shown as [`cdg_delta::UNKNOWN_AUTHOR`].
+    pub fn has_incomplete_cause(&self, delta: DeltaId) -> bool {
+        self.index.has_incomplete_cause(delta)
+    }
+
+    /// Lists the messages that may have caused `delta`, if its cause is unknown.
+    pub fn list_candidate_causes(&self, delta: DeltaId) -> &[DeltaId] {
+        let attribution = (self.index.get_attribution(delta))
+            .filter(|_| self.index.get_link_certainty(delta) == Certainty::Unknown);
+        attribution.map_or(&[], |attribution| &attribution.candidates)
     }
 
     /// Lists the last delta in `version` of each matching run, by causal depth and ID.

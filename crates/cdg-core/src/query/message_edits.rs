@@ -75,7 +75,7 @@ impl<S: Source> Document<S> {
                 .get_run_structure(id)?
                 .slice(id.sequence..id.sequence + 1)
                 .parents;
-            let certainty = self.index.get_certainty(id);
+            let certainty = self.index.get_link_certainty(id);
             match edits.last_mut() {
                 Some(edit)
                     if (edit.message, edit.certainty) == (message, certainty)
@@ -142,7 +142,7 @@ impl<S: Source> Document<S> {
                 let certainties = paths.entry(run.message).or_default();
                 if let Some(path) = file_paths.entry(file).or_insert_with(find_path) {
                     let certainty = certainties.entry(path.clone()).or_insert(Certainty::Exact);
-                    *certainty = index.get_certainty(run.get_id()).max(*certainty);
+                    *certainty = index.get_link_certainty(run.get_id()).max(*certainty);
                 }
             }
         }

@@ -170,15 +170,18 @@ impl QueryReader<'_> {
     }
 
     pub(super) fn describe_cause(&mut self, version: &[DeltaId], delta: DeltaId) -> Result {
-        let (message, certainty, attribution) = self.document.get_cause(delta)?;
-        let candidates = attribution.map(|attribution| attribution.candidates.clone());
-        let candidates = (candidates.iter().flatten())
+        let (message, certainty, _) = self.document.get_cause(delta)?;
+        let candidates = self.document.list_candidate_causes(delta).to_vec();
+        let candidates = (candidates.iter())
             .map(|&candidate| self.describe_message(version, candidate, MAX_SUMMARY_LENGTH));
         let candidates = candidates.collect::<Result>()?;
         let mut cause = self.describe_delta(delta)?;
         cause["certainty"] = json!(certainty);
         cause["candidates"] = candidates;
         cause["chain"] = self.describe_chain(version, message)?;
+        if self.document.has_incomplete_cause(delta) {
+            cause["authorship"]["author"] = json!(cdg_delta::UNKNOWN_AUTHOR);
+        }
         Ok(cause)
     }
 }

@@ -171,7 +171,7 @@ impl Capture {
                 let start_time_ms = database.find_start_time(&call_key)?;
                 let start_time_ms = start_time_ms
                     .unwrap_or(id.get_time_ms().saturating_sub(ASSUMED_CALL_DURATION_MS));
-                self.inspect_call(event.conversation.agent, call, start_time_ms, text)?;
+                self.inspect_ended_call(call, start_time_ms, text)?;
             }
             database.append_event(id, event, text)
         };
@@ -185,11 +185,6 @@ impl Capture {
         append_event: Option<impl FnOnce() -> Result<()>>,
     ) -> Result<()> {
         let (database, time_ms) = (&self.database, get_time_ms());
-        let removals = state
-            .changes
-            .iter()
-            .filter(|change| change.content.is_none());
-        let removed_paths = Vec::from_iter(removals.map(|change| change.path.clone()));
         let mount = Mount::read(self.layout.get_root());
         let emptied_paths = self.extract_emptied_files(&mut state, &mount)?;
         let moves = self.find_proven_moves(&mut state)?;
@@ -203,7 +198,7 @@ impl Capture {
         database.run_transaction(|| {
             database.append_unspooled_events()?;
             database.add_ignored_paths(&state.ignored_paths)?;
-            self.note_directory_changes(&Vec::from_iter(state.records.keys()), &removed_paths)?;
+            self.note_directory_changes(&state.records.keys().map(String::as_str).collect())?;
             if state.is_exhaustive {
                 database.set_value(MOUNT_KEY, &mount)?;
             }

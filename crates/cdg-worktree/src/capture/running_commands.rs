@@ -44,16 +44,6 @@ fn split_commands(input: &str) -> impl Iterator<Item = &str> {
     input.split(['\n', ';', '&', '|', '(', ')', '`'])
 }
 
-/// Returns whether `input` is a shell call of one line that cannot write a file.
-pub(crate) fn is_reading_call(input: &str) -> bool {
-    let Some(line) = (input.strip_prefix("Bash\ncommand: ")).and_then(|rest| rest.lines().next())
-    else {
-        return false;
-    };
-    let mut programs = split_commands(line).filter_map(|command| command.split_whitespace().next());
-    !line.contains('>') && programs.all(|program| READING_PROGRAMS.contains(&program))
-}
-
 /// Returns the subcommand of git that `command` runs, and its arguments without redirections.
 fn parse_git_command(command: &str) -> Option<(&str, Vec<&str>)> {
     let mut words = (command.split_whitespace()).map(|word| word.trim_matches(['"', '\'']));

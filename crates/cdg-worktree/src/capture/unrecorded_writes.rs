@@ -1,10 +1,11 @@
-//! Finds out whether a shell call wrote an ignored or filtered file, whose content its input may hold.
+//! Finds out whether a shell call named or wrote an ignored or filtered file, whose content its input may hold.
 //!
 //! Scans note each such file, and each ignored directory. One that has changed during the call
 //! counts as written by it. The closing hook inspects a bounded number of entries, and the recorder
 //! the rest.
 
 mod outside;
+mod public_words;
 
 use std::collections::{BTreeSet, BinaryHeap, HashSet};
 use std::fs::{self, File};
@@ -19,8 +20,8 @@ use crate::diff::{is_word_character, list_words};
 use crate::disk::handle::Metadata;
 use crate::disk::{join_path, split_path};
 use crate::error::Result;
-use crate::hooks::event::{Agent, ToolCall};
-use crate::hooks::shell_paths::{list_directories, list_edited_arguments};
+use crate::hooks::event::ToolCall;
+use crate::hooks::shell_paths::{list_directories, list_path_candidates};
 use crate::platform::is_open_for_writing;
 
 /// How many entries a hook inspects in the ignored directories that the input does not name.
@@ -47,14 +48,26 @@ fn list_arguments<'a>(input: &'a str, punctuation: &str) -> HashSet<&'a str> {
 }
 
 impl Capture {
-    /// Sets `unrecorded_path`, or else possibly `has_unsearched_files`, of a call that has just ended.
-    pub fn inspect_call(
+    /// As [`Self::inspect_call`], in the closing hook. It holds the scan lock, so it can ask a watcher.
+    pub(super) fn inspect_ended_call(
         &self,
-        agent: Agent,
         call: &mut ToolCall,
         start_time_ms: u64,
         input: &str,
     ) -> Result<()> {
+        self.inspect_call(call, start_time_ms, input)?;
+        if call.unrecorded_path.is_none()
+            && !call.leaves_written_files
+            && let Some(mut paths) = self.list_watched_removals(start_time_ms)?
+        {
+            (call.unrecorded_path, call.may_hide_private_file) = (paths.pop(), false);
+        }
+        Ok(())
+    }
+
+    /// Sets `unrecorded_path`, `has_unsearched_files` and `may_hide_private_file` of `call` from the
+    /// changes since `start_time_ms`.
+    pub fn inspect_call(&self, call: &mut ToolCall, start_time_ms: u64, input: &str) -> Result<()> {
         let (root, names) = (self.layout.get_root(), list_arguments(input, ".-"));
         call.has_unsearched_files = !self.visit_ignored_changes(
             start_time_ms,
@@ -74,27 +87,35 @@ impl Capture {
             call.unrecorded_path = self.find_removed_file(&call.directory, start_time_ms, input)?;
         }
         if call.unrecorded_path.is_none() {
-            call.unrecorded_path =
-                self.find_unnamed_removal(agent, &call.directory, start_time_ms, input)?;
+            call.unrecorded_path = self.find_scanned_removal(start_time_ms)?;
         }
         if call.unrecorded_path.is_none() {
-            call.unrecorded_path = self.find_edited_argument(&call.directory, input)?;
+            call.unrecorded_path = self.find_named_file(&call.directory, input)?;
         }
+        call.may_hide_private_file |=
+            !call.leaves_written_files && self.has_directory_change(start_time_ms)?;
         Ok(())
     }
 
-    /// Returns an unrecorded file that `input` edits in place. A denied call may quote it without changing it.
-    fn find_edited_argument(&self, current_directory: &str, input: &str) -> Result<Option<String>> {
-        let bases = list_directories(self.layout.get_root().join(current_directory), input);
-        for argument in list_edited_arguments(input) {
-            let path =
-                (bases.iter().rev()).find_map(|base| base.join(&argument).canonicalize().ok());
-            if let Some(path) = path.filter(|path| path.is_file())
-                && !self.is_recorded_elsewhere(&path)?
-                && (self.layout.get_thread_path(&path))
-                    .map_or(Ok(true), |path| self.is_ignored(&path))?
-            {
-                return Ok(Some(argument.to_string_lossy().into_owned()));
+    /// Returns a private file of this directory that `input` names. A call may quote it without changing it.
+    fn find_named_file(&self, current_directory: &str, input: &str) -> Result<Option<String>> {
+        let ignored_paths = self.database.list_ignored_paths()?;
+        let names = ignored_paths.iter().map(|path| split_path(path).1);
+        let names = HashSet::<&Path>::from_iter(names.map(Path::new));
+        let arguments = list_path_candidates(input);
+        for base in list_directories(self.layout.get_root().join(current_directory), input) {
+            // Every private file is one of `ignored_paths`, or is below one.
+            let is_private_name = |name| names.contains(Path::new(name));
+            let is_base_private = base.iter().any(is_private_name);
+            for argument in &arguments {
+                if (is_base_private || argument.iter().any(is_private_name))
+                    && base.join(argument).is_file()
+                    && let Ok(path) = self.layout.get_thread_path(&base.join(argument))
+                    && self.is_ignored(&path)?
+                    && !self.is_recorded_elsewhere(&self.layout.get_root().join(&path))?
+                {
+                    return Ok(Some(path));
+                }
             }
         }
         Ok(None)

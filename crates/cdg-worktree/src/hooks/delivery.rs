@@ -12,7 +12,6 @@ use super::proxies::{create_proxy_event, list_proxy_paths};
 use super::{Agent, LOCK_TIMEOUT, SETUP_TIMEOUT};
 use crate::capture::Capture;
 use crate::capture::event_files::{EventFiles, EventId};
-use crate::capture::running_commands::is_reading_call;
 use crate::error::{Error, Result};
 use crate::layout::Layout;
 use crate::lock_timeout::{run_with_extended_timeout, run_with_timeout};
@@ -126,6 +125,7 @@ impl Delivery<'_> {
             (&mut event.kind, saved.event.kind)
         {
             call.unrecorded_path = call.unrecorded_path.take().or(other.unrecorded_path);
+            call.may_hide_private_file |= other.may_hide_private_file;
             call.proxy_roots.extend(proxy_roots);
         }
         Ok(())
@@ -141,7 +141,7 @@ impl Delivery<'_> {
         let mut roots = Vec::new();
         match &mut saved.event.kind {
             EventKind::ToolStart(call) | EventKind::ToolEnd(call)
-                if call.effect != ToolEffect::WritesAnyPath || is_reading_call(&saved.text) =>
+                if call.effect != ToolEffect::WritesAnyPath || call.is_read_only =>
             {
                 return BTreeMap::new();
             }

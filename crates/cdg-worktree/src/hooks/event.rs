@@ -126,6 +126,18 @@ pub struct ToolCall {
     pub unrecorded_path: Option<String>,
     /// The closing hook has not inspected every ignored file.
     pub has_unsearched_files: bool,
+    /// The text of the command shows that it cannot write a file.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_read_only: bool,
+    /// The text of the command shows that it cannot both write and remove a file.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub leaves_written_files: bool,
+    /// The call may have written a private file and removed it again, where nothing observed it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_hide_private_file: bool,
+    /// How many lines of the call's text, after the tool's name, hold a shell's command.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub command_line_count: Option<usize>,
     /// The agent's current directory. It is absolute if it is outside the root.
     pub directory: String,
     /// The roots of the other working directories that have a proxy of this shell call.

@@ -12,6 +12,7 @@ pub(crate) mod notification;
 pub(crate) mod patches;
 mod payload;
 pub(crate) mod proxies;
+pub(crate) mod shell_commands;
 pub(crate) mod shell_paths;
 mod tools;
 pub(crate) mod transcript;

@@ -14,6 +14,7 @@ use super::event::{
 };
 use super::masking::mask_credentials;
 use super::notification::{compute_schedule_digest, parse_notification};
+use super::shell_commands::{is_read_only, leaves_written_files};
 use super::shell_paths::{
     expand_path, find_command_directory, is_special_path, list_directories, list_path_candidates,
 };
@@ -262,7 +263,11 @@ impl Payload {
         let task = response
             .background_task_id
             .or(is_background.then(String::new));
+        let command = input["command"].as_str().filter(|_| name == "Bash");
         let mut call = ToolCall {
+            is_read_only: command.is_some_and(is_read_only),
+            leaves_written_files: command.is_some_and(leaves_written_files),
+            command_line_count: command.map(tools::count_formatted_lines),
             id: normalize_id(&self.tool_use_id).unwrap_or_else(|| compute_digest(&text)),
             outer_call: normalize_id(&self.parent_tool_use_id).filter(|_| name == "apply_patch"),
             effect,

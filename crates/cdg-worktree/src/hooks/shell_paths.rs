@@ -78,32 +78,6 @@ pub fn list_path_candidates(input: &str) -> BTreeSet<PathBuf> {
         .collect()
 }
 
-/// Lists the arguments that follow `-i` in each `sed` or `perl` command of `input`.
-pub fn list_edited_arguments(input: &str) -> Vec<PathBuf> {
-    let is_editor = |word: &str| matches!(word, "sed" | "perl");
-    if !list_words(input).any(is_editor) {
-        return Vec::new();
-    }
-    let pattern = r#"(?-u)(?:'[^']*'|"[^"]*"|[^\s;&|<>()'"])+|[;&|<>()\n]"#;
-    let regex = regex::bytes::Regex::new(pattern).expect("the pattern is valid");
-    let tokens = Vec::from_iter(
-        regex
-            .find_iter(input.as_bytes())
-            .map(|token| &input[token.range()]),
-    );
-    let is_in_place_option = |word: &str| {
-        word.starts_with("--in-place")
-            || (word.starts_with('-') && !word.starts_with("--") && word.contains('i'))
-    };
-    let commands = tokens.split(|token| ";&|<>()\n".contains(token));
-    let arguments = commands.flat_map(|words| {
-        (words.iter().skip_while(|word| !is_editor(word)))
-            .skip_while(|word| !is_in_place_option(word))
-            .skip(1)
-    });
-    arguments.map(|word| expand_path(word)).collect()
-}
-
 /// Returns whether `path` is a device or a kernel interface, such as `/dev/null`.
 pub fn is_special_path(path: &Path) -> bool {
     ["/dev", "/proc", "/sys"]

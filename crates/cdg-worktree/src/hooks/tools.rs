@@ -179,6 +179,11 @@ pub fn format_call(name: &str, input: &Value) -> String {
     text
 }
 
+/// Returns how many lines [`format_call`] gives a parameter with `value`.
+pub fn count_formatted_lines(value: &str) -> usize {
+    value.split('\n').count() + usize::from(value.contains('\n'))
+}
+
 fn append_value(text: &mut String, name: &str, value: &Value) {
     match value {
         Value::Null => {}

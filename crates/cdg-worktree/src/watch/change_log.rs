@@ -4,7 +4,7 @@
 //! Inotify queues events in order, so when that event arrives, the log holds every write that
 //! ended before the hook began. Without an answer, the hook scans the whole tree.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -13,10 +13,12 @@ use std::path::Path;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::get_time_ms;
 use crate::json::encode_json;
 use crate::layout::Layout;
 
 const MAX_PATH_COUNT: usize = 512;
+const MAX_REMOVAL_COUNT: usize = 64;
 /// Fits in a pipe's buffer, so the watcher never waits for a hook.
 const MAX_ANSWER_BYTES: usize = 60_000;
 const ANSWER_TIMEOUT: Timespec = Timespec {
@@ -29,6 +31,12 @@ pub struct ChangedPaths {
     pub paths: Vec<String>,
     /// The list is complete only if the file index has no more directories than these.
     pub watched_directory_count: usize,
+    /// The paths that were recently removed, recorded or not, each with a time at or after its removal.
+    #[serde(default)]
+    pub removals: Vec<(u64, String)>,
+    /// `removals` has every removal after this time.
+    #[serde(default)]
+    pub removals_since_ms: Option<u64>,
 }
 
 /// The notifications that no saved scan covers yet. Each has a sequence number.
@@ -38,6 +46,8 @@ pub struct ChangeLog {
     /// The last event after which notifications may be missing, such as a new directory.
     gap_sequence: Option<u64>,
     watched_directory_count: usize,
+    removals: VecDeque<(u64, String)>,
+    removals_since_ms: u64,
 }
 
 impl ChangeLog {
@@ -47,6 +57,8 @@ impl ChangeLog {
             paths: HashMap::new(),
             gap_sequence: Some(1),
             watched_directory_count: 0,
+            removals: VecDeque::new(),
+            removals_since_ms: 0,
         }
     }
 
@@ -66,6 +78,16 @@ impl ChangeLog {
         self.paths.insert(path.to_owned(), self.sequence);
     }
 
+    pub fn add_removal(&mut self, path: &str) {
+        self.removals.retain(|(_, other)| other != path);
+        self.removals.push_back((get_time_ms(), path.to_owned()));
+        if self.removals.len() > MAX_REMOVAL_COUNT
+            && let Some((time_ms, _)) = self.removals.pop_front()
+        {
+            self.removals_since_ms = self.removals_since_ms.max(time_ms);
+        }
+    }
+
     pub fn add_gap(&mut self) {
         self.sequence += 1;
         self.gap_sequence = Some(self.sequence);
@@ -80,7 +102,9 @@ impl ChangeLog {
 
     /// Every directory that existed at `sequence` was watched, and then scanned.
     pub fn close_gap(&mut self, sequence: u64) {
-        self.gap_sequence.take_if(|gap| *gap <= sequence);
+        if self.gap_sequence.take_if(|gap| *gap <= sequence).is_some() {
+            self.removals_since_ms = get_time_ms();
+        }
     }
 
     pub fn set_watched_directory_count(&mut self, count: usize) {
@@ -92,6 +116,8 @@ impl ChangeLog {
         let mut answer = encode_json(&ChangedPaths {
             paths: self.paths.keys().cloned().collect(),
             watched_directory_count: self.watched_directory_count,
+            removals: self.removals.iter().cloned().collect(),
+            removals_since_ms: Some(self.removals_since_ms),
         });
         if self.has_gap() || answer.len() > MAX_ANSWER_BYTES {
             answer = b"null".to_vec();

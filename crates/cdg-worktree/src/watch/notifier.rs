@@ -159,19 +159,20 @@ fn add_event(
     if paths.as_ref().is_some_and(Vec::is_empty) {
         return;
     }
-    // The files in a new directory, or in one that a rule no longer ignores, have no watch yet.
-    let exposes_files = |path: &&str| {
-        split_path(path).1 == ".gitignore"
-            || root
-                .join(path)
-                .symlink_metadata()
-                .is_ok_and(|metadata| metadata.is_dir())
-    };
-    match &paths {
-        Some(paths) if !paths.iter().any(exposes_files) => {
-            paths.iter().for_each(|path| change_log.add_path(path))
+    if paths.is_none() {
+        change_log.add_gap();
+    }
+    for path in paths.iter().flatten() {
+        let metadata = root.join(path).symlink_metadata();
+        if metadata.is_err() {
+            change_log.add_removal(path);
         }
-        _ => change_log.add_gap(),
+        // The files in a new directory, or in one that a rule no longer ignores, have no watch yet.
+        if split_path(path).1 == ".gitignore" || metadata.is_ok_and(|metadata| metadata.is_dir()) {
+            change_log.add_gap();
+        } else {
+            change_log.add_path(path);
+        }
     }
     let now = Instant::now();
     let hints = hints.get_or_insert(Hints {

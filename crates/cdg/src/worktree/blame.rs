@@ -34,7 +34,16 @@ struct CauseView {
     certainty: Certainty,
     time: Option<u64>,
     messages: Vec<MessageView>,
-    candidates: Vec<MessageView>,
+    candidates: Vec<CandidateView>,
+}
+
+/// A call that may have made a change whose cause is unknown.
+#[derive(Serialize)]
+struct CandidateView {
+    #[serde(flatten)]
+    call: MessageView,
+    /// The first message that led to `call`.
+    prompt: Option<MessageView>,
 }
 
 #[derive(Serialize)]
@@ -324,23 +333,22 @@ fn load_cause(
 ) -> Result<CauseView> {
     let header = read_with_transcripts(document, |document| document.get_run_header(delta))?;
     let mut candidates = Vec::new();
-    for candidate in header
-        .attribution
-        .iter()
-        .flat_map(|attribution| &attribution.candidates)
-    {
-        candidates.extend(
-            MessageView::read_chain(document, inputs, *candidate)?
-                .into_iter()
-                .next(),
-        );
+    for candidate in document.list_candidate_causes(delta).to_vec() {
+        let mut chain = MessageView::read_chain(document, inputs, candidate)?.into_iter();
+        let (call, prompt) = (chain.next(), chain.next_back());
+        candidates.extend(call.map(|call| CandidateView { call, prompt }));
+    }
+    let mut authorship = Authorship::read(document.get_source(), delta, header.author)?;
+    let mut messages = MessageView::read_chain(document, inputs, message)?;
+    if document.has_incomplete_cause(delta) {
+        (authorship.author, messages) = (cdg_delta::UNKNOWN_AUTHOR.into(), Vec::new());
     }
     Ok(CauseView {
         thread: document.get_source().get_thread().into(),
-        authorship: Authorship::read(document.get_source(), delta, header.author)?,
-        certainty: header.certainty,
+        authorship,
+        certainty: document.get_cause(delta)?.1,
         time: Some(header.time_ms),
-        messages: MessageView::read_chain(document, inputs, message)?,
+        messages,
         candidates,
     })
 }
@@ -394,7 +402,7 @@ fn print_character_blame(
         printer.print_line(format!("Cause:  {certainty}"))?;
     }
     printer.print_line(format!("Link:   {}", blame.link))?;
-    if origin.messages.is_empty() {
+    if origin.messages.is_empty() && origin.candidates.is_empty() {
         printer.print_line(
             "The messages are in that thread, which is not on this disk (use `cdg clone`).",
         )?;
@@ -407,9 +415,11 @@ fn print_character_blame(
         .moved_by
         .as_ref()
         .map_or(&[][..], |cause| &cause.messages);
+    let candidates = (origin.candidates.iter())
+        .flat_map(|candidate| [&candidate.call].into_iter().chain(&candidate.prompt));
     for (title, messages) in [
-        ("Candidates:", &origin.candidates[..]),
-        ("Moved or restored by:", moves),
+        ("Candidates:", Vec::from_iter(candidates)),
+        ("Moved or restored by:", Vec::from_iter(moves)),
     ] {
         if !messages.is_empty() {
             printer.print_line("")?;

@@ -282,6 +282,13 @@ fn format_hover(blame: &Value) -> Option<String> {
             truncate_text(&get_text(&message["text"]), MAX_MESSAGE_LENGTH)
         );
     }
+    for candidate in blame["candidates"].as_array().into_iter().flatten() {
+        let call = get_text(&candidate["text"]);
+        text += &format!(
+            "\n\ncandidate: {}",
+            truncate_text(&call, MAX_MESSAGE_LENGTH)
+        );
+    }
     let longest_run = text.split(|character| character != '`').map(str::len).max();
     let fence = "`".repeat(longest_run.unwrap_or(0).max(2) + 1);
     Some(format!(

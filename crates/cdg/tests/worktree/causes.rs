@@ -37,6 +37,26 @@ impl Checkout {
         );
     }
 
+    /// Expects that the character has no cause, and one candidate that calls `tool`.
+    #[track_caller]
+    pub fn assert_candidate(&self, location: &str, tool: &str) -> Value {
+        let mut blame = self.get_blame(location);
+        assert_eq!(blame["certainty"], "unknown", "{blame}");
+        assert_eq!(blame["author"], "unknown", "{blame}");
+        let mut messages = blame["messages"].as_array().unwrap().iter();
+        assert!(
+            messages.all(|message| message["role"] == "system"),
+            "{blame}"
+        );
+        assert_eq!(blame["candidates"].as_array().unwrap().len(), 1, "{blame}");
+        let candidate = blame["candidates"][0].take();
+        assert_eq!(
+            candidate["text"].as_str().unwrap().lines().next(),
+            Some(tool)
+        );
+        candidate
+    }
+
     fn has_message_with(&self, text: &str) -> bool {
         self.run_json("log --all").to_string().contains(text)
     }
@@ -101,18 +121,66 @@ fn of_several_shell_calls_only_one_that_names_the_change_is_its_cause() {
 }
 
 #[test]
-fn a_call_without_a_closing_hook_causes_only_the_text_that_it_holds() {
+fn a_call_that_never_completes_is_only_a_candidate_and_has_no_input() {
+    for (name, is_scanned_early) in [("claude", false), ("claude", true), ("codex", true)] {
+        let checkout = Checkout::create_thread();
+        let agent = checkout.start_agent(name);
+        agent.submit_prompt("Add a line");
+        let shell = agent.with_shell("t1", "echo stated >> tax.py # swordfish");
+        shell.send_event("PreToolUse");
+        checkout.append_text("tax.py", "stated\nother\n");
+        if is_scanned_early {
+            checkout.run_cdg("status");
+        }
+        let edit = agent.with_edit("t2", "tax.py", "7", "swordfish");
+        edit.send_event("PreToolUse");
+        agent.send_event("Stop");
+        checkout.append_text("tax.py", "typed\n");
+        for location in ["tax.py:5:1", "tax.py:6:1"] {
+            let candidate = checkout.assert_candidate(location, "Bash");
+            assert_eq!(candidate["prompt"]["text"], "Add a line");
+        }
+        assert_eq!(checkout.get_blame("tax.py:7:1")["author"], "joelle");
+        assert!(!checkout.has_message_with("swordfish"));
+        assert!(!checkout.run_cdg("log").contains("inferred"));
+    }
+}
+
+#[test]
+fn a_running_command_becomes_the_cause_when_it_completes() {
     let checkout = Checkout::create_thread();
-    let agent = checkout.start_agent("codex");
-    agent
-        .with_shell("t1", "echo stated >> tax.py")
-        .send_event("PreToolUse");
-    checkout.append_text("tax.py", "stated\nother\n");
-    agent.send_event("Stop");
-    checkout.append_text("tax.py", "typed\n");
-    checkout.assert_cause("tax.py:5:1", "inferred", "echo stated");
-    checkout.assert_ambiguous("tax.py:6:1", 1);
-    assert_eq!(checkout.get_blame("tax.py:7:1")["author"], "joelle");
+    let agent = checkout.start_agent("claude");
+    agent.with_shell("t1", "make").run_call(|| {
+        checkout.append_text("tax.py", "generated\n");
+        checkout.assert_candidate("tax.py:5:1", "Bash");
+        assert!(checkout.run_cdg("log").contains("tax.py (unknown cause)"));
+    });
+    let blame = checkout.assert_cause("tax.py:5:1", "inferred", "make");
+    assert_eq!(
+        [&blame["author"], &blame["candidates"]],
+        [&json!("claude"), &json!([])]
+    );
+}
+
+#[test]
+fn a_command_without_a_closing_hook_completes_by_its_transcript() {
+    for (status, has_run) in [("completed", true), ("declined", false)] {
+        let checkout = Checkout::create_thread();
+        let agent = checkout.start_agent("codex");
+        let call = agent.with_shell("t1", "echo stated >> tax.py");
+        call.send_event("PreToolUse");
+        checkout.append_text("tax.py", "stated\n");
+        let item = json!({ "type": "CommandExecution", "id": "t1", "status": status });
+        let payload = json!({ "type": "item_completed", "item": item });
+        let record = json!({ "type": "event_msg", "payload": payload });
+        write_transcript(&checkout, "session.jsonl", &[record]);
+        agent.send_event("Stop");
+        match has_run {
+            true => checkout.assert_cause("tax.py:5:1", "inferred", "echo stated"),
+            false => checkout.assert_candidate("tax.py:5:1", "Bash"),
+        };
+        assert_eq!(checkout.has_message_with("echo stated"), has_run);
+    }
 }
 
 #[test]

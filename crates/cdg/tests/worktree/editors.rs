@@ -132,7 +132,7 @@ fn keystrokes_are_exact_during_a_shell_call_and_a_reload_is_not_typing() {
     agent.with_shell("t3", "make").run_call(|| {
         checkout.write_file("notes.txt", "made 🦀ab first\n");
         editor.replace_text(0, 0, "made ");
-        assert!(editor.get_hover(0).contains("claude"));
+        assert!(editor.get_hover(0).contains("candidate: Bash"));
     });
     assert_eq!(checkout.get_blame("notes.txt:1:1")["author"], "claude");
 }

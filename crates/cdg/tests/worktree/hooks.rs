@@ -95,11 +95,8 @@ fn a_write_that_the_watcher_sees_before_the_closing_hook_links_to_the_call() {
             checkout.list_causes("tax.py:1:8"),
             [format!("tool: {tool}")]
         );
-        // The call's message and one splice. A shell call's input is added when it has ended.
-        assert_eq!(
-            checkout.get_delta_count(),
-            initial_count + 2 + u64::from(tool == "Bash")
-        );
+        // The call's message and one splice. Its input is added when it has completed.
+        assert_eq!(checkout.get_delta_count(), initial_count + 3);
     }
 }
 
@@ -112,8 +109,9 @@ fn blame_before_the_closing_hook_links_only_the_change_that_the_call_describes()
         .run_call(|| {
             checkout.replace_text("tax.py", "7", "9");
             checkout.write_file("notes.txt", "typed\n");
-            assert_eq!(checkout.get_blame("tax.py:1:8")["inferred"], true);
+            checkout.assert_candidate("tax.py:1:8", "Edit");
         });
+    assert_eq!(checkout.get_blame("tax.py:1:8")["inferred"], true);
     assert_eq!(checkout.list_causes("tax.py:1:8"), ["tool: Edit"]);
     checkout.assert_unexplained("notes.txt:1:1");
 }

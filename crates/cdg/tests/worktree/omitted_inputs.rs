@@ -88,6 +88,83 @@ fn a_new_file_does_not_hide_the_temporary_file_of_a_program() {
 }
 
 #[test]
+fn without_a_watcher_a_command_that_changes_a_directory_keeps_only_public_words() {
+    let checkout = create_checkout();
+    checkout.write_file("Makefile", "tables:\n\ttouch tables.py\n");
+    checkout.write_file("local.key", "swordfish\n");
+    let agent = checkout.start_agent("claude");
+    for (command, expected) in [
+        (
+            "sh release.sh swordfish report",
+            "sh release.sh [omitted] report",
+        ),
+        (
+            "echo swordfish | xargs -I@ sh release.sh @ b",
+            "echo [omitted] | xargs -I@ sh release.sh @ b",
+        ),
+        (
+            "sh -c 'touch tables.py' tables",
+            "sh -c 'touch tables.py' tables",
+        ),
+        (
+            "sed -i s/7/8/ tax.py # any word",
+            "sed -i s/7/8/ tax.py # any word",
+        ),
+    ] {
+        let input = json!({ "command": command, "description": "Sign everything" });
+        (agent.with_call(command, "Bash", input)).run_call(|| drop(checkout.run_shell(command)));
+        let log = checkout.run_cdg("log");
+        let expected = format!("command: {expected}\n    description: Sign everything");
+        assert!(
+            log.contains(&expected) && !log.contains("swordfish"),
+            "{log}"
+        );
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_watcher_tells_a_removed_private_file_from_none() {
+    let checkout = create_checkout();
+    let _watcher = checkout.start_watcher();
+    let (agent, mut index) = (checkout.start_agent("claude"), 0);
+    // The words are omitted until the watcher observes every directory.
+    let mut run_command = |command: &str| {
+        index += 1;
+        agent.run_shell(&index.to_string(), &format!("{command} report{index}"));
+        let log = checkout.run_json("log -n 1");
+        log["messages"][0]["text"].as_str().unwrap().to_owned()
+    };
+    let probe = || {
+        run_command("sh -c 'touch $1' unpublished")
+            .contains("unpublished")
+            .then_some(())
+    };
+    cdg_testkit::wait_until("an input is whole", cdg_testkit::DEFAULT_TIMEOUT, probe).unwrap();
+    let probe = || {
+        let text = run_command("sh release.sh swordfish");
+        assert!(!text.contains("swordfish"), "{text}");
+        text.contains("deploy/a.key is ignored").then_some(())
+    };
+    cdg_testkit::wait_until("the key is seen", cdg_testkit::DEFAULT_TIMEOUT, probe).unwrap();
+}
+
+#[test]
+fn naming_a_private_file_omits_the_input() {
+    let checkout = create_checkout();
+    checkout.write_file(".env", SECRET);
+    checkout.write_file("plugin/keys/main", SECRET);
+    assert_inputs_omitted(
+        &checkout,
+        &[
+            "grep % .env",
+            "grep % ./plugin/keys/main",
+            "cd plugin/keys && grep % main",
+        ],
+    );
+}
+
+#[test]
 fn common_spellings_of_credentials_are_masked() {
     let checkout = Checkout::create_thread();
     let templates = [

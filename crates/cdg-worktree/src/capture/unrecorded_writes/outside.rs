@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use crate::capture::Capture;
-use crate::capture::removed_files::{get_creation_time_ms, mentions_removal};
+use crate::capture::removed_files::get_creation_time_ms;
 use crate::disk::handle::Metadata;
 use crate::error::Result;
 use crate::hooks::event::ToolCall;
@@ -72,8 +72,8 @@ impl Capture {
         input: &str,
     ) -> Result<Option<String>> {
         let (root, candidates) = (self.layout.get_root(), list_path_candidates(input));
-        // A background command may not have created an absent file yet.
-        let may_remove_files = call.background_task.is_none() || mentions_removal(input);
+        // A background command may not have created an absent file yet. It is inspected again at its end.
+        let may_remove_files = call.background_task.is_none();
         let mut paths = BTreeSet::new();
         for base in list_directories(root.join(&call.directory), input) {
             let is_base_scanned = is_scanned(&self.layout, &base);

@@ -26,17 +26,26 @@ pub struct Cursor {
     recent_calls: VecDeque<(i64, CallContext)>,
 }
 
+/// When the model has received a prompt.
+#[derive(Clone, Copy)]
+pub enum PromptPosition {
+    TurnStart,
+    WithinTurn,
+}
+
 #[derive(Default)]
 pub struct IndexUpdates {
     pub calls: Vec<(String, CallContext)>,
     /// Each finished call, with the context of the script that may have made it.
     pub completions: Vec<(String, CallContext)>,
+    /// Those of `completions` that the person has declined.
+    pub declined_calls: Vec<String>,
     /// `(subagent, call)`.
     pub delegations: Vec<(String, String)>,
     /// Each call with an error as its result, and the time of that result.
     pub failures: Vec<(String, i64)>,
-    /// Each prompt that the model has received during a turn, and the time of its record.
-    pub queued_prompts: Vec<(String, i64)>,
+    /// Each prompt that the model has received, and the time of its record.
+    pub prompts: Vec<(PromptPosition, String, i64)>,
     pub malformed_count: u32,
 }
 
@@ -51,16 +60,17 @@ impl Cursor {
             digest: compute_digest(text),
         };
         match record {
-            Record::Prompt(text) => {
+            Record::Prompt { text, time_ms } => {
                 self.context.prompt = Some(locate_text(&text));
                 self.context.queued_prompt = None;
                 self.context.reply.clear();
+                let time_ms = time_ms.unwrap_or(i64::MAX);
+                (updates.prompts).push((PromptPosition::TurnStart, text, time_ms));
             }
             Record::QueuedPrompt { text, time_ms } => {
                 self.context.queued_prompt = Some(locate_text(&text));
-                updates
-                    .queued_prompts
-                    .push((text, time_ms.unwrap_or(i64::MAX)));
+                let time_ms = time_ms.unwrap_or(i64::MAX);
+                (updates.prompts).push((PromptPosition::WithinTurn, text, time_ms));
             }
             Record::Output {
                 response,
@@ -84,7 +94,9 @@ impl Cursor {
             Record::Completion {
                 call,
                 start_time_ms,
+                has_run,
             } => {
+                (updates.declined_calls).extend((!has_run).then(|| call.clone()));
                 let mut scripts = self.recent_calls.iter();
                 let script = scripts.rfind(|(time_ms, _)| Some(*time_ms) <= start_time_ms);
                 let context = script.map(|(_, context)| context.clone());

@@ -19,6 +19,7 @@ use super::masking;
 use crate::capture::database::Database;
 use crate::digest::compute_digest;
 use crate::error::{IoContext, Result};
+pub use cursor::PromptPosition;
 use cursor::{Cursor, IndexUpdates};
 use records::{Record, parse_record};
 
@@ -46,7 +47,7 @@ pub struct CallContext {
     /// The last prompt that the model has received since `prompt`, during its turn.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub queued_prompt: Option<TextLocation>,
-    /// The last text that the person has typed with a denial, and its turn. No hook reports it.
+    /// The last text that the person has typed with an approval or a denial, and its turn. No hook reports it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub instruction: Option<(TextLocation, String)>,
     pub reply: Vec<TextLocation>,
@@ -91,6 +92,12 @@ impl<'a> Transcript<'a> {
         Ok(self.agent == Agent::Codex && self.database.get_value::<bool>(&key)?.is_none())
     }
 
+    /// Returns whether a command has run to its end, with or without a closing hook.
+    pub fn has_completed(&self, call_id: &str) -> Result<bool> {
+        let key = self.format_key(&format!("completed/{call_id}"));
+        Ok(self.database.get_value(&key)? == Some(true))
+    }
+
     /// Returns whether a call of Claude Code had failed by `time_ms`. No hook reports a denial or an interruption.
     pub fn has_failed(&self, call_id: &str, time_ms: u64) -> Result<bool> {
         let key = self.format_key(&format!("failed/{call_id}"));
@@ -98,11 +105,18 @@ impl<'a> Transcript<'a> {
         Ok(failure_time_ms.is_some_and(|failure_time_ms| failure_time_ms <= time_ms as i64))
     }
 
-    /// Returns whether the model has received, during a turn, the prompt with `digest` whose hook ran at `time_ms`.
-    pub fn has_queued_prompt(&self, digest: &str, time_ms: u64) -> Result<bool> {
-        let key = self.format_key(&format!("queued/{digest}"));
+    /// Returns whether the model has received, at `position`, the prompt with `digest` whose hook ran at `time_ms`.
+    pub fn has_prompt(&self, position: PromptPosition, digest: &str, time_ms: u64) -> Result<bool> {
+        let key = self.format_prompt_key(position, digest);
         let record_time_ms = self.database.get_value::<i64>(&key)?;
         Ok(record_time_ms >= Some(time_ms as i64 - MAX_HOOK_DELAY_MS))
+    }
+
+    fn format_prompt_key(&self, position: PromptPosition, digest: &str) -> String {
+        self.format_key(&match position {
+            PromptPosition::TurnStart => format!("started/{digest}"),
+            PromptPosition::WithinTurn => format!("queued/{digest}"),
+        })
     }
 
     fn format_key(&self, name: &str) -> String {
@@ -117,7 +131,7 @@ impl<'a> Transcript<'a> {
         let read_block = |location: &TextLocation| {
             let mut line = vec![0; location.length];
             self.file.read_exact_at(&mut line, location.offset).ok()?;
-            let (Record::Prompt(text)
+            let (Record::Prompt { text, .. }
             | Record::QueuedPrompt { text, .. }
             | Record::AnnotatedResult {
                 instruction: Some((text, _)),
@@ -178,17 +192,18 @@ impl<'a> Transcript<'a> {
                     self.database
                         .set_value(&self.format_key(&format!("call/{call_id}")), context)?;
                 }
+                let has_run = !updates.declined_calls.contains(call_id);
                 self.database
-                    .set_value(&self.format_key(&format!("completed/{call_id}")), &true)?;
+                    .set_value(&self.format_key(&format!("completed/{call_id}")), &has_run)?;
             }
             for (call_id, time_ms) in &updates.failures {
                 self.database
                     .set_value(&self.format_key(&format!("failed/{call_id}")), time_ms)?;
             }
-            for (text, time_ms) in &updates.queued_prompts {
+            for (position, text, time_ms) in &updates.prompts {
                 let digest = compute_digest(masking::mask_credentials(text).trim());
                 self.database
-                    .set_value(&self.format_key(&format!("queued/{digest}")), time_ms)?;
+                    .set_value(&self.format_prompt_key(*position, &digest), time_ms)?;
             }
             for (subagent, call_id) in &updates.delegations {
                 let key = format_delegation_key(subagent);

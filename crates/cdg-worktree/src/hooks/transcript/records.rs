@@ -13,7 +13,11 @@ use crate::hooks::notification::parse_notification;
 
 #[derive(Debug, PartialEq)]
 pub enum Record {
-    Prompt(String),
+    /// It starts a turn.
+    Prompt {
+        text: String,
+        time_ms: Option<i64>,
+    },
     /// The model receives it during a turn. Only its hook shows that a person has written it.
     QueuedPrompt {
         text: String,
@@ -34,13 +38,15 @@ pub enum Record {
     AnnotatedResult {
         failed_calls: Vec<String>,
         time_ms: Option<i64>,
-        /// What the person has typed with a denial, and the ID of the turn.
+        /// What the person has typed with an approval or a denial, and the ID of the turn.
         instruction: Option<(String, String)>,
     },
     /// A command or a patch finished. A script that the model wrote may have made the call.
     Completion {
         call: String,
         start_time_ms: Option<i64>,
+        /// It is `false` if the person has declined the call.
+        has_run: bool,
     },
     /// `call` gave `subagent` a task.
     Delegation {
@@ -70,6 +76,8 @@ struct Object<'a> {
     #[serde(borrow)]
     timestamp: Option<&'a RawValue>,
     #[serde(borrow)]
+    status: Option<&'a RawValue>,
+    #[serde(borrow)]
     message: Option<&'a RawValue>,
     #[serde(borrow)]
     content: Option<&'a RawValue>,
@@ -81,6 +89,8 @@ struct Object<'a> {
     attachment: Option<&'a RawValue>,
     #[serde(borrow, rename = "userFeedback")]
     user_feedback: Option<&'a RawValue>,
+    #[serde(borrow, rename = "permissionDecision")]
+    permission_decision: Option<&'a RawValue>,
     #[serde(borrow, rename = "promptId")]
     prompt_id: Option<&'a RawValue>,
     #[serde(rename = "isMeta")]
@@ -132,14 +142,23 @@ fn parse_claude_record(record: &Object<'_>) -> Option<Record> {
     } else if is_generated {
         Record::Skipped
     } else {
-        create_prompt(join_text(blocks))
+        create_prompt(record, join_text(blocks))
     })
 }
 
 fn parse_tool_result(record: &Object<'_>, blocks: &[Object<'_>]) -> Record {
     let failures = blocks.iter().filter(|block| block.is_error == Some(true));
     let failed_calls = Vec::from_iter(failures.filter_map(|block| block.tool_use_id.clone()));
+    // The text that a person types with an approval follows the result.
+    let read_approval_text = || {
+        let decision = parse_field::<serde_json::Value>(record.permission_decision)?;
+        let texts = blocks.iter().filter(|block| block.kind == "text");
+        (decision["source"].as_str()?.starts_with("user"))
+            .then(|| Vec::from_iter(texts.filter_map(|block| block.text.as_deref())).join("\n"))
+            .filter(|text| parse_notification(text).is_none())
+    };
     let instruction = parse_field::<String>(record.user_feedback)
+        .or_else(read_approval_text)
         .filter(|text| !text.trim().is_empty())
         .zip(parse_field(record.prompt_id));
     if failed_calls.is_empty() && instruction.is_none() {
@@ -178,11 +197,12 @@ fn parse_time_ms(record: &Object<'_>) -> Option<i64> {
     Some(time.as_millisecond())
 }
 
-fn create_prompt(text: String) -> Record {
+fn create_prompt(record: &Object<'_>, text: String) -> Record {
     if text.trim_start().starts_with("<bash-input>") {
         return Record::ShellCommand;
     }
-    parse_notification(&text).map_or(Record::Prompt(text), |_| Record::Boundary)
+    let time_ms = parse_time_ms(record);
+    parse_notification(&text).map_or(Record::Prompt { text, time_ms }, |_| Record::Boundary)
 }
 
 fn parse_codex_record(record: &Object<'_>) -> Option<Record> {
@@ -201,8 +221,8 @@ fn parse_codex_record(record: &Object<'_>) -> Option<Record> {
     // A user-role `message` is skipped: it repeats the prompt, or is injected context.
     let is_assistant = item.role.as_deref() == Some("assistant");
     Some(match &*item.kind {
-        "user_message" => create_prompt(parse_field(item.message)?),
-        "UserMessage" => create_prompt(read_content()?),
+        "user_message" => create_prompt(record, parse_field(item.message)?),
+        "UserMessage" => create_prompt(record, read_content()?),
         // As a response item, it is a message between agents.
         "agent_message" if record.kind == "event_msg" => {
             create_output(parse_field(item.message)?, None)
@@ -214,6 +234,7 @@ fn parse_codex_record(record: &Object<'_>) -> Option<Record> {
         "FileChange" | "CommandExecution" | "McpToolCall" => Record::Completion {
             call: item.id?,
             start_time_ms,
+            has_run: parse_field::<&str>(item.status) != Some("declined"),
         },
         "SubAgentActivity" => Record::Delegation {
             call: item.id?,

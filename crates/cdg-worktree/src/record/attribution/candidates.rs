@@ -6,13 +6,11 @@ use cdg_delta::Certainty;
 use cdg_graph::DeltaId;
 
 use super::statement::count_edit_texts;
-use crate::capture::running_commands::is_reading_call;
 use crate::capture::spool::{CallInput, SpoolEntry};
 use crate::error::Result;
 use crate::hooks::Agent;
 use crate::hooks::event::{EventKind, ToolEffect};
-use crate::hooks::masking::PLACEHOLDER;
-use crate::record::sessions::{CallPhase, OpenCall};
+use crate::record::sessions::{CallPhase, InputStatus, OpenCall};
 use crate::record::{Cause, Recorder};
 
 /// After this time, a call without a closing hook more probably belongs to a killed agent.
@@ -32,10 +30,21 @@ pub enum Execution {
     Finished,
 }
 
+/// Whether a call has run to its end. One that has not may have been denied.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Completion {
+    Completed,
+    /// It may still complete. Readers show a link to it as unknown until then.
+    Pending,
+    /// It is over, and has not completed. It is never more than a candidate.
+    Abandoned,
+}
+
 pub struct Candidate {
     pub message: DeltaId,
     pub agent: Agent,
     pub execution: Execution,
+    pub completion: Completion,
     pub is_shell: bool,
     /// Whether a later scan during the call shows one of its edits being applied.
     pub has_later_write: bool,
@@ -50,7 +59,9 @@ impl Candidate {
     }
 
     pub fn create_cause(&self, certainty: Certainty) -> Cause {
+        let is_pending = self.completion == Completion::Pending;
         Cause::new(self.message, certainty, self.agent.get_name())
+            .with_candidates(is_pending.then_some(self.message).into_iter())
     }
 }
 
@@ -145,6 +156,26 @@ impl Recorder<'_> {
         Ok(false)
     }
 
+    fn get_completion(
+        &self,
+        open: &OpenCall,
+        time_ms: u64,
+        later: &[SpoolEntry],
+    ) -> Result<Completion> {
+        let may_complete = match (open.phase, open.find_end(later).map(|event| &event.kind)) {
+            _ if open.has_completed() => return Ok(Completion::Completed),
+            (_, Some(EventKind::ToolEnd(_))) => return Ok(Completion::Completed),
+            (CallPhase::Unscanned { .. }, _) => false,
+            (_, Some(_)) => open.may_complete_without_hook(self.capture)?,
+            (_, None) => !open.has_failed(self.capture, time_ms)?,
+        };
+        // Release 0.3 wrote some inputs at the opening hook, so no extension will follow.
+        Ok(match may_complete && open.input == InputStatus::Pending {
+            true => Completion::Pending,
+            false => Completion::Abandoned,
+        })
+    }
+
     pub(super) fn list_candidates(
         &self,
         entry: &SpoolEntry,
@@ -163,7 +194,8 @@ impl Recorder<'_> {
                 continue;
             }
             let (mut execution, paths) = follow_call(open, entry.time_ms, later);
-            if execution == Execution::Open && open.has_failed(self.capture, entry.time_ms)? {
+            let completion = self.get_completion(open, entry.time_ms, later)?;
+            if completion == Completion::Abandoned {
                 execution = Execution::Doubtful;
             }
             let is_shell = open.call.effect == ToolEffect::WritesAnyPath;
@@ -173,11 +205,9 @@ impl Recorder<'_> {
                     .iter()
                     .any(|path| changed_paths.binary_search(path).is_ok());
             let input = self.capture.get_database().read_call_input(open.nonce)?;
-            // A mask may hide a redirection.
-            let is_reading = is_reading_call(&input.text) && !input.text.contains(PLACEHOLDER);
             if is_shell
                 && (has_earlier_change
-                    || is_reading
+                    || open.call.is_read_only
                     || matches!(open.phase, CallPhase::Unscanned { .. }))
             {
                 execution = Execution::Doubtful;
@@ -187,6 +217,7 @@ impl Recorder<'_> {
                 message: open.message,
                 agent: open.conversation.agent,
                 execution,
+                completion,
                 is_shell,
                 has_later_write: self.has_later_write(open, &input, entry, later)?,
                 paths: paths.to_vec(),

@@ -5,6 +5,7 @@
 //! | One edit call has succeeded, and proves the change or states the whole file | Exact |
 //! | One edit call states the text in another way | Inferred |
 //! | One shell call names more of the path and the text than any other, or is the only candidate | Inferred |
+//! | Either of the last two, until the call completes | Shown as unknown, with that candidate |
 //! | Anything else. The author is the directory's user only if there is no candidate. | Unknown |
 
 mod candidates;
@@ -13,7 +14,7 @@ mod statement;
 
 use std::cell::LazyCell;
 
-use cdg_delta::Certainty;
+use cdg_delta::{Certainty, UNKNOWN_AUTHOR};
 use rustc_hash::FxHashSet;
 
 use super::files::{FileUpdate, Hunk};
@@ -27,12 +28,10 @@ use crate::disk::split_path;
 use crate::error::Result;
 use crate::hooks::event::{EventKind, PatchAction, StatedEdit};
 use crate::hooks::masking::mask_credentials;
-use candidates::{Candidate, Execution};
+use candidates::{Candidate, Completion, Execution};
 use proofs::Replay;
 use statement::{IndexedText, Statement, diff_targets};
 
-/// The author of a change that an agent's process or a person may have made.
-const UNKNOWN_AUTHOR: &str = "unknown";
 /// Changes with no known cause share one `system` message for each interval of this length.
 const SYSTEM_MESSAGE_INTERVAL_MS: u64 = 15 * 60 * 1000;
 
@@ -386,7 +385,8 @@ impl FileEvidence<'_> {
         let winner = best
             .next()
             .filter(|_| best.next().is_none())
-            .map(|(call, _)| *call);
+            .map(|(call, _)| *call)
+            .filter(|call| call.candidate.completion != Completion::Abandoned);
         let is_stated = winner.is_some_and(|call| states_text(call) || names_text(call));
         let has_open_edit = || {
             calls

@@ -10,6 +10,7 @@ use crate::error::Result;
 use crate::hooks::Agent;
 use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
 use crate::hooks::proxies::PROXY_MARKER;
+use crate::hooks::transcript::Transcript;
 
 const LOST_INPUT_NOTE: &str = "\nInput omitted: the spool no longer holds it.";
 /// Stands for the `unrecorded_path` of a call that may still be running, where no hook will report its end.
@@ -28,13 +29,8 @@ impl OpenCall {
     /// Returns the call as a closing hook would describe it now.
     pub(super) fn inspect_files(&self, capture: &Capture) -> Result<ToolCall> {
         let mut call = self.call.clone();
-        if call.unrecorded_path.is_none() {
-            capture.inspect_call(
-                self.conversation.agent,
-                &mut call,
-                self.start_time_ms,
-                &self.read_input(capture)?,
-            )?;
+        if call.unrecorded_path.is_none() && call.effect == ToolEffect::WritesAnyPath {
+            capture.inspect_call(&mut call, self.start_time_ms, &self.read_input(capture)?)?;
         }
         Ok(call)
     }
@@ -73,14 +69,43 @@ impl OpenCall {
             && (!event.keeps_tasks || event.agent_root.is_some())
     }
 
-    /// Returns whether the transcript shows that the call had failed by `time_ms`.
-    pub fn has_failed(&self, capture: &Capture, time_ms: u64) -> Result<bool> {
+    fn open_transcript<'a>(&self, capture: &'a Capture) -> Result<Option<Transcript<'a>>> {
         let event =
             HookEvent::from_context(self.conversation.clone(), None, self.transcript.clone());
-        open_transcript(capture.get_database(), &event)?.map_or(Ok(false), |transcript| {
-            transcript.has_failed(&self.call.id, time_ms)
+        open_transcript(capture.get_database(), &event)
+    }
+
+    /// Returns whether the transcript shows that the call had failed by `time_ms`.
+    pub fn has_failed(&self, capture: &Capture, time_ms: u64) -> Result<bool> {
+        self.open_transcript(capture)?
+            .map_or(Ok(false), |transcript| {
+                transcript.has_failed(&self.call.id, time_ms)
+            })
+    }
+
+    /// For a command whose turn has ended without its closing hook, returns whether the transcript shows
+    /// that it has run to its end, or still may.
+    pub fn may_complete_without_hook(&self, capture: &Capture) -> Result<bool> {
+        Ok(match self.open_transcript(capture)? {
+            Some(transcript) if self.call.effect == ToolEffect::WritesAnyPath => {
+                transcript.is_running(&self.call.id)? || transcript.has_completed(&self.call.id)?
+            }
+            _ => false,
         })
     }
+}
+
+/// Returns what follows the tool's name in the message of a `call` that has completed.
+fn format_final_input(
+    capture: &Capture,
+    call: &ToolCall,
+    text: &str,
+    unrecorded_path: Option<&str>,
+) -> Result<String> {
+    Ok(match (unrecorded_path, call.may_hide_private_file) {
+        (None, true) => split_call_text(&capture.omit_unpublished_words(call, text)?, None).1,
+        _ => split_call_text(text, unrecorded_path).1,
+    })
 }
 
 /// Splits the text of a call into the tool's name and its input or, if the call writes
@@ -138,17 +163,28 @@ impl SessionWriter<'_, '_> {
                     .find_unrecorded_write(end, [start_time_ms, end_time_ms], text)?;
         }
         let recorded_message = self.find_call_message(event, &call.id)?;
-        let is_final = call.effect != ToolEffect::WritesAnyPath
-            || unrecorded_path.is_some()
+        let is_writing = matches!(
+            call.effect,
+            ToolEffect::WritesAnyPath | ToolEffect::WritesNamedPaths
+        );
+        let is_final = !is_writing
             || recorded_message.is_some()
             || closing.is_some_and(|(event, end, _)| {
-                !event.is_unscanned && end.background_task.is_none()
+                call.effect == ToolEffect::WritesNamedPaths
+                    || unrecorded_path.is_some()
+                    || (!event.is_unscanned && end.background_task.is_none())
             });
-        let (name, input) = split_call_text(text, unrecorded_path.as_deref());
         let message = match recorded_message {
             Some(message) => message,
-            None if is_final => self.write_call(event, call, &(name + &input), entry.time_ms)?,
-            None => self.write_call(event, call, &name, entry.time_ms)?,
+            None => {
+                let mut message_text = split_call_text(text, None).0;
+                if is_final {
+                    let end = closing.map_or(call, |(_, end, _)| end);
+                    message_text +=
+                        &format_final_input(self.capture, end, text, unrecorded_path.as_deref())?;
+                }
+                self.write_call(event, call, &message_text, entry.time_ms)?
+            }
         };
         let open_call = OpenCall {
             conversation: event.conversation.clone(),
@@ -216,8 +252,13 @@ impl SessionWriter<'_, '_> {
                 edits: Vec::new(),
                 unrecorded_path: (open.call.unrecorded_path.take())
                     .or(call.unrecorded_path.clone()),
+                may_hide_private_file: open.call.may_hide_private_file
+                    || call.may_hide_private_file,
                 ..call.clone()
             };
+            if call.effect == ToolEffect::WritesNamedPaths {
+                writer.write_inspected_input(open, call, entry.time_ms)?;
+            }
             let may_write = event.is_unscanned || call.effect == ToolEffect::WritesAnyPath;
             // A redaction may have changed the input of the opening hook.
             if open.input == InputStatus::Final || open.read_input(writer.capture)?.is_empty() {
@@ -239,7 +280,7 @@ impl SessionWriter<'_, '_> {
                     return Ok(false);
                 }
             };
-            if call.unrecorded_path.is_some() {
+            if open.call.unrecorded_path.is_some() {
                 writer.write_inspected_input(open, call, entry.time_ms)?;
             }
             Ok(true)
@@ -282,8 +323,14 @@ impl SessionWriter<'_, '_> {
                 open.phase = CallPhase::Detached;
                 return Ok(true);
             }
+            let has_completed = match &transcript {
+                Some(transcript) if open.call.effect == ToolEffect::WritesAnyPath => {
+                    transcript.has_completed(&open.call.id)?
+                }
+                _ => false,
+            };
             open.phase = CallPhase::Unscanned {
-                has_completed: open.phase == CallPhase::Background,
+                has_completed: has_completed || open.has_completed(),
                 scan_time_ms: None,
                 end_time_ms: time_ms,
             };
@@ -299,7 +346,8 @@ impl SessionWriter<'_, '_> {
         for mut open in std::mem::take(&mut self.sessions.open_calls) {
             if update(self, &mut open)? {
                 self.sessions.open_calls.push_back(open);
-            } else if open.input == InputStatus::Pending {
+            } else if open.input == InputStatus::Pending && open.has_completed() {
+                open.call.background_task = None;
                 let call = open.inspect_files(self.capture)?;
                 self.write_inspected_input(&mut open, &call, get_time_ms())?;
             }
@@ -322,10 +370,15 @@ impl SessionWriter<'_, '_> {
             self.capture
                 .find_unrecorded_write(call, [open.start_time_ms, end_time_ms], &text)?;
         let path = path.or(open.call.unrecorded_path.clone());
-        let input = match text.is_empty() {
+        open.call.may_hide_private_file |= call.may_hide_private_file;
+        let mut input = match text.is_empty() {
             true => LOST_INPUT_NOTE.to_owned(),
-            false => split_call_text(&text, path.as_deref()).1,
+            false => format_final_input(self.capture, &open.call, &text, path.as_deref())?,
         };
+        // A call without parameters needs an extension too.
+        if input.is_empty() {
+            input.push('\n');
+        }
         open.input = InputStatus::Final;
         self.extend_call_messages(open, &input)
     }

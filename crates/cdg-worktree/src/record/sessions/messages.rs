@@ -13,7 +13,7 @@ use crate::hooks::Agent;
 use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
 use crate::hooks::notification::compute_schedule_digest;
 use crate::hooks::transcript::{
-    CallContext, Transcript, find_main_file, find_workflow_run, list_spawning_calls,
+    CallContext, PromptPosition, Transcript, find_main_file, find_workflow_run, list_spawning_calls,
 };
 
 /// A longer message is saved as several chunks.
@@ -179,16 +179,24 @@ impl SessionWriter<'_, '_> {
             && self.find_turn_start(event)?.is_none())
     }
 
-    /// Notes the queued prompts of the event's turn that the model has received.
+    /// Notes the queued prompts that the model has received in the event's turn. One that is still
+    /// queued at the end of its own turn starts the next one, without a hook.
     fn note_received_prompts(&mut self, event: &HookEvent) -> Result<()> {
+        let mut has_start = self.find_turn_start(event)?.is_some();
         for prompt in &mut self.sessions.prompts {
+            let position = match prompt.turn == event.turn {
+                true => PromptPosition::WithinTurn,
+                false if has_start => continue,
+                false => PromptPosition::TurnStart,
+            };
             if prompt.is_queued
                 && prompt.conversation == event.conversation
-                && prompt.turn == event.turn
                 && let Some(digest) = &prompt.digest
                 && let Some(transcript) = open_transcript(self.capture.get_database(), event)?
+                && transcript.has_prompt(position, digest, prompt.time_ms)?
             {
-                prompt.is_queued = !transcript.has_queued_prompt(digest, prompt.time_ms)?;
+                (prompt.is_queued, prompt.turn) = (false, event.turn.clone());
+                has_start = true;
             }
         }
         Ok(())

@@ -17,7 +17,7 @@ use cdg_client::Transaction;
 use cdg_graph::DeltaId;
 
 pub use pending_inputs::PendingInputs;
-pub use state::{CallPhase, OpenCall, Sessions};
+pub use state::{CallPhase, InputStatus, OpenCall, Sessions};
 
 use super::Recorder;
 use super::state::RecorderState;

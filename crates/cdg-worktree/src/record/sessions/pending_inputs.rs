@@ -1,5 +1,5 @@
-//! The inputs of running shell calls. They are only in the spool, because a call may yet write an
-//! ignored file.
+//! The inputs of running calls. They are only in the spool, because a call may yet be denied or write
+//! an ignored file.
 
 use std::collections::HashMap;
 

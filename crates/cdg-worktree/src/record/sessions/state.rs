@@ -121,7 +121,8 @@ pub enum CallPhase {
     Finishing { end_time_ms: u64 },
 }
 
-/// Whether a call's message holds its input, which is withheld if the call writes an ignored file.
+/// A writing call's message is extended, by its input or by a note, only when the call completes.
+/// Readers take that extension for the proof that it has run.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum InputStatus {
@@ -158,6 +159,15 @@ pub struct Ancestors {
 impl OpenCall {
     pub fn matches_call(&self, event: &HookEvent, call_id: &str) -> bool {
         self.call.id == call_id && self.conversation.has_same_session(&event.conversation)
+    }
+
+    /// Returns whether a closing hook or the transcript has shown that the call has run.
+    pub fn has_completed(&self) -> bool {
+        match self.phase {
+            CallPhase::Running | CallPhase::Detached => false,
+            CallPhase::Unscanned { has_completed, .. } => has_completed,
+            CallPhase::Background | CallPhase::Finishing { .. } => true,
+        }
     }
 
     pub fn is_expired(&self, time_ms: u64) -> bool {

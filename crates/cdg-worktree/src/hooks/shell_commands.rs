@@ -1,0 +1,165 @@
+//! What the text of a shell command proves about its effects. Syntax that is not understood proves nothing.
+
+/// The programs that write no file without a redirection, whatever their options.
+const READING_PROGRAMS: [&str; 14] = [
+    "cat", "cd", "diff", "echo", "grep", "head", "ls", "nl", "printf", "pwd", "sleep", "tail",
+    "true", "wc",
+];
+/// The other programs that leave each file which they write.
+const WRITING_PROGRAMS: [&str; 2] = ["sed", "tee"];
+/// The programs that neither remove a file nor write an argument to one, with their usual options.
+const NEUTRAL_PROGRAMS: [&str; 9] = [
+    "chmod", "cp", "cut", "mkdir", "rg", "rmdir", "sort", "touch", "tr",
+];
+/// The programs that can remove a file, but write no argument to one in the working directory.
+const REMOVING_PROGRAMS: [&str; 3] = ["git", "mv", "rm"];
+
+#[derive(Default)]
+struct Script<'a> {
+    /// The first word of each simple command.
+    programs: Vec<&'a str>,
+    /// The files to which output is redirected.
+    targets: Vec<&'a str>,
+}
+
+fn has_substitution(text: &str) -> bool {
+    text.contains("$(") || text.contains('`')
+}
+
+/// Splits `text` after its first word. Returns `None` for an open quote or a command substitution.
+fn split_word(text: &str) -> Option<(&str, &str)> {
+    let (mut characters, mut quote) = (text.char_indices(), None);
+    while let Some((offset, character)) = characters.next() {
+        match (quote, character) {
+            (Some(open), _) if open == character => quote = None,
+            (Some('\''), _) => {}
+            (_, '\\') => drop(characters.next()),
+            (_, '`') => return None,
+            (_, '$') if text[offset + 1..].starts_with('(') => return None,
+            (None, '$') if text[offset + 1..].starts_with('\'') => return None,
+            (None, '\'' | '"') => quote = Some(character),
+            (None, ' ' | '\t' | '\n' | ';' | '&' | '|' | '(' | ')' | '<' | '>') => {
+                return Some(text.split_at(offset));
+            }
+            _ => {}
+        }
+    }
+    quote.is_none().then_some((text, ""))
+}
+
+/// Returns what follows the here-document at the start of `text`, which `delimiter` ends.
+fn skip_here_document<'a>(text: &'a str, delimiter: &str) -> Option<&'a str> {
+    let name = delimiter.replace(['\'', '"', '\\'], "");
+    let mut rest = text;
+    for line in text.split_inclusive('\n') {
+        rest = &rest[line.len()..];
+        if line.trim() == name {
+            break;
+        }
+        // Only an unquoted delimiter lets the shell expand the text.
+        if name == delimiter && has_substitution(line) {
+            return None;
+        }
+    }
+    Some(rest)
+}
+
+/// Returns `None` if `command` may run a program that is not the first word of a simple command.
+fn parse_script(command: &str) -> Option<Script<'_>> {
+    let (mut script, mut rest) = (Script::default(), command);
+    let (mut is_command_start, mut delimiters) = (true, Vec::new());
+    loop {
+        rest = rest.trim_start_matches([' ', '\t']);
+        let Some(character) = rest.chars().next() else {
+            return Some(script);
+        };
+        match character {
+            '\\' if rest.starts_with("\\\n") => rest = &rest[2..],
+            '#' => rest = rest.trim_start_matches(|other| other != '\n'),
+            '\n' => {
+                (rest, is_command_start) = (&rest[1..], true);
+                for delimiter in delimiters.drain(..) {
+                    rest = skip_here_document(rest, delimiter)?;
+                }
+            }
+            ';' | '&' | '|' | '(' | ')' => (rest, is_command_start) = (&rest[1..], true),
+            '<' | '>' => {
+                let suffix = rest.trim_start_matches(['<', '>', '&', '-']);
+                let operator = &rest[..rest.len() - suffix.len()];
+                let target;
+                (target, rest) = split_word(suffix.trim_start_matches(' '))?;
+                let is_descriptor = operator.ends_with('&') && target.parse::<u8>().is_ok();
+                if operator.contains('>') && !is_descriptor && target != "/dev/null" {
+                    script.targets.push(target);
+                }
+                delimiters.extend(matches!(operator, "<<" | "<<-").then_some(target));
+            }
+            _ => {
+                let word;
+                (word, rest) = split_word(rest)?;
+                if std::mem::take(&mut is_command_start) {
+                    script.programs.push(word);
+                }
+            }
+        }
+    }
+}
+
+impl Script<'_> {
+    fn runs_only(&self, lists: &[&[&str]]) -> bool {
+        (self.programs.iter()).all(|program| lists.iter().any(|list| list.contains(program)))
+    }
+}
+
+/// Lists the names of the programs and of the redirected files of `command`, as far as they are known.
+pub fn list_command_names(command: &str) -> Vec<&str> {
+    let Script { programs, targets } = parse_script(command).unwrap_or_default();
+    let programs = programs.into_iter().filter(|word| !word.contains('='));
+    programs.chain(targets).collect()
+}
+
+/// Returns whether `command` cannot write a file.
+pub fn is_read_only(command: &str) -> bool {
+    parse_script(command)
+        .is_some_and(|script| script.targets.is_empty() && script.runs_only(&[&READING_PROGRAMS]))
+}
+
+/// Returns whether `command` cannot write part of its text to a file and then remove that file.
+pub fn leaves_written_files(command: &str) -> bool {
+    parse_script(command).is_some_and(|script| {
+        script.runs_only(&[&READING_PROGRAMS, &NEUTRAL_PROGRAMS, &WRITING_PROGRAMS])
+            || (script.targets.is_empty()
+                && script.runs_only(&[&READING_PROGRAMS, &NEUTRAL_PROGRAMS, &REMOVING_PROGRAMS]))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_understood_commands_have_known_effects() {
+        for (command, expected) in [
+            (
+                "sleep 1; grep 'a > b; make' c 2>&1 >/dev/null",
+                (true, true),
+            ),
+            ("ls \\\n  src # it's; make\npwd", (true, true)),
+            ("echo a>>b && sed -i s/a/b/ c", (false, true)),
+            ("cat > a <<'END'\nrm $(b)\nEND\nls", (false, true)),
+            ("git mv a b && rm -r c", (false, true)),
+            ("cat > a <<END\n$(rm a)\nEND", (false, false)),
+            ("cat <<END\ntext\nEND\nmake", (false, false)),
+            ("echo a > b; rm b", (false, false)),
+            ("echo a | tee b; git clean -fX", (false, false)),
+            ("echo \"$(make)\"", (false, false)),
+            ("cat <(make)", (false, false)),
+            ("A=1 ls", (false, false)),
+            ("echo 'open", (false, false)),
+            ("sh sign.sh word", (false, false)),
+        ] {
+            let effects = (is_read_only(command), leaves_written_files(command));
+            assert_eq!(effects, expected, "{command}");
+        }
+    }
+}
