@@ -28,4 +28,7 @@ The deltas and the disks are equal in both histories.
   would pass an edited phrase. A change with an edited line is therefore dropped, and no checkout overwrites the file.
 - **A checkout writes the other changes of the file,** and copies the quarantined characters from the disk. Blocking the whole file is
   simpler, but would keep a second redacted secret in it.
+- **An edit that is unrecorded when the redaction arrives** has no remnant in the thread. The temporary digests of an erased text
+  therefore cover each 8 adjacent bytes of it, and a new line with one of them quarantines the file. Those digests are weaker than that
+  of the whole text, so they exist only while some directory still has the text itself.
 - **A binary file that git writes is not quarantined.** Git has the original, so erasing the copy loses nothing.

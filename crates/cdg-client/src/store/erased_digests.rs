@@ -26,6 +26,10 @@ const DIGEST_DIRECTORY: &str = "erased";
 const MIN_TEXT_BYTES: usize = 4;
 const SAMPLE_BYTES: usize = 32;
 const MAX_SAMPLE_COUNT: usize = 16;
+/// A part of an erased text must not be recorded again from this length on.
+const FRAGMENT_BYTES: usize = 8;
+/// A longer text has samples instead of fragments.
+const MAX_FRAGMENTED_BYTES: usize = 256;
 const MAX_DIGEST_COUNT: usize = 1024;
 /// Erased ranges with at most this many bytes between them may be one secret, whose replacement has
 /// reused those bytes.
@@ -43,8 +47,8 @@ pub struct ErasedDigest {
     byte_sum: u16,
     salt: [u8; 32],
     hash: [u8; 8],
-    /// Evenly spaced samples of a long text, by which an edited copy of it is recognized.
-    pub samples: Vec<ErasedDigest>,
+    /// Parts by which an edited copy is recognized: evenly spaced samples, and all fragments.
+    parts: Vec<ErasedDigest>,
 }
 
 fn sum_bytes(bytes: &[u8]) -> u16 {
@@ -59,7 +63,7 @@ impl ErasedDigest {
             byte_sum: sum_bytes(text),
             salt,
             hash: blake3::keyed_hash(&salt, text).as_bytes().as_chunks().0[0],
-            samples: Vec::new(),
+            parts: Vec::new(),
         }
     }
 
@@ -68,10 +72,17 @@ impl ErasedDigest {
         let middle = &text[text.len() / 3..text.len() - text.len() / 6];
         let step = (middle.len() / MAX_SAMPLE_COUNT).max(SAMPLE_BYTES);
         let samples = middle.windows(SAMPLE_BYTES).step_by(step);
+        let fragments = (text.windows(FRAGMENT_BYTES))
+            .filter(|fragment| text.len() <= MAX_FRAGMENTED_BYTES && !fragment.contains(&b'*'));
+        let parts = samples.chain(fragments);
         Self {
-            samples: samples.map(|sample| Self::compute(salt, sample)).collect(),
+            parts: parts.map(|part| Self::compute(salt, part)).collect(),
             ..Self::compute(salt, text)
         }
+    }
+
+    pub fn list_samples(&self) -> impl Iterator<Item = &Self> {
+        (self.parts.iter()).filter(|part| part.byte_count == SAMPLE_BYTES)
     }
 
     /// Lists the occurrences of the erased text in `content`.
@@ -228,6 +239,22 @@ impl ErasedDigests {
             .filter_map(|range| text.get(range))
     }
 
+    /// Returns whether one of `contents` has [`FRAGMENT_BYTES`] adjacent bytes of an erased text.
+    pub fn has_fragment<'a>(&self, contents: impl IntoIterator<Item = &'a [u8]>) -> bool {
+        let mut fragments = BTreeMap::<u16, BTreeMap<_, BTreeSet<_>>>::new();
+        let parts = self.digests.iter().flat_map(|digest| &digest.parts);
+        for part in parts.filter(|part| part.byte_count == FRAGMENT_BYTES) {
+            let hashes = fragments.entry(part.byte_sum).or_default();
+            hashes.entry(part.salt).or_default().insert(part.hash);
+        }
+        let mut windows =
+            (contents.into_iter()).flat_map(|content| content.windows(FRAGMENT_BYTES));
+        windows.any(|window| {
+            (fragments.get(&sum_bytes(window)).into_iter().flatten())
+                .any(|(&salt, hashes)| hashes.contains(&ErasedDigest::compute(salt, window).hash))
+        })
+    }
+
     /// Returns whether some digest is new, or was last retained over `REVIEW_INTERVAL` ago.
     pub fn needs_review(&self) -> bool {
         self.paths.iter().any(|path| {
@@ -237,11 +264,14 @@ impl ErasedDigests {
         })
     }
 
-    /// Removes all digests but those of the texts that `contents` hold.
+    /// Removes all digests but those of the texts that `contents` hold, and all fragments.
     pub fn retain_matches(mut self, contents: &[impl AsRef<[u8]>]) -> Result<()> {
         self.digests.retain(|digest| {
             (contents.iter()).any(|content| digest.find_matches(content.as_ref()).next().is_some())
         });
+        for digest in &mut self.digests {
+            (digest.parts).retain(|part| part.byte_count != FRAGMENT_BYTES);
+        }
         if let Some(directory) = self.paths.first().and_then(|path| path.parent()) {
             write_digests(directory, RETAINED_EXTENSION, &self.digests)?;
         }

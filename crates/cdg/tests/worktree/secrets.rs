@@ -316,7 +316,7 @@ fn only_the_redacted_texts_are_masked_in_a_file_with_several() {
             .replace("834921", "570013")
             .replace(&key, &other_key)
             + "BUILD = 1834921\n",
-        format!("KEY = '{key}'\nA = {SECRET}2\nB = clé-numéro-sept\n"),
+        format!("KEY = '{key}'\nA = {SECRET}2\nB = clé-autre-sept!\n"),
     ];
     for (index, edited) in edits.iter().enumerate() {
         let checkout = Checkout::create_repository();

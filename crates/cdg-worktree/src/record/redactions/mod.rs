@@ -50,8 +50,11 @@ impl Recorder<'_> {
         if !is_git {
             self.quarantine_redacted_blobs(&mut changes, is_base_current, old_blobs)?;
         }
-        let (changes, refused_paths) =
+        let (mut changes, refused_paths) =
             self.mask_changes(base, is_base_current, &changes, old_blobs)?;
+        if !is_base_current {
+            self.quarantine_unrecorded_remnants(base, &mut changes)?;
+        }
         let refusals = (refused_paths.into_iter()).map(|path| (path, REDACTED_TEXT_REASON));
         self.report_refusals(&Vec::from_iter(refusals))?;
         Ok(changes)

@@ -14,9 +14,10 @@ use std::ops::Range;
 
 use cdg_core::{Remnant, Unit};
 use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
-use cdg_graph::Frontier;
+use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
+use super::file::RedactedFile;
 use super::remnants::{RemnantText, has_only_placeholders};
 use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
@@ -66,6 +67,11 @@ pub struct QuarantinedWrites {
 
 fn decode_text(content: &FileContent) -> Option<Vec<char>> {
     Some(content.as_mergeable_text()?.chars().collect())
+}
+
+fn list_lines(content: Option<&FileContent>) -> BTreeSet<&str> {
+    let text = content.and_then(FileContent::as_mergeable_text);
+    text.into_iter().flat_map(str::lines).collect()
 }
 
 fn encode_text(content: &FileContent, text: &[char]) -> FileContent {
@@ -333,6 +339,46 @@ impl Recorder<'_> {
             self.set_phase(path, Some(Phase::Active))?;
         }
         Ok(mask_ranges(content, text, &ranges))
+    }
+
+    /// Quarantines, and removes from the masked `changes`, each file with a part of an erased text on a
+    /// new line, if one of its redacted lines at `base` has changed. That edit was not yet recorded when
+    /// the redaction arrived, so the thread has no remnant of it.
+    pub(super) fn quarantine_unrecorded_remnants(
+        &mut self,
+        base: &[DeltaId],
+        changes: &mut Vec<FileChange>,
+    ) -> Result<()> {
+        let (mut recorded_contents, mut has_edited_line) = (Vec::new(), false);
+        for FileChange { path, content } in &*changes {
+            let Some(file) = RedactedFile::load(self.replica.get_document(), base, path)? else {
+                continue;
+            };
+            let lines = list_lines(content.as_ref());
+            has_edited_line |= (list_lines(Some(&file.content)).iter())
+                .any(|line| line.contains(REDACTION_PLACEHOLDER) && !lines.contains(line));
+            recorded_contents.push(file.content);
+        }
+        if !has_edited_line {
+            return Ok(());
+        }
+        // A moved file has the lines of another path.
+        let redacted_lines =
+            BTreeSet::from_iter((recorded_contents.iter()).flat_map(|old| list_lines(Some(old))));
+        let digests = self.replica.get_store().read_erased_digests();
+        for change in std::mem::take(changes) {
+            let old = read_content(self.replica.get_document(), base, &change.path)?;
+            let lines = &(&list_lines(change.content.as_ref()) - &list_lines(old.as_ref()))
+                - &redacted_lines;
+            if !self.state.quarantine.is_released(&change.path)
+                && digests.has_fragment(lines.into_iter().map(str::as_bytes))
+            {
+                self.set_phase(&change.path, Some(Phase::Active))?;
+            } else {
+                changes.push(change);
+            }
+        }
+        Ok(())
     }
 
     /// Quarantines each binary file of `changes` that is the original of a redacted blob. The store

@@ -61,7 +61,8 @@ impl Evidence<'_> {
                         .next()
                         .map(|range| (*content, range.start));
                     has_fragment |= position.is_none()
-                        && (digest.samples.iter())
+                        && digest
+                            .list_samples()
                             .any(|sample| sample.find_matches(content).next().is_some());
                     positions.extend(position);
                 }

@@ -3,7 +3,7 @@
 use cdg_core::Unit;
 use serde_json::json;
 
-use super::{SECRET, assert_not_stored, mask_texts};
+use super::{SECRET, assert_not_stored, mask_texts, redact_in_store};
 use crate::fixture::Checkout;
 use crate::syncing::start_host;
 
@@ -218,4 +218,30 @@ fn a_quarantined_file_keeps_its_converted_line_endings() {
     assert_quarantined(&author, "keys");
     let text = format_settings(NEW_SUFFIX) + "RETRIES = 3\n";
     assert_eq!(author.read_file("keys"), convert_text(text));
+}
+
+#[test]
+fn an_edit_that_is_unrecorded_when_the_redaction_arrives_is_quarantined_too() {
+    for path in ["keys", "moved"] {
+        let checkout = Checkout::create_thread();
+        checkout.write_file("keys", format_settings(OLD_SUFFIX));
+        redact_in_store(&checkout, &[&format!("{KEPT}.{OLD_SUFFIX}")]);
+        checkout.rename_file("keys", path);
+        checkout.replace_text(path, OLD_SUFFIX, "db2");
+        checkout.replace_text("tax.py", "7", "8");
+        checkout.run_cdg("merge main");
+        let text = format_settings("db2");
+        assert_eq!(
+            checkout.run_json("status")["quarantined_paths"],
+            json!([path])
+        );
+        assert_eq!(checkout.read_file(path), text);
+        assert_eq!(
+            checkout.run_cdg("show HEAD:tax.py"),
+            checkout.read_file("tax.py")
+        );
+        assert_not_stored(&checkout, KEPT);
+        checkout.run_cdg(&format!("add {path}"));
+        assert_eq!(checkout.run_cdg(&format!("show HEAD:{path}")), text);
+    }
 }
