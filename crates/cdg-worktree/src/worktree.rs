@@ -377,10 +377,9 @@ impl Worktree {
                 self.replica.get_document().find_file(&head, "").ok()
             });
             let root = self.capture.get_layout().get_root().to_owned();
-            let (deadline, mut removals) =
-                (Instant::now() + REMOVAL_TIMEOUT, RemovalTracker::default());
+            let (mut deadline, mut removals) = (None, RemovalTracker::default());
             loop {
-                let time_ms = get_time_ms();
+                let (time_ms, start_time) = (get_time_ms(), Instant::now());
                 let is_kept = self.capture.observe_disk(&Scope::All, |scan| {
                     self.unsettled_paths.clone_from(&scan.unsettled_paths);
                     !(self.is_other_directory
@@ -388,7 +387,9 @@ impl Worktree {
                 })?;
                 if is_kept {
                     return Ok(());
-                } else if Instant::now() >= deadline {
+                }
+                // A slow scan is no sign of a removal, so one that starts after the timeout decides.
+                if start_time >= *deadline.get_or_insert(Instant::now() + REMOVAL_TIMEOUT) {
                     return Err(Error::RunningRemoval(root));
                 }
                 std::thread::sleep(RESCAN_INTERVAL);

@@ -274,6 +274,21 @@ fn a_fork_that_is_restored_from_a_backup_reverts_no_edit() {
 }
 
 #[test]
+fn a_removal_is_merged_although_the_first_scan_of_the_fork_is_slow() {
+    let checkout = Checkout::create_thread();
+    checkout.write_file("other", "other\n");
+    let fork = checkout.create_fork("fork");
+    // The scan's start is within a second of the removal, and its end is after the timeout.
+    checkout.run_shell(
+        "echo 'data filter=slow' > .git/info/attributes; cd ..
+         git -C shop config filter.slow.clean \"mkdir $PWD/slept 2>/dev/null && sleep 6.5; cat\"",
+    );
+    fork.run_shell("echo data > data; rm tax.py other");
+    checkout.run_cdg("merge fork");
+    assert!(!checkout.root.join("tax.py").exists());
+}
+
+#[test]
 fn a_removal_is_merged_while_a_program_creates_ignored_files_in_the_fork() {
     let checkout = Checkout::create_thread();
     let fork = checkout.create_fork("fork");
