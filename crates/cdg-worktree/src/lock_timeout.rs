@@ -1,14 +1,15 @@
 //! Bounds how long a hook or a command waits for locks, whose holder may be paused. A hook has a
-//! timeout, because the agent waits for it. A command waits for as long as the holder runs.
+//! timeout, because the agent waits for it. A command waits for as long as the holder runs, or
+//! `paused_processes` can make it run.
 
 use std::cell::Cell;
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use crate::error::Error;
+use crate::paused_processes::{Pause, find_paused_holder, is_resumable, note_wait};
 
 const RETRY_INTERVAL: Duration = Duration::from_micros(250);
 /// A holder counts as paused if it has not run for this long. A CPU limiter stops it more briefly.
@@ -16,14 +17,6 @@ const MIN_PAUSE_DURATION: Duration = Duration::from_millis(1500);
 const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The retries of a database lock between two checks, which take about `PAUSE_CHECK_INTERVAL`.
 const RETRY_COUNT_PER_CHECK: u32 = 300;
-
-/// One uninterrupted stop of a process.
-#[derive(Clone, Copy, PartialEq)]
-struct Pause {
-    process_id: u32,
-    /// It increases whenever the process is resumed and stopped again.
-    context_switch_count: u64,
-}
 
 #[derive(Debug, thiserror::Error)]
 #[error("process {0} holds the lock and is paused; resume or kill it")]
@@ -69,7 +62,7 @@ pub fn run_with_extended_timeout<T>(timeout: Duration, run: impl FnOnce() -> T) 
     value
 }
 
-/// Calls `run`, in which a lock fails if a paused process holds it.
+/// Calls `run`, in which a lock fails if its holder is paused and cannot be resumed.
 pub fn run_with_pause_detection<T>(run: impl FnOnce() -> T) -> T {
     let previous = SHOULD_DETECT_PAUSES.replace(true);
     let value = run();
@@ -77,52 +70,14 @@ pub fn run_with_pause_detection<T>(run: impl FnOnce() -> T) -> T {
     value
 }
 
-/// Lists the metadata of the open files of `process`, which is an ID or `self`.
-fn list_open_files(process: &str) -> Vec<fs::Metadata> {
-    let entries = fs::read_dir(format!("/proc/{process}/fd"))
-        .into_iter()
-        .flatten()
-        .flatten();
-    Vec::from_iter(entries.filter_map(|entry| fs::metadata(entry.path()).ok()))
-}
-
-/// Returns the process of [`find_pause`], if checks have found the same pause for `MIN_PAUSE_DURATION`.
-fn find_paused_holder(kind: &str, files: &[fs::Metadata]) -> Option<u32> {
-    let pause = find_pause(kind, files)?;
+/// Returns the process of [`find_paused_holder`], if it cannot be resumed, and checks have found the
+/// same pause for `MIN_PAUSE_DURATION`.
+fn find_stuck_holder(file: Option<&fs::Metadata>) -> Option<u32> {
+    let pause = find_paused_holder(file).filter(|pause| !is_resumable(pause.process_id))?;
     let known = LAST_PAUSE.get().filter(|(last, _)| *last == pause);
     let start_time = known.map_or_else(Instant::now, |(_, time)| time);
     LAST_PAUSE.set(Some((pause, start_time)));
     (start_time.elapsed() >= MIN_PAUSE_DURATION).then_some(pause.process_id)
-}
-
-/// Finds a process that a signal has stopped, and that holds an exclusive lock of `kind` on one
-/// of `files`. It needs `/proc`.
-fn find_pause(kind: &str, files: &[fs::Metadata]) -> Option<Pause> {
-    fs::read_to_string("/proc/locks")
-        .ok()?
-        .lines()
-        .find_map(|line| {
-            let [_, lock_kind, _, "WRITE", process, location, ..] =
-                Vec::from_iter(line.split_whitespace())[..]
-            else {
-                return None;
-            };
-            let inode: u64 = location.rsplit(':').next()?.parse().ok()?;
-            let file = files
-                .iter()
-                .find(|file| lock_kind == kind && file.ino() == inode)?;
-            let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
-            // The device in `location` is not that of `stat` on every file system.
-            let is_same_file =
-                |other: &fs::Metadata| (other.dev(), other.ino()) == (file.dev(), inode);
-            let is_paused =
-                status.contains("\nState:\tT") && list_open_files(process).iter().any(is_same_file);
-            let (_, count) = status.split_once("\nvoluntary_ctxt_switches:")?;
-            is_paused.then_some(Pause {
-                process_id: process.parse().ok()?,
-                context_switch_count: count.split_whitespace().next()?.parse().ok()?,
-            })
-        })
 }
 
 /// Waits on another thread, because polling would lose against a watcher that locks repeatedly.
@@ -138,7 +93,10 @@ fn lock_unless_paused(file: &File) -> io::Result<()> {
         if let Ok(result) = receiver.recv_timeout(PAUSE_CHECK_INTERVAL) {
             return result;
         }
-        if let Some(id) = find_paused_holder("FLOCK", &[file.metadata()?]) {
+        note_wait();
+        if SHOULD_DETECT_PAUSES.get()
+            && let Some(id) = find_stuck_holder(Some(&file.metadata()?))
+        {
             return Err(io::Error::other(PausedHolder(id)));
         }
     }
@@ -146,9 +104,10 @@ fn lock_unless_paused(file: &File) -> io::Result<()> {
 
 /// Sleeps after `attempt_count` failed attempts to take a lock. Returns `false` after the timeout.
 pub fn wait_for_retry(attempt_count: u32, default_timeout: Duration) -> bool {
+    note_wait();
     if SHOULD_DETECT_PAUSES.get()
         && (attempt_count + 1).is_multiple_of(RETRY_COUNT_PER_CHECK)
-        && find_paused_holder("POSIX", &list_open_files("self")).is_some()
+        && find_stuck_holder(None).is_some()
     {
         IS_DATABASE_WRITER_PAUSED.set(true);
         return false;
@@ -167,7 +126,7 @@ pub fn wait_for_retry(attempt_count: u32, default_timeout: Duration) -> bool {
 /// Continues to wait for the lock of `file` within [`run_with_extended_timeout`].
 fn wait_for_running_holder(file: &File) -> io::Result<()> {
     while (RUNNING_HOLDER_DEADLINE.get()).is_some_and(|deadline| Instant::now() < deadline)
-        && find_pause("FLOCK", &[file.metadata()?]).is_none()
+        && find_paused_holder(Some(&file.metadata()?)).is_none()
     {
         for _ in 0..RETRY_COUNT_PER_CHECK {
             match file.try_lock() {
@@ -187,9 +146,6 @@ pub fn lock_file(file: &File) -> io::Result<()> {
             Err(TryLockError::WouldBlock) => return wait_for_running_holder(file),
             result => return Ok(result?),
         }
-    }
-    if !SHOULD_DETECT_PAUSES.get() {
-        return file.lock();
     }
     match file.try_lock() {
         Err(TryLockError::WouldBlock) => lock_unless_paused(file),

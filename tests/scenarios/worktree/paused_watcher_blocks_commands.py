@@ -1,12 +1,14 @@
 """A paused watcher must not block reads and syncs of the other processes on its store.
 
-The first argument is the command. With `holder` after it, another paused process holds the lock,
-so that the result does not depend on what else the watcher held.
+The first argument is the command. With `holder` after it, a paused process that cdg may not resume
+holds the lock.
 """
 
 # /// cases
 # "blame holder" = { duration_s = 4, needs = ["flock"] }
-# sync = { duration_s = 6, failure = 'got exit status 1$', attempts = 10 }
+# blame = { duration_s = 6 }
+# sync = { duration_s = 6 }
+# "sync holder" = { duration_s = 4, needs = ["flock"], failure = 'got exit status 1$' }
 # ///
 
 import os

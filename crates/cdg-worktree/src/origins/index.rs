@@ -20,7 +20,7 @@ const RETENTION_MS: u64 = 30 * DAY_MS;
 const DAY_MS: u64 = 24 * 3600 * 1000;
 /// A longer change is sampled. A match extends from any one of its lines.
 const MAX_INDEXED_LINE_COUNT: usize = 4096;
-const BUSY_TIMEOUT: Duration = Duration::from_secs(2);
+const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
 
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
@@ -108,7 +108,9 @@ impl OriginIndex {
     }
 
     fn from_connection(connection: Connection) -> Result<Self> {
-        connection.busy_timeout(BUSY_TIMEOUT)?;
+        connection.busy_handler(Some(|attempt_count| {
+            crate::lock_timeout::wait_for_retry(attempt_count as u32, BUSY_TIMEOUT)
+        }))?;
         connection.execute_batch(SCHEMA)?;
         Ok(Self { connection })
     }

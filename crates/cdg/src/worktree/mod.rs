@@ -30,7 +30,7 @@ use std::io::Write;
 use std::path::Path;
 use std::process::ExitCode;
 
-use cdg_worktree::{Layout, Worktree};
+use cdg_worktree::{Layout, PauseChecks, Worktree, run_resuming_holders};
 
 use self::command_worktree::CommandWorktree;
 pub use self::git_blame::CheckoutIndex;
@@ -89,9 +89,14 @@ pub enum Command {
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let result = match command {
-        // A hook has its own timeout, and the others continue when a paused process does.
-        Command::Hook(_) | Command::Watch(_) | Command::Lsp => dispatch_command(command),
-        _ => cdg_worktree::run_with_pause_detection(|| dispatch_command(command)),
+        // A hook has its own timeout, after which it leaves its event to a later scan.
+        Command::Hook(_) => dispatch_command(command),
+        Command::Watch(_) | Command::Lsp => {
+            run_resuming_holders(PauseChecks::WhileWaiting, || dispatch_command(command))
+        }
+        _ => run_resuming_holders(PauseChecks::Always, || {
+            cdg_worktree::run_with_pause_detection(|| dispatch_command(command))
+        }),
     };
     result.or_else(|error| match error.downcast_ref::<std::io::Error>() {
         // The reader, such as `head`, has closed the pipe.
