@@ -14,6 +14,7 @@
 
 mod admission;
 mod agent_trace;
+pub mod agents;
 mod automatic;
 mod blob_collection;
 mod capture;

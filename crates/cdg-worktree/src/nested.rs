@@ -11,6 +11,7 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use self::start_version::SharedCommit;
+use crate::agents::Agent;
 use crate::capture::Capture;
 use crate::clock::get_time_ms;
 use crate::disk::STATE_DIRECTORY_NAME;
@@ -75,12 +76,13 @@ pub fn select_layout(
 }
 
 impl Layout {
-    /// Returns whether `path` is in a worktree of Claude Code that has no thread, or is a fork of this
+    /// Returns whether `path` is in an agent's worktree that has no thread, or is a fork of this
     /// checkout. Those of a conversation in a linked worktree are in the main checkout too.
     pub(crate) fn owns_agent_worktree(&self, path: &Path) -> Result<bool> {
         let is_root = |root: &&Path| {
-            root.parent()
-                .is_some_and(|parent| parent.ends_with(".claude/worktrees"))
+            let mut directories =
+                (Agent::ALL.iter()).filter_map(|agent| agent.get_installation().worktree_directory);
+            (root.parent()).is_some_and(|parent| directories.any(|name| parent.ends_with(name)))
         };
         let Some(root) = path.ancestors().find(is_root) else {
             return Ok(false);

@@ -34,8 +34,9 @@ const DESCRIPTION_FILE_NAME: &str = "thread.json";
 const HOST_FILE_NAME: &str = "host.json";
 const TIMELINE_FILE_NAME: &str = "timeline.json";
 const UNKNOWN_TIMELINE: u64 = u64::MAX;
-/// The prefixes of the external IDs of the messages that cause a working directory's first edits.
-const RECORDER_SOURCES: [&str; 5] = ["claude", "codex", "disk", "editor", "untracked"];
+/// The prefixes of the external IDs of the messages that cause a working directory's first edits, besides
+/// the names of the agents.
+const RECORDER_SOURCES: [&str; 3] = ["disk", "editor", "untracked"];
 pub(crate) const UNCLAIMED_FILE_NAME: &str = "unclaimed";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -452,7 +453,10 @@ fn has_checkout_content(document: &mut Document, version: &[DeltaId]) -> Result<
     for message in document.list_message_ids(version)? {
         let header = document.get_run_header(message)?;
         if let Some((source, _)) = header.get_external_id().and_then(|id| id.split_once(':'))
-            && RECORDER_SOURCES.contains(&source)
+            && (RECORDER_SOURCES.contains(&source)
+                || crate::agents::Agent::ALL
+                    .iter()
+                    .any(|agent| agent.get_name() == source))
         {
             return Ok(true);
         }

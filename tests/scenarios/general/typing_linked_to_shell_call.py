@@ -53,7 +53,9 @@ def compute_results(variant):
     if variant == "reading":
         return ("unknown", "person" if IS_CONTROL else "unknown"), blame_write("sleep 1", "person")
     expected = ("unknown", "person") if IS_CONTROL else ("inferred", "claude")
-    return [expected] * 2, [blame_write("python3 --version", writer) for writer in ("person", "command")]
+    return [expected] * 2, [
+        blame_write("python3 --version", writer) for writer in ("person", "command")
+    ]
 
 
 run_comparison(compute_results, sys.argv[1])

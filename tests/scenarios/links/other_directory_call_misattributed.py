@@ -8,17 +8,20 @@ call is the first to edit a sibling that has no thread. `entered`: the agent's c
 changes to the sibling during the turn. `background`, `parent`, `find`: other shell calls that
 edit the sibling. `early [DELAY_S]`: the edit follows the first prompt of a new thread after
 DELAY_S. --control omits the variant's trigger.
+
+`person` and `background` are twins: the call names only the sibling's directory, so for both it is
+the candidate of the change, and not its cause.
 """
 
 # /// cases
-# background = { failure = 'got author=joelle certainty=unknown' }
+# background = { duration_s = 3 }
 # competing = { duration_s = 3 }
-# entered = { failure = 'got author=claude certainty=exact' }
-# find = { failure = 'got author=joelle certainty=unknown' }
+# entered = { duration_s = 3 }
+# find = { duration_s = 3 }
 # parent = { duration_s = 3 }
 # patch = { duration_s = 3 }
 # person = { duration_s = 3 }
-# threadless = { failure = 'got author=joelle certainty=unknown' }
+# threadless = { duration_s = 3 }
 # ///
 
 import sys
@@ -96,6 +99,10 @@ def check_case(variant):
     if variant == "threadless":
         Session(other).submit_prompt("Review the change")
     blame = edited.blame_text("tax.py", "REGIONAL")
+    if variant in ("person", "background") and not IS_CONTROL:
+        prompts = [candidate["prompt"]["text"] for candidate in blame["candidates"]]
+        actual = (blame["author"], blame["certainty"], prompts)
+        return actual == ("unknown", "unknown", [PROMPT]), "the call as the candidate", actual
     if variant == "person":
         return blame["author"] == "joelle", "author joelle", summarize_blame(blame)
     return has_prompt(blame, PROMPT), f"the prompt {PROMPT!r}", summarize_blame(blame)

@@ -11,11 +11,12 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 
 use super::{AutomaticSettings, Recording, find_recording, start_watcher};
+use crate::agents::{Agent, ProjectSource};
 use crate::digest::compute_digest;
 use crate::error::{Error, IoContext, Result};
 use crate::git::Repository;
 use crate::hooks::failures::log_error;
-use crate::hooks::{Agent, LOCK_TIMEOUT, SETUP_TIMEOUT};
+use crate::hooks::{LOCK_TIMEOUT, SETUP_TIMEOUT};
 use crate::json::{read_json_file, write_json_file};
 use crate::layout::{Layout, LockKind, acquire_setup_lock, get_repository_directory};
 use crate::lock_timeout::run_with_timeout;
@@ -45,10 +46,10 @@ impl HookContext<'_> {
         self.event_name == "UserPromptSubmit"
     }
 
-    /// For a call of Codex, returns the directory of its conversation. The hook runs there, while its
-    /// payload names the `workdir` of the call.
-    fn find_codex_directory(&self) -> Option<PathBuf> {
-        let is_call = self.agent == Agent::Codex && self.event_name.ends_with("ToolUse");
+    /// For a call whose hook runs in the directory of its conversation, returns that directory.
+    fn find_conversation_directory(&self) -> Option<PathBuf> {
+        let is_call = self.agent.get_behavior().project_source == ProjectSource::CurrentDirectory
+            && self.event_name.ends_with("ToolUse");
         (is_call && self.is_user_hook)
             .then(std::env::current_dir)?
             .ok()
@@ -102,18 +103,19 @@ pub(crate) fn prepare_hook<'a>(
 }
 
 /// Returns whether the event in the checkout at `root` must not bring its conversation there: that one is
-/// in a disabled repository, or is a Codex conversation outside all enabled ones and not around `root`.
+/// in a disabled repository, or its hooks run outside all enabled ones and not around `root`.
 fn is_foreign_event(context: &HookContext<'_>, root: &Path) -> Result<bool> {
-    let directory = match context.agent {
-        Agent::Claude => std::env::var_os("CLAUDE_PROJECT_DIR").map(PathBuf::from),
-        Agent::Codex => context.find_codex_directory(),
+    let source = context.agent.get_behavior().project_source;
+    let directory = match source {
+        ProjectSource::Variable(name) => std::env::var_os(name).map(PathBuf::from),
+        ProjectSource::CurrentDirectory => context.find_conversation_directory(),
     };
     let Some(directory) = directory.filter(|own| own != root && own.exists()) else {
         return Ok(false);
     };
     let is_foreign = match find_recording(&directory)? {
         Some((_, recording)) => matches!(recording, Recording::Disabled),
-        None => context.agent == Agent::Codex && !root.starts_with(&directory),
+        None => source == ProjectSource::CurrentDirectory && !root.starts_with(&directory),
     };
     let name = format_conversation_name(context.agent, context.session);
     Ok(is_foreign && find_conversation(root, &name)?.is_none())
@@ -190,7 +192,8 @@ fn join_conversation(
         None => return Ok(()),
     };
     // The end of an outer conversation's turn does not reach this directory.
-    if (context.find_codex_directory()).is_none_or(|own| own.starts_with(layout.get_root())) {
+    if (context.find_conversation_directory()).is_none_or(|own| own.starts_with(layout.get_root()))
+    {
         phase = new_phase.unwrap_or(phase);
     }
     save_conversation(&layout, &name, phase)?;

@@ -1,25 +1,17 @@
 //! Finds the reasons for which a repository's work is not being recorded or uploaded.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use serde_json::Value;
-
 use super::conversations::{format_conversation_name, get_conversation_directory};
-use super::{AGENTS, Recording, find_recording};
-
+use super::{Recording, find_recording};
+use crate::agents::Agent;
 use crate::error::Result;
 use crate::hooks::{
-    Agent, find_missing_program, get_user_directory, list_settings_paths, read_user_settings,
-    repair_settings,
+    find_missing_program, list_settings_paths, read_user_settings, repair_settings,
 };
 use crate::layout::{Layout, get_repository_directory};
-use crate::state_files::list_names;
 use crate::threads::HostStatus;
-
-const MAX_HEADER_BYTES: u64 = 1 << 20;
 
 /// Lists what the user must fix for the repository that contains `start`.
 pub fn list_setup_warnings(start: &Path) -> Result<Vec<String>> {
@@ -39,7 +31,7 @@ pub fn list_setup_warnings(start: &Path) -> Result<Vec<String>> {
         return Ok(warnings);
     };
     let enabled_time = UNIX_EPOCH + Duration::from_millis(settings.enabled_time_ms);
-    for agent in AGENTS {
+    for agent in Agent::ALL {
         let (name, user_settings) = (agent.get_name(), read_user_settings(agent)?);
         let is_recorded = |session: &str| {
             let file_name = format_conversation_name(agent, session);
@@ -67,12 +59,7 @@ pub fn list_setup_warnings(start: &Path) -> Result<Vec<String>> {
         {
             warnings.push(format!(
                 "the {name} hooks did not fire in its last conversation here: {}",
-                match agent {
-                    Agent::Claude =>
-                        "check that this directory is trusted, and that no setting disables hooks",
-                    Agent::Codex =>
-                        "Codex skips hooks that are not trusted with its /hooks command",
-                }
+                agent.get_installation().missing_hook_advice
             ));
         }
     }
@@ -81,13 +68,15 @@ pub fn list_setup_warnings(start: &Path) -> Result<Vec<String>> {
 
 /// Repairs the agents' settings for `root`, and lists the faults that remain.
 fn check_settings(root: &Path) -> Vec<String> {
-    let mut warnings = Vec::from_iter(repair_settings(root).err().map(|error| {
-        format!(
-            "cannot check or repair the claude hooks: {}",
-            error.format_chain()
-        )
-    }));
-    for agent in AGENTS {
+    let mut warnings = Vec::new();
+    for agent in Agent::ALL {
+        if let Err(error) = repair_settings(root, agent) {
+            warnings.push(format!(
+                "cannot check or repair the {} hooks: {}",
+                agent.get_name(),
+                error.format_chain()
+            ));
+        }
         for (path, command) in list_settings_paths(root, agent).zip(["hook install", "enable"]) {
             if let Ok(Some(program)) = find_missing_program(&path, agent) {
                 warnings.push(format!(
@@ -103,73 +92,9 @@ fn check_settings(root: &Path) -> Vec<String> {
 
 /// Returns the ID of the agent's latest conversation in `root` after `start_time`, from its transcripts.
 fn find_last_session(agent: Agent, root: &Path, start_time: SystemTime) -> Option<String> {
-    let mut directory = get_user_directory(agent).ok()?;
-    match agent {
-        Agent::Claude => {
-            directory.push("projects");
-            // Each directory is named after the current directory of its conversations.
-            let prefix = (root.to_string_lossy())
-                .replace(|character: char| !character.is_ascii_alphanumeric(), "-");
-            let names = list_names(&directory).ok()?.into_iter();
-            let paths = names
-                .filter(|name| name.starts_with(&prefix))
-                .filter_map(|name| {
-                    let mut paths =
-                        list_transcripts(&directory.join(&name), start_time).into_iter();
-                    paths.find(|path| {
-                        name == prefix || read_claude_root(path).as_deref() == Some(root)
-                    })
-                });
-            let path = paths.max_by_key(|path| get_modification_time(path))?;
-            Some(path.file_stem()?.to_str()?.to_owned())
-        }
-        Agent::Codex => {
-            directory.push("sessions");
-            for _level in ["year", "month", "day"] {
-                directory.push(list_names(&directory).ok()?.pop()?);
-            }
-            list_transcripts(&directory, start_time)
-                .iter()
-                .find_map(|path| read_codex_session(path, root))
-        }
-    }
-}
-
-/// Lists the transcripts that were written after `start_time`, newest first.
-fn list_transcripts(directory: &Path, start_time: SystemTime) -> Vec<PathBuf> {
-    let names = list_names(directory)
-        .unwrap_or_default()
-        .into_iter()
-        .filter(|name| name.ends_with(".jsonl"));
-    let mut paths = Vec::from_iter(
-        names
-            .map(|name| directory.join(name))
-            .filter(|path| get_modification_time(path) > Some(start_time)),
-    );
-    paths.sort_by_cached_key(|path| std::cmp::Reverse(get_modification_time(path)));
-    paths
-}
-
-/// Returns the session ID of the transcript at `path`, if it is a main conversation in `root`.
-fn read_codex_session(path: &Path, root: &Path) -> Option<String> {
-    let line = BufReader::new(File::open(path).ok()?.take(MAX_HEADER_BYTES))
-        .lines()
-        .next()?
-        .ok()?;
-    let header = &line.parse::<Value>().ok()?["payload"];
-    let (session_root, _) = crate::setup::find_checkout(header["cwd"].as_str()?.as_ref()).ok()?;
-    (session_root == root && !header["source"].is_object())
-        .then(|| header["id"].as_str().map(str::to_owned))?
-}
-
-fn get_modification_time(path: &Path) -> Option<SystemTime> {
-    path.metadata().ok()?.modified().ok()
-}
-
-/// Returns the root of the checkout in which the conversation of the transcript at `path` started.
-fn read_claude_root(path: &Path) -> Option<PathBuf> {
-    let lines = BufReader::new(File::open(path).ok()?.take(MAX_HEADER_BYTES)).lines();
-    let directory = (lines.map_while(|line| line.ok()))
-        .find_map(|line| Some(PathBuf::from(line.parse::<Value>().ok()?["cwd"].as_str()?)))?;
-    Some(crate::setup::find_checkout(&directory).ok()?.0)
+    let is_in_checkout = |directory: &Path| {
+        crate::setup::find_checkout(directory).is_ok_and(|(found, _)| found == root)
+    };
+    let directory = agent.get_transcript_directory().ok()?;
+    (agent.get_adapter()).find_last_session(&directory, root, start_time, &is_in_checkout)
 }

@@ -20,10 +20,11 @@ use serde::{Deserialize, Serialize};
 pub(crate) use conversations::{HookContext, prepare_hook, prepare_worktree};
 pub use health::list_setup_warnings;
 
+use crate::agents::Agent;
 use crate::capture::Capture;
 use crate::clock::get_time_ms;
 use crate::error::{Error, IoContext, Result};
-use crate::hooks::{Agent, install_user_hooks, uninstall_hooks};
+use crate::hooks::{install_user_hooks, uninstall_hooks};
 use crate::json::{read_json_file, write_json_file};
 use crate::layout::{Layout, get_repository_directory};
 use crate::record::read_content;
@@ -36,7 +37,6 @@ const SETTINGS_FILE_NAME: &str = "automatic.json";
 const SETTINGS_VERSION: u32 = 2;
 /// A watcher reads the settings five times a second.
 const WATCHER_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
-const AGENTS: [Agent; 2] = [Agent::Claude, Agent::Codex];
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -144,7 +144,7 @@ pub fn enable_repository(
         return Err(Error::InvalidProject(project));
     }
     parse_thread_name(&format!("{project}/thread"))?;
-    for agent in AGENTS {
+    for agent in Agent::ALL {
         install_user_hooks(agent, Some(program))?;
         // An agent runs the hooks of both settings files.
         uninstall_hooks(&root, agent)?;
@@ -194,7 +194,7 @@ pub fn disable_repository(start: &Path) -> Result<()> {
     let directory = get_repository_directory(&root)?;
     let was_disabled = matches!(Recording::load(&directory), Ok(Some(Recording::Disabled)));
     if !Recording::Disabled.save(&directory)? {
-        AGENTS
+        Agent::ALL
             .into_iter()
             .try_for_each(|agent| install_user_hooks(agent, None))?;
     }

@@ -86,7 +86,7 @@ impl Capture {
         };
         let mut paths = Vec::new();
         for (time_ms, path) in changed.removals {
-            if time_ms >= start_time_ms && self.is_ignored(&path)? {
+            if time_ms >= start_time_ms && self.is_private(&path)? {
                 paths.push(path);
             }
         }

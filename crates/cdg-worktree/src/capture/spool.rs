@@ -282,7 +282,7 @@ impl Database {
             }))
     }
 
-    /// Lists the directories that have a proxy of a call which `event` ends.
+    /// Lists the directories that have a proxy of a call which `event` may end.
     pub fn list_proxy_roots(&self, event: &HookEvent) -> Result<Vec<std::path::PathBuf>> {
         let (entries, mut roots) = (self.query_entries("call_key IS NOT NULL", [])?, Vec::new());
         for start in entries.iter().filter_map(SpoolEntry::get_event) {
@@ -290,6 +290,9 @@ impl Database {
                 && match &event.kind {
                     EventKind::ToolEnd(end) => {
                         event.format_call_key(end) == start.format_call_key(call)
+                    }
+                    EventKind::Notification(_) => {
+                        event.conversation.has_same_session(&start.conversation)
                     }
                     _ => event.ends_turn(&start.conversation, start.turn.as_deref()),
                 }

@@ -48,6 +48,11 @@ fn list_arguments<'a>(input: &'a str, punctuation: &str) -> HashSet<&'a str> {
 }
 
 impl Capture {
+    /// Returns whether the content of the file at `path`, which need not exist, stays out of the thread.
+    pub fn is_private(&self, path: &str) -> Result<bool> {
+        Ok(self.is_ignored(path)? || self.find_listed_reason(path)?.is_some())
+    }
+
     /// As [`Self::inspect_call`], in the closing hook. It holds the scan lock, so it can ask a watcher.
     pub(super) fn inspect_ended_call(
         &self,
@@ -111,7 +116,7 @@ impl Capture {
                 if (is_base_private || argument.iter().any(is_private_name))
                     && base.join(argument).is_file()
                     && let Ok(path) = self.layout.get_thread_path(&base.join(argument))
-                    && self.is_ignored(&path)?
+                    && self.is_private(&path)?
                     && !self.is_recorded_elsewhere(&self.layout.get_root().join(&path))?
                 {
                     return Ok(Some(path));

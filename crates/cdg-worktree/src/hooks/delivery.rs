@@ -9,7 +9,8 @@ use super::event::{EventKind, HookEvent, ToolEffect};
 use super::masking::mask_credentials;
 use super::payload::Payload;
 use super::proxies::{create_proxy_event, list_proxy_paths};
-use super::{Agent, LOCK_TIMEOUT, SETUP_TIMEOUT};
+use super::{LOCK_TIMEOUT, SETUP_TIMEOUT};
+use crate::agents::Agent;
 use crate::capture::Capture;
 use crate::capture::event_files::{EventFiles, EventId};
 use crate::error::{Error, Result};
@@ -71,6 +72,10 @@ impl Delivery<'_> {
         let other = opening
             .map(|(other, _)| other)
             .filter(|other| *other != layout);
+        // The call has moved the agent here, so its prompt is in the directory in which it started.
+        if let Some(other) = &other {
+            (saved.event.agent_root).get_or_insert_with(|| other.get_root().to_owned());
+        }
         let waiting = list_waiting_directories(&layout, &saved.event);
         let result = (other.iter().chain(&waiting))
             .try_for_each(|other| self.forward_event(other, &mut saved.event, current));
@@ -213,21 +218,16 @@ impl SavedEvent {
         layout: &Layout,
         proxies: BTreeMap<PathBuf, Vec<String>>,
     ) -> Result<()> {
-        let tool_name = match self.event.kind {
-            EventKind::ToolStart(_) | EventKind::ToolEnd(_) => self.text.lines().next(),
-            _ => None,
+        let text = match self.event.kind {
+            EventKind::ToolStart(_) | EventKind::ToolEnd(_) => &self.text,
+            _ => "",
         };
         for (root, paths) in proxies {
             // The call may have removed the directory.
             if let Some(other) = Layout::load(&root)? {
                 let event = create_proxy_event(&self.event, layout.get_root(), paths);
-                Self::write(
-                    &other,
-                    EventId::generate(),
-                    event,
-                    tool_name.unwrap_or_default().to_owned(),
-                )?
-                .spool_event(Capture::open(other))?;
+                Self::write(&other, EventId::generate(), event, text.to_owned())?
+                    .spool_event(Capture::open(other))?;
             }
         }
         Ok(())

@@ -5,23 +5,9 @@ use std::path::PathBuf;
 use cdg_delta::Role;
 use serde::{Deserialize, Serialize};
 
+use crate::agents::notification::Notification;
+use crate::agents::{Agent, Behavior};
 use crate::disk::scan::Scope;
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Agent {
-    Claude,
-    Codex,
-}
-
-impl Agent {
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Claude => "claude",
-            Self::Codex => "codex",
-        }
-    }
-}
 
 /// One sequence of turns: a session's main conversation, or one of its subagents.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +40,9 @@ pub struct HookEvent {
     pub turn: Option<String>,
     pub transcript: Option<PathBuf>,
     pub kind: EventKind,
+    /// Another program has run the hook of the conversation's agent.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_foreign: bool,
     /// The hook could not scan, so a later entry may hold changes that precede the event.
     #[serde(default)]
     pub is_unscanned: bool,
@@ -97,14 +86,6 @@ pub enum EventKind {
     SessionEnd,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Notification {
-    pub task: Option<String>,
-    /// The call that started the task.
-    pub call: Option<String>,
-    pub has_ended: bool,
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ToolCall {
@@ -143,7 +124,7 @@ pub struct ToolCall {
     /// The roots of the other working directories that have a proxy of this shell call.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub proxy_roots: Vec<PathBuf>,
-    /// In a proxy, the files that the call names. It causes no change elsewhere.
+    /// In a proxy, the files and directories that the call names. It is a candidate for no change elsewhere.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub proxy_paths: Option<Vec<String>>,
 }
@@ -210,6 +191,10 @@ pub enum ToolEffect {
 }
 
 impl HookEvent {
+    pub fn get_behavior(&self) -> &'static Behavior {
+        self.conversation.agent.get_behavior()
+    }
+
     /// Returns the files whose state must be captured at this event.
     pub fn get_scope(&self) -> Option<Scope> {
         match &self.kind {
@@ -247,6 +232,7 @@ impl HookEvent {
             turn,
             transcript,
             kind: EventKind::Stop,
+            is_foreign: false,
             is_unscanned: false,
             scan_start_ms: None,
             unsettled_paths: Vec::new(),

@@ -4,8 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use super::Agent;
 use super::masking::mask_credentials;
+use crate::agents::Agent;
 use crate::error::{Error, IoContext, Result};
 use crate::layout::Layout;
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 
-use super::Agent;
+use crate::agents::Agent;
 use crate::capture::Capture;
 use crate::capture::index_editor::IndexEditor;
 use crate::error::{Error, IoContext, Result};
@@ -23,9 +23,6 @@ const COMMON_EVENTS: [&str; 7] = [
     "Stop",
     "SessionEnd",
 ];
-/// Before 2.1.101, Claude Code skips a whole settings file, with its deny rules, if it has an unknown
-/// event. Some of those releases lack these events, which cdg 0.3 installed.
-const UNSUPPORTED_CLAUDE_EVENTS: [&str; 2] = ["Interrupt", "StopFailure"];
 
 /// Marks the hooks in a user's settings, which run in every repository.
 pub const USER_HOOK_OPTION: &str = "--if-enabled";
@@ -70,8 +67,12 @@ pub fn list_settings_paths(root: &Path, agent: Agent) -> impl Iterator<Item = Pa
         .chain(get_user_settings_path(agent))
 }
 
-/// Removes cdg's handlers of [`UNSUPPORTED_CLAUDE_EVENTS`] from the settings that apply in `root`.
-pub fn repair_settings(root: &Path) -> Result<()> {
+/// Removes cdg's handlers of the events that `agent` does not support from its settings for `root`.
+pub fn repair_settings(root: &Path, agent: Agent) -> Result<()> {
+    let unsupported_events = agent.get_installation().unsupported_events;
+    if unsupported_events.is_empty() {
+        return Ok(());
+    }
     let repair_file = |path: PathBuf| {
         let mut settings = read_settings(&path)?;
         let Some(hooks) = settings.get_mut("hooks").and_then(Value::as_object_mut) else {
@@ -79,8 +80,8 @@ pub fn repair_settings(root: &Path) -> Result<()> {
         };
         let original = hooks.clone();
         hooks.retain(|event, groups| match groups.as_array_mut() {
-            Some(groups) if UNSUPPORTED_CLAUDE_EVENTS.contains(&&**event) && !groups.is_empty() => {
-                remove_handlers(groups, |line| parse_program(line, Agent::Claude).is_some());
+            Some(groups) if unsupported_events.contains(&&**event) && !groups.is_empty() => {
+                remove_handlers(groups, |line| parse_program(line, agent).is_some());
                 !groups.is_empty()
             }
             _ => true,
@@ -90,7 +91,7 @@ pub fn repair_settings(root: &Path) -> Result<()> {
         }
         write_settings(&path, &settings)
     };
-    let results = Vec::from_iter(list_settings_paths(root, Agent::Claude).map(repair_file));
+    let results = Vec::from_iter(list_settings_paths(root, agent).map(repair_file));
     results.into_iter().collect()
 }
 
@@ -132,24 +133,8 @@ pub fn read_user_settings(agent: Agent) -> Result<Value> {
     read_settings(&get_user_settings_path(agent)?)
 }
 
-/// Returns the directory of the agent's user settings and transcripts.
-pub fn get_user_directory(agent: Agent) -> Result<PathBuf> {
-    let (variable, name) = match agent {
-        Agent::Claude => ("CLAUDE_CONFIG_DIR", ".claude"),
-        Agent::Codex => ("CODEX_HOME", ".codex"),
-    };
-    let configured = std::env::var_os(variable).filter(|path| !path.is_empty());
-    configured
-        .map(PathBuf::from)
-        .or_else(|| Some(std::env::home_dir()?.join(name)))
-        .ok_or(Error::NoHomeDirectory)
-}
-
 fn get_user_settings_path(agent: Agent) -> Result<PathBuf> {
-    Ok(get_user_directory(agent)?.join(match agent {
-        Agent::Claude => "settings.json",
-        Agent::Codex => "hooks.json",
-    }))
+    Ok((agent.get_user_directory()?).join(agent.get_installation().user_settings_name))
 }
 
 fn format_command(agent: Agent, program: &Path) -> String {
@@ -189,10 +174,7 @@ fn write_settings(path: &Path, settings: &Value) -> Result<()> {
 }
 
 fn get_settings_path(agent: Agent) -> &'static str {
-    match agent {
-        Agent::Claude => ".claude/settings.local.json",
-        Agent::Codex => ".codex/hooks.json",
-    }
+    agent.get_installation().project_settings_path
 }
 
 fn read_settings(path: &Path) -> Result<Value> {
@@ -266,10 +248,7 @@ fn replace_handlers(
         remove_handlers(groups.as_array_mut()?, is_replaced);
     }
     if let Some(command) = command {
-        let extra_event = match agent {
-            Agent::Claude => "PostToolUseFailure",
-            Agent::Codex => "Interrupt",
-        };
+        let extra_event = agent.get_installation().extra_event;
         for event in COMMON_EVENTS.iter().chain([&extra_event]) {
             // Codex allows these two events at most 3 s.
             let timeout = if matches!(*event, "Interrupt" | "SessionEnd") {

@@ -1,4 +1,4 @@
-//! Adapters for the hooks and transcripts of Claude Code and Codex.
+//! Turns the hooks and transcripts of [agents](crate::agents) into events.
 //!
 //! A hook runs inside the agent's loop, so it only scans the disk and appends to the spool. It
 //! opens neither the store, the transcript nor a socket.
@@ -6,9 +6,9 @@
 mod delivery;
 pub(crate) mod event;
 pub(crate) mod failures;
+mod foreign_payloads;
 mod install;
 pub(crate) mod masking;
-pub(crate) mod notification;
 pub(crate) mod patches;
 mod payload;
 pub(crate) mod proxies;
@@ -21,13 +21,13 @@ use std::cell::RefCell;
 use std::path::Path;
 use std::time::Duration;
 
-pub use event::Agent;
 pub use install::{USER_HOOK_OPTION, find_program_path, install_hooks, uninstall_hooks};
 pub(crate) use install::{
-    find_missing_program, get_user_directory, install_user_hooks, list_settings_paths,
-    read_user_settings, repair_settings,
+    find_missing_program, install_user_hooks, list_settings_paths, read_user_settings,
+    repair_settings,
 };
 
+use crate::agents::{Agent, ProjectSource};
 use crate::automatic::{HookContext, prepare_hook, prepare_worktree};
 use crate::capture::event_files::{EventFiles, EventId};
 use crate::error::{Error, Result};
@@ -51,12 +51,15 @@ pub fn handle_hook(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<()>
 }
 
 fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<()> {
-    let payload = Payload::parse(input);
+    let payload = Payload::parse(agent, input);
     let directory = payload
         .as_ref()
         .ok()
         .and_then(|payload| payload.cwd.as_deref());
-    let project_directory = std::env::var_os("CLAUDE_PROJECT_DIR");
+    let project_directory = match agent.get_behavior().project_source {
+        ProjectSource::Variable(name) => std::env::var_os(name),
+        ProjectSource::CurrentDirectory => None,
+    };
     let candidates = [
         directory,
         project_directory.as_deref().map(Path::new),
@@ -114,14 +117,15 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<()> {
                 defer_event: &defer_event,
                 remove_deferred: &remove_deferred,
             };
-            let mut preparation = Ok(());
-            if context.event_name == "PreToolUse"
-                && payload.get_effect() == ToolEffect::WritesNamedPaths
-            {
-                preparation = payload.resolve_target_path().and_then(|path| {
-                    run_with_timeout(SETUP_TIMEOUT, || prepare_worktree(&context, &layout, &path))
-                });
-            }
+            let preparation = run_with_timeout(SETUP_TIMEOUT, || {
+                let mut paths = payload.list_shell_paths();
+                if context.event_name == "PreToolUse"
+                    && payload.get_effect() == ToolEffect::WritesNamedPaths
+                {
+                    paths.push(payload.resolve_target_path()?);
+                }
+                (paths.iter()).try_for_each(|path| prepare_worktree(&context, &layout, path))
+            });
             delivery.capture_payload(&layout).and(preparation)
         }
         Err(_) => payload.map(drop),

@@ -1,4 +1,4 @@
-//! The JSON object that an agent writes to a hook's standard input. Claude Code and Codex use the
+//! The JSON object that an agent writes to a hook's standard input. The known agents use the
 //! same field names, except for the turn's ID.
 
 use std::borrow::Cow;
@@ -9,16 +9,16 @@ use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::event::{
-    Agent, Conversation, EventKind, HookEvent, ScheduledPrompt, ToolCall, ToolEffect,
-};
+use super::event::{Conversation, EventKind, HookEvent, ScheduledPrompt, ToolCall, ToolEffect};
+use super::foreign_payloads::{Fields, convert_payload, has_own_names, has_own_transcript};
 use super::masking::mask_credentials;
-use super::notification::{compute_schedule_digest, parse_notification};
 use super::shell_commands::{is_read_only, leaves_written_files};
 use super::shell_paths::{
     expand_path, find_command_directory, is_special_path, list_directories, list_path_candidates,
 };
 use super::tools;
+use crate::agents::Agent;
+use crate::agents::notification::{compute_schedule_digest, parse_notification};
 use crate::digest::compute_digest;
 use crate::error::Result;
 use crate::json::decode_json;
@@ -26,6 +26,7 @@ use crate::layout::resolve_path;
 
 /// A longer ID is replaced by its hash, so that an external ID stays within its limit.
 const MAX_ID_BYTES: usize = 200;
+const MAX_SHELL_PATH_COUNT: usize = 64;
 
 #[derive(Clone, Deserialize)]
 pub struct Payload {
@@ -50,13 +51,32 @@ pub struct Payload {
     #[serde(default)]
     tool_input: Value,
     tool_response: Option<Box<RawValue>>,
+    /// Another program has run the agent's hook.
+    #[serde(skip)]
+    is_foreign: bool,
 }
 
 impl Payload {
-    pub fn parse(input: &[u8]) -> Result<Self> {
+    pub fn parse(agent: Agent, input: &[u8]) -> Result<Self> {
         let input = input.strip_prefix("\u{feff}".as_bytes()).unwrap_or(input);
-        decode_json(input, "the hook payload")
-            .or_else(|_| decode_json(&replace_lone_surrogates(input), "the hook payload"))
+        Self::decode(agent, input).or_else(|_| Self::decode(agent, &replace_lone_surrogates(input)))
+    }
+
+    fn decode(agent: Agent, input: &[u8]) -> Result<Self> {
+        const NAME: &str = "the hook payload";
+        let fields: Fields<'_> = decode_json(input, NAME)?;
+        if has_own_transcript(agent, &fields) {
+            return decode_json(input, NAME);
+        }
+        let is_foreign = !has_own_names(agent, &fields);
+        let mut payload: Self = match is_foreign {
+            true => decode_json(&convert_payload(&fields), NAME)?,
+            false => decode_json(input, NAME)?,
+        };
+        // An edit call whose file is unknown has another program's parameters.
+        let name = payload.tool_name.as_deref().unwrap_or_default();
+        payload.is_foreign = is_foreign || payload.get_effect() != tools::classify_tool(name);
+        Ok(payload)
     }
 
     /// Returns the event and its message text, or `None` for an event that is not recorded.
@@ -98,9 +118,10 @@ impl Payload {
             kind,
             is_unscanned: false,
             agent_root: None,
-            keeps_tasks: agent == Agent::Claude
-                && self.hook_event_name == "SessionEnd"
-                && matches!(self.reason.as_str(), Some("clear" | "resume")),
+            is_foreign: self.is_foreign,
+            keeps_tasks: self.hook_event_name == "SessionEnd"
+                && (agent.get_behavior().continued_end_reasons.iter())
+                    .any(|reason| self.reason == *reason),
             scheduled_prompts: self.session_crons.as_array().map(|items| {
                 let prompts = items.iter().filter_map(|item| {
                     Some(ScheduledPrompt {
@@ -128,8 +149,17 @@ impl Payload {
         }
     }
 
+    /// An edit call that names no file in a known way may write any.
     pub fn get_effect(&self) -> ToolEffect {
-        tools::classify_tool(self.tool_name.as_deref().unwrap_or_default())
+        let name = self.tool_name.as_deref().unwrap_or_default();
+        match tools::classify_tool(name) {
+            ToolEffect::WritesNamedPaths
+                if tools::list_named_paths(name, &self.tool_input).is_empty() =>
+            {
+                ToolEffect::WritesAnyPath
+            }
+            effect => effect,
+        }
     }
 
     /// For a closing hook, returns the external ID of its call's message.
@@ -157,9 +187,15 @@ impl Payload {
         list_directories(self.make_absolute(Path::new(".")), command).split_off(1)
     }
 
-    /// For the opening hook of a shell call, lists up to `max_count` files that it names with a directory, or
-    /// in a directory that it enters.
-    pub fn list_shell_paths(&self, max_count: usize) -> Vec<PathBuf> {
+    /// For the opening hook of a shell call, lists the directories that it enters, and the paths that it names
+    /// with a directory or in one of those. It lists none if the command cannot write.
+    pub fn list_shell_paths(&self) -> Vec<PathBuf> {
+        if self.hook_event_name != "PreToolUse"
+            || self.get_effect() != ToolEffect::WritesAnyPath
+            || self.get_shell_command().is_some_and(is_read_only)
+        {
+            return Vec::new();
+        }
         let (words, directories) = (
             list_path_candidates(tools::get_command(&self.tool_input)),
             self.list_entered_directories(),
@@ -173,15 +209,18 @@ impl Payload {
                 })
                 .map(|(_, path)| path)
         });
-        (words
-            .iter()
-            .filter(has_directory)
-            .map(|word| self.make_absolute(word)))
-        .chain(entered_paths)
-        .take(max_count)
-        .filter_map(|path| resolve_path(&path).ok())
-        .filter(|path| !path.is_dir() && path.parent().is_some_and(Path::is_dir))
-        .collect()
+        let named_paths = (words.iter().filter(has_directory)).map(|word| self.make_absolute(word));
+        (directories.iter().cloned())
+            .chain(named_paths)
+            .chain(entered_paths)
+            .take(MAX_SHELL_PATH_COUNT)
+            .filter_map(|path| resolve_path(&path).ok())
+            .filter(|path| path.parent().is_some_and(Path::is_dir))
+            .collect()
+    }
+
+    fn get_shell_command(&self) -> Option<&str> {
+        (self.tool_input["command"].as_str()).filter(|_| self.tool_name.as_deref() == Some("Bash"))
     }
 
     pub fn names_file_in(&self, root: &Path) -> bool {
@@ -211,7 +250,7 @@ impl Payload {
             self.tool_name.as_deref().unwrap_or("unknown tool"),
             &self.tool_input,
         );
-        let effect = tools::classify_tool(name);
+        let effect = self.get_effect();
         let named_paths = tools::list_named_paths(name, input);
         let response = self.tool_response.as_deref();
         let response = response.filter(|_| effect != ToolEffect::WritesNamedPaths);
@@ -263,7 +302,7 @@ impl Payload {
         let task = response
             .background_task_id
             .or(is_background.then(String::new));
-        let command = input["command"].as_str().filter(|_| name == "Bash");
+        let command = self.get_shell_command();
         let mut call = ToolCall {
             is_read_only: command.is_some_and(is_read_only),
             leaves_written_files: command.is_some_and(leaves_written_files),

@@ -101,7 +101,9 @@ pub fn watch_repository(
     };
     let mut marker = BlockedMarker::new(layout);
     // `cdg status` reports a failure.
-    crate::hooks::repair_settings(layout.get_root()).ok();
+    for agent in crate::agents::Agent::ALL {
+        crate::hooks::repair_settings(layout.get_root(), agent).ok();
+    }
     if let Err(error) = layout.collect_blobs() {
         report(WatchEvent::Failed(&error.format_chain()));
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cdg_client::Login;
 use cdg_client::sync::{RequestClient, ServerConfig};
+use cdg_worktree::agents::Agent;
 use cdg_worktree::{disable_repository, enable_repository};
 use serde_json::json;
 
@@ -91,9 +92,9 @@ pub fn run_enable(arguments: EnableArguments) -> Result<()> {
             printer.print_line(format!(
                 "Each new agent conversation in this repository gets a thread in project {project}."
             ))?;
-            printer.print_line(
-                "Codex skips the hooks until you trust them with its /hooks command.",
-            )?;
+            (Agent::ALL.iter())
+                .filter_map(|agent| agent.get_installation().activation_advice)
+                .try_for_each(|advice| printer.print_line(advice))?;
             if !matches!(Login::load(), Ok(Some(_))) {
                 printer.print_line("Run `cdg login` to have the threads uploaded.")?;
             }

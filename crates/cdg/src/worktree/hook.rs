@@ -3,12 +3,11 @@
 use std::io::Read;
 
 use anyhow::{Context, Result};
-use cdg_worktree::hooks::{Agent, USER_HOOK_OPTION, handle_hook, install_hooks, uninstall_hooks};
+use cdg_worktree::agents::Agent;
+use cdg_worktree::hooks::{USER_HOOK_OPTION, handle_hook, install_hooks, uninstall_hooks};
 use serde_json::json;
 
 use super::output::FormatArguments;
-
-const AGENTS: [Agent; 2] = [Agent::Claude, Agent::Codex];
 
 #[derive(clap::Subcommand)]
 pub enum HookCommand {
@@ -25,7 +24,7 @@ pub enum HookCommand {
 #[derive(clap::Args)]
 pub struct InstallArguments {
     /// The agent [default: both]
-    #[arg(value_parser = AGENTS.map(Agent::get_name))]
+    #[arg(value_parser = Agent::ALL.map(Agent::get_name))]
     agent: Option<String>,
     #[command(flatten)]
     format: FormatArguments,
@@ -63,7 +62,7 @@ fn update_settings(arguments: &InstallArguments, should_install: bool) -> Result
     }
     let program = cdg_worktree::hooks::find_program_path()?;
     let (mut paths, mut lines) = (Vec::new(), Vec::new());
-    for agent in AGENTS {
+    for agent in Agent::ALL {
         let name = agent.get_name();
         if arguments
             .agent
@@ -80,9 +79,8 @@ fn update_settings(arguments: &InstallArguments, should_install: bool) -> Result
             false => (uninstall_hooks(layout.get_root(), agent)?, "Uninstalled"),
         };
         lines.push(format!("{action} the {name} hooks in {}", path.display()));
-        if should_install && agent == Agent::Codex {
-            lines.push("Codex skips them until you trust them with its /hooks command.".to_owned());
-        }
+        let advice = agent.get_installation().activation_advice;
+        lines.extend(advice.filter(|_| should_install).map(str::to_owned));
         paths.push(path.display().to_string());
     }
     let result = json!({ "paths": paths });

@@ -163,6 +163,19 @@ fn a_running_command_becomes_the_cause_when_it_completes() {
 }
 
 #[test]
+fn a_command_that_has_completed_stays_the_cause_in_the_next_thread() {
+    let checkout = Checkout::create_thread();
+    let agent = checkout.start_agent("claude");
+    agent.with_shell("t1", "make").run_call(|| {
+        checkout.run_shell("echo generated >> tax.py; git stash -q");
+        checkout.run_cdg("status");
+    });
+    checkout.run_cdg("init --thread shop/second");
+    checkout.run_git("stash pop -q");
+    checkout.assert_cause("tax.py:5:1", "inferred", "make");
+}
+
+#[test]
 fn a_command_without_a_closing_hook_completes_by_its_transcript() {
     for (status, has_run) in [("completed", true), ("declined", false)] {
         let checkout = Checkout::create_thread();

@@ -5,6 +5,7 @@ mod automatic;
 mod causes;
 mod commands;
 mod commit_records;
+mod foreign_agents;
 mod hook_faults;
 mod origins;
 mod overlays;

@@ -48,7 +48,7 @@ impl Capture {
     /// Returns whether another directory of the thread records the file at the resolved `path`.
     pub fn is_recorded_elsewhere(&self, path: &Path) -> Result<bool> {
         match self.open_linked_capture(path)? {
-            Some(other) => Ok(!other.is_ignored(&other.layout.get_thread_path(path)?)?),
+            Some(other) => Ok(!other.is_private(&other.layout.get_thread_path(path)?)?),
             None => Ok(false),
         }
     }
@@ -135,7 +135,7 @@ impl Capture {
                         .get_root()
                         .join(crate::disk::STATE_DIRECTORY_NAME),
                 )
-                && self.is_ignored(&self.layout.get_thread_path(&path)?)?
+                && self.is_private(&self.layout.get_thread_path(&path)?)?
                 && !super::is_unrelated_log(&path, start_time_ms, input)
             {
                 return Ok(Some(path));

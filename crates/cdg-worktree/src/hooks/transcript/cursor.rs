@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use super::records::Record;
 use super::{CallContext, TextLocation};
+use crate::agents::records::Record;
 use crate::digest::compute_digest;
 
 /// Bounds the assistant text blocks that are linked to one tool call.
@@ -146,16 +146,15 @@ impl Cursor {
 mod tests {
     use serde_json::{Value, json};
 
-    use super::super::records::parse_record;
     use super::*;
-    use crate::hooks::Agent;
+    use crate::agents::Agent;
 
     /// Returns each call with the indexes of the records that hold its assistant text.
     fn list_replies(agent: Agent, records: &[Value]) -> Value {
         let (mut cursor, mut updates) = (Cursor::default(), IndexUpdates::default());
         for record in records {
             cursor.advance(
-                parse_record(agent, record.to_string().as_bytes()),
+                agent.parse_record(record.to_string().as_bytes()),
                 1,
                 &mut updates,
             );

@@ -5,7 +5,6 @@
 //! reaches the store only when a recorded tool call refers to it.
 
 mod cursor;
-mod records;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Seek, SeekFrom};
@@ -14,14 +13,15 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use super::event::{Agent, HookEvent};
+use super::event::HookEvent;
 use super::masking;
+use crate::agents::Agent;
+use crate::agents::records::Record;
 use crate::capture::database::Database;
 use crate::digest::compute_digest;
 use crate::error::{IoContext, Result};
 pub use cursor::PromptPosition;
 use cursor::{Cursor, IndexUpdates};
-use records::{Record, parse_record};
 
 /// The record of a queued prompt can have the time of its submission, which precedes its hook by at most this.
 const MAX_HOOK_DELAY_MS: i64 = 5000;
@@ -89,7 +89,8 @@ impl<'a> Transcript<'a> {
     /// closing hook unless the model polls it.
     pub fn is_running(&self, call_id: &str) -> Result<bool> {
         let key = self.format_key(&format!("completed/{call_id}"));
-        Ok(self.agent == Agent::Codex && self.database.get_value::<bool>(&key)?.is_none())
+        Ok(self.agent.get_behavior().detaches_commands
+            && self.database.get_value::<bool>(&key)?.is_none())
     }
 
     /// Returns whether a command has run to its end, with or without a closing hook.
@@ -137,7 +138,7 @@ impl<'a> Transcript<'a> {
                 instruction: Some((text, _)),
                 ..
             }
-            | Record::Output { text, .. }) = parse_record(self.agent, &line)
+            | Record::Output { text, .. }) = self.agent.parse_record(&line)
             else {
                 return None;
             };
@@ -173,7 +174,7 @@ impl<'a> Transcript<'a> {
             .add_context("read", &self.path)?
             > 0
         {
-            let record = parse_record(self.agent, &line);
+            let record = self.agent.parse_record(&line);
             if !line.ends_with(b"\n") && matches!(record, Record::Malformed) {
                 // The agent is still writing this line.
                 break;

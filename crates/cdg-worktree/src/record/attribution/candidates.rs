@@ -7,8 +7,8 @@ use cdg_graph::DeltaId;
 
 use super::statement::count_edit_texts;
 use crate::capture::spool::{CallInput, SpoolEntry};
+use crate::disk::is_within_path;
 use crate::error::Result;
-use crate::hooks::Agent;
 use crate::hooks::event::{EventKind, ToolEffect};
 use crate::record::sessions::{CallPhase, InputStatus, OpenCall};
 use crate::record::{Cause, Recorder};
@@ -42,17 +42,26 @@ pub enum Completion {
 
 pub struct Candidate {
     pub message: DeltaId,
-    pub agent: Agent,
+    pub author: &'static str,
     pub execution: Execution,
     pub completion: Completion,
     pub is_shell: bool,
     /// Whether a later scan during the call shows one of its edits being applied.
     pub has_later_write: bool,
     pub paths: Vec<String>,
+    /// For a call of another working directory, the files and directories that it names in this one.
+    pub proxy_paths: Option<Vec<String>>,
     pub input: CallInput,
 }
 
 impl Candidate {
+    /// Returns whether the call may write the file at `path` without naming it.
+    pub fn may_write(&self, path: &str) -> bool {
+        let contains_path = |named: &String| is_within_path(path, named);
+        self.is_shell
+            && (self.proxy_paths.as_ref()).is_none_or(|paths| paths.iter().any(contains_path))
+    }
+
     /// The closing hook of an edit call that has failed names no path.
     pub fn has_succeeded(&self) -> bool {
         self.execution == Execution::Confirmed && !self.paths.is_empty()
@@ -60,7 +69,7 @@ impl Candidate {
 
     pub fn create_cause(&self, certainty: Certainty) -> Cause {
         let is_pending = self.completion == Completion::Pending;
-        Cause::new(self.message, certainty, self.agent.get_name())
+        Cause::new(self.message, certainty, self.author)
             .with_candidates(is_pending.then_some(self.message).into_iter())
     }
 }
@@ -94,15 +103,13 @@ fn follow_call<'a>(
     (execution, &open.call.paths)
 }
 
-/// Returns `false` for a proxy whose call does not name all `paths`, or ends in this directory and so has
-/// its own message here.
-fn can_explain_changes(open: &OpenCall, paths: &[String], later: &[SpoolEntry]) -> bool {
-    let Some(named_paths) = &open.call.proxy_paths else {
-        return true;
-    };
+/// Returns whether `open` is a proxy whose call ends in this directory, and so has its own message here.
+fn is_replaced_proxy(open: &OpenCall, later: &[SpoolEntry]) -> bool {
     let next = later.first().and_then(SpoolEntry::get_event);
-    (paths.iter()).all(|path| named_paths.contains(path))
-        && !next.is_some_and(|event| matches!(&event.kind, EventKind::ToolEnd(call) if open.call.outer_call.as_ref() == Some(&call.id)))
+    open.call.proxy_paths.is_some()
+        && next.is_some_and(|event| {
+            matches!(&event.kind, EventKind::ToolEnd(call) if open.call.outer_call.as_ref() == Some(&call.id))
+        })
 }
 
 impl Recorder<'_> {
@@ -190,7 +197,7 @@ impl Recorder<'_> {
             if open.call.effect == ToolEffect::SpawnsSubagent || open.is_expired(entry.time_ms) {
                 continue;
             }
-            if !can_explain_changes(open, &changed_paths, later) {
+            if is_replaced_proxy(open, later) {
                 continue;
             }
             let (mut execution, paths) = follow_call(open, entry.time_ms, later);
@@ -215,12 +222,13 @@ impl Recorder<'_> {
 
             candidates.push(Candidate {
                 message: open.message,
-                agent: open.conversation.agent,
+                author: self.state.sessions.get_author(&open.conversation),
                 execution,
                 completion,
                 is_shell,
                 has_later_write: self.has_later_write(open, &input, entry, later)?,
                 paths: paths.to_vec(),
+                proxy_paths: open.call.proxy_paths.clone(),
                 input,
             });
         }

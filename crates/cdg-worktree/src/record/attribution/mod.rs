@@ -240,7 +240,8 @@ impl Attribution {
                             .any(|path| mentions_name(&candidate.input.text, split_path(path).1))
                     };
                     let is_opaque = edits.is_empty() && candidate.execution != Execution::Finished;
-                    (is_named || candidate.is_shell).then(|| Evidence {
+                    let may_write = update.list_paths().any(|path| candidate.may_write(path));
+                    (is_named || may_write).then(|| Evidence {
                         candidate,
                         names_path: is_named || is_mentioned(),
                         words: is_opaque.then(|| &**words),
@@ -371,6 +372,8 @@ impl FileEvidence<'_> {
             // A denied edit is often repeated as a shell command, which then ranks higher.
             None if states_text(call) => Some((2, false)),
             None => None,
+            // A call of another directory writes few of the files in a directory that it names.
+            Some(_) if call.candidate.proxy_paths.is_some() && !call.names_path => None,
             Some(_) => {
                 let count = u8::from(call.names_path) + u8::from(names_text(call));
                 Some((count, count == 2 && is_confirmed(call)))

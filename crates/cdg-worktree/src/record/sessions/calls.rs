@@ -7,7 +7,6 @@ use crate::capture::spool::SpoolEntry;
 use crate::capture::{ASSUMED_CALL_DURATION_MS, Capture};
 use crate::clock::get_time_ms;
 use crate::error::Result;
-use crate::hooks::Agent;
 use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
 use crate::hooks::proxies::PROXY_MARKER;
 use crate::hooks::transcript::Transcript;
@@ -225,8 +224,7 @@ impl SessionWriter<'_, '_> {
     ) -> Result<()> {
         self.start_call(entry, event, call, text, &[])?;
         let open_calls = &mut self.sessions.open_calls;
-        // Claude Code runs the writing calls of one conversation one at a time.
-        if event.conversation.agent == Agent::Claude
+        if event.get_behavior().serializes_writing_calls
             && call.effect != ToolEffect::SpawnsSubagent
             && let Some(index) =
                 (open_calls.iter()).position(|open| open.matches_call(event, &call.id))
@@ -254,6 +252,7 @@ impl SessionWriter<'_, '_> {
                     .or(call.unrecorded_path.clone()),
                 may_hide_private_file: open.call.may_hide_private_file
                     || call.may_hide_private_file,
+                proxy_paths: open.call.proxy_paths.take(),
                 ..call.clone()
             };
             if call.effect == ToolEffect::WritesNamedPaths {

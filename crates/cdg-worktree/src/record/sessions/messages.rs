@@ -5,13 +5,12 @@ use cdg_graph::DeltaId;
 
 use super::SessionWriter;
 use super::state::{Ancestors, PendingLink, Prompt, Resumption, Sessions, push_recent};
+use crate::agents::notification::compute_schedule_digest;
 use crate::capture::database::Database;
 use crate::capture::spool::SpoolEntry;
 use crate::digest::compute_digest;
 use crate::error::Result;
-use crate::hooks::Agent;
 use crate::hooks::event::{EventKind, HookEvent, ToolCall, ToolEffect};
-use crate::hooks::notification::compute_schedule_digest;
 use crate::hooks::transcript::{
     CallContext, PromptPosition, Transcript, find_main_file, find_workflow_run, list_spawning_calls,
 };
@@ -38,7 +37,7 @@ pub fn open_transcript<'a>(
 /// Lists the key of the task `id` in the event's session, and in any later one that may continue it.
 fn list_task_keys(event: &HookEvent, id: &str) -> impl Iterator<Item = String> {
     let key = compute_digest(&event.conversation.format_external_id(Role::Tool, id));
-    let is_continued = event.conversation.agent == Agent::Claude;
+    let is_continued = event.get_behavior().continues_tasks();
     [key]
         .into_iter()
         .chain(is_continued.then(|| compute_digest(id)))
@@ -114,9 +113,8 @@ impl SessionWriter<'_, '_> {
         }) {
             return self.continue_turn(event, Some(&task), entry.time_ms);
         }
-        let is_claude = event.conversation.agent == Agent::Claude;
-        // Claude Code raises the hook when it queues the prompt, which the model may never receive.
-        let is_queued = is_claude
+        let queues_prompts = event.get_behavior().queues_prompts;
+        let is_queued = queues_prompts
             && event.turn.is_some()
             && find_main_file(event).is_some_and(|path| path.is_file())
             && (self.sessions.prompts.iter()).any(|prompt| {
@@ -130,7 +128,7 @@ impl SessionWriter<'_, '_> {
         let parent = self.find_spawning_message(event)?;
         let message = self.append_message(event, Role::User, text, parent, Some(&id))?;
         self.sessions.add_prompt(Prompt {
-            digest: is_claude.then(|| compute_digest(text.trim())),
+            digest: queues_prompts.then(|| compute_digest(text.trim())),
             is_queued,
             ..create_prompt(event, message, entry.time_ms)
         });
@@ -170,10 +168,10 @@ impl SessionWriter<'_, '_> {
         Ok(())
     }
 
-    /// Returns whether `event` ends a subagent that Claude Code runs for itself, without an earlier hook.
+    /// Returns whether `event` ends a subagent that the agent runs for itself, without an earlier hook.
     /// Its reply, such as the summary of a compaction, can quote tool output.
     fn is_internal_subagent(&mut self, event: &HookEvent) -> Result<bool> {
-        Ok(event.conversation.agent == Agent::Claude
+        Ok(event.get_behavior().has_internal_subagents
             && (event.conversation.subagent.as_ref())
                 .is_some_and(|id| self.sessions.find_task(event, id).is_none())
             && self.find_turn_start(event)?.is_none())
@@ -271,7 +269,7 @@ impl SessionWriter<'_, '_> {
         context: &CallContext,
         root: Option<DeltaId>,
     ) -> Result<Option<DeltaId>> {
-        if event.conversation.agent != Agent::Claude || event.turn.is_none() {
+        if !event.get_behavior().queues_prompts || event.turn.is_none() {
             return Ok(root);
         }
         if let (None, Some((location, turn))) = (&context.queued_prompt, &context.instruction)
@@ -350,7 +348,7 @@ impl SessionWriter<'_, '_> {
         let reply = self.write_transcript_messages(event, ancestors)?;
         if let Some(parent) = reply.or(ancestors.root.filter(|root| Some(*root) != old_root)) {
             self.transaction
-                .set_author(event.conversation.agent.get_name());
+                .set_author(self.sessions.get_author(&event.conversation));
             self.transaction
                 .set_message_parent(*message, parent, Certainty::Exact)?;
         }
@@ -415,14 +413,16 @@ impl SessionWriter<'_, '_> {
                 prompt.conversation.has_same_session(&event.conversation)
                     && prompt.conversation.subagent.is_none()
                     && !prompt.is_queued
-                    // A Codex subagent has its own turn IDs. `/subtask` starts a turn without a hook.
-                    && (event.conversation.agent == Agent::Codex || prompt.may_have_turn(event))
+                    // `/subtask` starts a turn without a hook.
+                    && (event.get_behavior().has_independent_subagents || prompt.may_have_turn(event))
             });
             let prompt = prompts.max_by_key(|prompt| prompt.turn == event.turn);
             // The hooks of a background subagent name the main conversation's current turn.
             let message =
                 (self.sessions.find_task(event, subagent)).or(prompt.map(|prompt| prompt.message));
-            if let Some(message) = message.filter(|_| event.conversation.agent == Agent::Claude) {
+            if let Some(message) =
+                message.filter(|_| !event.get_behavior().has_independent_subagents)
+            {
                 self.sessions.add_task(event, subagent, message);
             }
             root = self.localize_message(message)?;
@@ -455,22 +455,23 @@ impl SessionWriter<'_, '_> {
         let mut subagents = self.sessions.subagents.iter();
         let known = subagents.rfind(|(subagent, _)| subagent == conversation);
         let mut message = self.localize_message(known.map(|(_, message)| *message))?;
-        // Codex's hooks do not say which subagent a call resumes. Its transcript may be ahead of
+        // The hooks may not say which subagent a call resumes. The transcript may be ahead of
         // the spool, so the last call that has a message is the current one.
-        if message.is_none() || conversation.agent == Agent::Codex {
+        if message.is_none() || event.get_behavior().has_independent_subagents {
             for call_id in list_spawning_calls(self.capture.get_database(), event)? {
                 message = self.find_call_message(event, &call_id)?.or(message);
             }
         }
         // A subagent keeps its ID in the session that follows `/clear`. A workflow's call names only its run.
-        if message.is_none() && conversation.agent == Agent::Claude {
+        if message.is_none() && event.get_behavior().continues_tasks() {
             let is_new = matches!(event.kind, EventKind::SubagentStart);
             let ids = [
                 find_workflow_run(event),
                 conversation.subagent.clone().filter(|_| !is_new),
             ];
-            let known = (self.sessions.subagents.iter())
-                .rfind(|(other, _)| other.agent == Agent::Claude && ids.contains(&other.subagent));
+            let known = (self.sessions.subagents.iter()).rfind(|(other, _)| {
+                other.agent == conversation.agent && ids.contains(&other.subagent)
+            });
             message = self.localize_message(known.map(|(_, message)| *message))?;
         }
         let message = message.or_else(|| self.find_only_spawning_call(event));
@@ -482,9 +483,8 @@ impl SessionWriter<'_, '_> {
 
     /// Returns the session's open spawning call that has no subagent yet, if there is exactly one.
     fn find_only_spawning_call(&self, event: &HookEvent) -> Option<DeltaId> {
-        // A Codex subagent can start after its call has ended, during the next one. Claude Code's
-        // internal subagents, which no call starts, raise only the stop event.
-        if event.conversation.agent == Agent::Codex || matches!(event.kind, EventKind::Stop) {
+        // An internal subagent, which no call starts, raises only the stop event.
+        if event.get_behavior().has_independent_subagents || matches!(event.kind, EventKind::Stop) {
             return None;
         }
         let mut calls = self.sessions.open_calls.iter().filter(|open| {
@@ -523,7 +523,7 @@ impl SessionWriter<'_, '_> {
         self.transaction.set_author(if is_from_user {
             self.user
         } else {
-            conversation.agent.get_name()
+            self.sessions.get_author(conversation)
         });
         let external_id = id.map(|id| conversation.format_external_id(role, id));
         self.append_chunks(role, text, parent, external_id.as_deref())

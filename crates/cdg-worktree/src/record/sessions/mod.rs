@@ -62,12 +62,15 @@ impl Recorder<'_> {
             if let Some(message) = resumption {
                 (writer.sessions).add_subagent(event.conversation.clone(), message);
             }
+            writer.sessions.note_foreign_session(event);
             writer.sessions.adopt_orphaned_calls(event);
             writer.sessions.update_scheduled_prompts(event);
             writer.close_calls(event, entry.time_ms)?;
             writer.sessions.end_turns(event);
             match &event.kind {
                 EventKind::Prompt => writer.write_prompt(entry, event, &text),
+                // It has only ended a proxy.
+                EventKind::Notification(_) if event.agent_root.is_some() => Ok(()),
                 EventKind::Notification(notification) => {
                     writer.continue_turn(event, notification.task.as_deref(), entry.time_ms)
                 }
@@ -127,6 +130,7 @@ impl Recorder<'_> {
         }
         let text = self.capture.get_database().read_text(entry.sequence)?;
         self.write_sessions(entry.time_ms, |writer| {
+            writer.sessions.note_foreign_session(event);
             writer.sessions.adopt_orphaned_calls(event);
             writer.start_call(entry, event, call, &text, &[])
         })

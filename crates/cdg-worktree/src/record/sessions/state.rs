@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
 
-use crate::hooks::event::{Agent, Conversation, HookEvent, ScheduledPrompt, ToolCall, ToolEffect};
+use crate::agents::UNKNOWN_AGENT_NAME;
+use crate::hooks::event::{Conversation, HookEvent, ScheduledPrompt, ToolCall, ToolEffect};
 
 /// Each list, except that of open calls, drops its oldest item beyond this length.
 const MAX_RECENT_COUNT: usize = 512;
@@ -35,6 +36,9 @@ pub struct Sessions {
     #[serde(skip_serializing_if = "VecDeque::is_empty")]
     pub scheduled_prompts: VecDeque<(Conversation, ScheduledPrompt)>,
     pub pending_links: VecDeque<PendingLink>,
+    /// The sessions in which another program has run the agent's hooks.
+    #[serde(skip_serializing_if = "VecDeque::is_empty")]
+    pub foreign_sessions: VecDeque<String>,
     /// The thread of each message above that is not in this thread.
     pub foreign_messages: Vec<(DeltaId, String)>,
 }
@@ -50,7 +54,7 @@ pub struct Prompt {
     /// The time of the prompt, until its turn and the session's background tasks have ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub running_since_ms: Option<u64>,
-    /// Of the trimmed text, if a person has written it to Claude Code.
+    /// Of the trimmed text, if a person has written it to an agent that queues prompts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub digest: Option<String>,
     /// It was submitted during a turn, and the transcript has not shown that the model has received it.
@@ -183,6 +187,22 @@ impl OpenCall {
 }
 
 impl Sessions {
+    /// One event of another program decides for the rest of its session, whose events may look like the agent's.
+    pub fn note_foreign_session(&mut self, event: &HookEvent) {
+        let session = &event.conversation.session;
+        if event.is_foreign && !self.foreign_sessions.contains(session) {
+            push_recent(&mut self.foreign_sessions, session.clone());
+        }
+    }
+
+    /// Returns the author of the calls, replies and edits of `conversation`.
+    pub fn get_author(&self, conversation: &Conversation) -> &'static str {
+        match self.foreign_sessions.contains(&conversation.session) {
+            true => UNKNOWN_AGENT_NAME,
+            false => conversation.agent.get_name(),
+        }
+    }
+
     pub fn add_prompt(&mut self, prompt: Prompt) {
         let is_same = |other: &Prompt| other.conversation == prompt.conversation;
         if self.prompts.iter().filter(|other| is_same(other)).count()
@@ -208,8 +228,8 @@ impl Sessions {
     /// Moves the orphaned calls whose task or subagent `event` names to its session.
     pub fn adopt_orphaned_calls(&mut self, event: &HookEvent) {
         let calls = self.open_calls.iter_mut();
-        for open in
-            calls.filter(|open| open.is_orphaned && event.conversation.agent == Agent::Claude)
+        for open in calls
+            .filter(|open| open.is_orphaned && open.conversation.agent == event.conversation.agent)
         {
             let mut tasks = (open.conversation.subagent.iter()).chain(&open.call.background_task);
             if tasks.any(|task| event.names_task(task)) {

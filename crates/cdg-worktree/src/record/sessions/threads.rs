@@ -190,7 +190,7 @@ impl SessionWriter<'_, '_> {
 
     /// Appends `input` to the message of `open` in each thread that has one.
     pub(super) fn extend_call_messages(&mut self, open: &mut OpenCall, input: &str) -> Result<()> {
-        let author = open.conversation.agent.get_name();
+        let author = self.sessions.get_author(&open.conversation);
         let local_message = match find_thread(self.sessions, open.message) {
             Some(_) => self
                 .transaction
@@ -288,12 +288,17 @@ impl SessionWriter<'_, '_> {
             let external_id = external_id
                 .unwrap_or_else(|| format!("copy:{parent}:{}", compute_digest(&original.text)));
             self.transaction.set_author(&original.author);
-            copy = Some(self.append_chunks(
-                original.role,
-                &original.text,
-                copy,
-                Some(&external_id),
-            )?);
+            if let Some(existing) = self.transaction.find_external_message(&external_id)? {
+                copy = Some(existing);
+                continue;
+            }
+            // The input of a call must stay an extension, which shows that the call has completed.
+            let name_length = (original.text.find('\n')).filter(|_| original.role == Role::Tool);
+            let (first, rest) =
+                (original.text).split_at(name_length.unwrap_or(original.text.len()));
+            let message = self.append_chunks(original.role, first, copy, Some(&external_id))?;
+            self.extend_message(message, rest)?;
+            copy = Some(message);
         }
         Ok(copy)
     }

@@ -1,8 +1,17 @@
 //! Recognizes the prompts that an agent submits to itself. They hold the output of a command or of
 //! another agent, which no person wrote and which can hold the content of ignored files.
 
-use super::event::Notification;
+use serde::{Deserialize, Serialize};
+
 use crate::digest::compute_digest;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Notification {
+    pub task: Option<String>,
+    /// The call that started the task.
+    pub call: Option<String>,
+    pub has_ended: bool,
+}
 
 /// An agent may truncate the scheduled prompts that it lists.
 const MAX_COMPARED_PROMPT_BYTES: usize = 256;

@@ -1,0 +1,70 @@
+//! The coding agents whose hooks cdg understands. Everything that differs between them is in their
+//! [`AgentAdapter`], so a new agent is one file here and one variant of [`Agent`].
+
+mod adapter;
+mod claude;
+mod codex;
+pub(crate) mod notification;
+pub(crate) mod records;
+mod transcript_files;
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Error, Result};
+pub use adapter::{AgentAdapter, Behavior, Installation, ProjectSource};
+
+/// The author of the work of another program that runs the hooks of an [`Agent`].
+pub const UNKNOWN_AGENT_NAME: &str = "unknown-agent";
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Agent {
+    Claude,
+    Codex,
+}
+
+impl Agent {
+    pub const ALL: [Self; 2] = [Self::Claude, Self::Codex];
+
+    pub fn get_adapter(self) -> &'static dyn AgentAdapter {
+        match self {
+            Self::Claude => &claude::Claude,
+            Self::Codex => &codex::Codex,
+        }
+    }
+
+    pub fn get_name(self) -> &'static str {
+        self.get_adapter().get_name()
+    }
+
+    pub fn get_installation(self) -> &'static Installation {
+        self.get_adapter().get_installation()
+    }
+
+    pub fn get_behavior(self) -> &'static Behavior {
+        self.get_adapter().get_behavior()
+    }
+
+    pub(crate) fn parse_record(self, line: &[u8]) -> records::Record {
+        records::parse_record(line, |kind, line| {
+            self.get_adapter().parse_record(kind, line)
+        })
+    }
+
+    /// Returns the directory of the agent's user settings and transcripts.
+    pub fn get_user_directory(self) -> Result<PathBuf> {
+        let installation = self.get_installation();
+        let configured = std::env::var_os(installation.user_directory_variable);
+        (configured.filter(|path| !path.is_empty()))
+            .map(PathBuf::from)
+            .or_else(|| Some(std::env::home_dir()?.join(installation.user_directory_name)))
+            .ok_or(Error::NoHomeDirectory)
+    }
+
+    pub fn get_transcript_directory(self) -> Result<PathBuf> {
+        let name = self.get_installation().transcript_directory_name;
+        Ok(self.get_user_directory()?.join(name))
+    }
+}
