@@ -37,8 +37,8 @@ pub use options::Options;
 pub use query::{
     BlameOrigin, BlameSpan, BlobPatterns, ChangeSpan, CharacterPosition, CharacterSpan,
     CharacterTrace, Comment, Conflict, ConflictDetail, ConflictKind, ConflictPaths, ConflictSide,
-    FileDiff, FileReader, GitBases, GitChange, HistoryFilter, LineDeletion, MarkedText, Message,
-    MessageEdit, Occurrences, OriginSpan, Redaction, Remnant, RemovedFile, SearchGap,
+    FileDiff, FileReader, FileWrites, GitBases, GitChange, HistoryFilter, LineDeletion, MarkedText,
+    Message, MessageEdit, Occurrences, OriginSpan, Redaction, Remnant, RemovedFile, SearchGap,
     SearchedBlobs, StateHash, TextBounds, TextFragment, Timeline,
 };
 pub use source::Source;

@@ -45,10 +45,6 @@ pub enum Error {
     EditedMarkers(String),
     #[error("{0:?} is being written; close it first")]
     OpenFile(String),
-    #[error(
-        "a tool call that names {0:?} has not ended; a denied or interrupted call ends at the agent's next prompt, or after 15 minutes"
-    )]
-    OpenCall(String),
     #[error("cannot convert {path:?}: {reason}")]
     Conversion { path: String, reason: String },
     #[error("cannot find the home directory: HOME is not set")]

@@ -12,7 +12,7 @@
 use std::collections::BTreeSet;
 
 use cdg_client::{Document, Replica};
-use cdg_delta::{Operation, Role};
+use cdg_delta::Role;
 use cdg_graph::{DeltaId, Frontier};
 use serde::Serialize;
 
@@ -30,7 +30,7 @@ pub struct Hold {
     /// The ID of the directory whose disk shows the changes.
     pub directory: String,
     pub author: String,
-    /// The changed paths, in sorted order.
+    /// The paths that it changes at the head of the target branch, in sorted order.
     pub paths: Vec<String>,
     /// The version of the target branch that the changes apply to.
     pub base: Frontier,
@@ -40,6 +40,10 @@ pub struct Hold {
 
 pub fn is_held_branch(name: &str) -> bool {
     name.starts_with(HELD_BRANCH_PREFIX)
+}
+
+pub(crate) fn format_held_branch(directory: &str, number: u32, target: &str) -> String {
+    format!("{HELD_BRANCH_PREFIX}{directory}-{number}/{target:.MAX_TARGET_CHARACTER_COUNT$}")
 }
 
 /// Returns the directory ID in `name`, if that is a held branch for `target`.
@@ -99,18 +103,18 @@ pub fn list_holds(document: &mut Document, branch: &str) -> Result<Vec<Hold>> {
         if document.contains_version(&head, &tip)? {
             continue;
         }
-        // One actor writes a hold, starting with the fork marker.
-        let marker = document.get_run_structure(DeltaId::new(tip[0].actor, 0))?;
-        if marker.operation != Operation::Fork {
-            continue;
-        }
-        let paths = list_changed_paths(document, &marker.parents, &tip)?;
+        let base = document.intersect_versions(&tip, &head)?;
+        let paths = list_changed_paths(document, &head, &[&head[..], &tip].concat())?;
+        // An actor writes on one branch, and the first delta of this one is a marker by the directory's user.
+        let author = document
+            .get_run_structure(DeltaId::new(tip[0].actor, 0))?
+            .author;
         holds.extend((!paths.is_empty()).then(|| Hold {
             branch: name.to_string(),
             directory: directory.to_owned(),
-            author: marker.author.to_string(),
+            author: author.to_string(),
             paths: Vec::from_iter(paths),
-            base: marker.parents,
+            base,
             tip,
         }));
     }

@@ -6,13 +6,12 @@ mod recorded_commits;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cdg_core::{Conflict, ConflictKind, GitBases, HistoryFilter, MAIN_BRANCH, Unit};
+use cdg_core::{Conflict, GitBases, HistoryFilter, MAIN_BRANCH, Unit};
 use cdg_delta::Operation;
 use cdg_graph::{DeltaId, Frontier};
 
 use crate::error::Result;
 use crate::layout::{Layout, LockKind};
-use crate::record::resolve_repetitions;
 use crate::record::state::RecorderState;
 use crate::worktree::Worktree;
 
@@ -180,21 +179,10 @@ impl Worktree {
         let _lock = self.get_layout().acquire_lock(LockKind::Record)?;
         self.is_checkout_requested = true;
         self.replica.refresh()?;
-        let head = self.replica.get_head()?;
-        let (mut conflicts, mut merged) = self.replica.write_at(None, |transaction| {
+        let (conflicts, merged) = self.replica.write_at(None, |transaction| {
             transaction.merge_branch_with_git(branch, git_bases)?;
             transaction.list_merge_conflicts(None, Unit::Scalar)
         })?;
-        let is_rename = |conflict: &Conflict| conflict.kind == ConflictKind::Rename;
-        if conflicts.iter().any(is_rename) {
-            let sides = [&head[..], &merged.clone()];
-            let paths = resolve_repetitions(&mut self.replica, sides, &mut merged)?;
-            conflicts
-                .retain(|conflict| !(is_rename(conflict) && paths.contains_key(&conflict.path)));
-            for conflict in &mut conflicts {
-                conflict.path = paths.get(&conflict.path).unwrap_or(&conflict.path).clone();
-            }
-        }
         self.get_store().flush()?;
         Ok((conflicts, merged))
     }

@@ -24,6 +24,13 @@ impl Worktree {
         list_holds(self.replica.read()?, &branch)
     }
 
+    /// Makes the owner of the branch protect its own published work, because this directory shows it.
+    /// Returns whether that has saved deltas. Call it only if the host accepts this user's uploads: a
+    /// reader's store could never have them acknowledged.
+    pub fn announce_directory(&mut self) -> Result<bool> {
+        self.open_recorder()?.announce_directory()
+    }
+
     pub fn is_own_hold(&self, hold: &Hold) -> Result<bool> {
         let holds = self.load_state()?.holds;
         Ok(holds.iter().any(|own| own.branch == hold.branch))

@@ -167,12 +167,6 @@ impl Worktree {
         }
         let suffixed_paths = list_suffixed_paths(document, &head, &updates)?;
         let changed_count = updates.len();
-        (self.restored_paths).extend(
-            updates
-                .iter()
-                .flat_map(FileUpdate::list_paths)
-                .map(str::to_owned),
-        );
         self.open_recorder()?
             .assign_restored_origins(&head, source, &mut updates)?;
         let ids: Vec<String> = source.iter().map(ToString::to_string).collect();

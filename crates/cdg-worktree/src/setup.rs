@@ -103,8 +103,6 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     previous.iter_mut().try_for_each(Worktree::drop_index)?;
     drop(lock);
     let changed_count = worktree.record_changes()?.len();
-    // The first recording is no save by an editor.
-    (previous.iter()).try_for_each(|previous| worktree.inherit_older_bases(previous))?;
     Ok((
         worktree,
         InitOutcome {

@@ -38,8 +38,6 @@ pub struct Worktree {
     pub(crate) author: String,
     /// Whether the next checkout writes changes that the user has asked for, such as a merge.
     pub(crate) is_checkout_requested: bool,
-    /// The files in which the next checkout writes the result of a restore.
-    pub(crate) restored_paths: BTreeSet<String>,
     /// The files that the last recording left out because they were being written.
     unsettled_paths: BTreeSet<String>,
     /// Whether the command runs in another directory, so that this one may be half removed.
@@ -111,7 +109,6 @@ impl Worktree {
             replica,
             author,
             is_checkout_requested: false,
-            restored_paths: BTreeSet::new(),
             unsettled_paths: BTreeSet::new(),
             is_other_directory: false,
         })
@@ -199,10 +196,6 @@ impl Worktree {
             paths.extend((!is_on_branch).then_some(path));
         }
         self.check_marker_edits(&paths)?;
-        let mut open_call_paths = state.list_open_call_paths(get_time_ms());
-        if let Some(path) = open_call_paths.find(|path| paths.contains(path)) {
-            return Err(Error::OpenCall(path.clone()));
-        }
         let mut skipped = self.capture.list_skipped_paths()?.into_iter();
         if let Some((path, reason)) = skipped.find(|(path, _)| paths.contains(path)) {
             return Err(Error::NotRecorded { path, reason });
@@ -420,14 +413,6 @@ impl Worktree {
             if !report.has_unrecorded_changes {
                 break;
             }
-        }
-        let restored_paths = std::mem::take(&mut self.restored_paths);
-        if !restored_paths.is_empty() {
-            let paths = report
-                .updated_paths
-                .iter()
-                .filter(|path| restored_paths.contains(*path));
-            self.open_recorder()?.remove_restored_bases(paths)?;
         }
         Ok(report)
     }

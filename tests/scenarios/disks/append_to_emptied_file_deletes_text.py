@@ -6,7 +6,7 @@ With `no_hook`, a person appends before any scan.
 
 # /// cases
 # default = { duration_s = 3, needs = ["loop devices"] }
-# no_hook = { duration_s = 3, needs = ["loop devices"], failure = 'got .*: False' }
+# no_hook = { duration_s = 3, needs = ["loop devices"] }
 # ///
 
 import sys

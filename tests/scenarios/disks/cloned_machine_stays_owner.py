@@ -8,10 +8,7 @@ With --control, the checkout is copied with `cp -a` instead.
 
 # /// cases
 # new_adapter = { duration_s = 3, needs = ["loop devices"] }
-# [default]
-# duration_s = 3
-# needs = ["loop devices"]
-# failure = '''got .*'main-.*'follower_text': None'''
+# default = { duration_s = 3, needs = ["loop devices"] }
 # ///
 
 import shlex

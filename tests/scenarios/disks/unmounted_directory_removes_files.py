@@ -17,6 +17,7 @@ import sys
 from support.admission import list_unrecorded_paths
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
+from support.holds import accept_holds
 
 MOUNT = "mount --bind ../volume data"
 # The commands that prepare the directory, hide its files, and show them again.
@@ -41,6 +42,7 @@ def compute_results():
         assert list_unrecorded_paths(owner) == ["data"]
         if "accept" in sys.argv:
             owner.run_shell("cdg add data")
+            accept_holds(owner)
             expected = dict.fromkeys(expected)
         else:
             expected |= {"data/a": "1\n2\n", "data/c": "3\n"}

@@ -40,8 +40,7 @@ def check_teammate_file():
     if "append" in sys.argv:
         guest.run_shell("cdg status; echo appended >> app.py")
     sync_directories(guest, owner)
-    # An append to the empty file creates a second one at its path.
-    text = owner.run_shell("cat app.py*" if "append" in sys.argv else "cat app.py").stdout
+    text = owner.read_file("app.py")
     return SOURCE_TEXT in text, "the teammate keeps 30 lines", f"{len(text.splitlines())} lines"
 
 

@@ -23,6 +23,7 @@ from support.directories import (
     sync_directories,
 )
 from support.disks import Disk
+from support.holds import list_held_paths
 from support.local_cluster import start_process
 
 
@@ -55,6 +56,10 @@ def check_promise():
     if "round" not in editor.read_file("app.py"):
         sync_directories(guest, owner)
     editor.replace_text("app.py", "print(", "show(")
+    sync_directories(editor)
+    # The first scan after the restart holds the replacement of a word.
+    if list_held_paths(editor):
+        editor.run_shell("cdg resolve app.py")
     sync_directories(guest, owner, guest, owner)
     added_lines = owner.read_file("app.py").splitlines()[30:]
     return added_lines == ["show(round(value_1))"], "['show(round(value_1))']", added_lines

@@ -54,3 +54,11 @@ def assert_hold(saver, other, path, saved_text, published_text, should_accept, r
     sync_directories(resolver)
     final_text = saved_text if should_accept else published_text
     check_state("accepted" if should_accept else "dropped", final_text, final_text, False)
+
+
+def accept_holds(directory):
+    """Accept each open hold of `directory`, which must have one."""
+    holds = [hold for hold in directory.read_json("cdg status")["holds"] if hold["own"]]
+    assert holds, f"expected a hold in {directory.root}"
+    for hold in holds:
+        directory.run_shell(hold["accept_command"])

@@ -5,8 +5,8 @@ has the proposed change. A scan follows before the call is denied. --control omi
 """
 
 # /// cases
-# edit = { duration_s = 2, failure = 'got False' }
-# sed = { duration_s = 2, failure = 'got False' }
+# edit = { duration_s = 2 }
+# sed = { duration_s = 2 }
 # ///
 
 import sys

@@ -5,8 +5,8 @@ With `next`, it edits the next one. With --control the checkout is synced before
 """
 
 # /// cases
-# default = { duration_s = 3, failure = 'got 2' }
-# next = { duration_s = 3, failure = 'got 2' }
+# default = { duration_s = 3 }
+# next = { duration_s = 3 }
 # ///
 
 import sys

@@ -21,7 +21,7 @@ def compute_results():
             fork.replace_text("app.py", "value_1 ", "import os\nvalue_1 ")
     parent.run_shell("cdg export git first; cdg export git second")
     parent.run_shell("cdg merge first; cdg merge second")
-    parent.replace_text("app.py", "import os\n", "import os\nimport sys\n")
+    parent.run_edit_call("app.py", "import os\n", "import os\nimport sys\n")
     error = parent.run_shell("cdg export git", check=False).stderr
     difference = parent.run_shell(f"git diff --name-status cdg/{THREAD} -- app.py").stdout
     return {"error": "", "difference": ""}, {"error": error, "difference": difference}

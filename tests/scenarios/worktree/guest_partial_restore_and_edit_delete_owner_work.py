@@ -6,7 +6,7 @@ The guest discards one of the owner's two hunks, and appends a line before a sca
 
 # /// cases
 # default = { duration_s = 3 }
-# status = { duration_s = 3, failure = 'got 1' }
+# status = { duration_s = 3 }
 # ///
 
 import sys

@@ -1,6 +1,6 @@
-"""Concurrent changes of one line of a Latin-1 file are a conflict. --control uses UTF-8.
+"""Concurrent changes of one line of a Latin-1 file are listed as a hold. --control uses UTF-8.
 
-`stale`: by a stale save. `call`: by an `Edit` call that delays the teammate's change.
+`stale`: by a stale save. `call`: by an `Edit` call during which the teammate's change arrives.
 """
 
 # /// cases
@@ -16,6 +16,7 @@ from support.directories import (
     create_shared_checkouts,
     sync_directories,
 )
+from support.holds import list_held_paths
 
 
 def compute_results():
@@ -34,8 +35,8 @@ def compute_results():
     else:
         save_file()
     sync_directories(owner, guest)
-    print(guest.read_file("app.py")[-30:])
-    return 1, len(guest.read_json("cdg conflicts")["conflicts"])
+    rates = [directory.read_file("app.py").splitlines()[-1] for directory in (owner, guest)]
+    return (["app.py"], ["RATE = 9", "RATE = 8"]), (list_held_paths(guest), rates)
 
 
 run_comparison(compute_results)

@@ -11,6 +11,7 @@ line again. The parent merges it, and the other worktree merges the parent.
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SOURCE_TEXT, THREAD, create_repository, create_subagent_worktree
+from support.holds import accept_holds
 
 LINE = "value_5 = compute(5)\n"
 
@@ -27,6 +28,7 @@ def run_history(index):
         if name == "first" and not IS_CONTROL:
             worktree.run_shell("git stash -q; cdg status; git stash pop -q; cdg status")
     worktrees[0].run_write_call("app.py", SOURCE_TEXT)
+    accept_holds(worktrees[0])
     owner.run_shell("cdg merge first")
     worktree.run_shell("cdg merge main")
     return owner.read_file("app.py").count(LINE), worktree.read_file("app.py").count(LINE)

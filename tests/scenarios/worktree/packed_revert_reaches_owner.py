@@ -5,7 +5,7 @@ The argument is the commit's message. --control omits `git gc`.
 
 # /// cases
 # revert = { duration_s = 3 }
-# work = { duration_s = 3, failure = 'got 1' }
+# work = { duration_s = 3 }
 # ///
 
 import sys

@@ -6,7 +6,7 @@ With `earlier_command`, `git diff` precedes the save. --control only commits.
 
 # /// cases
 # default = { duration_s = 3 }
-# earlier_command = { duration_s = 3, failure = '''got 0''' }
+# earlier_command = { duration_s = 3 }
 # unstage = { duration_s = 3 }
 # ///
 

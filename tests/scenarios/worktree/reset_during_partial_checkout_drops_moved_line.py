@@ -6,7 +6,7 @@ With `restore`, the guest runs `git restore .` instead.
 
 # /// cases
 # default = { duration_s = 3 }
-# restore = { duration_s = 3, failure = 'got 0$' }
+# restore = { duration_s = 3 }
 # ///
 
 import sys

@@ -10,7 +10,7 @@ The guest has a recorded, uncommitted edit of another file. --control omits it.
 # loose = { duration_s = 3 }
 # message = { duration_s = 3 }
 # packed = { duration_s = 3 }
-# rename = { duration_s = 3, failure = '''got \['app.py'\]''' }
+# rename = { duration_s = 3 }
 # ///
 
 import sys

@@ -5,7 +5,7 @@ The argument selects the call's other commands. --control omits them.
 
 # /// cases
 # clean = { duration_s = 3 }
-# recreation = { duration_s = 3, failure = 'got 1$' }
+# recreation = { duration_s = 3 }
 # restore = { duration_s = 3 }
 # staged_edit = { duration_s = 3 }
 # ///

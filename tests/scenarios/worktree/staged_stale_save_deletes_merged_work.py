@@ -5,7 +5,7 @@ With `earlier_command`, git also adds another file before the save. --control om
 
 # /// cases
 # default = { duration_s = 1 }
-# earlier_command = { duration_s = 1, failure = '''got \{'has_change': False\}''' }
+# earlier_command = { duration_s = 1 }
 # ///
 
 import sys

@@ -1,8 +1,8 @@
 """A stale save that `cdg lsp` reports must keep a teammate's change.
 
 The owner commits a received change, and then saves an outdated buffer by a rename, with `cdg
-lsp` and no git command after the save. The teammate's line is deleted as git's change, without
-a warning, and the guest is moved off the branch. --control omits the commit.
+lsp` and no git command after the save. The deletion of the teammate's line must be held, and
+the guest must stay on the branch. --control omits the commit.
 """
 
 # /// cases
@@ -31,7 +31,7 @@ def compute_results():
     editor.send_notification("didSave")
     sync_directories(owner, guest)
     branch = guest.read_json("cdg status")["branch"]
-    return (1, "main"), (owner.read_file("app.py").count("teammate"), branch)
+    return (1, "main"), (guest.read_file("app.py").count("teammate"), branch)
 
 
 run_comparison(compute_results)

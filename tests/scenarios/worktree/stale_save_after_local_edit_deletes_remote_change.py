@@ -9,7 +9,7 @@ With `adjacent`, `sed` edits the line after the teammate's.
 # /// cases
 # default = { duration_s = 3 }
 # no_lsp = { duration_s = 3 }
-# "no_lsp adjacent" = { duration_s = 3, failure = 'got 0$' }
+# "no_lsp adjacent" = { duration_s = 3 }
 # ///
 
 import sys

@@ -5,7 +5,7 @@ the sync, and saves further edits of its own line and the next. --control edits 
 """
 
 # /// cases
-# default = { duration_s = 2, failure = 'got .False, False.' }
+# default = { duration_s = 2 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

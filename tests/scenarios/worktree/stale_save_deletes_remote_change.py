@@ -4,7 +4,7 @@ The buffer has no edit of its own. With --control it has one.
 """
 
 # /// cases
-# default = { duration_s = 1, failure = '''got \{'has_change': False\}''' }
+# default = { duration_s = 1 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

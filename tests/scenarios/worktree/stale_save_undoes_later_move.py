@@ -13,6 +13,7 @@ import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import SOURCE_TEXT, create_shared_checkouts, sync_directories
+from support.holds import list_held_paths
 
 
 def compute_results():
@@ -24,6 +25,9 @@ def compute_results():
     if "agent" in sys.argv:
         guest.send_hook("UserPromptSubmit", prompt="Rename the module")
         guest.run_shell_call("mv second.py third.py")
+        # The rename overwrites a received one, so it is held.
+        assert "third.py" in list_held_paths(guest), "the rename is not held"
+        guest.run_shell("cdg resolve third.py")
     else:
         owner.run_shell("mv second.py third.py")
     sync_directories(owner, guest, owner)

@@ -1,7 +1,7 @@
 """Resolving a sync conflict with the teammate's text gives that text.
 
 The owner deletes a line to which the guest appends. With `revised`, the resolution extends that
-line. With `stale`, the owner saves an outdated buffer instead, which keeps the guest's text.
+line. The twin, `stale`, saves an outdated buffer instead. All are held.
 --control takes the owner's side.
 """
 
@@ -19,6 +19,7 @@ from support.directories import (
     create_shared_checkouts,
     sync_directories,
 )
+from support.holds import assert_hold
 
 
 def compute_results():
@@ -34,10 +35,11 @@ def compute_results():
         resolution = resolution.replace("fee", "fee * 2")
     if "stale" in sys.argv:
         resolution = SOURCE_TEXT.replace(line, "limit = 100\n")
+    merged_text = guest.read_file("app.py")
     owner.write_file("app.py", resolution)
-    sync_directories(owner, guest)
+    assert_hold(owner, guest, "app.py", resolution, merged_text, "stale" not in sys.argv)
     if "stale" in sys.argv:
-        return [1, 1], [guest.read_file("app.py").count(word) for word in ("fee", "limit")]
+        return 1, guest.read_file("app.py").count("fee")
     return resolution.splitlines()[4:6], guest.read_file("app.py").splitlines()[4:6]
 
 

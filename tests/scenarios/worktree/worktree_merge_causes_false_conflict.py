@@ -23,6 +23,7 @@ from support.directories import (
     create_subagent_worktree,
     sync_directories,
 )
+from support.holds import accept_holds
 
 
 def compute_results():
@@ -51,6 +52,8 @@ def compute_results():
                     owner, name
                 )
             peer.run_shell_call(r"printf '\xff2' > logo.png")
+            if "guest" in sys.argv:
+                accept_holds(peer)
         if not IS_CONTROL:
             target.run_shell(f"cdg merge {source}")
         sync_directories(peer)

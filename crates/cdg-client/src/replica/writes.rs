@@ -106,10 +106,33 @@ impl Replica {
         time_ms: u64,
         build: impl FnOnce(&mut Transaction, &mut Batch) -> Result<T, E>,
     ) -> Result<(T, Frontier), E> {
+        self.write_single_batch(version.into(), time_ms, build)
+    }
+
+    /// As [`Replica::write_batch_at`], on the new `branch`, whose fork marker at `version` commits
+    /// with the writes. The current branch stays.
+    pub fn write_fork_batch<T, E: From<Error>>(
+        &mut self,
+        branch: &str,
+        version: &[DeltaId],
+        time_ms: u64,
+        build: impl FnOnce(&mut Transaction, &mut Batch) -> Result<T, E>,
+    ) -> Result<(T, Frontier), E> {
+        self.use_branch(branch, |replica| {
+            replica.write_single_batch(Parents::Fork(version, None), time_ms, build)
+        })
+    }
+
+    fn write_single_batch<T, E: From<Error>>(
+        &mut self,
+        parents: Parents,
+        time_ms: u64,
+        build: impl FnOnce(&mut Transaction, &mut Batch) -> Result<T, E>,
+    ) -> Result<(T, Frontier), E> {
         self.get_store().wait_for_write_lease();
         self.refresh()?;
         let mut batch = Batch::default();
-        let mut transaction = self.begin_transaction(version.into(), time_ms)?;
+        let mut transaction = self.begin_transaction(parents, time_ms)?;
         let value = build(&mut transaction, &mut batch)?;
         let commit = transaction.finish();
         batch.blobs.extend(commit.blobs);

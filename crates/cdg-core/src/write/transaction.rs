@@ -365,6 +365,11 @@ impl<'a, S: Source> Transaction<'a, S> {
         &self.commit.version
     }
 
+    /// Returns the runs written so far, without redactions.
+    pub fn get_runs(&self) -> &[Run] {
+        &self.commit.runs
+    }
+
     /// Returns the writes. Their IDs are never issued again, even if the caller fails to save them.
     pub fn finish(mut self) -> Commit {
         if let Some(run) = self.commit.runs.last() {

@@ -116,6 +116,9 @@ pub struct SyncReport {
     pub timeline: u64,
     /// Whether the store had last synced on another timeline, or with another cluster.
     pub is_new_timeline: bool,
+    /// See [`SyncStatus::has_write_role`].
+    #[serde(skip)]
+    pub has_write_role: bool,
 }
 
 /// The counts are totals since the client was created.
@@ -123,6 +126,8 @@ pub struct SyncReport {
 pub struct SyncStatus {
     /// Whether live sync is on and has a session with the host.
     pub is_connected: bool,
+    /// Whether the host of the last session accepts uploads from this user.
+    pub has_write_role: bool,
     pub last_error: Option<SyncError>,
     pub uploaded_count: u64,
     pub downloaded_count: u64,

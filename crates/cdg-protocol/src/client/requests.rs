@@ -106,6 +106,7 @@ impl SyncRequest {
             ready_ms: get_elapsed_ms(self.ready_ms),
             completed_ms: get_elapsed_ms(None),
             timeline: status.timeline,
+            has_write_role: status.has_write_role,
             is_new_timeline: status.new_timeline_count > self.start_status.new_timeline_count,
         }
     }

@@ -444,6 +444,7 @@ impl Session {
             .handle_opened(info.user, info.has_write_role, self.thread.get_project());
         (self.is_open, self.failover_hint) = (true, info.hint);
         (status.timeline, status.last_error) = (timeline, None);
+        status.has_write_role = info.has_write_role;
         Ok(())
     }
 

@@ -179,9 +179,11 @@ pub(crate) fn exclude_unrecorded_files(repository_directory: &Path) -> Result<()
             .and_then(|worktree| Ok((worktree.load_state()?, worktree)))
             .ok();
         Capture::open(layout)?.note_appeared_files(|path| match &mut recorded {
-            Some((state, worktree)) => {
-                read_content(worktree.get_document(), state.get_base(path), path)
-            }
+            Some((state, worktree)) => read_content(
+                worktree.get_document(),
+                &state.get_shown_version(path),
+                path,
+            ),
             None => Ok(None),
         })?;
     }

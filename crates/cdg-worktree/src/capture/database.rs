@@ -210,13 +210,6 @@ impl Database {
         self.execute("DELETE FROM properties WHERE key = ?", [key])
     }
 
-    /// Lists the rest of up to `limit` keys that start with `prefix`, which has no wildcard.
-    pub fn list_key_suffixes(&self, prefix: &str, limit: u32) -> Result<Vec<String>> {
-        let sql =
-            "SELECT substr(key, length(?1) + 1) FROM properties WHERE key GLOB ?1 || '*' LIMIT ?2";
-        self.query_rows(sql, params![prefix, limit], |row| Ok(row.get(0)?))
-    }
-
     pub fn read_directory(&self, path: &str) -> Result<Option<Vec<u8>>> {
         self.query_blob("SELECT record FROM directories WHERE path = ?", path)
     }
@@ -336,6 +329,8 @@ mod tests {
                 write_time_ms: None,
                 moves: Default::default(),
                 git_baseline: None,
+                is_after_restart: false,
+                reconverted_paths: Default::default(),
             };
             database.append_entry(0, &observation, &[change]).unwrap();
             database

@@ -22,8 +22,8 @@ use crate::error::Result;
 use crate::git::{
     DETACHED_HEAD, GitBaseline, GitState, PathBlobs, Repository, TreeEntry, compute_object_id,
 };
-use crate::lineage::{is_unrelated, measure_distance};
 use crate::renames::match_renames;
+use crate::similarity::{is_unrelated, measure_distance};
 
 /// [`GitState::staged_blobs`] at the last scan.
 const STAGED_BLOBS_KEY: &str = "git_staged_blobs";

@@ -9,7 +9,6 @@ mod commits;
 pub mod database;
 pub mod discards;
 pub(crate) mod disk_state;
-mod emptied_files;
 pub mod event_files;
 mod existing_files;
 mod file_rules;
@@ -27,7 +26,8 @@ mod named_files;
 mod private_files;
 mod provenance;
 mod removed_files;
-pub(crate) mod running_commands;
+pub(crate) mod restarts;
+pub mod running_commands;
 pub mod scanning;
 pub mod spool;
 mod temporary_copies;
@@ -54,8 +54,8 @@ use crate::hooks::failures::{clear_failures, list_failures};
 use crate::layout::{Layout, LockKind};
 use database::Database;
 use disk_state::DiskState;
-use emptied_files::{MOUNT_KEY, Mount};
 use event_files::EventId;
+use restarts::{MOUNT_KEY, Mount};
 use spool::Observation;
 use unrecorded_writes::IgnoredChanges;
 
@@ -186,7 +186,8 @@ impl Capture {
     ) -> Result<()> {
         let (database, time_ms) = (&self.database, get_time_ms());
         let mount = Mount::read(self.layout.get_root());
-        let emptied_paths = self.extract_emptied_files(&mut state, &mount)?;
+        let restart_time_ms = self.find_restart_time_ms(&mount)?;
+        let emptied_paths = self.extract_emptied_files(&mut state, restart_time_ms)?;
         let moves = self.find_proven_moves(&mut state)?;
         state.paths_before_git = self.list_paths_before_git(&state)?;
         let commits = self.list_new_commits(&state)?;
@@ -210,6 +211,8 @@ impl Capture {
                     write_time_ms: None,
                     moves: BTreeMap::new(),
                     git_baseline: None,
+                    is_after_restart: true,
+                    reconverted_paths: Default::default(),
                 };
                 database.append_entry(time_ms, &observation, &[])?;
             }
@@ -227,6 +230,8 @@ impl Capture {
                         .map(|write_ms| write_ms.min(time_ms)),
                     moves,
                     git_baseline: self.load_git_baseline(&state)?,
+                    is_after_restart: restart_time_ms.is_some(),
+                    reconverted_paths: state.reconverted_paths.iter().cloned().collect(),
                 };
                 database.append_entry(time_ms, &observation, &state.changes)?;
             }

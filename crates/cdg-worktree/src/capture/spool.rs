@@ -1,6 +1,6 @@
 //! The spool: the changed files and hook events that are not recorded yet, in order.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
 use rusqlite::params;
@@ -41,6 +41,12 @@ pub enum Observation {
         /// `None` outside a git checkout.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         git_baseline: Option<GitBaseline>,
+        /// Whether the system has restarted, or mounted the directory again, since the last full scan.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_after_restart: bool,
+        /// The files that have their recorded bytes on disk, and only a new stored form.
+        #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+        reconverted_paths: BTreeSet<String>,
     },
     /// Git wrote files or changed its branch.
     #[serde(alias = "import")]
@@ -186,6 +192,8 @@ impl Database {
                         write_time_ms: None,
                         moves: ProvenMoves::new(),
                         git_baseline: None,
+                        is_after_restart: false,
+                        reconverted_paths: Default::default(),
                     };
                     self.insert_entry(id.nonce, id.get_time_ms(), &observation, "")?;
                 }

@@ -10,7 +10,7 @@ use crate::clock::get_time_ms;
 use crate::disk::content::FileContent;
 use crate::disk::scan::Scan;
 use crate::disk::split_path;
-use crate::lineage::is_unrelated;
+use crate::similarity::is_unrelated;
 
 /// Files are compared by prefixes of this size.
 const SAMPLE_BYTES: u64 = 256 << 10;

@@ -38,7 +38,7 @@ pub enum WriteError {
     ForeignErasure,
     #[error("it is quarantined; run `cdg add` or `cdg restore`")]
     Quarantined,
-    #[error("a running tool call names the file, or may have changed it")]
+    #[error("a change of the file is not recorded yet")]
     InUse,
     #[error("a file system was mounted or unmounted at a parent directory")]
     ChangedMount,

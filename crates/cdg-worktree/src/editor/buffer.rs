@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use super::evidence::{BufferReport, compute_buffer_digest, write_evidence};
+use super::evidence::{BufferReport, write_evidence};
 use super::keystrokes::Change;
 use crate::capture::Capture;
 use crate::capture::index_editor::IndexEditor;
@@ -17,8 +17,6 @@ use crate::worktree::Worktree;
 
 /// A change that makes a buffer equal to the disk is a reload, unless a save is reported this soon.
 const SAVE_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
-/// An editor reports a reload within this time.
-const RELOAD_REPORT_TIMEOUT: Duration = Duration::from_secs(60);
 /// More adjacent characters that were deleted before the save are not recorded: they may be a secret.
 const MAX_CORRECTION_LENGTH: usize = 5;
 /// Corrections with at most this many characters between them count as adjacent, as in overtyping.
@@ -52,8 +50,6 @@ pub struct EditorBuffer {
     /// The file did not exist when the buffer was opened, and has not been saved or reloaded since.
     was_absent: bool,
     reload_time: Option<Instant>,
-    /// The last change is a reload of a replaced text, unless a save follows it directly.
-    may_be_late_reload: bool,
     evidence_path: Option<PathBuf>,
 }
 
@@ -81,7 +77,6 @@ impl EditorBuffer {
             has_unproven_change: false,
             was_absent: false,
             reload_time: None,
-            may_be_late_reload: false,
             evidence_path: None,
         };
         buffer.mark_saved();
@@ -125,7 +120,7 @@ impl EditorBuffer {
 
     /// Text that the change repeats keeps its origin, since some editors send whole lines or files.
     pub fn replace_range(&mut self, range: Range<usize>, text: &str) {
-        if self.reload_time.is_some() || self.may_be_late_reload {
+        if self.reload_time.is_some() {
             self.mark_saved();
         }
         for Replacement { old, new } in diff_text(&self.text[range.clone()], text).into_iter().rev()
@@ -338,16 +333,11 @@ impl EditorBuffer {
             self.reload_time = Some(Instant::now());
             return Ok(());
         }
-        let is_first_change = self.evidence_path.is_none();
         let Some((layout, disk_text)) = self.write_evidence(false)?.zip(disk_text) else {
             return Ok(());
         };
-        if has_saved_text {
-            if !std::mem::replace(&mut self.is_saved_text_scanned, true) {
-                self.record_loaded_text(layout, disk_text)?;
-            }
-        } else if is_first_change {
-            self.may_be_late_reload = self.has_replaced_text(&layout)?;
+        if has_saved_text && !std::mem::replace(&mut self.is_saved_text_scanned, true) {
+            self.record_loaded_text(layout, disk_text)?;
         }
         Ok(())
     }
@@ -368,25 +358,7 @@ impl EditorBuffer {
         Ok(())
     }
 
-    /// Returns whether the buffer has a text that the disk had after `saved_text`, until recently.
-    fn has_replaced_text(&self, layout: &Layout) -> Result<bool> {
-        let write_time = self
-            .path
-            .metadata()
-            .and_then(|metadata| metadata.modified());
-        if write_time.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > RELOAD_REPORT_TIMEOUT))
-        {
-            return Ok(false);
-        }
-        let digests = layout.list_intermediate_digests(
-            &layout.get_thread_path(&self.path)?,
-            &compute_buffer_digest(&self.saved_text),
-        )?;
-        Ok(digests.contains(&compute_buffer_digest(&self.text)))
-    }
-
     pub fn record_save(&mut self) -> Result<()> {
-        self.may_be_late_reload = false;
         if self
             .reload_time
             .is_some_and(|time| time.elapsed() > SAVE_REPORT_TIMEOUT)
@@ -411,7 +383,6 @@ impl EditorBuffer {
             ..Piece::default()
         }];
         self.reload_time = None;
-        self.may_be_late_reload = false;
         self.has_unproven_change = false;
         self.was_absent = false;
         self.is_saved_text_scanned = false;

@@ -124,18 +124,6 @@ fn read_evidence(layout: &Layout, path: &str) -> Option<Evidence> {
     serde_json::from_slice(&fs::read(get_evidence_path(layout, path)).ok()?).ok()
 }
 
-/// Returns whether an editor has an edited buffer for `path` whose text is not `saved`.
-pub(crate) fn has_other_buffer(layout: &Layout, path: &str, saved: &str) -> bool {
-    read_evidence(layout, path)
-        .is_some_and(|evidence| evidence.digests[1] != compute_buffer_digest(saved))
-}
-
-/// Returns the digest of the text from which an editor's buffer for `path` reached `saved`.
-pub(crate) fn find_source_digest(layout: &Layout, path: &str, saved: &str) -> Option<String> {
-    let [old, new] = read_evidence(layout, path)?.digests;
-    (new == compute_buffer_digest(saved)).then_some(old)
-}
-
 /// Returns `None` if a range of `changes` is invalid.
 fn apply_changes(old: &str, new: &str, changes: &[Change]) -> Option<String> {
     let (mut text, mut offset) = (String::new(), 0);

@@ -9,7 +9,5 @@ mod evidence;
 mod keystrokes;
 
 pub use buffer::EditorBuffer;
-pub(crate) use evidence::{
-    apply_evidence, compute_buffer_digest, find_source_digest, has_other_buffer,
-};
+pub(crate) use evidence::apply_evidence;
 pub(crate) use keystrokes::{Change, list_keystrokes};

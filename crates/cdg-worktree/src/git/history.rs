@@ -434,13 +434,6 @@ impl Repository {
             .ok()?
     }
 
-    /// Returns whether `HEAD` has `path`, and an existing index lacks it.
-    pub(crate) fn has_staged_removal(&self, path: &str) -> bool {
-        self.git_directory.join("index").exists()
-            && (self.list_index_entries(&[path].into())).is_ok_and(|entries| entries.is_empty())
-            && (self.list_tree("HEAD", &[path])).is_ok_and(|entries| !entries.is_empty())
-    }
-
     /// Returns whether `object` was a loose object, as staged content is, before `path` was written.
     pub(crate) fn had_loose_object(&self, object: &str, path: &str) -> bool {
         let object_time = self.read_last_storage_time(object);

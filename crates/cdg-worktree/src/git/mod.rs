@@ -21,7 +21,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
-pub(crate) use baseline::{GitBaseline, PathBlobs};
+pub(crate) use baseline::{BaselineFile, GitBaseline, PathBlobs};
 pub(crate) use clean::{AccessTimes, RemovalTime};
 pub(crate) use conversion::{ATTRIBUTES_FILE_NAME, Conversion, ConversionReport};
 pub(crate) use export::CommitBuilder;

@@ -1,487 +1,212 @@
-//! Finds the version that a saved file was based on, where that may not be the version on record:
-//! after a stale save, or after a directory, its state or its store was copied or restored.
+//! Selects the base of a changed file, where that may not be the directory's base.
+//!
+//! A later version is evidence only if the file has all of its changes. Any other file keeps its
+//! stored base, if there is one.
 
-use std::collections::HashSet;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
-use std::time::SystemTime;
+use std::collections::BTreeSet;
 
 use cdg_client::Document;
-use cdg_core::{HistoryFilter, MAIN_BRANCH};
-use cdg_delta::Operation;
+use cdg_core::HistoryFilter;
+use cdg_gate::{Protection, partition_hunks};
 use cdg_graph::{DeltaId, Frontier};
-use serde::{Deserialize, Serialize};
 
-use super::attribution::Attribution;
-use super::checkout_rules::is_initially_forced;
-use super::location::Location;
-use super::{Recorder, Timeouts, find_first_import, read_content};
-use crate::capture::index_editor::IndexEditor;
+use super::duplicates::reconcile_changes;
+use super::files::plan_updates;
+use super::{Recorder, read_content};
+use crate::diff::read_segments;
 use crate::disk::content::{FileChange, FileContent};
-use crate::disk::index::IndexEntry;
-use crate::disk::{STATE_DIRECTORY_NAME, is_recordable_path, join_path};
-use crate::error::{Error, IoContext, Result};
-use crate::lineage::is_replaced;
-use crate::migration::has_created_branch;
-use crate::renames::match_renames;
+use crate::error::{Error, Result};
+use crate::holds::list_changed_paths;
+use crate::renames::ProvenMoves;
 
-const CHECKPOINT_KEY: &str = "checkpoint";
+/// How many of a file's latest versions are compared with the disk.
+const MAX_CANDIDATE_COUNT: usize = 200;
 
-/// What the capture database knows of the store, so that either can be found to be a copy.
-#[derive(Serialize, Deserialize)]
-struct Checkpoint {
-    identity: Identity,
-    /// A fork's state is in its repository, so only this shows that its files were restored.
-    pointer_identity: Option<DirectoryIdentity>,
-    /// `None` if release 0.3 or earlier saved it.
-    location: Option<Location>,
-    branch: String,
-    version: Frontier,
-    has_index: bool,
-}
-
-/// The inode number and the creation time.
-type DirectoryIdentity = (u64, Option<SystemTime>);
-/// Identifies the directories of the database and of the store.
-type Identity = Vec<DirectoryIdentity>;
-
-fn identify_directory(path: PathBuf) -> Result<DirectoryIdentity> {
-    let metadata = path.metadata().add_context("inspect", &path)?;
-    Ok((metadata.ino(), metadata.created().ok()))
-}
-
-/// Returns the fork marker of `branch` in `head`, or else the thread's first import.
-pub fn find_start_version(
+/// Returns whether `saved` undoes none of the changes to the text file at `path` from `base` to `version`.
+fn keeps_changes(
     document: &mut Document,
-    branch: &str,
-    head: &Frontier,
-) -> Result<Frontier> {
-    for delta in document.list_history(head, HistoryFilter::ForksAndMerges)? {
-        let header = document.get_run_structure(delta)?;
-        if header.operation == Operation::Fork && *header.branch == *branch {
-            return Ok(delta.into());
-        }
+    [base, version]: [&Frontier; 2],
+    path: &str,
+    saved: &FileContent,
+) -> Result<bool> {
+    let (old, new) = (
+        document.find_file(base, path)?,
+        document.find_file(version, path)?,
+    );
+    let (Some(new), Some(text)) = (new, saved.as_mergeable_text()) else {
+        return Ok(false);
+    };
+    if new.blob.is_some() || (new.mode != saved.mode && old.is_none_or(|old| old.mode != new.mode))
+    {
+        return Ok(false);
     }
-    Ok(find_first_import(document, head)?
-        .into_iter()
-        .map(|(delta, _)| delta)
-        .collect())
+    let counts = document.count_actor_deltas(base)?;
+    let is_later = |delta: DeltaId| counts.get(&delta.actor) <= Some(&delta.sequence);
+    let protection = Protection {
+        segments: &read_segments(document, version, path, is_later)?,
+        ..Protection::default()
+    };
+    Ok(!partition_hunks(text, &protection, &[]).has_held_hunks())
 }
 
 impl Recorder<'_> {
-    fn read_identity(&self) -> Result<Identity> {
-        let layout = self.capture.get_layout();
-        [layout.get_thread_directory(), layout.get_store_directory()]
-            .into_iter()
-            .map(identify_directory)
-            .collect()
-    }
-
-    fn read_location(&self) -> Result<Location> {
-        Location::read(self.capture.get_layout().get_repository_directory())
-    }
-
-    fn read_pointer_identity(&self) -> Option<DirectoryIdentity> {
-        identify_directory(
-            self.capture
-                .get_layout()
-                .get_root()
-                .join(STATE_DIRECTORY_NAME),
-        )
-        .ok()
-    }
-
-    /// Resets the base of a fork that has been restored without its state. Returns whether it has.
-    fn reset_restored_fork(&mut self, checkpoint: Option<&Checkpoint>) -> Result<bool> {
-        let identities = checkpoint
-            .and_then(|checkpoint| checkpoint.pointer_identity)
-            .zip(self.read_pointer_identity());
-        if identities.is_none_or(|(old, new)| old == new) {
-            return Ok(false);
-        }
-        self.drain_spool(Timeouts::NONE)?;
-        let (head, branch) = (
-            self.replica.get_head()?,
-            self.replica.get_branch().to_owned(),
-        );
-        self.state.base = find_start_version(self.replica.get_document(), &branch, &head)?;
-        self.state.path_bases.clear();
-        self.state.copied_version = Some(self.state.base.clone());
-        Ok(true)
-    }
-
-    /// Notes that the file index describes the store's present state, or that it has been dropped.
-    pub fn save_checkpoint(&self, has_index: bool) -> Result<()> {
-        self.replica.get_store().flush()?;
-        let mut location = self.read_location()?;
-        if let Some(old) = self.load_checkpoint()?.and_then(|old| old.location) {
-            location.inherit_machine_ids(old);
-        }
-        let checkpoint = Checkpoint {
-            location: Some(location),
-            identity: self.read_identity()?,
-            pointer_identity: self.read_pointer_identity(),
-            branch: self.replica.get_branch().to_owned(),
-            version: self.state.base.clone(),
-            has_index,
-        };
-        self.capture
-            .get_database()
-            .set_value(CHECKPOINT_KEY, &checkpoint)
-    }
-
-    fn load_checkpoint(&self) -> Result<Option<Checkpoint>> {
-        self.capture.get_database().get_value(CHECKPOINT_KEY)
-    }
-
-    /// Returns whether the directory's state or its store has been copied, rolled back or replaced.
-    /// The host may then have deltas that the disk already shows.
-    pub fn is_copy(&mut self) -> Result<bool> {
-        let Some(checkpoint) = self.load_checkpoint()? else {
-            return Ok(false);
-        };
-        let location = self.read_location()?;
-        Ok(self.has_copied_files(&checkpoint)?
-            || (checkpoint.location).is_some_and(|old| location.is_snapshot_of(&old)))
-    }
-
-    /// Unlike a snapshot, a copy of single files may be incomplete.
-    fn has_copied_files(&mut self, checkpoint: &Checkpoint) -> Result<bool> {
-        let graph = self.replica.get_document().get_graph();
-        Ok(!checkpoint
-            .version
-            .iter()
-            .all(|delta| graph.contains(*delta))
-            || checkpoint.identity != self.read_identity()?)
-    }
-
-    /// Rebuilds the file index from the store, unless it is known to describe it.
-    pub fn verify_index(&mut self) -> Result<()> {
-        self.migrate_filtered_files()?;
-        self.correct_migrated_ownership()?;
-        let (checkpoint, is_copy) = (self.load_checkpoint()?, self.is_copy()?);
-        if self.state.branches.current.is_none() {
-            self.restore_branch(checkpoint.as_ref())?;
-        } else if !is_copy
-            && !self.reset_restored_fork(checkpoint.as_ref())?
-            && checkpoint
-                .as_ref()
-                .is_some_and(|checkpoint| checkpoint.has_index)
-        {
-            return Ok(());
-        }
-        if let Some(checkpoint) = checkpoint.filter(|_| is_copy) {
-            self.state.branches.owned.clear();
-            self.state.is_source_name_shared = true;
-            if self.has_copied_files(&checkpoint)? {
-                self.state.copied_version = Some(self.state.base.clone());
-            }
-        }
-        let head = self.replica.get_head()?;
-        let paths = self.list_outdated_paths(&head)?;
-        self.update_state(|state| state.unverified_paths = paths)?;
-        self.rebuild_index()?;
-        self.save_checkpoint(true)
-    }
-
-    /// Chooses the branch of a directory whose state is from format 1, or is not in the store.
-    fn restore_branch(&mut self, checkpoint: Option<&Checkpoint>) -> Result<()> {
-        let layout = self.capture.get_layout();
-        let document = self.replica.get_document();
-        let branch = checkpoint.map_or(layout.get_first_branch(), |checkpoint| &checkpoint.branch);
-        let missing_branch = Some(branch).filter(|branch| document.get_head(branch).is_err());
-        let branch = missing_branch.map_or(branch, |_| MAIN_BRANCH);
-        let head = document.get_head(branch)?;
-        if head.is_empty() && checkpoint.is_some_and(|checkpoint| !checkpoint.version.is_empty()) {
-            return Err(Error::EmptyStore(layout.get_thread().to_owned()));
-        }
-        if self.state.base.is_empty() {
-            self.state.source_name = layout.get_original_id().map(str::to_owned);
-            self.state.is_source_name_shared = self.state.source_name.is_some();
-            let import = find_first_import(document, &head)?;
-            let mut base = Frontier::from_iter(import.into_iter().map(|(delta, _)| delta));
-            // Nothing has been recorded since the index was dropped, as before pruning.
-            if let Some(checkpoint) = checkpoint.filter(|checkpoint| !checkpoint.has_index)
-                && document
-                    .contains_version(&head, &checkpoint.version)
-                    .unwrap_or(false)
-            {
-                base = checkpoint.version.clone();
-            }
-            self.state.copied_version = Some(base.clone());
-            return match missing_branch {
-                // The files of another branch are not edits of `main`.
-                Some(name) => self.start_branch(name, base),
-                None => self.join_branch(branch, base, false),
-            };
-        }
-        // Format 1 does not say whether a guest has made edits, which must stay on its disk.
-        self.state.branches.has_edits = true;
-        let is_owner = has_created_branch(layout, document, &head)? == Some(true);
-        self.join_branch(branch, self.state.base.clone(), is_owner)
-    }
-
-    /// Gives each file the entry of its base, so that the next scan compares the disk with the store.
-    fn rebuild_index(&mut self) -> Result<()> {
-        let _lock = self
-            .capture
-            .get_layout()
-            .acquire_lock(crate::layout::LockKind::Scan)?;
-        let database = self.capture.get_database();
-        let mut index = IndexEditor::new(database);
-        let mut paths: HashSet<String> = self.state.path_bases.keys().cloned().collect();
-        paths.extend(
-            (self.replica.get_document())
-                .list_files(&self.state.base)?
-                .iter()
-                .map(|file| file.path.to_string()),
-        );
-        for directory in database.list_directories()? {
-            paths.extend(
-                index
-                    .get_directory(&directory)?
-                    .files
-                    .keys()
-                    .map(|name| join_path(&directory, name)),
-            );
-        }
-        let mut import_rules = self.load_import_rules(&self.state.base.clone())?;
-        let unimported_files = self.capture.load_unimported_files()?;
-        paths.extend(unimported_files.keys().cloned());
-        for path in self.state.overlays.get_paths() {
-            paths.remove(path);
-            // The base lacks the disk's content, so the next scan reads it.
-            let (is_forced, entry) = (true, IndexEntry::UNREAD);
-            index.insert_entry(path, IndexEntry { is_forced, ..entry })?;
-        }
-        // The entry of such a file is ahead of its base.
-        for path in database
-            .list_spooled_paths()?
-            .iter()
-            .chain(self.state.branches.list_deferred_paths())
-        {
-            paths.remove(path);
-        }
-        for path in paths.iter().filter(|path| is_recordable_path(path)) {
-            let may_hold_redacted_text = self.may_hold_redacted_text(path)?;
-            let (document, base) = (self.replica.get_document(), self.state.get_base(path));
-            let Some(file) = document.find_file(base, path)? else {
-                match unimported_files.get(path) {
-                    Some(entry) => index.insert_entry(path, *entry)?,
-                    None => index.forget_entry(path)?,
-                }
-                continue;
-            };
-            let entry = match file.blob.or(file.imported_blob) {
-                Some(blob) => IndexEntry::from_blob(blob, file.mode),
-                // The hash of the placeholders would say that they have reached the disk.
-                None if may_hold_redacted_text => {
-                    IndexEntry::from_blob(IndexEntry::UNREAD.blob, file.mode)
-                }
-                None => IndexEntry::new(&FileContent {
-                    mode: file.mode,
-                    bytes: document.read_file_bytes(base, path)?,
-                }),
-            };
-            match index.get_entry(path)? {
-                Some(old) if old.has_same_content(&entry) => {}
-                old => index.insert_entry(
-                    path,
-                    IndexEntry {
-                        is_forced: match old {
-                            Some(old) => old.is_forced,
-                            None => is_initially_forced(
-                                import_rules.as_mut(),
-                                document,
-                                Some(file.file),
-                                path,
-                            )?,
-                        },
-                        ..entry
-                    },
-                )?,
-            }
-        }
-        database.run_transaction(|| {
-            self.capture.invalidate_rules()?;
-            index.save()
-        })
-    }
-
-    /// Returns a version of the branch that has no file at `path`, and none of `absent_changes`. It prefers
-    /// one before another directory's git change, since a base that contains that change brings it to this disk.
-    fn find_version_without(
-        &mut self,
-        path: &str,
-        absent_changes: &[DeltaId],
-    ) -> Result<Option<Frontier>> {
-        let (head, base) = (self.replica.get_head()?, self.state.base.clone());
-        let mut versions = Vec::new();
-        if let Some(version) = self.find_foreign_git_change(&head)? {
-            versions.push(self.join_versions([&base, &version]));
-            let document = self.replica.get_document();
-            if let Some(entry) = document.find_file(self.state.get_base(path), path)? {
-                let mut deltas = document.list_history(&head, HistoryFilter::File(entry.file))?;
-                let graph = document.get_graph();
-                deltas.retain(|delta| {
-                    !(absent_changes.iter()).any(|change| graph.is_ancestor(*change, *delta))
-                });
-                deltas.extend(base.iter());
-                versions.push(graph.reduce_frontier(&deltas));
-            }
-        }
-        versions.extend(absent_changes.is_empty().then_some(head));
-        for version in versions {
-            if self
-                .replica
-                .get_document()
-                .find_file(&version, path)?
-                .is_none()
-            {
-                return Ok(Some(version));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Prepares to record the edits in `changes`: gives a file its own base, if it shows another
-    /// version than the one on record. Returns the paths of those files.
+    /// Gives each file of `changes` its own base, if it shows a later version than the one on record.
+    /// Returns the paths of those files.
     pub(super) fn select_bases<'c>(
         &mut self,
         changes: &'c [FileChange],
-        attribution: &Attribution,
+        moves: &ProvenMoves,
     ) -> Result<Vec<&'c String>> {
-        let mut paths = Vec::new();
         self.create_deferred_branch()?;
-        let absent_changes = self.list_absent_git_changes(changes)?;
-        let moves = self.find_moves(changes, &absent_changes)?;
-        let moved_paths: HashSet<&String> = moves.iter().flatten().copied().collect();
+        let (mut paths, mut absent_changes) = (Vec::new(), None);
         for change in changes {
-            let (path, content) = (&change.path, &self.mask_for_comparison(change)?);
-            let is_moved = moved_paths.contains(path);
-            if !is_moved && content.is_none() {
-                self.saved_paths.insert(path.clone());
+            if !self.state.unverified_paths.contains(&change.path) {
+                continue;
             }
-            let base = match content {
-                _ if is_moved => None,
-                None if self.is_deliberate_removal(path, attribution) => self
-                    .find_version_without(path, &absent_changes)?
-                    .filter(|_| self.state.unverified_paths.contains(path)),
-                _ if self.state.unverified_paths.contains(path) => {
-                    let later = match content {
-                        Some(content) => {
-                            self.create_closest_base(path, content, &absent_changes)?
-                        }
-                        // The thread may already have this removal or move.
-                        None => self.find_version_without(path, &absent_changes)?,
-                    };
-                    match later {
-                        None => self.find_copied_base(path, path, content.as_ref())?,
-                        later => later,
-                    }
-                }
-                _ if let Some(base) = self.find_copied_base(path, path, content.as_ref())? => {
-                    Some(base)
-                }
-                Some(content) => self.find_stale_base(path, content, attribution)?,
-                None => None,
+            let absent_changes = match &absent_changes {
+                Some(deltas) => deltas,
+                None => absent_changes.insert(self.list_absent_git_changes(changes)?),
             };
-            if let Some(base) = base {
-                self.state.path_bases.insert(path.clone(), base);
-                paths.push(path);
+            let content = self.mask_for_comparison(change)?;
+            if let Some(base) =
+                self.find_later_base(&change.path, content.as_ref(), absent_changes)?
+            {
+                self.state.path_bases.insert(change.path.clone(), base);
+                paths.push(&change.path);
             }
         }
-        // Both halves of a move must have one base.
-        let mut shelved_moves = Vec::new();
-        for [from, to] in moves {
-            let index = changes.binary_search_by_key(&to, |change| &change.path);
-            let content = index.ok().and_then(|index| changes[index].content.as_ref());
-            let mut base = match content {
-                Some(content) if self.state.unverified_paths.contains(from) => {
-                    self.create_closest_base(from, content, &absent_changes)?
-                }
-                Some(content) => self.find_copied_base(from, to, Some(content))?,
-                None => None,
-            };
-            // An editor keeps its buffer across a move.
-            if base.is_none()
-                && (self.replica.get_document())
-                    .find_file(self.state.get_base(to), to)?
-                    .is_none()
-                && let Ok(index) = index
-                && let Some(saved) = self.mask_for_comparison(&changes[index])?
-            {
-                let recorded =
-                    read_content(self.replica.get_document(), self.state.get_base(from), from)?;
-                if recorded.as_ref() != Some(&saved) {
-                    base = self.find_stale_base(from, &saved, attribution)?;
-                }
-                shelved_moves.push([from.clone(), to.clone()]);
-            }
-            if let Some(base) = base {
-                self.state.path_bases.insert(from.clone(), base);
-                paths.push(from);
-            }
-            if let Some(base) = self.state.path_bases.get(from).cloned()
-                && (self.replica.get_document())
-                    .find_file(self.state.get_base(to), to)?
-                    .is_none()
-            {
-                self.state.path_bases.entry(to.clone()).or_insert(base);
-            }
-        }
-        // The shelves replace what the new paths had. All other bases of moved paths are obsolete.
-        let new_paths = HashSet::<_>::from_iter(shelved_moves.iter().map(|[_, to]| to));
-        self.saved_paths.extend(new_paths.iter().copied().cloned());
-        self.shelve_moved_bases(&shelved_moves, None)?;
-        self.saved_paths
-            .extend(moved_paths.difference(&new_paths).copied().cloned());
+        let mut changes = changes.to_vec();
+        changes.retain(|change| !paths.contains(&&change.path));
+        self.share_moved_bases(&changes, moves)?;
         Ok(paths)
     }
 
-    /// Returns whether the file at `path` of a copied directory was removed by `git rm` or by a call
-    /// that names it, and so is not one that the copying missed.
-    fn is_deliberate_removal(&self, path: &str, attribution: &Attribution) -> bool {
-        self.state.copied_version.is_some()
-            && (attribution.has_removing_call(path)
-                || (self.capture.get_checkout())
-                    .is_some_and(|repository| repository.has_staged_removal(path)))
+    /// Gives the new path of each moved file the base of its old path, so that both are in one group.
+    fn share_moved_bases(&mut self, changes: &[FileChange], moves: &ProvenMoves) -> Result<()> {
+        let path_bases = &mut self.state.path_bases;
+        let bases = changes
+            .iter()
+            .filter_map(|change| path_bases.get(&change.path));
+        let document = self.replica.get_document();
+        for base in BTreeSet::from_iter(bases.filter(|_| changes.len() > 1).cloned()) {
+            let mut candidates = Vec::new();
+            for change in changes {
+                let is_candidate = match path_bases.get(&change.path) {
+                    Some(path_base) => *path_base == base,
+                    None => {
+                        document
+                            .find_file(&self.state.base, &change.path)?
+                            .is_none()
+                            && document.find_file(&base, &change.path)?.is_none()
+                    }
+                };
+                candidates.extend(is_candidate.then(|| change.clone()));
+            }
+            for update in plan_updates(document, &base, &candidates, moves)? {
+                if let (Some(_), Some((path, _))) = (update.old, update.new) {
+                    path_bases.insert(path, base.clone());
+                }
+            }
+        }
+        Ok(())
     }
 
-    /// Lists the old and the new path of each moved file, if any file may not show the directory's base.
-    fn find_moves<'c>(
+    /// Lists the changes by another directory's git that the disk, which has `changes`, is not known to
+    /// show. A base that contained one of them would bring it to this disk.
+    fn list_absent_git_changes(&mut self, changes: &[FileChange]) -> Result<Vec<DeltaId>> {
+        let (head, mut deltas) = (self.replica.get_head()?, Vec::new());
+        if self.find_foreign_git_change(&head)?.is_none() {
+            return Ok(deltas);
+        }
+        let document = self.replica.get_document();
+        for change in document.list_unmerged_git_changes(&head, &self.state.base)? {
+            let (mut has_old_file, mut has_new_file) = (false, false);
+            for path in list_changed_paths(document, &[change.delta], &[change.last_delta])? {
+                let saved = match changes.binary_search_by_key(&&path, |change| &change.path) {
+                    Ok(index) => changes[index].content.clone(),
+                    Err(_) => read_content(document, &self.state.get_shown_version(&path), &path)?,
+                };
+                let mut is_saved = |version: &[DeltaId]| {
+                    Ok::<_, Error>(read_content(document, version, &path)? == saved)
+                };
+                // A later change may undo this one, as `git stash pop` does.
+                let is_new = is_saved(&[change.last_delta])? || is_saved(&head)?;
+                has_new_file |= is_new;
+                has_old_file |= !is_new && is_saved(&[change.delta])?;
+            }
+            deltas.extend((has_old_file || !has_new_file).then_some(change.delta));
+        }
+        Ok(deltas)
+    }
+
+    /// Returns the newest version after the base of `path` that has none of `absent_changes`, and in
+    /// which its file is `saved`, or else has only changes that `saved` has too. If the directory's base is
+    /// lost, the last resort is the newest version: the gate then holds whatever `saved` lacks.
+    fn find_later_base(
         &mut self,
-        changes: &'c [FileChange],
+        path: &str,
+        saved: Option<&FileContent>,
         absent_changes: &[DeltaId],
-    ) -> Result<Vec<[&'c String; 2]>> {
-        let mut has_own_base = false;
-        for FileChange { path, .. } in changes.iter().filter(|_| changes.len() > 1) {
-            has_own_base = has_own_base
-                || self.state.copied_version.is_some()
-                || self.state.unverified_paths.contains(path)
-                || self.state.path_bases.contains_key(path)
-                || !self.load_older_bases(path)?.is_empty()
-                || self.has_shelved_bases(path)?;
+    ) -> Result<Option<Frontier>> {
+        let (head, base) = (self.replica.get_head()?, self.state.get_base(path).clone());
+        let document = self.replica.get_document();
+        if read_content(document, &base, path)?.as_ref() == saved {
+            return Ok(None);
         }
-        let (mut removed, mut created) = ((Vec::new(), Vec::new()), (Vec::new(), Vec::new()));
-        for FileChange { path, content } in changes.iter().filter(|_| has_own_base) {
-            let old = read_content(self.replica.get_document(), self.state.get_base(path), path)?;
-            let pair = old.as_ref().zip(content.as_ref());
-            if pair.is_none_or(|(old, new)| old.bytes != new.bytes && is_replaced(old, new)) {
-                removed.extend(old.map(|old| (path, (path.clone(), old))));
-                created.extend(content.clone().map(|new| (path, (path.clone(), new))));
+        // Another file may have taken the path since the base.
+        let entries = [
+            document.find_file(&head, path)?,
+            document.find_file(&base, path)?,
+        ];
+        let mut files = Vec::from_iter(entries.into_iter().flatten().map(|entry| entry.file));
+        files.dedup();
+        let mut deltas = Vec::new();
+        for filter in files.into_iter().map(HistoryFilter::File) {
+            deltas.extend(document.list_recent_history(
+                &head,
+                filter,
+                None,
+                MAX_CANDIDATE_COUNT,
+            )?);
+        }
+        let graph = document.get_graph();
+        deltas.retain(|delta| {
+            !(absent_changes.iter()).any(|change| graph.is_ancestor(*change, *delta))
+        });
+        let newest = graph.reduce_frontier(&[&base[..], &deltas].concat());
+        let versions = deltas
+            .iter()
+            .map(|delta| graph.reduce_frontier(&[&base[..], &[*delta]].concat()));
+        let mut versions = Vec::from_iter([newest.clone()].into_iter().chain(versions));
+        versions.retain(|version| *version != base);
+        versions.dedup();
+        for version in &versions {
+            if read_content(document, version, path)?.as_ref() == saved {
+                return self.remove_base_duplicates(path, version.clone()).map(Some);
             }
         }
-        let mut moves = Vec::new();
-        for (from, to) in match_renames(&Vec::from_iter(&removed.1), &Vec::from_iter(&created.1)) {
-            let (paths, saved) = ([removed.0[from], created.0[to]], &created.1[to].1);
-            // The thread may already have a move to an unverified path.
-            if !self.state.unverified_paths.contains(paths[1])
-                || self.is_unrecorded_move(paths.map(String::as_str), saved, absent_changes)?
+        for version in &versions {
+            if let Some(saved) = saved
+                && keeps_changes(document, [&base, version], path, saved)?
             {
-                moves.push(paths);
+                return self.remove_base_duplicates(path, version.clone()).map(Some);
             }
         }
-        Ok(moves)
+        Ok(Some(newest).filter(|newest| self.state.is_base_lost && *newest != base))
+    }
+
+    /// Returns `version` without the duplicates of what this directory has already recorded again. A delta
+    /// whose version had both copies would count as a decision to keep them.
+    fn remove_base_duplicates(&mut self, path: &str, version: Frontier) -> Result<Frontier> {
+        let base = self.restrict_to_branch(self.state.get_base(path).clone())?;
+        if base.is_empty() {
+            return Ok(version);
+        }
+        let tips = Vec::from_iter(version.iter().copied().filter(|tip| !base.contains(tip)));
+        let merged = reconcile_changes(self.replica, &base, &tips)?;
+        let document = self.replica.get_document();
+        let is_equal =
+            read_content(document, &merged, path)? == read_content(document, &version, path)?;
+        Ok(if is_equal { merged } else { version })
     }
 }

@@ -22,10 +22,11 @@ use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::git_records::{IMPORT_AUTHOR, find_first_import, list_git_changes};
-use crate::lineage::{
+use crate::holds::parse_held_branch;
+use crate::renames::match_renames;
+use crate::similarity::{
     is_intermediate, is_replaced, lacks_whole_change, measure_distance, undoes_change,
 };
-use crate::renames::match_renames;
 use crate::state_files::generate_id;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -138,8 +139,21 @@ impl BranchState {
 
 /// The message becomes the cause of the later writes.
 pub fn append_import_message(transaction: &mut Transaction<'_>, commit: &str) -> Result<DeltaId> {
-    let text = format!("Imported from git commit {commit}.");
-    Cause::begin_system_change(transaction, IMPORT_AUTHOR, &text)
+    Cause::begin_system_change(transaction, IMPORT_AUTHOR, &format_import_text(commit))
+}
+
+fn format_import_text(commit: &str) -> String {
+    format!("Imported from git commit {commit}.")
+}
+
+/// Returns the cause of a change by git that is held entirely. The branch gets no record of it.
+pub(super) fn create_git_cause(record: &GitRecord) -> Cause {
+    let external_id = format!("held:{}", record.commit);
+    Cause::create_exact(
+        IMPORT_AUTHOR,
+        &format_import_text(&record.commit),
+        &external_id,
+    )
 }
 
 /// Writes `record`, which precedes the changes that it describes. Returns their cause.
@@ -243,7 +257,7 @@ impl Recorder<'_> {
         self.merge_bases(&bases)
     }
 
-    fn is_owner(&self) -> bool {
+    pub(super) fn is_owner(&self) -> bool {
         let branch = self.replica.get_branch();
         let is_second_start = branch == MAIN_BRANCH
             && self
@@ -292,24 +306,31 @@ impl Recorder<'_> {
     /// The caller saves the state.
     fn fork_branch(&mut self, name: &str, version: &Frontier) -> Result<()> {
         let state = self.state.clone();
-        let bases = state
-            .path_bases
-            .values()
-            .chain(state.displaced_bases.values());
+        let mut bases = Vec::from_iter(state.path_bases.values().cloned());
+        let head = self.replica.get_head()?;
+        for base in state.displaced_bases.values() {
+            // It may end with a hold.
+            bases.push(
+                self.replica
+                    .get_document()
+                    .intersect_versions(base, &head)?,
+            );
+        }
         let (branch, version) = (
             self.find_free_name(name),
-            self.merge_bases(bases.chain([version]))?,
+            self.merge_bases(bases.iter().chain([version]))?,
         );
         let marker = self.replica.create_branch(&branch, Some(&version), None)?;
         if version == state.base {
             self.state.base = marker;
         }
+        self.has_created_branch = true;
         self.enter_branch(&branch, true)
     }
 
     /// Joins the thread on a new branch. The disk shows `base`, and the caller saves the state.
     pub fn start_branch(&mut self, name: &str, base: Frontier) -> Result<()> {
-        self.state.base = base;
+        (self.state.start_version, self.state.base) = (base.clone(), base);
         self.fork_branch(name, &Frontier::default())
     }
 
@@ -433,7 +454,7 @@ impl Recorder<'_> {
             let saved = contents.get(new_path.unwrap_or(&path));
             let recorded = read_content(
                 self.replica.get_document(),
-                self.state.get_base(&path),
+                &self.state.get_shown_version(&path),
                 &path,
             )?;
             let (Some(Some(source)), Some(Some(saved))) = (files.get(&path), saved) else {
@@ -445,11 +466,6 @@ impl Recorder<'_> {
                 continue;
             };
             let is_created = recorded.is_none() && new_path.is_none();
-            let is_stale = change.unindexed_paths.contains(&path) && {
-                let distance = measure_distance(Some(source), saved);
-                (self.read_outdated_contents(&path)?.iter())
-                    .any(|older| measure_distance(Some(older), saved) <= distance)
-            };
             let has_stayed = new_path.is_some()
                 && (recorded.as_ref().zip(content.as_ref()))
                     .is_some_and(|(old, new)| !is_replaced(old, new));
@@ -457,7 +473,7 @@ impl Recorder<'_> {
                 restored.push((path.clone(), saved.clone()));
             }
             let is_written = match change.has_reset {
-                _ if (is_stale || has_stayed) && !deferred_paths.contains(&path) => false,
+                _ if has_stayed && !deferred_paths.contains(&path) => false,
                 true => {
                     deferred_paths.contains(&path)
                         || measure_distance(Some(source), saved)
@@ -471,14 +487,11 @@ impl Recorder<'_> {
                                 || lacks_whole_change([source, &recorded, saved]))
                     }
                     // Git restores a file that a remote change has moved or removed.
-                    None => !self.load_older_bases(&path)?.is_empty(),
+                    None => self.has_received_change(&path)?,
                 },
             };
             if !is_written && (new_path.is_some() || change.edited_paths.contains(&path)) {
                 files.remove(&path);
-            } else if is_created && self.has_older_content(&path, saved)? {
-                // Git has restored the staged file, which is in no commit.
-                files.insert(path, Some(saved.clone()));
             }
         }
         // A file that has moved back to an earlier path resembles git's content for that path.
@@ -503,19 +516,6 @@ impl Recorder<'_> {
         Ok(())
     }
 
-    /// Returns whether `path` had `content` when a remote change last replaced it on disk.
-    fn has_older_content(&mut self, path: &str, content: &FileContent) -> Result<bool> {
-        let Some(base) = self.load_older_bases(path)?.pop() else {
-            return Ok(false);
-        };
-        let document = self.replica.get_document();
-        // A store that was rolled back lacks some of the older bases.
-        Ok(base
-            .iter()
-            .all(|delta| document.get_graph().contains(*delta))
-            && read_content(document, &base, path)?.as_ref() == Some(content))
-    }
-
     fn leave_git_branch(&mut self, git_branch: &str, record: &GitRecord) {
         let branches = &mut self.state.branches;
         if branches.deferred.is_none() {
@@ -536,14 +536,16 @@ impl Recorder<'_> {
     /// Continues `left`, and adds to `files` where the disk may differ from it, such
     /// as in the uncommitted changes that git has carried along.
     fn return_to_branch(&mut self, mut left: LeftBranch, files: &mut Files) -> Result<()> {
-        let mut carried_paths = Vec::new();
+        let (mut carried_paths, mut holds) = (Vec::new(), self.state.holds.clone());
+        holds.retain(|hold| !hold.paths.is_empty());
         for path in self
             .list_outdated_paths(&left.base)?
             .into_iter()
             .chain(left.path_bases.keys().cloned())
+            .chain(holds.iter().flat_map(|hold| hold.paths.iter().cloned()))
         {
             if let Entry::Vacant(file) = files.entry(path) {
-                let base = self.state.get_base(file.key());
+                let base = &self.state.get_shown_version(file.key());
                 let content = read_content(self.replica.get_document(), base, file.key())?;
                 let content = self.convert_to_disk(file.key(), content)?;
                 carried_paths.push(file.key().clone());
@@ -551,6 +553,11 @@ impl Recorder<'_> {
             }
         }
         self.index_files(&carried_paths)?;
+        // The gate holds the carried changes again, if they undo a change of that branch.
+        self.end_holds(
+            &holds,
+            "Ended, because git has changed the directory's branch.",
+        )?;
         let head = self.replica.switch_branch(&left.branch)?;
         // A file that has merged later deltas of that branch must not insert their text again.
         let mut shared_versions = BTreeMap::new();
@@ -629,16 +636,22 @@ impl Recorder<'_> {
         let files = files.into_iter();
         let mut files = Vec::from_iter(files.map(|(path, content)| FileChange { path, content }));
         self.apply_overlays(&mut files, Some(&record.commit), time_ms)?;
-        let mut changes = Vec::new();
+        let (mut changes, mut has_new_change) = (Vec::new(), false);
         for file in files {
-            let (document, base) = (self.replica.get_document(), self.state.get_base(&file.path));
-            if read_content(document, base, &file.path)? != file.content {
+            let (document, shown) = (
+                self.replica.get_document(),
+                self.state.get_shown_version(&file.path),
+            );
+            if read_content(document, &shown, &file.path)? != file.content {
+                // A change that only ends a hold leaves the branch as it is.
+                let base = self.state.get_base(&file.path);
+                has_new_change |=
+                    *base == shown || read_content(document, base, &file.path)? != file.content;
                 changes.push(file);
             }
         }
-        self.index_older_bases(&changes)?;
-        self.shelve_older_bases(&changes)?;
-        if !changes.is_empty() && !self.is_owner() {
+        self.index_replaced_versions(&changes)?;
+        if has_new_change && !self.is_owner() {
             self.leave_branch(&Frontier::default(), true)?;
         }
         self.record_changes(changes, &Origin::Git(record), time_ms)?;
@@ -746,6 +759,10 @@ impl Recorder<'_> {
         for path in self.list_outdated_paths(&head)? {
             let base = self.state.get_base(&path).clone();
             self.state.path_bases.insert(path, base);
+        }
+        self.receive_missing_deltas(&head)?;
+        for hold in &mut self.state.holds {
+            hold.is_hidden = parse_held_branch(&hold.branch, branch).is_none();
         }
         let branches = &mut self.state.branches;
         (

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::checkout_rules::{ImportRules, is_initially_forced};
 use super::journal::{BatchFilter, JournalBatch};
 use super::markers::MarkerAction;
-use super::state::PendingCheckout;
+use super::state::{PendingCheckout, ShownHold, add_tips};
 use super::{Recorder, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
@@ -30,8 +30,7 @@ use crate::disk::content::FileContent;
 use crate::disk::durability::MAX_FSYNC_COUNT;
 use crate::disk::handle::DirectoryHandle;
 
-use crate::capture::spool::Observation;
-use crate::disk::scan::Scope;
+use crate::capture::spool::{Observation, SpoolEntry};
 use crate::disk::write::{FileWrite, StagedFile, WriteError, sync_directory};
 use crate::disk::{list_ancestors, split_path};
 use crate::error::{IoContext, Result};
@@ -89,6 +88,9 @@ impl CheckoutReport {
 struct CheckoutResult {
     checkout: PendingCheckout,
     path_bases: BTreeMap<String, Frontier>,
+    /// `None` if the checkout has changed no hold.
+    #[serde(default)]
+    holds: Option<Vec<ShownHold>>,
     redaction_count: usize,
     blocked_files: Vec<BlockedFile>,
     /// The overlaid paths at which the disk now has the file of the target.
@@ -99,6 +101,8 @@ struct CheckoutResult {
 /// The effects of a running checkout.
 struct CheckoutProgress<'a> {
     checkout: &'a PendingCheckout,
+    /// The target with its holds.
+    version: &'a Frontier,
     root: &'a DirectoryHandle,
     is_bulk: bool,
     has_creations: bool,
@@ -114,7 +118,7 @@ struct CheckoutProgress<'a> {
 }
 
 impl Recorder<'_> {
-    /// `is_requested` says that the user asked for the changes, as by a merge, and so knows of them.
+    /// `is_requested` says that the user asked for the changes, as by a merge.
     pub fn check_out_head(&mut self, is_requested: bool) -> Result<CheckoutReport> {
         self.collect_displaced_files(BatchFilter::Expired)?;
         let Some(target) = self.prepare_target()? else {
@@ -123,8 +127,10 @@ impl Recorder<'_> {
         let mut paths = self.list_outdated_paths(&target)?;
         let markers = self.plan_markers(&target)?;
         paths.extend(markers.keys().cloned());
+        let hold_count = self.state.holds.len();
+        let holds = self.plan_holds(&target, &mut paths)?;
         if paths.is_empty() {
-            if self.state.base != target {
+            if self.state.base != target || self.state.holds.len() != hold_count {
                 self.update_state(|state| {
                     state.base = target;
                     state.unverified_paths.clear();
@@ -133,7 +139,7 @@ impl Recorder<'_> {
             return Ok(CheckoutReport::default());
         }
         let redaction_count = self.replica.get_document().get_redaction_count();
-        self.check_out_paths(target, paths, markers, redaction_count, is_requested)
+        self.check_out_paths(target, holds, paths, markers, redaction_count, is_requested)
     }
 
     /// Writes the recorded content of the files that a power loss has emptied, and no remote change.
@@ -141,7 +147,7 @@ impl Recorder<'_> {
         let (base, mut paths) = (self.state.base.clone(), BTreeSet::new());
         let document = self.replica.get_document();
         for (path, path_base) in &self.state.path_bases {
-            if self.capture.has_emptied_flag(path)?
+            if self.state.emptied_paths.contains(path)
                 && read_content(document, path_base, path)? == read_content(document, &base, path)?
             {
                 paths.insert(path.clone());
@@ -152,22 +158,26 @@ impl Recorder<'_> {
         }
         if !paths.is_empty() {
             let redaction_count = self.state.redaction_count;
-            self.check_out_paths(base, paths, BTreeMap::new(), redaction_count, false)?;
+            let mut holds = self.state.holds.clone();
+            holds.retain(|hold| !hold.paths.is_disjoint(&paths));
+            self.check_out_paths(base, holds, paths, BTreeMap::new(), redaction_count, false)?;
         }
         self.capture.remove_rewrite_request()
     }
 
-    /// Writes `paths` as they are in `target`. Every other file must be equal in the directory's base
+    /// Writes `paths` as they are in `target` with `holds`. Every other file must be equal in the directory's base
     /// and `target`, or have its own base. If no file is blocked, the disk then reflects `redaction_count` redactions.
     fn check_out_paths(
         &mut self,
         target: Frontier,
+        holds: Vec<ShownHold>,
         mut paths: BTreeSet<String>,
         markers: BTreeMap<String, MarkerAction>,
         mut redaction_count: usize,
         is_requested: bool,
     ) -> Result<CheckoutReport> {
-        let quarantined = self.plan_quarantined_writes(&target, &paths)?;
+        let version = add_tips(&target, &holds);
+        let quarantined = self.plan_quarantined_writes(&version, &paths)?;
         let (mut report, mut other_bases) =
             (CheckoutReport::default(), self.state.path_bases.clone());
         other_bases.retain(|path, _| !paths.contains(path));
@@ -195,14 +205,16 @@ impl Recorder<'_> {
         let checkout = PendingCheckout {
             nonce: rand::random(),
             target,
+            holds,
         };
         self.update_state(|state| state.pending_checkout = Some(checkout.clone()))?;
         self.replica.get_store().flush()?;
 
         let mut progress = CheckoutProgress {
-            private_paths: self.list_private_paths(&checkout.target, &paths, is_requested)?,
+            private_paths: self.list_private_paths(&version, &paths, is_requested)?,
             import_rules: self.load_import_rules(&checkout.target)?,
             checkout: &checkout,
+            version: &version,
             root: &self.capture.open_root()?,
             is_bulk: paths.len() > MAX_FSYNC_COUNT,
             has_creations: false,
@@ -244,7 +256,13 @@ impl Recorder<'_> {
             // A modified file may still hold redacted text.
             redaction_count = self.state.redaction_count;
         }
+        let mut state = self.state.clone();
+        for file in &report.blocked_files {
+            paths.remove(&file.path);
+        }
+        state.show_holds(&checkout.holds, |path| paths.contains(path));
         let result = CheckoutResult {
+            holds: Some(state.holds),
             checkout: checkout.clone(),
             path_bases: blocked_paths
                 .map(|path| (path.clone(), self.state.get_base(path).clone()))
@@ -266,9 +284,6 @@ impl Recorder<'_> {
             report.conflicted_paths =
                 self.list_conflicted_paths(&checkout.target, &report.updated_paths)?;
         }
-        if is_requested {
-            self.note_merge_conflicts(&report.conflicted_paths, &checkout.target)?;
-        }
         self.adopt_checkout_result()?;
         self.collect_displaced_files(BatchFilter::Expired)?;
         self.remove_unneeded_digests()?;
@@ -286,32 +301,26 @@ impl Recorder<'_> {
         Ok(paths.iter().map(ToString::to_string).collect())
     }
 
-    /// Lists the files that must keep their base, because of an open call or a spooled change.
-    /// Returns `None` if git may have changed the directory's branch.
+    /// Lists the files that must keep their base, because of a spooled change. Returns `None` if git may
+    /// have changed the directory's branch.
     fn list_paths_in_use(
         &self,
         outdated_paths: &BTreeSet<String>,
     ) -> Result<Option<BTreeSet<String>>> {
         let database = self.capture.get_database();
-        let mut paths =
-            BTreeSet::from_iter(self.state.list_open_call_paths(get_time_ms()).cloned());
-        for entry in database.list_entries()? {
-            match entry.observation {
-                Observation::Git(_) => return Ok(None),
-                Observation::Hook(event) if let Some(Scope::Paths(named)) = event.get_scope() => {
-                    paths.extend(named)
-                }
-                _ => {}
-            }
+        let is_git = |entry: &SpoolEntry| matches!(entry.observation, Observation::Git(_));
+        if database.list_entries()?.iter().any(is_git) {
+            return Ok(None);
         }
-        paths.retain(|path| outdated_paths.contains(path));
-        let spooled_paths = database.list_spooled_paths()?;
+        let mut paths = BTreeSet::from_iter(database.list_spooled_paths()?);
         // Both halves of a spooled move must have one base.
-        if spooled_paths
-            .iter()
-            .any(|path| outdated_paths.contains(path))
-        {
-            paths.extend(spooled_paths);
+        if paths.is_disjoint(outdated_paths) {
+            paths.clear();
+        }
+        for hold in &self.state.holds {
+            if !hold.paths.is_disjoint(&paths) {
+                paths.extend(hold.paths.iter().cloned());
+            }
         }
         Ok((!self.capture.has_unscanned_git_activity()?).then_some(paths))
     }
@@ -328,7 +337,7 @@ impl Recorder<'_> {
         if document.get_redaction_count() != self.state.redaction_count {
             // A file that is not on this disk, as outside a sparse checkout, holds no redacted text.
             let mut index = IndexEditor::new(self.capture.get_database());
-            for entry in document.list_files(target)? {
+            for entry in document.list_files(&add_tips(target, &self.state.holds))? {
                 let path = self.capture.get_layout().get_root().join(&*entry.path);
                 if index.get_entry(&entry.path)?.is_some() || path.try_exists().unwrap_or(true) {
                     entries.push(entry);
@@ -354,8 +363,8 @@ impl Recorder<'_> {
         paths: &BTreeSet<String>,
         progress: &mut CheckoutProgress<'_>,
     ) -> Result<()> {
-        let (root, target) = (progress.root, &progress.checkout.target);
-        let (mut moves, mut moved_permissions) = (Vec::new(), BTreeMap::new());
+        let (root, target) = (progress.root, progress.version);
+        let mut moved_permissions = BTreeMap::new();
         for diff in self
             .replica
             .get_document()
@@ -363,16 +372,12 @@ impl Recorder<'_> {
         {
             if let (Some(old), Some(new)) = (diff.old, diff.new)
                 && old.path != new.path
+                && old.mode != FileMode::Symlink
+                && let Some((_, metadata)) = root.find_file(&old.path)
             {
-                if old.mode != FileMode::Symlink
-                    && let Some((_, metadata)) = root.find_file(&old.path)
-                {
-                    moved_permissions.insert(new.path.clone(), metadata.get_permissions());
-                }
-                moves.push([old.path.to_string(), new.path.to_string()]);
+                moved_permissions.insert(new.path.clone(), metadata.get_permissions());
             }
         }
-        self.shelve_moved_bases(&moves, Some(target))?;
         // Removals come first, because a file can replace a directory, and the reverse.
         let mut removals = Vec::new();
         for path in paths {
@@ -415,7 +420,7 @@ impl Recorder<'_> {
         paths: &mut &[&'a String],
         progress: &mut CheckoutProgress<'_>,
     ) -> Result<Vec<FileWrite<'a>>> {
-        let (document, target) = (self.replica.get_document(), &progress.checkout.target);
+        let (document, target) = (self.replica.get_document(), progress.version);
         let (mut writes, mut byte_count) = (Vec::new(), 0);
         while byte_count < MAX_BATCH_BYTES && !paths.is_empty() {
             for (path, content) in read_next_contents(document, target, paths)? {
@@ -514,22 +519,19 @@ impl Recorder<'_> {
         let sync_batch =
             || sync_names(progress.root, &files, progress.is_bulk).add_context("sync", root_path);
         sync_batch()?;
-        let path_bases = files
-            .iter()
-            .filter_map(|file| self.state.path_bases.get_key_value(&file.swap.path));
+        let path_bases = files.iter().filter_map(|file| {
+            let version = self.state.get_shown_version(&file.swap.path);
+            (version != self.state.base).then(|| (file.swap.path.clone(), version))
+        });
         progress.journal.push(JournalBatch {
             checkout_nonce: progress.checkout.nonce,
             time_ms: get_time_ms(),
             base: self.state.base.clone(),
-            path_bases: path_bases
-                .map(|(path, base)| (path.clone(), base.clone()))
-                .collect(),
+            path_bases: path_bases.collect(),
             swaps: files.iter().map(|file| file.swap.clone()).collect(),
         });
         self.capture.get_database().run_transaction(|| {
             (files.iter()).try_for_each(|file| self.note_received_change(&file.swap.path))?;
-            let mut replaced = files.iter().filter(|file| file.swap.old_digest.is_some());
-            replaced.try_for_each(|file| self.add_older_base(&file.swap.path))?;
             self.save_journal(&progress.journal)
         })?;
 
@@ -550,7 +552,7 @@ impl Recorder<'_> {
                     // An undone exchange displaces the staged file.
                     batch
                         .path_bases
-                        .insert(path.clone(), progress.checkout.target.clone());
+                        .insert(path.clone(), progress.checkout.get_shown_version(path));
                 }
                 continue;
             }
@@ -573,11 +575,18 @@ impl Recorder<'_> {
             && result.checkout == *pending
         {
             self.update_state(|state| {
+                if state.base.is_empty() && state.start_version.is_empty() {
+                    state.start_version = result.checkout.target.clone();
+                }
                 state.base = result.checkout.target;
+                if let Some(holds) = result.holds {
+                    state.holds = holds;
+                }
                 state.path_bases = result.path_bases;
                 state.redaction_count = result.redaction_count;
                 state.pending_checkout = None;
                 (result.overlaid_paths.iter()).for_each(|path| state.overlays.remove_path(path));
+                (state.emptied_paths).retain(|path| state.path_bases.contains_key(path));
                 state
                     .unverified_paths
                     .retain(|path| state.path_bases.contains_key(path));

@@ -17,8 +17,8 @@ use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
 use crate::error::Result;
 use crate::git::TreeEntry;
-use crate::lineage::{has_own_line_count, is_replaced, measure_distance, undoes_change};
 use crate::renames::match_renames;
+use crate::similarity::{has_own_line_count, is_replaced, measure_distance, undoes_change};
 
 fn format_key(path: &str) -> String {
     format!("received/{path}")
@@ -108,6 +108,10 @@ impl Recorder<'_> {
         (self.capture.get_database()).set_value(&format_key(path), &true)
     }
 
+    pub(super) fn has_received_change(&self, path: &str) -> Result<bool> {
+        Ok(self.capture.get_database().get_value(&format_key(path))? == Some(true))
+    }
+
     /// Adds to `files`, which git wrote, the discards among the changes of the entry after `entry`.
     pub(super) fn add_discards(
         &mut self,
@@ -120,8 +124,7 @@ impl Recorder<'_> {
             let is_known = *evidence == DiscardEvidence::KnownCommand;
             // The missing and outdated files of a copy are not recorded at all.
             if is_known
-                || (self.state.copied_version.is_none()
-                    && database.get_value(&format_key(path))? == Some(true))
+                || (self.state.copied_version.is_none() && self.has_received_change(path)?)
             {
                 discards.insert(path.clone(), is_known);
             }

@@ -102,7 +102,6 @@ impl FileUpdate {
     }
 
     /// Lists the proven hunks in ascending order, as ranges of [`Self::get_texts`].
-    #[allow(dead_code, reason = "the gate does not read proofs yet")]
     pub fn list_proofs(&self) -> Vec<Replacement> {
         let hunks = self.hunks.iter().flatten().filter(|hunk| hunk.is_proven);
         hunks.map(|hunk| hunk.change.clone()).collect()

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
-use super::{BaseKind, Origin, Recorder, read_content};
+use super::{BaseKind, DiskChanges, Origin, Recorder, read_content};
 use crate::capture::index_editor::IndexEditor;
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
@@ -90,7 +90,11 @@ impl Recorder<'_> {
             .filter(|path| !spooled_paths.contains(*path))
         {
             let old_entry = index.get_entry(path)?;
-            match read_content(self.replica.get_document(), &checkout.target, path)? {
+            match read_content(
+                self.replica.get_document(),
+                &checkout.get_shown_version(path),
+                path,
+            )? {
                 Some(content) => index.insert_entry(path, create_entry(&content, old_entry))?,
                 None => index.remove_entry(path)?,
             }
@@ -109,6 +113,7 @@ impl Recorder<'_> {
         }
         self.update_state(|state| {
             (path_bases.keys()).for_each(|path| state.overlays.remove_path(path));
+            state.show_holds(&checkout.holds, |path| path_bases.contains_key(path));
             state.path_bases.extend(path_bases);
             state.pending_checkout = None;
         })?;
@@ -128,16 +133,17 @@ impl Recorder<'_> {
             .get(&swap.id)
             .unwrap_or(base)
             .clone();
+        if read_content(self.replica.get_document(), &base, &swap.path)?.as_ref() == Some(&content)
+        {
+            return Ok(());
+        }
         let base = self.restrict_to_branch(base)?;
         let change = FileChange {
             path: swap.path.clone(),
             content: Some(content),
         };
-        let origin = Origin::Disk(
-            &self.create_attribution(get_time_ms()),
-            &BTreeMap::new(),
-            &BTreeMap::new(),
-        );
+        let attribution = self.create_attribution(get_time_ms());
+        let origin = Origin::Disk(&DiskChanges::new(&attribution));
         self.record_group(
             BaseKind::Displaced(swap.id),
             base,

@@ -64,6 +64,11 @@ impl Recorder<'_> {
             if is_displayed == file.is_displayed
                 || file.is_inherited
                 || spooled_paths.contains(path)
+                || self
+                    .state
+                    .holds
+                    .iter()
+                    .any(|hold| hold.paths.contains(path))
             {
                 continue;
             }
@@ -106,7 +111,7 @@ impl Recorder<'_> {
                 let text = self
                     .replica
                     .get_document()
-                    .format_conflict_markers(self.state.get_base(path), path)?;
+                    .format_conflict_markers(&self.state.get_shown_version(path), path)?;
                 files.0.insert(
                     path.clone(),
                     MarkedFile {

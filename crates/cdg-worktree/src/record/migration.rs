@@ -2,9 +2,7 @@
 
 use cdg_core::HistoryFilter;
 use cdg_graph::Frontier;
-use serde::{Deserialize, Serialize};
 
-use super::stale_saves::format_key;
 use super::{Recorder, read_content};
 use crate::error::Result;
 use crate::git::Conversion;
@@ -13,41 +11,7 @@ use crate::migration::has_created_branch;
 /// The files that are in memory, and that one git process converts.
 const BATCH_FILE_COUNT: usize = 16;
 
-#[derive(Clone, Serialize, Deserialize)]
-pub struct BulkCheckout {
-    time_ms: u64,
-    base: Frontier,
-    target: Frontier,
-}
-
 impl Recorder<'_> {
-    /// Moves the versions that identify a stale save from the state of format 2 to the capture database.
-    pub(super) fn migrate_older_bases(&mut self) -> Result<()> {
-        if (self.state.older_bases.is_empty() && self.state.bulk_checkouts.is_empty())
-            || self.replica.get_store().is_read_only()
-        {
-            return Ok(());
-        }
-        let mut bases_by_path = std::mem::take(&mut self.state.older_bases);
-        let document = self.replica.get_document();
-        for checkout in std::mem::take(&mut self.state.bulk_checkouts) {
-            let diffs = document.list_changed_files(&checkout.base, &checkout.target)?;
-            for entry in diffs.into_iter().filter_map(|diff| diff.old) {
-                let bases = bases_by_path.entry(entry.path.to_string()).or_default();
-                bases.push((checkout.time_ms, checkout.base.clone()));
-            }
-        }
-        let database = self.capture.get_database();
-        database.run_transaction(|| {
-            bases_by_path.into_iter().try_for_each(|(path, mut bases)| {
-                bases.sort_by_key(|(time_ms, _)| *time_ms);
-                let bases = Vec::from_iter(bases.into_iter().map(|(_, base)| base));
-                database.set_value(&format_key(&path), &bases)
-            })
-        })?;
-        self.update_state(|_| {})
-    }
-
     /// Releases 0.2 and 0.3 made every directory of format 1 the owner of its branch.
     pub(super) fn correct_migrated_ownership(&mut self) -> Result<()> {
         let (layout, document) = (self.capture.get_layout(), self.replica.get_document());

@@ -3,6 +3,9 @@
 //! A change takes as parents the version that the file showed, never the branch's head, so a
 //! remote edit that has not reached the disk is concurrent with it and cannot be reverted by it.
 //!
+//! The disk is recorded as it is. A hunk that the gate holds goes to a held branch, and the disk shows
+//! the base with the tips of those branches. No published delta descends from a held one.
+//!
 //! Each step saves [`RecorderState`] with its deltas, and repeating a step writes nothing, so the
 //! process may be killed at any point.
 
@@ -10,14 +13,15 @@ mod attribution;
 mod bases;
 mod branches;
 mod cause;
+mod changes;
 mod checkout;
 mod checkout_rules;
 mod commits;
-mod copies;
 mod discards;
 mod duplicates;
-mod edited_bases;
 mod files;
+mod holds;
+mod identity;
 mod journal;
 mod location;
 mod markers;
@@ -26,49 +30,41 @@ mod origins;
 mod outer_checkout;
 mod overlaid_causes;
 mod overlays;
+mod provenance;
 mod redactions;
+mod replaced_versions;
 mod sessions;
-mod shelved_bases;
-mod shown_holds;
-mod stale_blobs;
-mod stale_saves;
 pub mod state;
 mod unscanned_edits;
 mod untracked_files;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::File;
 
 use cdg_client::{Replica, Transaction};
-use cdg_delta::{BlobId, GitRecord};
-use cdg_graph::Frontier;
 
 pub use crate::git_records::{find_first_import, list_git_changes};
-pub use bases::find_start_version;
 pub use branches::{BranchStatus, Departure, append_import_message};
 pub use cause::Cause;
 pub use checkout::{BlockedFile, CheckoutReport};
-pub use duplicates::resolve_repetitions;
 pub use files::{
     FileUpdate, Hunk, find_claimed_path, list_suffixed_paths, read_content, write_updates,
 };
+pub use identity::find_start_version;
 pub use journal::BatchFilter;
 pub use overlays::Overlays;
 pub use sessions::PendingInputs;
 pub use untracked_files::read_untracked_content;
 
 use crate::capture::Capture;
-use crate::capture::index_editor::IndexEditor;
 use crate::capture::spool::{Observation, SpoolEntry};
 use crate::clock::get_time_ms;
-use crate::disk::content::FileChange;
-use crate::editor::apply_evidence;
 use crate::error::Result;
 use crate::layout::LockKind;
 use crate::origins::OriginSources;
-use crate::renames::ProvenMoves;
-use attribution::Attribution;
-use origins::ChangeGroup;
+use changes::{BaseKind, DiskChanges, Origin};
+use holds::ScanFacts;
+use provenance::RecordedDeltas;
 use state::RecorderState;
 
 /// How long a spool entry may wait for information that would improve its link.
@@ -85,44 +81,14 @@ impl Timeouts {
     };
 }
 
-/// What explains the files of one spool entry.
-enum Origin<'a> {
-    Git(&'a GitRecord),
-    /// With the hash that each file had on disk when it showed its base, where that is known.
-    Disk(
-        &'a Attribution,
-        &'a BTreeMap<String, BlobId>,
-        &'a ProvenMoves,
-    ),
-}
-
-impl Origin<'_> {
-    fn get_moves(&self) -> &ProvenMoves {
-        match self {
-            // Git replaces files, and moves none.
-            Self::Git(_) => const { &ProvenMoves::new() },
-            Self::Disk(.., moves) => moves,
-        }
-    }
-}
-
-/// Which base version in [`RecorderState`] a group of changes advances.
-#[derive(Clone, Copy)]
-enum BaseKind {
-    Directory,
-    Paths,
-    /// That of the displaced file with this swap ID.
-    Displaced(u64),
-}
-
 pub struct Recorder<'a> {
     capture: &'a Capture,
     replica: &'a mut Replica,
     author: &'a str,
     state: RecorderState,
     origin_sources: Option<OriginSources>,
-    /// The paths whose older bases are obsolete once the recorded changes are durable.
-    saved_paths: BTreeSet<String>,
+    /// Whether the current spool entry has led to a new branch.
+    has_created_branch: bool,
     _lock: File,
 }
 
@@ -138,11 +104,10 @@ impl<'a> Recorder<'a> {
             author,
             state,
             origin_sources: None,
-            saved_paths: BTreeSet::new(),
+            has_created_branch: false,
             _lock: lock,
         };
         recorder.select_branch()?;
-        recorder.migrate_older_bases()?;
         recorder.adopt_checkout_result()?;
         recorder.recover_checkout()?;
         recorder.mask_spooled_events()?;
@@ -194,12 +159,11 @@ impl<'a> Recorder<'a> {
         if recorded_count == entries.len() {
             self.settle_sessions()?;
         }
+        self.move_holds_to_branch()?;
         let last = entries[..recorded_count].last();
         if last.is_some() {
             self.replica.get_store().flush()?;
         }
-        self.remove_older_bases(&self.saved_paths)?;
-        self.saved_paths.clear();
         let retained_nonces = self.state.sessions.list_retained_nonces();
         database.remove_entries(last.map_or(0, |entry| entry.sequence), &retained_nonces)?;
         paths.sort_unstable();
@@ -215,6 +179,7 @@ impl<'a> Recorder<'a> {
         timeouts: Timeouts,
     ) -> Result<bool> {
         let age_ms = get_time_ms().abs_diff(entry.time_ms);
+        self.has_created_branch = false;
         match &entry.observation {
             Observation::Hook(event) => self.record_event(entry, event, later)?,
             Observation::Commits(commits) => self.record_commits(entry, commits)?,
@@ -232,6 +197,9 @@ impl<'a> Recorder<'a> {
                 old_blobs,
                 write_time_ms,
                 moves,
+                git_baseline,
+                is_after_restart,
+                reconverted_paths,
                 ..
             } => {
                 if age_ms < timeouts.open_call_ms {
@@ -249,17 +217,36 @@ impl<'a> Recorder<'a> {
                 self.drop_outer_git_removals(&mut changes)?;
                 self.apply_overlays(&mut changes, None, entry.time_ms)?;
                 let mut old_blobs = old_blobs.clone();
-                for path in self.select_bases(&changes, &attribution)? {
+                for path in self.select_bases(&changes, moves)? {
                     old_blobs.remove(path);
                 }
                 self.record_untracked_files(&changes, &attribution, entry.time_ms)?;
-                let merge_candidates = self.list_merge_candidates(&changes);
-                self.record_changes(
-                    changes,
-                    &Origin::Disk(&attribution, &old_blobs, moves),
-                    entry.time_ms,
-                )?;
-                self.merge_stale_blobs(&merge_candidates)?;
+                let paths = changes.iter().map(|change| &change.path);
+                let is_proven = |path: &&String| {
+                    reconverted_paths.contains(*path) || self.state.quarantine.is_released(path)
+                };
+                let refilled_paths = paths
+                    .clone()
+                    .filter(|path| self.state.emptied_paths.contains(*path));
+                let refilled_paths = BTreeSet::from_iter(refilled_paths.cloned());
+                let facts = ScanFacts {
+                    proven_paths: paths.filter(is_proven).cloned().collect(),
+                    git_baseline: git_baseline.as_ref(),
+                    is_after_restart: *is_after_restart
+                        || self.is_after_copy(entry.time_ms)
+                        || !refilled_paths.is_empty(),
+                    held_paths: self.select_copied_changes(&changes, entry.time_ms),
+                };
+                let disk = DiskChanges {
+                    attribution: &attribution,
+                    old_blobs,
+                    moves: moves.clone(),
+                    facts,
+                };
+                self.record_changes(changes, &Origin::Disk(&disk), entry.time_ms)?;
+                self.state
+                    .emptied_paths
+                    .retain(|path| !refilled_paths.contains(path));
                 self.update_state(|state| state.recorded_nonce = Some(entry.nonce))?;
             }
         }
@@ -271,161 +258,13 @@ impl<'a> Recorder<'a> {
         for path in emptied_paths {
             let base = self.state.get_base(path).clone();
             self.state.path_bases.insert(path.clone(), base);
+            self.state.emptied_paths.insert(path.clone());
             let message = format!(
                 "{path} was empty after a restart, as after a power loss, which is not recorded; the next hook or `cdg sync` writes it again"
             );
             self.capture.get_database().add_warning(&message, 1)?;
         }
         Ok(())
-    }
-
-    fn record_changes(
-        &mut self,
-        changes: Vec<FileChange>,
-        origin: &Origin<'_>,
-        time_ms: u64,
-    ) -> Result<()> {
-        let mut groups: BTreeMap<Option<Frontier>, Vec<FileChange>> = BTreeMap::new();
-        for change in changes {
-            let path_base = self.state.path_bases.get(&change.path).cloned();
-            groups.entry(path_base).or_default().push(change);
-        }
-        // Text may have moved from a later group to an earlier one.
-        for (path_base, changes) in groups.iter().skip(1) {
-            let base = self.restrict_to_branch(path_base.clone().unwrap_or_default())?;
-            let updates = files::plan_updates(
-                self.replica.get_document(),
-                &base,
-                changes,
-                origin.get_moves(),
-            )?;
-            let group = ChangeGroup {
-                base: &base,
-                time_ms,
-                is_checkout: matches!(origin, Origin::Git(_)),
-            };
-            self.index_removals(&group, &updates)?;
-        }
-        for (path_base, changes) in groups {
-            let (kind, base) = match path_base {
-                Some(base) => (BaseKind::Paths, self.restrict_to_branch(base)?),
-                None => (BaseKind::Directory, self.state.base.clone()),
-            };
-            self.record_group(kind, base, &changes, origin, time_ms)?;
-        }
-        Ok(())
-    }
-
-    /// Lists how `changes` differ from `base`, apart from those that may hold redacted text.
-    fn plan_group(
-        &mut self,
-        kind: BaseKind,
-        base: &Frontier,
-        changes: &[FileChange],
-        origin: &Origin<'_>,
-    ) -> Result<Vec<FileUpdate>> {
-        let document = self.replica.get_document();
-        let redaction_count = document.get_redaction_count();
-        if redaction_count == 0 {
-            return files::plan_updates(document, base, changes, origin.get_moves());
-        }
-        // A file that a checkout has not updated can be older than any redaction.
-        let is_base_current =
-            matches!(kind, BaseKind::Directory) && redaction_count == self.state.redaction_count;
-        let (old_blobs, is_git) = match origin {
-            Origin::Disk(_, old_blobs, _) => (*old_blobs, false),
-            Origin::Git(_) => (&BTreeMap::new(), true),
-        };
-        let masked = self.mask_redacted_text(base, is_base_current, changes, old_blobs, is_git)?;
-        files::plan_updates(
-            self.replica.get_document(),
-            base,
-            &masked,
-            origin.get_moves(),
-        )
-    }
-
-    /// Records changes to files that all showed `base`.
-    fn record_group(
-        &mut self,
-        kind: BaseKind,
-        base: Frontier,
-        changes: &[FileChange],
-        origin: &Origin<'_>,
-        time_ms: u64,
-    ) -> Result<()> {
-        let mut updates = self.plan_group(kind, &base, changes, origin)?;
-        if updates.is_empty() {
-            return Ok(());
-        }
-        let mut write_time_ms = time_ms;
-        if let Origin::Disk(attribution, ..) = origin {
-            write_time_ms = attribution.write_time_ms.unwrap_or(time_ms);
-            let (layout, author) = (self.capture.get_layout(), self.author);
-            let assign_causes = |updates: &mut [FileUpdate]| {
-                attribution.assign_causes(updates);
-                apply_evidence(layout, author, time_ms, updates);
-            };
-            assign_causes(&mut updates);
-            self.assign_overlaid_causes(&mut updates, assign_causes)?;
-        } else {
-            self.assign_unscanned_causes(&mut updates)?;
-        }
-        let group = ChangeGroup {
-            base: &base,
-            time_ms,
-            is_checkout: matches!(origin, Origin::Git(_)),
-        };
-        self.assign_origins(&group, &mut updates)?;
-        let suffixed_paths = list_suffixed_paths(self.replica.get_document(), &base, &updates)?;
-        let layout = self.capture.get_layout();
-        let mut state = self.state.clone();
-        let (refusals, version) =
-            self.replica
-                .write_batch_at(Some(&base), write_time_ms, |transaction, batch| {
-                    if let Origin::Git(record) = origin {
-                        let cause = branches::begin_git_change(transaction, record)?;
-                        updates
-                            .iter_mut()
-                            .for_each(|update| update.cause = Some(cause.clone()));
-                    }
-                    let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
-                    let version = transaction.get_version();
-                    state.branches.note_change(origin, version);
-                    match kind {
-                        BaseKind::Displaced(id) => {
-                            drop(state.displaced_bases.insert(id, version.clone()))
-                        }
-                        BaseKind::Paths => state.path_bases.extend(
-                            changes
-                                .iter()
-                                .map(|change| (change.path.clone(), version.clone())),
-                        ),
-                        BaseKind::Directory => state.base = version.clone(),
-                    }
-                    state.add_to_batch(layout, batch);
-                    Ok::<_, crate::Error>(refusals)
-                })?;
-        self.state = state;
-        self.index_updates(&group, &version, &updates)?;
-        self.report_refusals(&refusals)
-    }
-
-    /// Removes refused files from the index, so that no checkout takes them for recorded.
-    fn report_refusals(&self, refusals: &[(String, impl std::fmt::Display)]) -> Result<()> {
-        if refusals.is_empty() {
-            return Ok(());
-        }
-        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
-        let database = self.capture.get_database();
-        database.run_transaction(|| {
-            let mut index = IndexEditor::new(database);
-            for (path, error) in refusals {
-                index.forget_entry(path)?;
-                database.add_warning(&format!("{path} is not recorded: {error}"), 1)?;
-            }
-            index.save()
-        })
     }
 
     /// Saves writes that change no file, at the directory's base, together with the new state.
@@ -436,11 +275,14 @@ impl<'a> Recorder<'a> {
     ) -> Result<T> {
         let layout = self.capture.get_layout();
         let mut state = self.state.clone();
+        let recorded = RecordedDeltas::new(self.replica.get_store(), layout, &state);
         let (value, _) = self.replica.write_batch_at(
             Some(&self.state.base),
             time_ms,
             |transaction, batch| {
                 let value = build(transaction, &mut state)?;
+                // Without its messages, the list of an actor's deltas would have a range for each edit.
+                recorded.add_writes(transaction, &BTreeSet::new(), batch)?;
                 state.base = transaction.get_version().clone();
                 state.add_to_batch(layout, batch);
                 Ok::<_, crate::Error>(value)

@@ -13,18 +13,15 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::files::{FileUpdate, Hunk};
 use super::unscanned_edits::RETENTION_MS;
-use super::{Cause, Recorder, find_first_import, read_content};
+use super::{Cause, Recorder, find_first_import};
 use crate::clock::get_time_ms;
 use crate::diff::{Replacement, hash_line};
-use crate::disk::content::FileChange;
 use crate::error::Result;
 use crate::origins::{
     FileVersion, LineEvent, LineStatus, Lines, OriginFinder, OriginSources, Search, TracedSpan,
     VersionId, is_from_git, slice_spans,
 };
 
-/// How many earlier versions of a file on disk are compared with what git wrote.
-const MAX_OLDER_BASE_COUNT: usize = 8;
 const RENAMES_KEY: &str = "earlier_renames";
 
 /// By path, the paths that the file had in the directory's earlier threads, each with the end of its thread.
@@ -216,46 +213,16 @@ impl Recorder<'_> {
         })
     }
 
-    /// Indexes the versions that git's `changes` restore after a remote change replaced them on disk.
-    /// Only local changes are indexed otherwise.
-    pub(super) fn index_older_bases(&mut self, changes: &[FileChange]) -> Result<()> {
-        for FileChange { path, content } in changes.iter().filter(|change| change.content.is_some())
-        {
-            let (bases, mut source) = (self.load_older_bases(path)?, None);
-            let document = self.replica.get_document();
-            for base in bases.iter().rev().take(MAX_OLDER_BASE_COUNT) {
-                let older = read_content(document, base, path)?;
-                let is_equal = older == *content;
-                // Without an equal version, the last one stands for a file that no longer exists.
-                if is_equal
-                    || (source.is_none()
-                        && document
-                            .find_file(self.state.get_base(path), path)?
-                            .is_none())
-                {
-                    source = older.map(|older| (base, older));
-                }
-                if is_equal {
-                    break;
-                }
-            }
-            if let Some((base, older)) = source
-                && let Some(text) = older.as_text()
-            {
-                let files = [IndexedFile::new(path, text)];
-                self.use_origin_finder(|finder| {
-                    add_versions(finder, base, get_time_ms(), LineEvent::Shelved, &files)
-                })?;
-            }
-        }
-        Ok(())
-    }
-
     /// Indexes the files at `paths` as the disk shows them, with the edits of other replicas.
     pub(super) fn index_files(&mut self, paths: &[String]) -> Result<()> {
-        let bases = Vec::from_iter(paths.iter().map(|path| self.state.get_base(path).clone()));
+        let versions = (paths.iter()).map(|path| (path, self.state.get_shown_version(path)));
+        self.index_file_versions(&Vec::from_iter(versions))
+    }
+
+    /// Indexes each of `files`, which are paths with a version, unless its content is a blob.
+    pub(super) fn index_file_versions(&mut self, files: &[(&String, Frontier)]) -> Result<()> {
         self.use_origin_finder(|finder| {
-            for (path, version) in paths.iter().zip(&bases) {
+            for (path, version) in files {
                 if let Some(entry) = finder.document.find_file(version, path)? {
                     add_edited_file(finder, version, &entry)?;
                 }

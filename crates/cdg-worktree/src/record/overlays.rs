@@ -263,7 +263,7 @@ impl Recorder<'_> {
             let recorded = read_content(document, self.state.get_base(&path), &path)?;
             if recorded == read_content(document, target, &path)?
                 && !redacted_paths.contains(path.as_str())
-                && !self.capture.has_emptied_flag(&path)?
+                && !self.state.emptied_paths.contains(&path)
             {
                 paths.remove(&path);
                 written_paths.remove(&path);

@@ -7,18 +7,14 @@ use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
 use super::branches::BranchState;
-use super::migration::BulkCheckout;
 use super::overlays::Overlays;
 use super::redactions::Quarantine;
-use super::sessions::{CallPhase, Sessions};
-use super::shown_holds::ShownHold;
+use super::sessions::Sessions;
 use crate::error::Result;
 use crate::json::{decode_json, encode_json};
 use crate::layout::Layout;
 
 const KEY_PREFIX: &str = "worktree/";
-/// A call that has been open for longer no longer delays remote changes to its files.
-const MAX_CALL_DURATION_MS: u64 = 15 * 60 * 1000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -28,6 +24,13 @@ pub struct RecorderState {
     pub base: Frontier,
     /// The version of each path that a checkout could not update.
     pub path_bases: BTreeMap<String, Frontier>,
+    /// The version from which cdg created the directory. No buffer predates it, so it is not received.
+    pub start_version: Frontier,
+    /// The number of `holds` that are in the log beside this state, and not yet in the state itself.
+    #[serde(skip)]
+    logged_hold_count: usize,
+    /// Identifies the directory in its holds and its recorded deltas. `None` stands for the layout's ID.
+    pub directory_id: Option<String>,
     /// The directory's holds that were open at its last checkout.
     pub holds: Vec<ShownHold>,
     /// The files that differ between a nested git worktree and its base.
@@ -41,6 +44,12 @@ pub struct RecorderState {
     pub unverified_paths: BTreeSet<String>,
     /// The base that was assumed for a copied or restored directory, until all its files are scanned.
     pub copied_version: Option<Frontier>,
+    /// Whether that base is only the start of the branch, because the real one is unknown.
+    pub is_base_lost: bool,
+    /// When the copy was made. Its original may still record the changes that were pending then.
+    pub copy_time_ms: Option<u64>,
+    /// The files that a restart has left empty, until a checkout has written them or they have changed.
+    pub emptied_paths: BTreeSet<String>,
     /// The version of each displaced file that has a recorded edit, by the ID of its swap.
     pub displaced_bases: BTreeMap<u64, Frontier>,
     /// Set from before a checkout writes its first file until its result is saved.
@@ -51,12 +60,6 @@ pub struct RecorderState {
     pub quarantine: Quarantine,
     /// The nonce of the last spool entry that is completely recorded.
     pub recorded_nonce: Option<i64>,
-    /// Format 2: the versions that each file showed before remote changes, with the time of each change.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub(super) older_bases: BTreeMap<String, Vec<(u64, Frontier)>>,
-    /// Format 2: the checkouts that changed too many files for `older_bases`.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub(super) bulk_checkouts: Vec<BulkCheckout>,
     #[serde(flatten)]
     pub sessions: Sessions,
 }
@@ -65,6 +68,39 @@ pub struct RecorderState {
 pub struct PendingCheckout {
     pub nonce: u64,
     pub target: Frontier,
+    /// The holds that the files show on top of `target`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holds: Vec<ShownHold>,
+}
+
+impl PendingCheckout {
+    /// Returns the version that the file at `path` shows once it is written.
+    pub fn get_shown_version(&self, path: &str) -> Frontier {
+        let holds = self.holds.iter().filter(|hold| hold.paths.contains(path));
+        add_tips(&self.target, holds)
+    }
+}
+
+/// One of the directory's own holds.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShownHold {
+    pub branch: String,
+    pub tip: Frontier,
+    /// The paths at which the disk shows `tip`.
+    pub paths: BTreeSet<String>,
+    /// Whether `cdg switch` has left the branch that the hold is for.
+    pub is_hidden: bool,
+    /// Whether the changes predate a copy of the directory.
+    pub is_copied: bool,
+}
+
+/// Returns the union of `base` and the tips of `holds`.
+pub fn add_tips<'a>(base: &Frontier, holds: impl IntoIterator<Item = &'a ShownHold>) -> Frontier {
+    let mut tips = base.to_vec();
+    holds
+        .into_iter()
+        .for_each(|hold| tips.extend(hold.tip.iter()));
+    Frontier::from_iter(tips)
 }
 
 impl Layout {
@@ -81,7 +117,51 @@ impl RecorderState {
         let Some(bytes) = store.get_metadata(&key)? else {
             return Ok(Self::default());
         };
-        decode_json(&bytes, key)
+        let mut state: Self = decode_json(&bytes, key)?;
+        loop {
+            let key = format_log_key(layout, state.logged_hold_count);
+            let Some(bytes) = store.get_metadata(&key)? else {
+                return Ok(state);
+            };
+            let hold: ShownHold = decode_json(&bytes, key)?;
+            (state.holds).retain(|earlier| earlier.paths.is_disjoint(&hold.paths));
+            state.add_logged_hold(hold);
+        }
+    }
+
+    pub fn get_directory_id<'a>(&'a self, layout: &'a Layout) -> &'a str {
+        self.directory_id.as_deref().unwrap_or(layout.get_id())
+    }
+
+    /// Makes `hold` part of the state when `batch` commits. Saving the whole state with each of many
+    /// holds would take quadratic time. Call [`Self::add_logged_hold`] after that commit.
+    pub fn log_hold(&self, layout: &Layout, hold: &ShownHold, batch: &mut Batch) {
+        let key = format_log_key(layout, self.logged_hold_count);
+        batch.metadata.push((key, Some(encode_json(hold))));
+    }
+
+    pub fn add_logged_hold(&mut self, hold: ShownHold) {
+        self.holds.push(hold);
+        self.logged_hold_count += 1;
+    }
+
+    /// Notes that the files for which `is_written` is true now show `holds`, and no others.
+    pub fn show_holds(&mut self, holds: &[ShownHold], is_written: impl Fn(&String) -> bool) {
+        let mut entries = BTreeMap::new();
+        for mut hold in std::mem::take(&mut self.holds) {
+            hold.paths.retain(|path| !is_written(path));
+            entries.insert((hold.branch.clone(), hold.tip.clone()), hold);
+        }
+        entries.retain(|_, hold| hold.is_hidden || !hold.paths.is_empty());
+        for hold in holds {
+            let key = (hold.branch.clone(), hold.tip.clone());
+            let entry = entries.entry(key).or_insert_with(|| ShownHold {
+                paths: BTreeSet::new(),
+                ..hold.clone()
+            });
+            (entry.paths).extend(hold.paths.iter().filter(|path| is_written(path)).cloned());
+        }
+        self.holds.extend(entries.into_values());
     }
 
     /// Format 1 state has a base, but no branch.
@@ -94,20 +174,10 @@ impl RecorderState {
         self.sessions = parent.sessions.fork();
     }
 
-    /// Lists the files that a tool call names, and may have read without having written them yet.
-    pub fn list_open_call_paths(&self, time_ms: u64) -> impl Iterator<Item = &String> {
-        let recent = self.sessions.open_calls.iter().filter(move |open_call| {
-            open_call.phase == CallPhase::Running
-                && time_ms.abs_diff(open_call.start_time_ms) < MAX_CALL_DURATION_MS
-        });
-        recent.flat_map(|open_call| &open_call.call.paths)
-    }
-
     /// Returns the version that the file at `path` shows: its base, and the tip of its hold.
     pub fn get_shown_version(&self, path: &str) -> Frontier {
         let holds = self.holds.iter().filter(|hold| hold.paths.contains(path));
-        let tips = holds.flat_map(|hold| hold.tip.iter());
-        self.get_base(path).iter().chain(tips).copied().collect()
+        add_tips(self.get_base(path), holds)
     }
 
     /// Returns the version of the branch that the file at `path` shows, without held changes.
@@ -115,7 +185,9 @@ impl RecorderState {
         self.path_bases.get(path).unwrap_or(&self.base)
     }
 
-    pub fn add_to_batch(&self, layout: &Layout, batch: &mut Batch) {
+    pub fn add_to_batch(&mut self, layout: &Layout, batch: &mut Batch) {
+        let log_indexes = 0..std::mem::take(&mut self.logged_hold_count);
+        (batch.metadata).extend(log_indexes.map(|index| (format_log_key(layout, index), None)));
         batch
             .metadata
             .push((format_key(layout), Some(encode_json(self))));
@@ -124,4 +196,8 @@ impl RecorderState {
 
 fn format_key(layout: &Layout) -> String {
     format!("{KEY_PREFIX}{}", layout.get_id())
+}
+
+fn format_log_key(layout: &Layout, index: usize) -> String {
+    format!("holds/{}/{index}", layout.get_id())
 }

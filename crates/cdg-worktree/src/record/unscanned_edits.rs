@@ -56,7 +56,7 @@ impl Recorder<'_> {
             };
             let lines = text.lines().filter(|line| line.contains(is_word_character));
             let mut hashes = HashSet::from_iter(lines.map(hash_line));
-            let base = self.state.get_base(&change.path);
+            let base = &self.state.get_shown_version(&change.path);
             let recorded = read_content(self.replica.get_document(), base, &change.path)?;
             let recorded_text = recorded.as_ref().and_then(FileContent::as_text);
             for line in recorded_text.unwrap_or_default().lines() {
@@ -98,8 +98,11 @@ impl Recorder<'_> {
             self.load_unscanned_edits()?,
         );
         for (path, lines) in lines_by_path {
-            let recorded =
-                read_content(self.replica.get_document(), self.state.get_base(path), path)?;
+            let recorded = read_content(
+                self.replica.get_document(),
+                &self.state.get_shown_version(path),
+                path,
+            )?;
             let recorded_text = recorded
                 .as_ref()
                 .and_then(FileContent::as_text)

@@ -9,7 +9,7 @@ use cdg_delta::{FileId, Operation};
 use cdg_graph::{DeltaId, Frontier};
 
 use super::attribution::Attribution;
-use super::{Cause, Origin, Recorder, read_content};
+use super::{Cause, DiskChanges, Origin, Recorder, read_content};
 use crate::capture::hidden_edits::rebuild_text;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
@@ -32,7 +32,7 @@ impl Recorder<'_> {
         for FileChange { path, content } in changes {
             let is_admitted = admitted_paths.contains(path)
                 && (self.replica.get_document())
-                    .find_file(self.state.get_base(path), path)?
+                    .find_file(&self.state.get_shown_version(path), path)?
                     .is_none();
             if let Some(mut content) = content
                 .clone()
@@ -40,7 +40,7 @@ impl Recorder<'_> {
             {
                 let earlier_text = match (content.as_text(), revealed_files.get(path)) {
                     (Some(text), Some(Some(hashes))) => {
-                        let base = self.state.get_base(path);
+                        let base = &self.state.get_shown_version(path);
                         let recorded = read_content(self.replica.get_document(), base, path)?;
                         let recorded = recorded.as_ref().and_then(FileContent::as_text);
                         Some(rebuild_text(hashes, [text, recorded.unwrap_or_default()]))
@@ -69,7 +69,7 @@ impl Recorder<'_> {
             Attribution::from_cause(Cause::create_unknown(UNTRACKED_AUTHOR, &text, &external_id));
         self.record_changes(
             creations,
-            &Origin::Disk(&attribution, &Default::default(), &Default::default()),
+            &Origin::Disk(&DiskChanges::new(&attribution)),
             time_ms,
         )?;
         self.replica.get_store().flush()?;

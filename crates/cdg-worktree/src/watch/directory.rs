@@ -62,6 +62,7 @@ pub struct DirectoryWatcher {
     blocked_files: Vec<BlockedFile>,
     holds: Vec<HoldStatus>,
     branch: Option<BranchStatus>,
+    announced_branch: Option<String>,
     /// No step runs before this time, because the last one failed.
     retry_time: Instant,
     failure: FailureFilter,
@@ -106,6 +107,7 @@ impl DirectoryWatcher {
             blocked_files: Vec::new(),
             holds: Vec::new(),
             branch: None,
+            announced_branch: None,
             retry_time: Instant::now(),
             failure,
             maintenance: Maintenance::default(),
@@ -134,7 +136,8 @@ impl DirectoryWatcher {
             .and_then(|()| match self.is_checkout_deferred(driver) {
                 true => Ok(()),
                 false => self.check_out_head(report),
-            });
+            })
+            .and_then(|()| self.announce_directory(driver));
         if self.failure.check_result(result, report).is_none() {
             self.retry_time = Instant::now() + RETRY_DELAY;
             self.next_rescan_time = self.retry_time;
@@ -263,6 +266,16 @@ impl DirectoryWatcher {
         // A closing hook or a change of branch can release files without adding a delta.
         if self.worktree.capture.get_database().get_entry_count()? != entry_count {
             self.checked_out_delta_count = None;
+        }
+        Ok(())
+    }
+
+    fn announce_directory(&mut self, driver: Option<&SyncDriver>) -> Result<()> {
+        if self.announced_branch.as_deref() != Some(self.worktree.get_branch())
+            && driver.is_some_and(|driver| driver.get_status().has_write_role)
+        {
+            self.worktree.announce_directory()?;
+            self.announced_branch = Some(self.worktree.get_branch().to_owned());
         }
         Ok(())
     }

@@ -139,9 +139,16 @@ pub fn run_clone(arguments: CloneArguments) -> Result<()> {
     worktree.list_conflicted_paths()?;
     // Transcripts have been arriving while the files were written.
     if let Some(transfer) = transfer.take() {
-        transfer
+        let sync_report = transfer
             .wait_until(Until::Complete)
             .context("the files are cloned, but not all messages; `cdg sync` continues")?;
+        if sync_report.has_write_role && worktree.announce_directory()? {
+            (arguments
+                .transfer
+                .start_transfer(worktree.get_store(), false)?)
+            .wait_until(Until::Complete)
+            .context("the files are cloned, but their owner does not know; `cdg sync` continues")?;
+        }
     }
     print_new_worktree("Cloned", &mut worktree, &report, arguments.format)?;
     worktree.save_snapshots()?;

@@ -239,6 +239,9 @@ fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
         }
     }
     let mut report = result.context(context)?;
+    if report.has_write_role {
+        worktree.announce_directory()?;
+    }
     for thread in worktree.get_layout().list_threads()? {
         // Its new name may add a delta to other threads. Its own sync reports a failure.
         thread.claim_name(|store| sync_store(store).map(drop)).ok();

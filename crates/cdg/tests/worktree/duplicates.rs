@@ -1,5 +1,6 @@
 //! Text that two directories both insert, because one is a copy of the other or both move it.
 
+use crate::holds::resolve_holds;
 use crate::owners::{create_origin, create_pair, read_files, sync_all};
 
 /// The pending edit, the later commands of the copy and of the original, and the expected `*.txt*` files.
@@ -64,9 +65,13 @@ fn a_pending_edit_of_a_copied_checkout_is_not_repeated_after_its_first_copy_chan
         let [original, guest] = create_pair(&origin, &index.to_string());
         original.run_shell(&format!("{pending}; cp -a . ../copy-{index}"));
         let copy = original.get_sibling(&format!("copy-{index}"));
+        // Accepting the copy's hold makes both directories publish the pending edit.
+        resolve_holds(&copy, true);
         copy.run_cdg("sync");
         copy.run_shell(copy_script);
         original.run_shell(&original_script.replace("cdg", crate::fixture::BINARY));
+        resolve_holds(&copy, true);
+        resolve_holds(&original, true);
         let checkouts = [copy, original, guest];
         sync_all(&checkouts);
         for checkout in &checkouts {
@@ -121,6 +126,7 @@ fn a_move_within_a_file_neither_doubles_nor_restores_a_line() {
         sync_all(&checkouts);
         for (checkout, letters) in checkouts.iter().zip(edits) {
             checkout.write_file("a.txt", format_text(letters));
+            resolve_holds(checkout, true);
         }
         sync_all(&checkouts);
         let [first, second] = checkouts.map(|checkout| checkout.read_file("a.txt"));
@@ -138,6 +144,9 @@ fn a_copy_records_a_move_that_reuses_the_path_of_a_changed_file() {
     let [original, _] = create_pair(&origin, "tax");
     original.run_shell("cp -a . ../copy; sed -i /RATE.=/d tax.py; cd ../copy; mv tax.py old.py; echo 'import old' > tax.py");
     let expected = original.read_file("tax.py");
+    // A moved file keeps its time, so the move seems to predate the copy.
+    resolve_holds(&original.get_sibling("copy"), true);
+    resolve_holds(&original, true);
     sync_all(&[original.clone(), original.get_sibling("copy")]);
     assert_eq!(original.read_file("old.py"), expected);
 }
@@ -153,7 +162,9 @@ fn a_concurrent_insertion_between_two_copies_of_a_pending_edit_does_not_hide_the
         ));
         owner.run_shell("echo concurrent >> notes.txt");
         owner.run_cdg("sync");
-        guest.get_sibling(&format!("copy-{index}")).run_cdg("sync");
+        let copy = guest.get_sibling(&format!("copy-{index}"));
+        resolve_holds(&copy, true);
+        copy.run_cdg("sync");
         // The guest then leaves the branch without receiving the edit of its copy.
         owner.run_git("restore tax.py");
         for checkout in [&owner, &guest, &owner] {

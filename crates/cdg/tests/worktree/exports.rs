@@ -1,6 +1,7 @@
 //! `cdg export git` onto commits that differ from the thread.
 
 use crate::fixture::{Checkout, TAX_SOURCE};
+use crate::holds::ANNOUNCEMENT_DELTA_COUNT;
 
 /// Returns a repository that has the numbers 1 to 30 in `lines.txt`, and its clone with a thread.
 fn create_clone(options: &str) -> [Checkout; 2] {
@@ -152,6 +153,7 @@ fn deleting_the_work_of_an_exported_fork_is_exported() {
     checkout.run_cdg("merge first");
     checkout.run_cdg("merge second");
     record_script(&checkout, "rm first.txt");
+    checkout.run_cdg("resolve first.txt");
     assert_eq!(
         export_changes(&checkout),
         "0\t1\tfirst.txt\n delete mode 100644 first.txt\n"
@@ -264,7 +266,10 @@ fn a_file_that_a_partial_import_lacks_is_recorded_only_when_it_changes() {
     owner.run_cdg("sync");
     let guest = origin.clone_repository("guest", "");
     guest.run_cdg("clone shop/tax .");
-    assert_eq!(guest.get_delta_count(), owner.get_delta_count());
+    assert_eq!(
+        guest.get_delta_count(),
+        owner.get_delta_count() + ANNOUNCEMENT_DELTA_COUNT
+    );
     guest.replace_text("other/lines.txt", "20", "own");
     assert_eq!(export_changes(&guest), "1\t1\tother/lines.txt\n");
 }

@@ -2,6 +2,7 @@
 
 use crate::fixture::{Checkout, TAX_SOURCE, skip_without};
 use crate::git_rules::configure_cipher;
+use crate::holds::resolve_holds;
 
 /// Returns a thread whose commit has the LFS file `model.dat`.
 fn create_lfs_thread() -> Checkout {
@@ -189,6 +190,7 @@ fn both_sides_of_a_path_collision_keep_their_filter() {
     assert_eq!(checkout.run_shell("sort *.key*"), "fork\nparent\n");
     checkout.run_shell("git add -A; ! git grep --cached -e fork -e parent");
     let expected = checkout.run_shell("cat *.key~*; mv *.key~* *.key");
+    resolve_holds(&checkout, true);
     assert_eq!(
         checkout.create_fork("result").read_file("[a] b.key"),
         expected

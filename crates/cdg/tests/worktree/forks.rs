@@ -110,6 +110,8 @@ fn moving_one_file_of_a_path_collision_over_the_other_resolves_it() {
         .unwrap();
     let expected = checkout.read_file(&displaced_path);
     checkout.rename_file(&displaced_path, "new/a.txt");
+    // The move is held if it overwrites the merged file.
+    crate::holds::resolve_holds(&checkout, true);
     checkout.run_cdg("merge subagent");
     assert_eq!(list_paths(), ["new/a.txt"]);
     assert_eq!(checkout.run_cdg("show HEAD:new/a.txt"), expected);

@@ -126,7 +126,7 @@ fn edits_of_an_older_commit_conflict_with_the_later_commit() {
             .contains("ten\n=======\nzehn\n>>>")
     );
     checkout.run_shell("sed -i '/^<<</d; /^===/,/^>>>/d' numbers; git diff --exit-code numbers");
-    checkout.run_cdg("resolve logo tax.py unused.txt");
+    checkout.run_cdg("resolve logo numbers tax.py unused.txt");
     assert_eq!(checkout.run_json("conflicts")["conflicts"], json!([]));
 }
 

@@ -4,6 +4,7 @@ use cdg_testkit::search_files;
 use serde_json::json;
 
 use crate::fixture::{Checkout, THREAD};
+use crate::holds::ANNOUNCEMENT_DELTA_COUNT;
 use crate::syncing::start_host;
 
 pub const PLAINTEXT: &str = "swordfish";
@@ -52,7 +53,10 @@ fn a_filtered_file_is_stored_and_exported_clean_and_written_smudged() {
     configure_cipher(&guest);
     guest.run_git("reset -q --hard");
     guest.run_cdg(&format!("clone {THREAD} ."));
-    assert_eq!(guest.get_delta_count(), owner.get_delta_count());
+    assert_eq!(
+        guest.get_delta_count(),
+        owner.get_delta_count() + ANNOUNCEMENT_DELTA_COUNT
+    );
 
     owner
         .start_agent("claude")

@@ -6,17 +6,8 @@ use std::path::PathBuf;
 use cdg_client::{Batch, Store};
 
 use crate::fixture::{Checkout, TAX_SOURCE, THREAD};
+use crate::holds::{assert_hold, format_lines, resolve_holds, sync_checkouts};
 use crate::syncing::start_host;
-
-fn format_lines(words: &str) -> String {
-    words.replace(' ', "\n") + "\n"
-}
-
-fn sync_checkouts<const COUNT: usize>(checkouts: [&Checkout; COUNT]) {
-    for checkout in checkouts {
-        checkout.run_cdg("sync");
-    }
-}
 
 #[test]
 fn joining_with_one_of_the_owners_edits_keeps_the_others() {
@@ -53,15 +44,13 @@ fn a_copy_whose_files_are_older_than_its_state_undoes_nothing() {
     sync_checkouts([&owner, &guest, &owner]);
     let expected = owner.run_shell("grep '' *");
     guest.run_shell("cp -a .cdg ../copy");
-    sync_checkouts([&copy, &owner]);
-    for checkout in [&owner, &copy] {
-        assert_eq!(checkout.run_shell("grep '' *"), expected);
-    }
+    assert_hold(&copy, &owner, false);
+    assert_eq!(copy.run_shell("grep '' *"), expected);
 
-    copy.run_shell("rm created; echo first > own");
+    // Later changes are those of any guest.
+    copy.run_shell("echo third >> own");
     sync_checkouts([&copy, &owner]);
-    assert!(!owner.root.join("created").exists());
-    assert_eq!(owner.read_file("own"), "first\n");
+    assert_eq!(owner.read_file("own"), "first\nsecond\nthird\n");
 }
 
 /// Returns the state directory of the working directory that joined on `branch`.
@@ -91,10 +80,8 @@ fn a_clone_without_files_or_recorder_state_removes_nothing() {
         "rm tax.py {}/capture.sqlite*",
         directory.display()
     ));
-    sync_checkouts([&clone, &owner]);
-    for checkout in [&owner, &clone] {
-        assert_eq!(checkout.read_file("tax.py"), TAX_SOURCE);
-    }
+    assert_hold(&clone, &owner, false);
+    assert_eq!(clone.read_file("tax.py"), TAX_SOURCE);
 }
 
 #[test]
@@ -151,7 +138,7 @@ fn the_watcher_records_a_removal_only_after_its_program_has_left_the_directory()
 }
 
 #[test]
-fn a_copy_records_only_the_removals_of_git_rm_and_of_calls() {
+fn a_copy_holds_its_first_removals_whether_they_were_missed_or_deliberate() {
     let original = Checkout::create_thread();
     original.run_shell("echo first > missed; echo second > named");
     original.run_cdg("status");
@@ -159,7 +146,10 @@ fn a_copy_records_only_the_removals_of_git_rm_and_of_calls() {
     let copy = original.get_sibling("copy");
     copy.run_git("rm -q tax.py");
     copy.start_agent("claude").run_shell("t1", "rm named");
+    assert_eq!(copy.list_held_paths(), ["missed", "named", "tax.py"]);
+    copy.run_cdg("resolve missed --source HEAD");
+    resolve_holds(&copy, true);
     copy.run_failing("show HEAD:tax.py");
     copy.run_failing("show HEAD:named");
-    assert_eq!(copy.run_cdg("show HEAD:missed"), "first\n");
+    assert_eq!(copy.read_file("missed"), "first\n");
 }

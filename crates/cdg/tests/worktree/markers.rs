@@ -1,6 +1,7 @@
 //! Conflict markers on disk.
 
 use crate::fixture::{BINARY, Checkout, TAX_SOURCE};
+use crate::holds::resolve_holds;
 use crate::syncing::start_host;
 
 fn create_marked_checkout() -> Checkout {
@@ -32,6 +33,9 @@ fn edits_outside_markers_are_recorded_and_the_markers_are_not() {
 
     let resolved = TAX_SOURCE.replace('7', "9").replace("price *", "cost *");
     checkout.write_file("rates.py", &resolved);
+    // Without an editor's proof, taking one side deletes received text.
+    assert_eq!(checkout.list_held_paths(), ["rates.py"]);
+    checkout.run_cdg("resolve rates.py");
     assert_eq!(checkout.run_cdg("show HEAD:rates.py"), resolved);
     assert_eq!(checkout.run_cdg("conflicts"), "");
     assert!(
@@ -115,6 +119,7 @@ fn nothing_replaces_an_edit_between_markers() {
             );
         }
         remote.run_shell(&command);
+        resolve_holds(&remote, true);
         remote.run_cdg("sync");
         assert!(
             local.run_cdg("sync").contains("did not write tax.py"),
@@ -123,6 +128,7 @@ fn nothing_replaces_an_edit_between_markers() {
         assert_eq!(local.read_file("tax.py"), expected);
 
         local.write_file("tax.py", TAX_SOURCE.replace("RATE = 7\n", SAVED_LINE));
+        resolve_holds(&local, true);
         local.run_cdg("sync");
         remote.run_cdg("sync");
         assert!(remote.read_file("tax.py").starts_with(SAVED_LINE));

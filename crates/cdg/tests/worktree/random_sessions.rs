@@ -9,6 +9,7 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 
 use crate::fixture::{BINARY, Checkout, save_file};
+use crate::holds::resolve_holds;
 
 const BRANCHES: [&str; 3] = ["main", "first", "second"];
 const PATHS: [&str; 6] = ["a", "b", "a/b", "a/c", "b/c/d", "e"];
@@ -28,10 +29,14 @@ fn read_disk_files(directory: &Path, prefix: &str) -> Files {
     files
 }
 
+/// Reads the head of `branch` with its holds.
 fn read_branch_files(checkout: &Checkout, branch: &str) -> Files {
     let mut replica = checkout.open_replica();
-    let head = replica.switch_branch(branch).unwrap();
+    let mut head = replica.switch_branch(branch).unwrap().to_vec();
     let document = replica.get_document();
+    for hold in cdg_worktree::list_holds(document, branch).unwrap() {
+        head.extend(hold.tip.iter());
+    }
     let entries = document.list_files(&head).unwrap().into_iter();
     entries
         .map(|entry| {
@@ -81,6 +86,10 @@ fn run_session(seed: u64) {
             assert_eq!(recorded, read_disk_files(&checkout.root, ""), "{context}");
         };
         assert_recorded();
+        if step % 4 == 3 {
+            resolve_holds(checkout, step % 8 == 3);
+            assert_recorded();
+        }
         if random.random() {
             let arguments = format!("merge --json {}", BRANCHES.choose(&mut random).unwrap());
             let output = checkout

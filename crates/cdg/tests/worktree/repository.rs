@@ -127,6 +127,7 @@ fn a_checkout_without_the_write_role_still_downloads() {
     let mut reader = owner.clone_repository("reader", "");
     reader.endpoint = Some(cluster.get_endpoint().with_token(token.as_str().unwrap()));
     reader.run_cdg(&format!("clone {THREAD} ."));
+    reader.run_cdg("sync");
     reader.write_file("notes.txt", "local\n");
     owner.replace_text("tax.py", "7", "9");
     owner.run_cdg("sync");
@@ -271,7 +272,8 @@ fn a_moved_fork_downloads_its_pruned_thread_again() {
     moved
         .start_agent("claude")
         .run_shell("t1", "echo new > new.py");
-    moved.run_cdg("sync");
+    // The download does not say which text this directory has written.
+    moved.run_steps("cdg sync; cdg resolve tax.py; cdg sync");
     checkout.run_cdg(&format!("clone {THREAD} ../reader --branch fork"));
     for directory in [moved, checkout.get_sibling("reader")] {
         assert_eq!(directory.read_file("tax.py"), TAX_SOURCE.replace('7', "9"));
@@ -357,6 +359,7 @@ fn a_fork_that_returns_after_two_prunings_is_uploaded_by_its_parent() {
         checkout.run_cdg("sync");
     }
     checkout.run_cdg(&format!("clone {THREAD} ../reader --branch fork"));
+    checkout.get_sibling("reader").run_cdg("resolve tax.py");
     assert_eq!(
         checkout.get_sibling("reader").run_shell("cat *"),
         TAX_SOURCE.replace('7', "9")

@@ -8,6 +8,7 @@ use cdg_testkit::Cluster;
 use serde_json::json;
 
 use crate::fixture::{BINARY, Checkout, TAX_SOURCE, THREAD};
+use crate::holds::ANNOUNCEMENT_DELTA_COUNT;
 
 pub fn start_host() -> (Cluster, Checkout) {
     let cluster = Cluster::start(BINARY, 1).unwrap();
@@ -125,7 +126,7 @@ fn two_offline_imports_of_one_commit_give_one_copy() {
 }
 
 #[test]
-fn joining_from_an_autocrlf_checkout_creates_no_deltas() {
+fn joining_from_an_autocrlf_checkout_records_no_change() {
     let (_cluster, checkout) = start_host();
     checkout.replace_text("tax.py", "7", "9");
     checkout.run_cdg("sync");
@@ -135,7 +136,10 @@ fn joining_from_an_autocrlf_checkout_creates_no_deltas() {
         windows.read_file("tax.py"),
         checkout.read_file("tax.py").replace('\n', "\r\n")
     );
-    assert_eq!(windows.get_delta_count(), checkout.get_delta_count());
+    assert_eq!(
+        windows.get_delta_count(),
+        checkout.get_delta_count() + ANNOUNCEMENT_DELTA_COUNT
+    );
 }
 
 #[test]
@@ -171,8 +175,8 @@ fn watchers_exchange_concurrent_saves_to_one_file_without_losing_any() {
     let watchers = [first.start_watcher(), second.start_watcher()];
     first.write_file("new/file.txt", "created\n");
     second.wait_for_content("new/file.txt", "created\n");
-    second.write_file("new/file.txt", "edited\n");
-    first.wait_for_content("new/file.txt", "edited\n");
+    second.write_file("new/file.txt", "created\nedited\n");
+    first.wait_for_content("new/file.txt", "created\nedited\n");
 
     let mut expected = vec!["start".to_owned()];
     for index in 0..80 {

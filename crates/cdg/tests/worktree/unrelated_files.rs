@@ -108,6 +108,7 @@ fn returning_to_a_git_branch_keeps_a_guests_deletions() {
     owner.run_cdg("sync");
     owner.run_cdg("merge main");
     guest.run_shell("sed -i /debug/d notes.txt; rm replay.py");
+    guest.run_cdg("resolve notes.txt replay.py");
     guest.run_cdg("sync");
     owner.run_git("switch -q main");
     for checkout in [&owner, &guest] {
@@ -163,13 +164,18 @@ fn a_redaction_fills_no_sparse_checkout_and_drops_no_late_write() {
 }
 
 #[test]
-fn a_second_attempt_after_an_undone_prompt_is_not_a_stale_save() {
+fn a_second_attempt_after_an_undone_prompt_is_held_like_a_stale_save() {
     let checkout = Checkout::create_thread();
     let agent = checkout.start_agent("claude");
     agent.submit_prompt("First attempt");
     agent.run_shell("t1", "seq -f line%g 8 >> tax.py");
     undo_prompt(&checkout, "tax.py:5:1");
     checkout.run_shell("seq -f line%g 8 >> tax.py; sed -i '1i import os' tax.py");
+    assert_eq!(
+        checkout.run_cdg("show HEAD:tax.py"),
+        format!("import os\n{}", crate::fixture::TAX_SOURCE)
+    );
+    checkout.run_cdg("resolve tax.py");
     assert_eq!(
         checkout.run_cdg("show HEAD:tax.py"),
         checkout.read_file("tax.py")
@@ -258,7 +264,7 @@ fn no_command_prints_a_teammates_control_characters() {
 }
 
 #[test]
-fn a_switch_is_refused_while_a_call_names_a_file_of_the_old_branch() {
+fn a_switch_does_not_wait_for_a_call_that_names_a_file_of_the_old_branch() {
     let checkout = Checkout::create_thread();
     checkout.create_fork("attempt");
     let (agent, expected) = (checkout.start_agent("claude"), checkout.read_file("tax.py"));
@@ -267,13 +273,6 @@ fn a_switch_is_refused_while_a_call_names_a_file_of_the_old_branch() {
     agent
         .with_edit("t2", "tax.py", "9", "denied")
         .send_event("PreToolUse");
-    assert!(
-        checkout
-            .run_failing("switch attempt")
-            .contains("has not ended")
-    );
-    assert_eq!(checkout.get_branch(), "main");
-    agent.submit_prompt("Second attempt");
     checkout.run_cdg("switch attempt");
     assert_eq!(checkout.read_file("tax.py"), expected);
 }

@@ -118,10 +118,7 @@ fn a_guest_of_format_1_keeps_its_edit_after_a_stash_of_the_owner() {
 }
 
 #[test]
-fn the_replaced_versions_of_format_2_still_identify_a_stale_save() {
-    if skip_without("sqlite3 --version") {
-        return;
-    }
+fn a_stale_save_is_held_in_a_directory_of_format_2() {
     for field in ["older_bases", "bulk_checkouts"] {
         let checkout = Checkout::create_thread();
         let base = checkout.run_json("status")["version"].clone();
@@ -138,11 +135,6 @@ fn the_replaced_versions_of_format_2_still_identify_a_stale_save() {
             };
             set_metadata(&store, &key, Some(state.to_string().into()));
         }
-        checkout.run_shell(
-            r#"for path in .git/cdg/directories/*/threads/*/capture.sqlite; do
-                sqlite3 $path "DELETE FROM properties WHERE key LIKE 'older_bases/%'"
-            done"#,
-        );
         checkout.write_file("tax.py", ["own\n", TAX_SOURCE].concat());
         assert_eq!(
             checkout.run_cdg("show HEAD:tax.py"),
@@ -190,6 +182,7 @@ fn the_first_sync_does_not_revert_a_filtered_file() {
         teammate.run_cdg("sync");
         let stored = teammate.run_cdg("show HEAD:pulled.txt");
         teammate.write_file("pulled.txt", "edited\n");
+        teammate.run_cdg("resolve pulled.txt");
         teammate.run_cdg("sync");
         for entry in checkout.root.join(".git/cdg/threads").read_dir().unwrap() {
             forget_cluster_id(Store::open_existing(&entry.unwrap().path().join("store")).unwrap());

@@ -119,36 +119,6 @@ impl Attribution {
         }
     }
 
-    pub fn has_shell_call(&self) -> bool {
-        self.candidates.iter().any(|candidate| candidate.is_shell)
-    }
-
-    /// Returns whether a completed call has deleted `path` by a patch, or has passed it to `rm`.
-    pub fn has_removing_call(&self, path: &str) -> bool {
-        let removes_path = |command: &str| {
-            let mut words = command
-                .split_whitespace()
-                .map(|word| word.trim_matches(['"', '\'']));
-            words.any(|word| word == "rm")
-                && words.any(|word| {
-                    word == path
-                        || word
-                            .strip_suffix(path)
-                            .is_some_and(|prefix| prefix.ends_with('/'))
-                })
-        };
-        self.candidates.iter().any(|call| {
-            call.execution == Execution::Confirmed
-                && (call.paths.iter().any(|named| named == path)
-                    || (call.is_shell
-                        && call
-                            .input
-                            .text
-                            .split(['\n', ';', '&', '|'])
-                            .any(removes_path)))
-        })
-    }
-
     /// Lists the edits of the calls that have succeeded, in the order in which those started.
     fn list_succeeded_edits(&self) -> impl DoubleEndedIterator<Item = &StatedEdit> {
         let calls = self.candidates.iter().filter(|call| call.has_succeeded());
@@ -184,29 +154,6 @@ impl Attribution {
                 .filter(|old| mask_credentials(old) == **old)?;
             (text.matches(&edit.new_text).count() == 1)
                 .then(|| text.replace(&edit.new_text, old_text))
-        })
-    }
-
-    /// Returns whether a call turned `current` into `saved`, knowing how it differs from `older`: an
-    /// edit call states the change, or a shell call names the file and a new word that it deletes.
-    pub fn has_informed_call(&self, path: &str, [older, current, saved]: [&str; 3]) -> bool {
-        let texts = LazyCell::new(|| (IndexedText::new(current), IndexedText::new(saved)));
-        let deleted_words = LazyCell::new(|| {
-            let other_words = FxHashSet::from_iter(list_words(older).chain(list_words(saved)));
-            FxHashSet::from_iter(list_words(current).filter(|word| !other_words.contains(word)))
-        });
-        self.candidates.iter().any(|candidate| {
-            let input = &candidate.input;
-            let edits = Vec::from_iter(input.edits.iter().filter(|edit| edit.path == path));
-            match candidate.execution {
-                Execution::Doubtful | Execution::Finished => false,
-                _ if !edits.is_empty() => Statement::locate(&edits, &texts.0, &texts.1).is_some(),
-                _ if !candidate.is_shell => candidate.paths.iter().any(|named| named == path),
-                _ => {
-                    mentions_name(&input.text, split_path(path).1)
-                        && list_input_words(&input.text).any(|word| deleted_words.contains(word))
-                }
-            }
         })
     }
 

@@ -9,7 +9,6 @@
 //! | `insertions` | A directory and its copy have both recorded a pending edit | Equal [`SourceKeys`] |
 //! | `files` | The same for a pending creation | Equal [`SourceKeys`] |
 //! | `moves` | Concurrent saves have moved, or moved and deleted, a line | Equal origins |
-//! | `renames` | A stale save has repeated a rename | The cause of the repetition |
 //!
 //! Each deletion is written at a version that has the copy which stays, and a fixed order selects
 //! that copy, so any number of directories may do this concurrently.
@@ -18,7 +17,6 @@ mod files;
 mod insertions;
 mod merged_file;
 mod moves;
-mod renames;
 mod source_keys;
 
 use cdg_client::Replica;
@@ -28,8 +26,7 @@ use cdg_graph::{DeltaId, Frontier};
 
 use crate::error::{Error, Result};
 use merged_file::MergedFile;
-pub use renames::resolve_repetitions;
-pub use source_keys::SourceKeys;
+use source_keys::SourceKeys;
 
 const MAX_SEPARATE_TIP_COUNT: usize = 8;
 
@@ -96,5 +93,5 @@ fn remove_duplicates(
     }
     let tips = files::remove_duplicates(replica, sides, merged, &mut keys)?;
     *merged = reconcile_changes(replica, merged, &tips)?;
-    resolve_repetitions(replica, sides, merged).map(drop)
+    Ok(())
 }

@@ -62,7 +62,10 @@ impl Recorder<'_> {
 
     /// Returns whether the file at `path` may still have text on disk that is redacted in its base.
     pub(super) fn may_hold_redacted_text(&mut self, path: &str) -> Result<bool> {
-        let (document, base) = (self.replica.get_document(), self.state.get_base(path));
+        let (document, base) = (
+            self.replica.get_document(),
+            &self.state.get_shown_version(path),
+        );
         let redaction_count = document.get_redaction_count();
         Ok(redaction_count > 0
             && (redaction_count != self.state.redaction_count
@@ -80,7 +83,7 @@ impl Recorder<'_> {
         if !self.may_hold_redacted_text(&change.path)? {
             return Ok(change.content.clone());
         }
-        let base = self.state.get_base(&change.path).clone();
+        let base = self.state.get_shown_version(&change.path);
         let changes = std::slice::from_ref(change);
         match self
             .mask_changes(&base, false, changes, &BTreeMap::new())?

@@ -48,7 +48,7 @@ impl Quarantine {
         self.0.is_empty()
     }
 
-    pub(super) fn is_released(&self, path: &str) -> bool {
+    pub fn is_released(&self, path: &str) -> bool {
         self.0.get(path) == Some(&Phase::Released)
     }
 
@@ -132,13 +132,8 @@ impl RecordedFile {
 }
 
 impl Recorder<'_> {
-    /// Returns the version whose file at `path` is the one on disk, as of its last recorded change.
-    fn get_shown_version(&mut self, path: &str) -> Result<Frontier> {
-        Ok(self.state.get_base(path).clone())
-    }
-
     fn read_recorded_content(&mut self, path: &str) -> Result<Option<FileContent>> {
-        let version = self.get_shown_version(path)?;
+        let version = self.state.get_shown_version(path);
         read_content(self.replica.get_document(), &version, path)
     }
 
@@ -146,7 +141,7 @@ impl Recorder<'_> {
         let Some(content) = self.read_recorded_content(path)? else {
             return Ok(None);
         };
-        let version = self.get_shown_version(path)?;
+        let version = self.state.get_shown_version(path);
         let mut remnants = self.replica.get_document().list_remnants(&version, path)?;
         remnants
             .retain(|remnant| (remnant.editors.iter()).any(|(author, _)| **author == *self.author));
@@ -211,7 +206,7 @@ impl Recorder<'_> {
             // Two directories that recorded the same characters would duplicate them.
             let branch = self.replica.get_branch().to_owned();
             let is_writable = !self.state.branches.is_deferred()
-                && self.get_shown_version(path)? == self.state.base;
+                && self.state.get_shown_version(path) == self.state.base;
             let is_repairable = |remnant: &Remnant| {
                 let editor = (self.author.into(), branch.as_str().into());
                 is_writable && remnant.is_short && remnant.editors.contains(&editor)

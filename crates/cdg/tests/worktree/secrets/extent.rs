@@ -121,6 +121,7 @@ fn a_key_that_replaces_one_of_unordered_pieces_of_several_actors_is_recorded() {
         checkout.run_cdg("merge main");
         let expected = mask_texts(&text.replace(OLD_KEY, &new_key), &[SECRET]);
         assert_eq!(checkout.read_file("keys"), expected);
+        checkout.run_cdg("resolve keys");
         assert_eq!(checkout.run_cdg("show HEAD:keys"), expected);
         assert_not_stored(&checkout, SECRET);
     }

@@ -144,6 +144,8 @@ fn deleting_the_line_or_the_file_ends_the_quarantine() {
         author.write_file("keys", format_settings(OLD_SUFFIX));
         let redactor = redact_concurrently(&author);
         author.run_shell(script);
+        // The removal of an uncommitted file is held while the redactor follows the branch.
+        crate::holds::resolve_holds(&author, true);
         for checkout in [&author, &redactor] {
             checkout.run_cdg("sync");
             checkout.run_shell("! grep -q KEY *");
@@ -187,6 +189,8 @@ fn a_typed_secret_with_a_correction_counts_as_one_text() {
     let (redactor, text) = (redact_concurrently(&author), format_settings(NEW_SUFFIX));
     assert_eq!(author.read_file("keys"), text);
     author.run_cdg("add keys");
+    // Another client has typed the replaced characters.
+    author.run_cdg("resolve keys");
     assert_synced([&author, &redactor], "keys", &text);
 }
 

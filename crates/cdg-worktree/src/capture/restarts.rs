@@ -1,7 +1,7 @@
-//! Recognizes a file whose data a power loss has discarded before a scan made it durable.
+//! Recognizes the scans after a restart or a new mount, before which writes may have been lost.
 //!
-//! Such a file has no bytes, or only zeros. That is an edit only if the file system has stayed
-//! mounted since the last scan, or if the file was written after the system started again.
+//! The gate holds each deletion that such a scan finds. A file that was left without bytes, or with
+//! only zeros, and has not been written since, is written again instead.
 
 use std::path::Path;
 
@@ -49,19 +49,20 @@ impl Mount {
     }
 }
 
-fn format_key(path: &str) -> String {
-    format!("emptied/{path}")
-}
-
 impl Capture {
+    /// Returns a time after the last write that may have been lost since the last scan of all files.
+    pub(super) fn find_restart_time_ms(&self, mount: &Mount) -> Result<Option<u64>> {
+        let old_mount = self.database.get_value(MOUNT_KEY)?;
+        Ok(old_mount.and_then(|old| mount.find_loss_time_ms(&old)))
+    }
+
     /// Removes from `state` the changes that may be the loss of a file's data. Returns their paths.
     pub(super) fn extract_emptied_files(
         &self,
         state: &mut DiskState,
-        mount: &Mount,
+        restart_time_ms: Option<u64>,
     ) -> Result<Vec<String>> {
-        let old_mount = self.database.get_value(MOUNT_KEY)?;
-        let Some(time_ms) = old_mount.and_then(|old| mount.find_loss_time_ms(&old)) else {
+        let Some(time_ms) = restart_time_ms else {
             return Ok(Vec::new());
         };
         let root = self.open_root()?;
@@ -91,8 +92,7 @@ impl Capture {
             !state.created_paths.contains(&change.path) && is_emptied(&change.path) == Some(true)
         });
         let paths = Vec::from_iter(changes.map(|change| change.path));
-        for path in &paths {
-            self.database.set_value(&format_key(path), &true)?;
+        if !paths.is_empty() {
             self.database.set_value(REWRITE_REQUEST_KEY, &true)?;
         }
         Ok(paths)
@@ -104,16 +104,5 @@ impl Capture {
 
     pub fn remove_rewrite_request(&self) -> Result<()> {
         self.database.remove_value(REWRITE_REQUEST_KEY)
-    }
-
-    pub fn has_emptied_flag(&self, path: &str) -> Result<bool> {
-        Ok(self.database.get_value(&format_key(path))? == Some(true))
-    }
-
-    /// Returns whether a scan has found the file at `path` emptied since the last call.
-    pub fn take_emptied_flag(&self, path: &str) -> Result<bool> {
-        let is_emptied = self.has_emptied_flag(path)?;
-        self.database.remove_value(&format_key(path))?;
-        Ok(is_emptied)
     }
 }

@@ -1,0 +1,304 @@
+//! Records changed files: each hunk goes to the branch or, if the gate holds it, to a held branch.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cdg_delta::{BlobId, GitRecord};
+use cdg_graph::{DeltaId, Frontier};
+
+use super::attribution::Attribution;
+use super::branches::{begin_git_change, create_git_cause};
+use super::files::plan_updates;
+use super::holds::{ScanFacts, list_candidates};
+use super::origins::ChangeGroup;
+use super::provenance::{Provenance, RecordedDeltas};
+use super::state::add_tips;
+use super::{Cause, FileUpdate, Recorder, list_suffixed_paths, write_updates};
+use crate::capture::index_editor::IndexEditor;
+use crate::disk::content::FileChange;
+use crate::editor::apply_evidence;
+use crate::error::{Error, Result};
+use crate::layout::LockKind;
+use crate::renames::ProvenMoves;
+
+/// What explains the files of one spool entry.
+pub(super) enum Origin<'a> {
+    Git(&'a GitRecord),
+    Disk(&'a DiskChanges<'a>),
+}
+
+/// Changes that are not labelled as git's.
+pub(super) struct DiskChanges<'a> {
+    pub attribution: &'a Attribution,
+    /// The hash that each file had on disk before the change, where that is known.
+    pub old_blobs: BTreeMap<String, BlobId>,
+    pub moves: ProvenMoves,
+    pub facts: ScanFacts<'a>,
+}
+
+impl<'a> DiskChanges<'a> {
+    pub fn new(attribution: &'a Attribution) -> Self {
+        Self {
+            attribution,
+            old_blobs: BTreeMap::new(),
+            moves: ProvenMoves::new(),
+            facts: ScanFacts::default(),
+        }
+    }
+}
+
+impl Origin<'_> {
+    fn get_moves(&self) -> &ProvenMoves {
+        match self {
+            // Git replaces files, and moves none.
+            Self::Git(_) => const { &ProvenMoves::new() },
+            Self::Disk(disk) => &disk.moves,
+        }
+    }
+
+    fn create_group<'a>(&self, base: &'a Frontier, time_ms: u64) -> ChangeGroup<'a> {
+        ChangeGroup {
+            base,
+            time_ms,
+            is_checkout: matches!(self, Self::Git(_)),
+        }
+    }
+}
+
+/// Which base version in the recorder's state a group of changes advances.
+#[derive(Clone, Copy)]
+pub(super) enum BaseKind {
+    Directory,
+    Paths,
+    /// That of the displaced file with this swap ID.
+    Displaced(u64),
+}
+
+impl Recorder<'_> {
+    pub(super) fn record_changes(
+        &mut self,
+        changes: Vec<FileChange>,
+        origin: &Origin<'_>,
+        time_ms: u64,
+    ) -> Result<()> {
+        self.adopt_accepted_holds()?;
+        let mut groups: BTreeMap<Option<Frontier>, Vec<FileChange>> = BTreeMap::new();
+        for change in changes {
+            let path_base = self.state.path_bases.get(&change.path).cloned();
+            groups.entry(path_base).or_default().push(change);
+        }
+        // Text may have moved from a later group to an earlier one.
+        for (path_base, changes) in groups.iter().skip(1) {
+            let base = self.restrict_to_branch(path_base.clone().unwrap_or_default())?;
+            let shown = add_tips(&base, &self.select_holds(changes));
+            let document = self.replica.get_document();
+            let updates = plan_updates(document, &shown, changes, origin.get_moves())?;
+            self.index_removals(&origin.create_group(&shown, time_ms), &updates)?;
+        }
+        for (path_base, changes) in groups {
+            let (kind, base) = match path_base {
+                Some(base) => (BaseKind::Paths, self.restrict_to_branch(base)?),
+                None => (BaseKind::Directory, self.state.base.clone()),
+            };
+            self.record_group(kind, base, &changes, origin, time_ms)?;
+        }
+        Ok(())
+    }
+
+    /// Lists how `changes` differ from `shown`, with their causes, and without redacted text.
+    fn plan_group(
+        &mut self,
+        kind: BaseKind,
+        shown: &Frontier,
+        changes: &[FileChange],
+        origin: &Origin<'_>,
+        time_ms: u64,
+    ) -> Result<Vec<FileUpdate>> {
+        let redaction_count = self.replica.get_document().get_redaction_count();
+        let mut masked = None;
+        if redaction_count > 0 {
+            // A file that a checkout has not updated can be older than any redaction.
+            let is_base_current = matches!(kind, BaseKind::Directory)
+                && redaction_count == self.state.redaction_count;
+            let (old_blobs, is_git) = match origin {
+                Origin::Disk(disk) => (&disk.old_blobs, false),
+                Origin::Git(_) => (&BTreeMap::new(), true),
+            };
+            masked = Some(self.mask_redacted_text(
+                shown,
+                is_base_current,
+                changes,
+                old_blobs,
+                is_git,
+            )?);
+        }
+        let (document, changes) = (
+            self.replica.get_document(),
+            masked.as_deref().unwrap_or(changes),
+        );
+        let mut updates = plan_updates(document, shown, changes, origin.get_moves())?;
+        match origin {
+            _ if updates.is_empty() => {}
+            Origin::Disk(disk) => {
+                let (layout, author) = (self.capture.get_layout(), self.author);
+                let assign_causes = |updates: &mut [FileUpdate]| {
+                    disk.attribution.assign_causes(updates);
+                    apply_evidence(layout, author, time_ms, updates);
+                };
+                assign_causes(&mut updates);
+                self.assign_overlaid_causes(&mut updates, assign_causes)?;
+            }
+            Origin::Git(_) => self.assign_unscanned_causes(&mut updates)?,
+        }
+        Ok(updates)
+    }
+
+    /// Records changes to files that all have `base`.
+    pub(super) fn record_group(
+        &mut self,
+        kind: BaseKind,
+        base: Frontier,
+        changes: &[FileChange],
+        origin: &Origin<'_>,
+        time_ms: u64,
+    ) -> Result<()> {
+        let is_on_disk = !matches!(kind, BaseKind::Displaced(_));
+        let earlier_holds = match is_on_disk {
+            true => self.select_holds(changes),
+            false => Vec::new(),
+        };
+        let shown = add_tips(&base, &earlier_holds);
+        let updates = self.plan_group(kind, &shown, changes, origin, time_ms)?;
+        if updates.is_empty() {
+            return Ok(());
+        }
+        let candidates = list_candidates(self.replica.get_document(), [&base, &shown], updates)?;
+        let git_facts = ScanFacts::default();
+        let facts = match origin {
+            // Nobody else follows a branch that was created for this change.
+            Origin::Git(_) if self.has_created_branch => None,
+            Origin::Git(_) => Some(&git_facts),
+            Origin::Disk(disk) => Some(&disk.facts),
+        };
+        let mut split = self.split_candidates(&base, candidates, facts)?;
+        let mut version = base;
+        let mut git_cause = None;
+        if !split.published.is_empty() {
+            let group = origin.create_group(&version, time_ms);
+            // Text may have moved from a held hunk to a published one.
+            for hold in &split.holds {
+                self.index_removals(&group, &hold.updates)?;
+            }
+            (version, git_cause) =
+                self.publish_updates(kind, &group, changes, split.published, origin)?;
+        }
+        if let Origin::Git(record) = origin {
+            let cause = git_cause.unwrap_or_else(|| create_git_cause(record));
+            let updates = split.holds.iter_mut().flat_map(|hold| &mut hold.updates);
+            updates.for_each(|update| update.cause = Some(cause.clone()));
+        }
+        self.state.branches.has_edits |= !split.holds.is_empty();
+        let group = origin.create_group(&version, time_ms);
+        let tips = self.replace_holds(&group, earlier_holds, split.holds, is_on_disk)?;
+        if let (BaseKind::Displaced(id), false) = (kind, tips.is_empty()) {
+            let version = self.join_versions(&tips);
+            self.update_state(|state| drop(state.displaced_bases.insert(id, version)))?;
+        }
+        Ok(())
+    }
+
+    /// Writes `updates` to the branch. Returns the new base, and the cause of git's changes.
+    fn publish_updates(
+        &mut self,
+        kind: BaseKind,
+        group: &ChangeGroup<'_>,
+        changes: &[FileChange],
+        mut updates: Vec<FileUpdate>,
+        origin: &Origin<'_>,
+    ) -> Result<(Frontier, Option<Cause>)> {
+        let paths = updates.iter().flat_map(FileUpdate::list_paths);
+        let paths = paths.chain(changes.iter().map(|change| &*change.path));
+        let paths = BTreeSet::from_iter(paths.map(str::to_owned));
+        self.assign_origins(group, &mut updates)?;
+        let suffixed_paths =
+            list_suffixed_paths(self.replica.get_document(), group.base, &updates)?;
+        let received_origins = self.list_received_origins(group.base, &updates)?;
+        let time_ms = match origin {
+            Origin::Disk(disk) => disk.attribution.write_time_ms.unwrap_or(group.time_ms),
+            Origin::Git(_) => group.time_ms,
+        };
+        let (layout, mut state) = (self.capture.get_layout(), self.state.clone());
+        let recorded = RecordedDeltas::new(self.replica.get_store(), layout, &state);
+        let mut git_cause = None;
+        let (refusals, version) =
+            (self.replica).write_batch_at(Some(group.base), time_ms, |transaction, batch| {
+                if let Origin::Git(record) = origin {
+                    git_cause = Some(begin_git_change(transaction, record)?);
+                    (updates.iter_mut()).for_each(|update| update.cause = git_cause.clone());
+                }
+                let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
+                recorded.add_writes(transaction, &received_origins, batch)?;
+                let version = transaction.get_version();
+                state.branches.note_change(origin, version);
+                match kind {
+                    BaseKind::Displaced(id) => {
+                        drop(state.displaced_bases.insert(id, version.clone()))
+                    }
+                    BaseKind::Paths => (state.path_bases)
+                        .extend(paths.into_iter().map(|path| (path, version.clone()))),
+                    BaseKind::Directory => state.base = version.clone(),
+                }
+                state.add_to_batch(layout, batch);
+                Ok::<_, Error>(refusals)
+            })?;
+        self.state = state;
+        self.index_updates(group, &version, &updates)?;
+        self.report_refusals(&refusals)?;
+        Ok((version, git_cause))
+    }
+
+    /// Lists the received deltas whose text `updates` move or restore. That text stays protected.
+    pub(super) fn list_received_origins(
+        &mut self,
+        base: &Frontier,
+        updates: &[FileUpdate],
+    ) -> Result<BTreeSet<DeltaId>> {
+        let hunks = updates.iter().filter_map(|update| update.hunks.as_ref());
+        let origins = hunks.flatten().filter_map(|hunk| hunk.origin.as_ref());
+        let origins = origins.filter(|origin| origin.thread.is_none());
+        let deltas = BTreeSet::from_iter(origins.map(|origin| origin.character.delta));
+        let mut received = BTreeSet::new();
+        if !deltas.is_empty() {
+            let (layout, document) = (self.capture.get_layout(), self.replica.get_document());
+            let mut provenance = Provenance::load(document, layout, &self.state, base)?;
+            for delta in deltas {
+                // Git may bring text from a branch that no checkout has written here.
+                if document.contains_version(base, &[delta])?
+                    && provenance.is_received(Some(delta))?
+                {
+                    received.insert(delta);
+                }
+            }
+        }
+        Ok(received)
+    }
+
+    /// Removes refused files from the index, so that no checkout takes them for recorded.
+    pub(super) fn report_refusals(
+        &self,
+        refusals: &[(String, impl std::fmt::Display)],
+    ) -> Result<()> {
+        if refusals.is_empty() {
+            return Ok(());
+        }
+        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
+        let database = self.capture.get_database();
+        database.run_transaction(|| {
+            let mut index = IndexEditor::new(database);
+            for (path, error) in refusals {
+                index.forget_entry(path)?;
+                database.add_warning(&format!("{path} is not recorded: {error}"), 1)?;
+            }
+            index.save()
+        })
+    }
+}

@@ -1,0 +1,249 @@
+//! Opens, supersedes and ends the held branches of one directory, and announces that directory.
+
+use std::collections::BTreeSet;
+
+use cdg_delta::Role;
+use cdg_graph::Frontier;
+
+use super::candidates::list_candidates;
+use super::gate::{PlannedHold, Reason, ScanFacts};
+use super::paths::ChangedPaths;
+use crate::clock::get_time_ms;
+use crate::disk::content::FileChange;
+use crate::error::{Error, Result};
+use crate::holds::{
+    close_hold, format_held_branch, format_open_id, is_closed, list_changed_paths,
+    parse_held_branch,
+};
+use crate::record::origins::ChangeGroup;
+use crate::record::provenance::RecordedDeltas;
+use crate::record::state::{ShownHold, add_tips};
+use crate::record::{FileUpdate, Recorder, list_suffixed_paths, read_content, write_updates};
+
+/// The number of the held branch that has no changes, and only announces its directory.
+const ANNOUNCEMENT_NUMBER: u32 = 0;
+
+impl Recorder<'_> {
+    fn get_directory_id(&self) -> &str {
+        self.state.get_directory_id(self.capture.get_layout())
+    }
+
+    /// Tells the owner of the branch that this directory follows it. Returns whether that was new.
+    pub fn announce_directory(&mut self) -> Result<bool> {
+        let branch = self.replica.get_branch();
+        let name = format_held_branch(self.get_directory_id(), ANNOUNCEMENT_NUMBER, branch);
+        let text = format!("A directory of {} follows {branch}.", self.author);
+        if self.is_owner()
+            || self.state.branches.is_deferred()
+            || self.replica.get_document().get_head(&name).is_ok()
+        {
+            return Ok(false);
+        }
+        let head = self.replica.get_head()?;
+        (self.replica).write_fork_batch(&name, &head, get_time_ms(), |transaction, _| {
+            Ok::<_, Error>(transaction.create_message(Role::System, &text, None, None)?)
+        })?;
+        self.replica.get_store().flush()?;
+        Ok(true)
+    }
+
+    /// Returns whether another directory is known to follow the branch.
+    pub(super) fn has_other_follower(&mut self) -> bool {
+        let names = self.replica.get_document().list_branches();
+        let (branch, directory) = (self.replica.get_branch(), self.get_directory_id());
+        let mut directories = (names.iter()).filter_map(|name| parse_held_branch(name, branch));
+        !self.is_owner() || directories.any(|other| other != directory)
+    }
+
+    /// Lists the holds that the disk shows at the paths of `changes`, or at paths that exclude those.
+    pub(in crate::record) fn select_holds(&self, changes: &[FileChange]) -> Vec<ShownHold> {
+        if self.state.holds.is_empty() {
+            return Vec::new();
+        }
+        let paths = ChangedPaths::new(changes.iter().map(|change| &change.path));
+        let holds = self.state.holds.iter();
+        Vec::from_iter(
+            holds
+                .filter(|hold| paths.affects_paths(&hold.paths))
+                .cloned(),
+        )
+    }
+
+    /// Moves each accepted hold into the bases of its files, so that their next change continues it.
+    pub(in crate::record) fn adopt_accepted_holds(&mut self) -> Result<()> {
+        if self.state.holds.is_empty() {
+            return Ok(());
+        }
+        let head = self.replica.get_head()?;
+        for hold in std::mem::take(&mut self.state.holds) {
+            if !(self.replica.get_document()).contains_version(&head, &hold.tip)? {
+                self.state.holds.push(hold);
+                continue;
+            }
+            for path in hold.paths {
+                let base = self.join_versions([&self.state.get_base(&path).clone(), &hold.tip]);
+                self.state.path_bases.insert(path, base);
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the holds in `earlier` by `planned`, which apply to the base of `group`. An earlier hold
+    /// that has the planned result stays. Returns the tips of the new holds.
+    ///
+    /// With `is_shown`, the disk has the changes. Otherwise the next checkout writes them.
+    pub(in crate::record) fn replace_holds(
+        &mut self,
+        group: &ChangeGroup<'_>,
+        mut earlier: Vec<ShownHold>,
+        planned: Vec<PlannedHold>,
+        is_shown: bool,
+    ) -> Result<Vec<Frontier>> {
+        let mut new_holds = Vec::new();
+        for hold in planned {
+            match self.find_equal_hold(group.base, &earlier, &hold.updates)? {
+                Some(index) => drop(earlier.swap_remove(index)),
+                None => new_holds.push(hold),
+            }
+        }
+        if earlier.is_empty() && new_holds.is_empty() {
+            return Ok(Vec::new());
+        }
+        // After a crash from here on, the same changes are found again.
+        self.end_holds(&earlier, "Ended by a later change on disk.")?;
+        let holds = new_holds.into_iter();
+        let tips = Result::from_iter(holds.map(|hold| self.open_hold(group, hold, is_shown)))?;
+        self.update_state(|_| {})?;
+        Ok(tips)
+    }
+
+    /// Returns the index of the hold that turns `base` into the result of `updates`.
+    fn find_equal_hold(
+        &mut self,
+        base: &Frontier,
+        holds: &[ShownHold],
+        updates: &[FileUpdate],
+    ) -> Result<Option<usize>> {
+        let (paths, branch) = (list_paths(updates), self.replica.get_branch());
+        let is_candidate = |hold: &ShownHold| {
+            hold.paths == paths && parse_held_branch(&hold.branch, branch).is_some()
+        };
+        let Some(index) = holds.iter().position(is_candidate) else {
+            return Ok(None);
+        };
+        let version = add_tips(base, &holds[index..=index]);
+        if list_changed_paths(self.replica.get_document(), base, &version)? != paths {
+            return Ok(None);
+        }
+        for path in &paths {
+            let mut files = updates.iter().filter_map(|update| update.new.as_ref());
+            let expected = files.find(|file| file.0 == *path).map(|file| &file.1);
+            if read_content(self.replica.get_document(), &version, path)?.as_ref() != expected {
+                return Ok(None);
+            }
+        }
+        Ok(Some(index))
+    }
+
+    /// Closes `holds` with a message that has `text`, and forgets them. The caller saves the state.
+    pub(in crate::record) fn end_holds(&mut self, holds: &[ShownHold], text: &str) -> Result<()> {
+        let branches = BTreeSet::from_iter(holds.iter().map(|hold| &hold.branch));
+        for branch in &branches {
+            close_hold(self.replica, branch, text)?;
+        }
+        (self.state.holds).retain(|hold| !branches.contains(&hold.branch));
+        Ok(())
+    }
+
+    fn open_hold(
+        &mut self,
+        group: &ChangeGroup<'_>,
+        PlannedHold {
+            reason,
+            mut updates,
+        }: PlannedHold,
+        is_shown: bool,
+    ) -> Result<Frontier> {
+        let paths = list_paths(&updates);
+        self.assign_origins(group, &mut updates)?;
+        // An update that only adds origins to another file does not belong to the hold.
+        updates.retain(|update| update.list_paths().all(|path| paths.contains(path)));
+        let suffixed_paths =
+            list_suffixed_paths(self.replica.get_document(), group.base, &updates)?;
+        let layout = self.capture.get_layout();
+        let recorded = RecordedDeltas::new(self.replica.get_store(), layout, &self.state);
+        let received_origins = self.list_received_origins(group.base, &updates)?;
+        // The number is random, because a copy that has not been detected has the same directory ID.
+        let number = rand::random_range(ANNOUNCEMENT_NUMBER + 1..=u32::MAX);
+        let mut hold = ShownHold {
+            branch: format_held_branch(self.get_directory_id(), number, self.replica.get_branch()),
+            paths: if is_shown { paths } else { BTreeSet::new() },
+            is_copied: reason == Reason::Copy,
+            ..ShownHold::default()
+        };
+        let (name, state) = (hold.branch.clone(), &self.state);
+        let (refusals, tip) = (self.replica).write_fork_batch(
+            &name,
+            group.base,
+            group.time_ms,
+            |transaction, batch| {
+                let (text, id) = (format!("This change {reason}."), format_open_id(&name));
+                transaction.create_message(Role::System, &text, None, Some(&id))?;
+                let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
+                recorded.add_writes(transaction, &received_origins, batch)?;
+                hold.tip = transaction.get_version().clone();
+                state.log_hold(layout, &hold, batch);
+                Ok::<_, Error>(refusals)
+            },
+        )?;
+        self.state.add_logged_hold(hold);
+        self.index_updates(group, &tip, &updates)?;
+        self.report_refusals(&refusals)?;
+        Ok(tip)
+    }
+
+    /// Holds the changes on disk again for the current branch, if git has led the directory there.
+    pub(in crate::record) fn move_holds_to_branch(&mut self) -> Result<()> {
+        let branch = self.replica.get_branch().to_owned();
+        let mut holds = self.state.holds.clone();
+        holds.retain(|hold| !hold.is_hidden && parse_held_branch(&hold.branch, &branch).is_none());
+        for hold in holds {
+            let Some(path) = hold.paths.first() else {
+                continue;
+            };
+            if is_closed(self.replica.get_document(), &hold.branch)? {
+                continue;
+            }
+            let base = self.restrict_to_branch(self.state.get_base(path).clone())?;
+            let shown = add_tips(&base, std::slice::from_ref(&hold));
+            let candidates =
+                list_candidates(self.replica.get_document(), [&base, &shown], Vec::new())?;
+            let reason = Reason::Gate(cdg_gate::HoldReason::ContinuesHold);
+            let held_paths = hold.paths.iter().map(|path| (path.clone(), reason));
+            let facts = ScanFacts {
+                held_paths: held_paths.collect(),
+                ..ScanFacts::default()
+            };
+            let group = ChangeGroup {
+                base: &base,
+                time_ms: get_time_ms(),
+                is_checkout: false,
+            };
+            // No spool entry would repeat this step, so the old hold is closed last.
+            for planned in self
+                .split_candidates(&base, candidates, Some(&facts))?
+                .holds
+            {
+                self.open_hold(&group, planned, true)?;
+            }
+            self.end_holds(&[hold], &format!("Moved to branch {branch}."))?;
+            self.update_state(|_| {})?;
+        }
+        Ok(())
+    }
+}
+
+fn list_paths(updates: &[FileUpdate]) -> BTreeSet<String> {
+    let paths = updates.iter().flat_map(FileUpdate::list_paths);
+    paths.map(str::to_owned).collect()
+}

@@ -1,0 +1,216 @@
+//! Selects the holds that a checkout shows, and ends those that the branch has made unnecessary.
+
+use std::collections::BTreeSet;
+
+use cdg_client::Document;
+use cdg_core::HistoryFilter;
+use cdg_delta::Operation;
+use cdg_graph::Frontier;
+use rustc_hash::FxHashSet;
+
+use super::paths::ChangedPaths;
+use crate::diff::diff_lines;
+use crate::disk::content::FileContent;
+use crate::error::Result;
+use crate::holds::{close_hold, is_closed, is_held_branch, list_changed_paths, parse_held_branch};
+use crate::record::state::{ShownHold, add_tips};
+use crate::record::{Recorder, read_content};
+
+fn format_dropped_key(path: &str) -> String {
+    format!("dropped/{path}")
+}
+
+/// Returns whether `target` has changed `base`, and has each line that `held` inserts into `base`.
+/// Of the lines that `held` deletes, it may have only those that `held` has elsewhere.
+fn has_gained_lines(contents: [&Option<FileContent>; 3]) -> bool {
+    let [base, held, target] = contents;
+    let texts = contents.map(|content| content.as_ref().map_or(Some(""), FileContent::as_text));
+    let [Some(base_text), Some(held_text), Some(target_text)] = texts else {
+        return held == target;
+    };
+    let [base_lines, held_lines, target_lines] =
+        [base_text, held_text, target_text].map(|text| Vec::from_iter(text.split_inclusive('\n')));
+    let [held_set, target_set] = [&held_lines, &target_lines].map(FxHashSet::from_iter);
+    let [base_mode, held_mode, target_mode] = contents.map(|file| Some(file.as_ref()?.mode));
+    base != target
+        && (held_mode == base_mode || held_mode == target_mode)
+        && diff_lines(&base_lines, &held_lines)
+            .into_iter()
+            .all(|block| {
+                let is_kept = |line| target_set.contains(line) && !held_set.contains(line);
+                held_lines[block.new]
+                    .iter()
+                    .all(|line| target_set.contains(line))
+                    && !base_lines[block.old].iter().any(is_kept)
+            })
+}
+
+impl Recorder<'_> {
+    /// Returns the version that the file at `path` showed before its last hold was dropped. A
+    /// buffer may still have that text.
+    pub(super) fn find_dropped_version(&mut self, path: &str) -> Result<Option<Frontier>> {
+        let version: Option<Frontier> =
+            (self.capture.get_database()).get_value(&format_dropped_key(path))?;
+        let graph = self.replica.get_document().get_graph();
+        // A store that was rolled back may lack it.
+        Ok(version.filter(|version| version.iter().all(|delta| graph.contains(*delta))))
+    }
+
+    /// Returns the holds that the disk must show on top of `target`. Adds each path at which they differ
+    /// from the shown ones to `outdated_paths`.
+    pub(in crate::record) fn plan_holds(
+        &mut self,
+        target: &Frontier,
+        outdated_paths: &mut BTreeSet<String>,
+    ) -> Result<Vec<ShownHold>> {
+        self.report_overridden_drops(target)?;
+        if self.state.holds.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.move_holds_to_branch()?;
+        let changed_paths = ChangedPaths::new(outdated_paths.iter());
+        let (mut planned, mut paths) = (Vec::<ShownHold>::new(), BTreeSet::new());
+        let mut seen_branches = BTreeSet::new();
+        for hold in self.state.holds.clone() {
+            let is_outdated = changed_paths.affects_paths(&hold.paths) || hold.paths.is_empty();
+            let mut next = None;
+            if seen_branches.insert(hold.branch.clone()) && self.is_pending(&hold, target)? {
+                next = match is_outdated {
+                    true => self.update_hold(&hold, target)?,
+                    false => Some(hold.clone()),
+                };
+            }
+            if is_outdated || next.is_none() {
+                paths.extend(hold.paths);
+                paths.extend(next.iter().flat_map(|next| next.paths.iter().cloned()));
+            }
+            planned.extend(next);
+        }
+        outdated_paths.append(&mut paths);
+        // A hold that no file shows is kept only while it may be shown again.
+        let planned_branches = BTreeSet::from_iter(planned.iter().map(|hold| &hold.branch));
+        (self.state.holds).retain(|hold| {
+            !hold.paths.is_empty() || hold.is_hidden || planned_branches.contains(&hold.branch)
+        });
+        Ok(planned)
+    }
+
+    /// Returns whether `hold` is open for the current branch, as of `target`.
+    fn is_pending(&mut self, hold: &ShownHold, target: &Frontier) -> Result<bool> {
+        let is_current = parse_held_branch(&hold.branch, self.replica.get_branch()).is_some();
+        let document = self.replica.get_document();
+        if !is_current || document.contains_version(target, &hold.tip)? {
+            return Ok(false);
+        }
+        if !is_closed(document, &hold.branch)? {
+            return Ok(true);
+        }
+        for path in &hold.paths {
+            let version = self.state.get_shown_version(path);
+            (self.capture.get_database()).set_value(&format_dropped_key(path), &version)?;
+        }
+        Ok(false)
+    }
+
+    /// Returns `hold` as it applies to `target`, or ends it if its difference has vanished.
+    fn update_hold(&mut self, hold: &ShownHold, target: &Frontier) -> Result<Option<ShownHold>> {
+        let is_gained = hold.is_copied && self.has_gained_changes(hold, target)?;
+        if !is_gained {
+            self.remove_held_duplicates(&hold.branch, target)?;
+            let document = self.replica.get_document();
+            let mut next = ShownHold {
+                tip: document.get_head(&hold.branch)?,
+                ..hold.clone()
+            };
+            let version = add_tips(target, std::slice::from_ref(&next));
+            next.paths = list_changed_paths(document, target, &version)?;
+            if has_difference(document, [target, &version], &next.paths)? {
+                return Ok(Some(next));
+            }
+        }
+        close_hold(
+            self.replica,
+            &hold.branch,
+            "Ended, because the branch has this change.",
+        )?;
+        Ok(None)
+    }
+
+    /// Returns whether `target` has the changes of `hold`, although a diff may have placed them elsewhere.
+    fn has_gained_changes(&mut self, hold: &ShownHold, target: &Frontier) -> Result<bool> {
+        let document = self.replica.get_document();
+        let base = document.intersect_versions(&hold.tip, target)?;
+        for path in &hold.paths {
+            let [base, held, target] =
+                [&base, &hold.tip, target].map(|version| read_content(document, version, path));
+            if !has_gained_lines([&base?, &held?, &target?]) {
+                return Ok(false);
+            }
+        }
+        Ok(!hold.paths.is_empty())
+    }
+
+    /// Merges `target` into `held_branch` if both have made one change, which the disk would show twice.
+    fn remove_held_duplicates(&mut self, held_branch: &str, target: &Frontier) -> Result<()> {
+        let branch = self.replica.get_branch().to_owned();
+        let tip = self.replica.get_document().get_head(held_branch)?;
+        let result = self.replica.use_branch(held_branch, |replica| {
+            replica.write_batch(|transaction, _| {
+                (transaction.merge_branch(&branch)).map_err(|error| Some(error.into()))?;
+                let runs = transaction.get_runs();
+                let has_deletion = runs.iter().any(|run| {
+                    matches!(
+                        run.header.operation,
+                        Operation::Splices { .. } | Operation::RemoveFile { .. }
+                    )
+                });
+                // The head of the branch may be ahead of `target`.
+                let is_known = |parent| tip.contains(parent) || target.contains(parent);
+                match has_deletion && runs[0].header.parents.iter().all(is_known) {
+                    true => Ok(()),
+                    // An error discards the transaction.
+                    false => Err(None::<cdg_client::Error>),
+                }
+            })
+        });
+        result.or_else(|error| error.map_or(Ok(()), |error| Err(error.into())))
+    }
+
+    /// Warns about each hold that `target` newly accepts, although it was closed concurrently.
+    fn report_overridden_drops(&mut self, target: &Frontier) -> Result<()> {
+        let (document, base) = (self.replica.get_document(), &self.state.base);
+        if base.is_empty() || base == target {
+            return Ok(());
+        }
+        for marker in document.list_history(target, HistoryFilter::ForksAndMerges)? {
+            if document.contains_version(base, &[marker])? {
+                continue;
+            }
+            if let Operation::Merge { source_branch } =
+                document.get_run_structure(marker)?.operation
+                && is_held_branch(&source_branch)
+                && is_closed(document, &source_branch)?
+            {
+                let message = format!(
+                    "the hold {source_branch} was accepted while it was dropped or changed elsewhere; the branch has its changes"
+                );
+                self.capture.get_database().add_warning(&message, 1)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn has_difference(
+    document: &mut Document,
+    versions: [&Frontier; 2],
+    paths: &BTreeSet<String>,
+) -> Result<bool> {
+    for path in paths {
+        if read_content(document, versions[0], path)? != read_content(document, versions[1], path)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}

@@ -1,0 +1,444 @@
+//! Gives [`cdg_gate`] the facts about each changed file, and splits the changes by its decisions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use cdg_gate::{
+    FileChange, FileProtection, HoldReason, Protection, Segment, decide_file_change,
+    partition_hunks,
+};
+use cdg_graph::{DeltaId, Frontier};
+
+use super::candidates::{Candidate, is_binary, list_file_changes};
+use super::paths::{PathMap, remove_collision_suffix};
+use crate::diff::{Replacement, read_segments};
+use crate::disk::content::FileContent;
+use crate::error::Result;
+use crate::git::{BaselineFile, GitBaseline};
+use crate::record::provenance::Provenance;
+use crate::record::{FileUpdate, Recorder, read_content};
+
+/// What a scan knows beyond the files. The default describes changes that git has made.
+#[derive(Default)]
+pub struct ScanFacts<'a> {
+    pub git_baseline: Option<&'a GitBaseline>,
+    /// Whether a restart or a copy may have lost writes since the previous scan.
+    pub is_after_restart: bool,
+    /// The files whose change a cdg command has asked for, or whose bytes on disk are the recorded ones.
+    pub proven_paths: BTreeSet<String>,
+    /// The files of which every change is held.
+    pub held_paths: BTreeMap<String, Reason>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reason {
+    /// The original of this copied directory may record the same change.
+    Copy,
+    Gate(HoldReason),
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Copy => formatter.write_str("predates a copy of its directory"),
+            Self::Gate(reason) => reason.fmt(formatter),
+        }
+    }
+}
+
+/// The changes for one held branch. They apply after the published ones.
+pub struct PlannedHold {
+    pub reason: Reason,
+    pub updates: Vec<FileUpdate>,
+}
+
+#[derive(Default)]
+pub struct SplitUpdates {
+    pub published: Vec<FileUpdate>,
+    pub holds: Vec<PlannedHold>,
+}
+
+/// Which parts of a candidate are held.
+#[derive(Default)]
+struct Decision {
+    reason: Option<Reason>,
+    held_changes: Vec<FileChange>,
+    /// The changed lines, each with whether it is held. `None` stands for one published block.
+    blocks: Option<Vec<(Replacement, bool)>>,
+}
+
+impl Decision {
+    fn add_reason(&mut self, reason: Reason) {
+        self.reason = Some(self.reason.map_or(reason, |other| other.min(reason)));
+    }
+
+    fn hold_all(update: &FileUpdate, reason: Reason) -> Self {
+        let (old, new) = update.get_texts();
+        Self {
+            reason: Some(reason),
+            held_changes: list_file_changes(update),
+            blocks: Some(vec![(cover_texts(old, new), true)]),
+        }
+    }
+
+    fn is_held(&self, change: FileChange) -> bool {
+        self.held_changes.contains(&change)
+    }
+}
+
+fn cover_texts(old: &str, new: &str) -> Replacement {
+    Replacement {
+        old: 0..old.len(),
+        new: 0..new.len(),
+    }
+}
+
+/// The inputs of the gate that all files of a scan share.
+struct GateContext<'a> {
+    base: &'a Frontier,
+    facts: &'a ScanFacts<'a>,
+    provenance: Provenance,
+    /// Empty unless another directory follows the branch.
+    baseline_files: BTreeMap<String, BaselineFile>,
+    /// For each new path, the deltas by which files have left it.
+    vacating_deltas: BTreeMap<String, Vec<DeltaId>>,
+}
+
+/// Returns the path that `update` needs to be free.
+fn get_claimed_path(update: &FileUpdate) -> Option<&String> {
+    let (path, _) = update.new.as_ref()?;
+    (update.old.as_ref().map(|old| &old.0) != Some(path)).then_some(path)
+}
+
+/// Returns the path that `update` frees.
+fn get_freed_path(update: &FileUpdate) -> Option<&String> {
+    let (path, _) = update.old.as_ref()?;
+    (update.new.as_ref().map(|new| &new.0) != Some(path)).then_some(path)
+}
+
+impl Recorder<'_> {
+    /// Splits `candidates`, which are changes of `base`. Without `facts`, all of them are published.
+    pub(in crate::record) fn split_candidates(
+        &mut self,
+        base: &Frontier,
+        candidates: Vec<Candidate>,
+        facts: Option<&ScanFacts<'_>>,
+    ) -> Result<SplitUpdates> {
+        let mut decisions = Vec::from_iter(candidates.iter().map(|_| Decision::default()));
+        if let Some(facts) = facts {
+            let mut context = self.load_gate_context(base, &candidates, facts)?;
+            for (candidate, decision) in candidates.iter().zip(&mut decisions) {
+                *decision = self.decide_candidate(candidate, &mut context)?;
+            }
+        }
+        let groups = hold_dependent_paths(&candidates, &mut decisions);
+        let (mut split, mut holds) = (SplitUpdates::default(), BTreeMap::new());
+        for ((candidate, decision), group) in candidates.into_iter().zip(decisions).zip(groups) {
+            let [published, held] = split_candidate(candidate, &decision);
+            split.published.extend(published);
+            if let Some((update, reason)) = held.zip(decision.reason) {
+                let updates = Vec::new();
+                let hold = holds
+                    .entry(group)
+                    .or_insert(PlannedHold { reason, updates });
+                hold.updates.push(update);
+            }
+        }
+        split.holds.extend(holds.into_values());
+        Ok(split)
+    }
+
+    fn load_gate_context<'a>(
+        &mut self,
+        base: &'a Frontier,
+        candidates: &[Candidate],
+        facts: &'a ScanFacts<'a>,
+    ) -> Result<GateContext<'a>> {
+        let updates = candidates.iter().map(|candidate| &candidate.update);
+        let mut baseline_files = BTreeMap::new();
+        if let Some(baseline) = facts.git_baseline
+            && self.has_other_follower()
+            && let Some(repository) = self.capture.get_checkout()
+        {
+            let observed = candidates.iter().filter(|candidate| !candidate.is_proven);
+            let paths = observed.flat_map(|candidate| candidate.update.list_paths());
+            baseline_files =
+                repository.read_baseline_files(baseline, &paths.map(str::to_owned).collect())?;
+        }
+        let (layout, document) = (self.capture.get_layout(), self.replica.get_document());
+        let claimed_paths = updates.filter_map(get_claimed_path);
+        let mut vacating_deltas =
+            BTreeMap::from_iter(claimed_paths.map(|path| (path.clone(), Vec::new())));
+        if !vacating_deltas.is_empty() {
+            for (path, delta) in document.list_vacated_paths(base)? {
+                if let Some(deltas) = vacating_deltas.get_mut(&*path) {
+                    deltas.push(delta);
+                }
+            }
+        }
+        Ok(GateContext {
+            provenance: Provenance::load(document, layout, &self.state, base)?,
+            base,
+            facts,
+            baseline_files,
+            vacating_deltas,
+        })
+    }
+
+    fn decide_candidate(
+        &mut self,
+        candidate: &Candidate,
+        context: &mut GateContext<'_>,
+    ) -> Result<Decision> {
+        let (update, facts) = (&candidate.update, context.facts);
+        if let Some(reason) = update
+            .list_paths()
+            .find_map(|path| facts.held_paths.get(path))
+        {
+            return Ok(Decision::hold_all(update, *reason));
+        }
+        let path = update.list_paths().next().unwrap_or_default();
+        if facts.proven_paths.contains(path) && update.list_paths().all(|other| other == path) {
+            return Ok(match candidate.earlier_hold {
+                Some(_) => Decision::hold_all(update, Reason::Gate(HoldReason::ContinuesHold)),
+                None => Decision::default(),
+            });
+        }
+        let dropped = (self.find_dropped_version(path)?)
+            .map(|version| read_content(self.replica.get_document(), &version, path))
+            .transpose()?;
+        let git_file = context.baseline_files.get(path);
+        // `None` stands for an absent file.
+        let git_contents = git_file
+            .iter()
+            .flat_map(|file| [&file.committed, &file.staged]);
+        let baselines = Vec::from_iter(git_contents.chain(&dropped).map(Option::as_ref));
+
+        let (document, provenance) = (self.replica.get_document(), &mut context.provenance);
+        let entry = (update.old.as_ref()).map(|(path, _)| document.find_file(context.base, path));
+        let entry = entry.transpose()?.flatten();
+        let writes =
+            (entry.as_ref()).map(|entry| document.list_file_writes(context.base, entry.file));
+        let writes = writes.transpose()?.unwrap_or_default();
+        let has_received_splice = provenance.has_received_splice(&writes)?;
+        let mut protection = FileProtection {
+            has_received_content: has_received_splice
+                || provenance.is_received(writes.creation)?
+                || provenance.is_received(writes.blob)?,
+            has_received_path: provenance.is_received(writes.rename)?,
+            has_received_mode: provenance.is_received(writes.mode)?,
+            is_after_restart: facts.is_after_restart,
+            ..FileProtection::default()
+        };
+        let vacating_deltas = get_claimed_path(update).map(|path| &context.vacating_deltas[path]);
+        for &delta in vacating_deltas.into_iter().flatten() {
+            protection.has_received_removal |= provenance.is_received(Some(delta))?;
+        }
+
+        let (mut decision, changes) = (Decision::default(), list_file_changes(update));
+        for &change in &changes {
+            protection.returns_to_baseline = returns_to_baseline(update, change, &baselines);
+            protection.is_held = (candidate.earlier_hold.as_ref())
+                .is_some_and(|hold| hold.changes.contains(&change));
+            let is_proven = match change {
+                FileChange::Rename | FileChange::Removal => update.is_path_proven,
+                FileChange::Creation => update.is_path_proven || candidate.is_proven,
+                FileChange::Mode | FileChange::Content => false,
+            };
+            if let Some(reason) = decide_file_change(change, &protection, is_proven) {
+                decision.held_changes.push(change);
+                decision.add_reason(Reason::Gate(reason));
+            }
+        }
+
+        let (old, new) = update.get_texts();
+        let baselines = baselines.into_iter().flatten();
+        let baselines = Vec::from_iter(baselines.filter_map(FileContent::as_mergeable_text));
+        let has_hunks = update.new.is_some() && !is_binary(update);
+        let is_unprotected = !has_received_splice
+            && !facts.is_after_restart
+            && baselines.is_empty()
+            && candidate.earlier_hold.is_none();
+        if let Some(entry) = entry.filter(|_| has_hunks && !is_unprotected) {
+            let segments = match entry.imported_blob {
+                Some(_) => vec![Segment::from_local_text(old)],
+                None => read_segments(document, context.base, &entry.path, |delta| {
+                    provenance.is_received_splice(delta)
+                })?,
+            };
+            let protection = Protection {
+                segments: &segments,
+                held_text: candidate.earlier_hold.as_ref().map(|hold| &*hold.text),
+                baselines: &baselines,
+                is_after_restart: facts.is_after_restart,
+            };
+            let partition = partition_hunks(new, &protection, &candidate.proofs);
+            if let Some(reason) = partition.find_hold_reason() {
+                decision.add_reason(Reason::Gate(reason));
+            }
+            let blocks = partition.hunks.into_iter().map(|hunk| {
+                let (old, new) = (hunk.old, hunk.new);
+                (Replacement { old, new }, hunk.hold_reason.is_some())
+            });
+            decision.blocks = Some(blocks.collect());
+        }
+        Ok(decision)
+    }
+}
+
+/// Returns whether `change` of `update` restores one of `baselines`, which are files at its last path.
+fn returns_to_baseline(
+    update: &FileUpdate,
+    change: FileChange,
+    baselines: &[Option<&FileContent>],
+) -> bool {
+    let new = update.new.as_ref().map(|file| &file.1);
+    let mut contents = baselines.iter().flatten();
+    match (change, new) {
+        (_, None) => baselines.contains(&None),
+        (FileChange::Mode, Some(new)) => contents.any(|content| content.mode == new.mode),
+        (_, Some(new)) => contents.any(|content| content.bytes == new.bytes),
+    }
+}
+
+/// Holds each creation or rename whose path only a held removal or rename frees. Returns, for each
+/// candidate, a number that it shares with those that must be in the same hold.
+fn hold_dependent_paths(candidates: &[Candidate], decisions: &mut [Decision]) -> Vec<usize> {
+    let mut groups = Vec::from_iter(0..candidates.len());
+    let claims = (candidates.iter().enumerate()).filter_map(|(index, candidate)| {
+        Some((get_claimed_path(&candidate.update)?.as_str(), index))
+    });
+    let claims = PathMap::from_iter(claims);
+    // A hold that ends a collision renames the other files in it, which would compete with their holds.
+    let mut collisions = BTreeMap::<&str, Vec<usize>>::new();
+    for (index, Candidate { update, .. }) in candidates.iter().enumerate() {
+        let path = update.old.as_ref().map_or("", |(path, _)| path);
+        if remove_collision_suffix(path) != path {
+            collisions
+                .entry(remove_collision_suffix(path))
+                .or_default()
+                .push(index);
+        }
+    }
+    let collisions = PathMap::from_iter(collisions);
+    let keeps_path = |index: &usize| {
+        decisions[*index].is_held(FileChange::Removal)
+            || decisions[*index].is_held(FileChange::Rename)
+    };
+    let mut pending = Vec::from_iter((0..candidates.len()).filter(keeps_path));
+    while let Some(index) = pending.pop() {
+        let Some(path) = get_freed_path(&candidates[index].update) else {
+            continue;
+        };
+        for &other in claims.list_conflicts(path) {
+            let change = match candidates[other].update.old {
+                Some(_) => FileChange::Rename,
+                None => FileChange::Creation,
+            };
+            if !decisions[other].is_held(change) {
+                decisions[other].held_changes.push(change);
+                decisions[other].reason = decisions[index].reason;
+                pending.push(other);
+            }
+            join_groups(&mut groups, [index, other]);
+        }
+        for &other in collisions
+            .list_conflicts(remove_collision_suffix(path))
+            .into_iter()
+            .flatten()
+        {
+            join_groups(&mut groups, [index, other]);
+        }
+    }
+    Vec::from_iter((0..groups.len()).map(|index| find_group(&groups, index)))
+}
+
+fn join_groups(parents: &mut [usize], members: [usize; 2]) {
+    let [first, second] = members.map(|member| find_group(parents, member));
+    parents[second] = first;
+}
+
+fn find_group(parents: &[usize], mut index: usize) -> usize {
+    while parents[index] != index {
+        index = parents[index];
+    }
+    index
+}
+
+/// Returns the published and the held update.
+fn split_candidate(candidate: Candidate, decision: &Decision) -> [Option<FileUpdate>; 2] {
+    let Candidate {
+        update,
+        earlier_hold,
+        causes,
+        ..
+    } = candidate;
+    let is_whole_held = [FileChange::Creation, FileChange::Removal]
+        .into_iter()
+        .any(|change| decision.is_held(change));
+    if earlier_hold.is_none() && (is_whole_held || decision.reason.is_none()) {
+        return if is_whole_held {
+            [None, Some(update)]
+        } else {
+            [Some(update), None]
+        };
+    }
+    let texts @ [old_text, new_text] = <[&str; 2]>::from(update.get_texts());
+    let is_content_held = is_whole_held || decision.is_held(FileChange::Content);
+    let whole_text = [(cover_texts(old_text, new_text), is_content_held)];
+    let (mut text, mut old_end) = (String::new(), 0);
+    let (mut published_hunks, mut held_hunks) = (Vec::new(), Vec::new());
+    for (block, is_held) in decision.blocks.as_deref().unwrap_or(&whole_text) {
+        text += &old_text[old_end..block.old.start];
+        if *is_held {
+            held_hunks.extend(causes.list_hunks(texts, block, [text.len(), block.new.start]));
+            text += &old_text[block.old.clone()];
+        } else {
+            published_hunks.extend(causes.list_hunks(texts, block, [block.old.start, text.len()]));
+            text += &new_text[block.new.clone()];
+        }
+        old_end = block.old.end;
+    }
+    text += &old_text[old_end..];
+
+    let published_file = match (&update.old, &update.new) {
+        _ if is_whole_held => update.old.clone(),
+        (Some(old), Some(new)) => {
+            let select_side = |change| if decision.is_held(change) { old } else { new };
+            let bytes = match is_binary(&update) {
+                true => select_side(FileChange::Content).1.bytes.clone(),
+                false => text.into(),
+            };
+            let mode = select_side(FileChange::Mode).1.mode;
+            let path = select_side(FileChange::Rename).0.clone();
+            Some((path, FileContent { mode, bytes }))
+        }
+        _ => update.new.clone(),
+    };
+    let is_blob = match is_content_held {
+        true => update.was_blob,
+        false => (published_file.as_ref()).is_some_and(|(_, file)| {
+            file.as_mergeable_text().is_none()
+                || (update.was_blob
+                    && update
+                        .old
+                        .as_ref()
+                        .is_some_and(|old| old.1.bytes == file.bytes))
+        }),
+    };
+    let held = FileUpdate {
+        old: published_file.clone(),
+        new: update.new,
+        was_blob: is_blob,
+        cause: update.cause.clone(),
+        hunks: Some(held_hunks),
+        ..FileUpdate::default()
+    };
+    let published = FileUpdate {
+        new: published_file,
+        hunks: Some(published_hunks),
+        typed_changes: None,
+        ..update
+    };
+    [published, held].map(|update| (update.old != update.new).then_some(update))
+}

@@ -1,0 +1,19 @@
+//! The holds of one directory. Its disk shows each of them on top of the base.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `candidates` | restates a save as a change of the base |
+//! | `gate` | splits that change into a published and a held part |
+//! | `causes` | keeps the cause of each hunk in both parts |
+//! | `branches` | opens, supersedes and ends held branches |
+//! | `checkout` | selects the holds that a checkout shows |
+
+mod branches;
+mod candidates;
+mod causes;
+mod checkout;
+mod gate;
+mod paths;
+
+pub(super) use candidates::list_candidates;
+pub(super) use gate::{Reason, ScanFacts};

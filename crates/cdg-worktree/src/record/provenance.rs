@@ -1,0 +1,177 @@
+//! Which deltas a directory has received.
+//!
+//! A delta is *local* if the directory recorded it from its disk, or started from a version that
+//! has it. Every other delta of its base is *received*: a checkout wrote it over the files. That
+//! includes the results of this directory's own merges and restores.
+//!
+//! The store's metadata lists the recorded deltas by actor, and commits with them. If that list is
+//! lost, more changes are held, and none is lost.
+
+use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
+use std::ops::Range;
+
+use cdg_client::{Batch, Document, Store, Transaction};
+use cdg_core::FileWrites;
+use cdg_delta::Run;
+use cdg_graph::{ActorId, DeltaId, Frontier};
+use rustc_hash::FxHashMap;
+
+use super::Recorder;
+use super::state::RecorderState;
+use crate::error::Result;
+use crate::json::{decode_json, encode_json};
+use crate::layout::Layout;
+
+/// Ascending ranges of sequence numbers that do not touch.
+type Sequences = Vec<Range<u32>>;
+
+/// The deltas that one directory has recorded from its disk.
+pub(super) struct RecordedDeltas {
+    store: Store,
+    directory: String,
+}
+
+impl RecordedDeltas {
+    pub fn new(store: &Store, layout: &Layout, state: &RecorderState) -> Self {
+        Self {
+            store: store.clone(),
+            directory: state.get_directory_id(layout).to_owned(),
+        }
+    }
+
+    fn format_key(&self, actor: ActorId) -> String {
+        format!("recorded/{}/{:016x}", self.directory, actor.0)
+    }
+
+    fn load_sequences(&self, actor: ActorId) -> Result<Sequences> {
+        let key = self.format_key(actor);
+        let bytes = self.store.get_metadata(&key)?;
+        bytes.map_or(Ok(Vec::new()), |bytes| decode_json(&bytes, key))
+    }
+
+    /// Adds the writes of `transaction`, which `batch` must commit with. Text that originates in one
+    /// of `received_origins` is left out, so that it stays protected where it was moved to.
+    pub fn add_writes(
+        &self,
+        transaction: &Transaction<'_>,
+        received_origins: &BTreeSet<DeltaId>,
+        batch: &mut Batch,
+    ) -> Result<()> {
+        let runs = transaction.get_runs();
+        for runs in runs.chunk_by(|left, right| left.header.id.actor == right.header.id.actor) {
+            let actor = runs[0].header.id.actor;
+            let mut sequences = self.load_sequences(actor)?;
+            for Run { header, .. } in runs {
+                let origin = (header.attribution.as_ref()).and_then(|found| found.origin.as_ref());
+                if origin.is_some_and(|origin| received_origins.contains(&origin.character.delta)) {
+                    continue;
+                }
+                let range = header.id.sequence..header.get_end_sequence();
+                match sequences.last_mut() {
+                    Some(last) if last.end == range.start => last.end = range.end,
+                    _ => sequences.push(range),
+                }
+            }
+            (batch.metadata).push((self.format_key(actor), Some(encode_json(&sequences))));
+        }
+        Ok(())
+    }
+}
+
+impl Recorder<'_> {
+    /// Makes the deltas of `target` that the directory's base lacks received, even if it has recorded
+    /// them: a switch writes them over files that an editor may have read.
+    pub(super) fn receive_missing_deltas(&mut self, target: &Frontier) -> Result<()> {
+        let store = self.replica.get_store().clone();
+        let recorded = RecordedDeltas::new(&store, self.capture.get_layout(), &self.state);
+        let (document, mut batch) = (self.replica.get_document(), Batch::default());
+        let base_counts = document.count_actor_deltas(&self.state.base)?;
+        for (actor, end) in document.count_actor_deltas(target)? {
+            let start = base_counts.get(&actor).copied().unwrap_or(0);
+            if start >= end {
+                continue;
+            }
+            let old = recorded.load_sequences(actor)?;
+            let parts = (old.iter()).flat_map(|range| {
+                [
+                    range.start..range.end.min(start),
+                    range.start.max(end)..range.end,
+                ]
+            });
+            let new = Sequences::from_iter(parts.filter(|range| !range.is_empty()));
+            if new != old {
+                (batch.metadata).push((recorded.format_key(actor), Some(encode_json(&new))));
+            }
+        }
+        self.state.start_version =
+            document.intersect_versions(&self.state.start_version, &self.state.base)?;
+        store.commit_unsynced(batch)?;
+        Ok(())
+    }
+}
+
+/// Classifies the deltas of one directory's base.
+pub(super) struct Provenance {
+    recorded: RecordedDeltas,
+    start_counts: FxHashMap<ActorId, u32>,
+    imports: Vec<DeltaId>,
+    sequences: FxHashMap<ActorId, Sequences>,
+}
+
+impl Provenance {
+    pub fn load(
+        document: &mut Document,
+        layout: &Layout,
+        state: &RecorderState,
+        base: &[DeltaId],
+    ) -> Result<Self> {
+        let imports = document.list_imports(base)?.into_iter();
+        Ok(Self {
+            recorded: RecordedDeltas::new(document.get_source(), layout, state),
+            start_counts: document.count_actor_deltas(&state.start_version)?,
+            imports: imports.map(|(delta, _)| delta).collect(),
+            sequences: FxHashMap::default(),
+        })
+    }
+
+    /// Returns whether any of the deltas of `actor` with `sequences` is received.
+    fn has_received_delta(&mut self, actor: ActorId, sequences: Range<u32>) -> Result<bool> {
+        if let Entry::Vacant(entry) = self.sequences.entry(actor) {
+            entry.insert(self.recorded.load_sequences(actor)?);
+        }
+        Ok(!self.is_local(actor, sequences))
+    }
+
+    pub fn is_received(&mut self, delta: Option<DeltaId>) -> Result<bool> {
+        let delta = delta.filter(|delta| !self.imports.contains(delta));
+        delta.map_or(Ok(false), |delta| {
+            self.has_received_delta(delta.actor, delta.sequence..delta.sequence + 1)
+        })
+    }
+
+    /// Returns whether any splice of `writes` is received. Call it before [`Self::is_received_splice`].
+    pub fn has_received_splice(&mut self, writes: &FileWrites) -> Result<bool> {
+        let mut has_received = false;
+        for (actor, sequences) in &writes.splices {
+            has_received |= self.has_received_delta(*actor, sequences.clone())?;
+        }
+        Ok(has_received)
+    }
+
+    /// Returns whether `delta`, which inserted or deleted text, is received.
+    pub fn is_received_splice(&self, delta: DeltaId) -> bool {
+        !self.imports.contains(&delta)
+            && !self.is_local(delta.actor, delta.sequence..delta.sequence + 1)
+    }
+
+    fn is_local(&self, actor: ActorId, sequences: Range<u32>) -> bool {
+        let start = (self.start_counts.get(&actor))
+            .map_or(sequences.start, |count| sequences.start.max(*count));
+        let recorded = self.sequences.get(&actor).map_or(&[][..], Vec::as_slice);
+        let index = recorded.partition_point(|range| range.end <= start);
+        start >= sequences.end
+            || (recorded.get(index))
+                .is_some_and(|range| range.start <= start && sequences.end <= range.end)
+    }
+}
