@@ -103,6 +103,34 @@ def check_codex_subagent(workspace: Workspace) -> None:
     workspace.assert_link("tax.py:1:8", "exact", *texts)
 
 
+def check_holds_reach_the_model(workspace: Workspace) -> None:
+    """A command deletes a line of a merged fork, which an edit call may do without a hold."""
+    fork = copy.copy(workspace)
+    fork.root = workspace.root.with_name("fork")
+    workspace.run_cdg("fork", "../fork")
+    (fork.root / "tax.py").write_text("FIRST = 1\nRATE = 7\nSECOND = 2\nKEPT = 3\nTHIRD = 4\n")
+    workspace.run_cdg("merge", fork.run_cdg("status")["branch"])
+    edit = {"file_path": "tax.py", "old_string": "FIRST = 1\n", "new_string": ""}
+    workspace.run_claude(
+        Reply("I will look.", (ToolCall("Read", {"file_path": "tax.py"}),)),
+        Reply("An edit.", (ToolCall("Edit", edit),)),
+    )
+    patch = "*** Begin Patch\n*** Update File: tax.py\n@@\n RATE = 7\n-SECOND = 2\n*** End Patch\n"
+    script = f"await tools.apply_patch({json.dumps(patch)})"
+    workspace.run_codex(Reply("A patch.", (ToolCall("exec", script),)))
+    assert (workspace.root / "tax.py").read_text() == "RATE = 7\nKEPT = 3\nTHIRD = 4\n"
+    assert workspace.run_cdg("status")["holds"] == []
+
+    command = f"sed -i /THIRD/d tax.py; {workspace.programs.cdg} status > /dev/null"
+    for run_agent in [
+        lambda: workspace.run_claude(create_shell_reply("A command.", command)),
+        lambda: workspace.run_codex(Reply("Nothing.")),
+    ]:
+        workspace.model.requests.clear()
+        run_agent()
+        assert any("cdg resolve tax.py" in request for request in workspace.model.requests)
+
+
 def check_login_and_enable(workspace: Workspace) -> None:
     """Until both links are found, the hooks alone must start threads and uploads."""
     with workspace.run_cluster() as (server, token):
@@ -135,6 +163,7 @@ SCENARIOS = [
     check_codex_scripts,
     check_codex_commands,
     check_codex_subagent,
+    check_holds_reach_the_model,
     check_login_and_enable,
 ]
 

@@ -34,6 +34,7 @@ class ScriptedModel(ThreadingHTTPServer):
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), ModelHandler)
         self.scripts: dict[str, deque[Reply]] = {}
+        self.requests: list[str] = []
 
     def add_script(self, *replies: Reply) -> str:
         key = f"script-{uuid.uuid4().hex}"
@@ -41,6 +42,7 @@ class ScriptedModel(ThreadingHTTPServer):
         return key
 
     def pop_reply(self, request: Json) -> Reply:
+        self.requests.append(json.dumps(request))
         is_auxiliary = "messages" in request and not request.get("tools")
         items = request.get("messages") or request["input"]
         tasks = [item for item in items if item.get("role") == "user" or "recipient" in item]

@@ -28,6 +28,7 @@ mod error;
 mod export;
 mod git;
 mod git_records;
+mod hold_notices;
 mod hold_status;
 mod holds;
 pub mod hooks;
@@ -66,7 +67,7 @@ pub use automatic::{
 pub use capture::Warning;
 pub use disk::content::encode_mode;
 pub use disk::is_within_path;
-pub use editor::EditorBuffer;
+pub use editor::{EditorBuffer, HeldLines};
 pub use error::{Error, Result};
 pub use export::export_commit;
 pub use git_records::{find_last_commit, find_start_record, list_commit_records};

@@ -1,12 +1,13 @@
 //! Turns the hooks and transcripts of [agents](crate::agents) into events.
 //!
 //! A hook runs inside the agent's loop, so it only scans the disk and appends to the spool. It
-//! opens neither the store, the transcript nor a socket.
+//! opens neither the transcript nor a socket, and the store only to report a hold.
 
 mod delivery;
 pub(crate) mod event;
 pub(crate) mod failures;
 mod foreign_payloads;
+mod hold_reports;
 mod install;
 pub(crate) mod masking;
 pub(crate) mod patches;
@@ -20,6 +21,8 @@ pub(crate) mod transcript;
 use std::cell::RefCell;
 use std::path::Path;
 use std::time::Duration;
+
+use serde_json::Value;
 
 pub use install::{USER_HOOK_OPTION, find_program_path, install_hooks, uninstall_hooks};
 pub(crate) use install::{
@@ -35,6 +38,7 @@ use crate::layout::Layout;
 use crate::lock_timeout::run_with_timeout;
 use delivery::Delivery;
 use event::ToolEffect;
+use hold_reports::create_hook_output;
 use payload::Payload;
 
 /// Enough for the hooks of parallel calls to take turns. After it, the event is saved without a scan.
@@ -46,11 +50,12 @@ pub(crate) const SETUP_TIMEOUT: Duration = Duration::from_secs(20);
 /// `cdg status`, and is returned only if that is impossible.
 ///
 /// `is_user_hook` says that the user's settings ran it, so it records only in an enabled repository.
-pub fn handle_hook(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<()> {
+/// Returns what the hook must print for the agent.
+pub fn handle_hook(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<Option<Value>> {
     run_with_timeout(LOCK_TIMEOUT, || capture_input(agent, is_user_hook, input))
 }
 
-fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<()> {
+fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<Option<Value>> {
     let payload = Payload::parse(agent, input);
     let directory = payload
         .as_ref()
@@ -98,7 +103,7 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<()> {
         prepare_hook(&context, candidates.into_iter().flatten().collect())
     });
     let candidates = match candidates {
-        Err(error) if is_deferred(&error) => return Ok(()),
+        Err(error) if is_deferred(&error) => return Ok(None),
         result => result?,
     };
     let found = candidates
@@ -106,7 +111,7 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<()> {
         .map(Layout::discover)
         .find(|result| !matches!(result, Err(Error::NotInitialized(_))));
     let Some(layout) = found.transpose()? else {
-        return Ok(());
+        return Ok(None);
     };
     let result = match &payload {
         Ok(payload) => {
@@ -126,12 +131,26 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<()> {
                 }
                 (paths.iter()).try_for_each(|path| prepare_worktree(&context, &layout, path))
             });
-            delivery.capture_payload(&layout).and(preparation)
+            delivery
+                .capture_payload(&layout)
+                .and(preparation)
+                .and_then(|()| report_holds(agent, payload, &layout))
         }
-        Err(_) => payload.map(drop),
+        Err(_) => payload.map(|_| None),
     };
     match result {
-        Err(error) if !is_deferred(&error) => failures::log_error(&layout, agent, error),
-        _ => Ok(()),
+        Err(error) if is_deferred(&error) => Ok(None),
+        Err(error) => failures::log_error(&layout, agent, error).map(|()| None),
+        output => output,
+    }
+}
+
+/// A busy store only postpones the report to the next hook.
+fn report_holds(agent: Agent, payload: &Payload, layout: &Layout) -> Result<Option<Value>> {
+    let conversation = format!("{:?}", payload.get_conversation(agent));
+    let directory = payload.cwd.as_deref().unwrap_or(layout.get_root());
+    match create_hook_output(layout, &payload.hook_event_name, &conversation, directory) {
+        Err(error) if error.is_lock_timeout() => Ok(None),
+        result => result,
     }
 }

@@ -141,7 +141,7 @@ impl Payload {
         Some((event, text.unwrap_or_default()))
     }
 
-    fn get_conversation(&self, agent: Agent) -> Conversation {
+    pub fn get_conversation(&self, agent: Agent) -> Conversation {
         Conversation {
             agent,
             session: normalize_id(&self.session_id).unwrap_or_default(),

@@ -120,6 +120,12 @@ struct CheckoutProgress<'a> {
 impl Recorder<'_> {
     /// `is_requested` says that the user asked for the changes, as by a merge.
     pub fn check_out_head(&mut self, is_requested: bool) -> Result<CheckoutReport> {
+        let report = self.write_head(is_requested)?;
+        self.update_hold_notice()?;
+        Ok(report)
+    }
+
+    fn write_head(&mut self, is_requested: bool) -> Result<CheckoutReport> {
         self.collect_displaced_files(BatchFilter::Expired)?;
         let Some(target) = self.prepare_target()? else {
             return Ok(CheckoutReport::default());

@@ -166,9 +166,16 @@ impl<'a> Recorder<'a> {
         }
         let retained_nonces = self.state.sessions.list_retained_nonces();
         database.remove_entries(last.map_or(0, |entry| entry.sequence), &retained_nonces)?;
+        self.update_hold_notice()?;
         paths.sort_unstable();
         paths.dedup();
         Ok(paths)
+    }
+
+    fn update_hold_notice(&self) -> Result<()> {
+        let holds = self.state.holds.iter().filter(|hold| !hold.is_hidden);
+        let branches = Vec::from_iter(holds.map(|hold| hold.branch.as_str()));
+        self.capture.get_layout().update_hold_notice(&branches)
     }
 
     /// Returns `false` if the entry must wait.

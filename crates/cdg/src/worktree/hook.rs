@@ -1,6 +1,6 @@
 //! `cdg hook`.
 
-use std::io::Read;
+use std::io::{Read, Write};
 
 use anyhow::{Context, Result};
 use cdg_worktree::agents::Agent;
@@ -47,12 +47,11 @@ pub fn run_hook(command: HookCommand) -> Result<()> {
     let mut input = Vec::new();
     // After a failed read, the truncated payload is reported as invalid.
     std::io::stdin().read_to_end(&mut input).ok();
-    handle_hook(
-        agent,
-        arguments.options.contains(&USER_HOOK_OPTION.into()),
-        &input,
-    )
-    .context("the cdg hook failed")
+    let is_user_hook = arguments.options.contains(&USER_HOOK_OPTION.into());
+    if let Some(output) = handle_hook(agent, is_user_hook, &input).context("the cdg hook failed")? {
+        writeln!(std::io::stdout(), "{output}")?;
+    }
+    Ok(())
 }
 
 fn update_settings(arguments: &InstallArguments, should_install: bool) -> Result<()> {

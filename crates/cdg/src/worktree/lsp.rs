@@ -1,4 +1,4 @@
-//! `cdg lsp`: a language server that shows blame on hover, and reports what a person types.
+//! `cdg lsp`: a language server that shows blame on hover and holds as diagnostics, and reports what a person types.
 
 use std::collections::HashMap;
 use std::io::{self, BufRead, Read};
@@ -12,6 +12,7 @@ use lsp_types::{Position, TextDocumentContentChangeEvent};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::lsp_diagnostics::Diagnostics;
 use super::output::truncate_text;
 
 const HOVER_METHOD: &str = "textDocument/hover";
@@ -24,6 +25,7 @@ struct Server {
     /// Read at startup: after an upgrade, `current_exe` names a deleted file.
     executable: PathBuf,
     buffers: HashMap<PathBuf, EditorBuffer>,
+    diagnostics: Diagnostics,
 }
 
 pub fn run_language_server() -> Result<()> {
@@ -53,7 +55,9 @@ pub fn run_language_server() -> Result<()> {
         .as_str()
         .unwrap_or("an editor")
         .to_owned();
+    let sender = connection.sender.clone();
     let mut server = Server {
+        diagnostics: Diagnostics::start(move |notification| drop(sender.send(notification.into()))),
         connection,
         editor,
         executable,
@@ -90,7 +94,8 @@ pub fn run_language_server() -> Result<()> {
             Message::Response(_) => {}
         }
     }
-    drop(server);
+    server.diagnostics.stop();
+    drop((server.connection, server.buffers));
     writer.join().expect("the writer thread does not panic")?;
     reader.join().expect("the reader thread does not panic")
 }
@@ -157,12 +162,14 @@ impl Server {
         let Some(path) = parse_document_path(&params) else {
             return Ok(());
         };
+        let uri = params["textDocument"]["uri"].as_str().unwrap_or_default();
         match (method.as_str(), self.buffers.get_mut(&path)) {
             ("textDocument/didOpen", _) => {
                 let text = params["textDocument"]["text"]
                     .as_str()
                     .context("didOpen has no text")?;
                 let buffer = EditorBuffer::open(&path, &self.editor, text);
+                self.diagnostics.refresh_file(uri, buffer.get_path());
                 self.buffers.insert(path, buffer);
             }
             ("textDocument/didChange", Some(buffer)) => {
@@ -181,8 +188,14 @@ impl Server {
                 }
                 buffer.finish_changes()?;
             }
-            ("textDocument/didSave", Some(buffer)) => buffer.record_save()?,
-            ("textDocument/didClose", _) => drop(self.buffers.remove(&path)),
+            ("textDocument/didSave", Some(buffer)) => {
+                buffer.record_save()?;
+                self.diagnostics.refresh_file(uri, buffer.get_path());
+            }
+            ("textDocument/didClose", _) => {
+                self.buffers.remove(&path);
+                self.diagnostics.close_file(uri);
+            }
             _ => {}
         }
         Ok(())

@@ -14,6 +14,7 @@ mod holds;
 mod hook;
 mod log;
 mod lsp;
+mod lsp_diagnostics;
 mod merge;
 mod messages;
 pub(crate) mod output;

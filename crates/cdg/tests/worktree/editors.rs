@@ -1,5 +1,6 @@
 //! `cdg lsp`, with a scripted client and with Neovim.
 
+use std::collections::VecDeque;
 use std::io::{BufReader, Write};
 use std::process::{Child, ChildStdout, Stdio};
 
@@ -8,14 +9,16 @@ use serde_json::{Value, json};
 
 use crate::fixture::{BINARY, Checkout};
 
-struct Editor {
+pub struct Editor {
     process: Child,
     output: BufReader<ChildStdout>,
     uri: String,
+    /// The parameters of the notifications that no test has read.
+    notifications: VecDeque<Value>,
 }
 
 impl Editor {
-    fn open(checkout: &Checkout, path: &str) -> Self {
+    pub fn open(checkout: &Checkout, path: &str) -> Self {
         let mut command = checkout.create_command(BINARY, "lsp");
         let mut process = command
             .stdin(Stdio::piped())
@@ -30,6 +33,7 @@ impl Editor {
             process,
             output,
             uri,
+            notifications: VecDeque::new(),
         };
         editor.send_request(
             "initialize",
@@ -43,7 +47,7 @@ impl Editor {
         editor
     }
 
-    fn send_notification(&mut self, method: &str, mut parameters: Value) {
+    pub fn send_notification(&mut self, method: &str, mut parameters: Value) {
         (
             parameters["textDocument"]["uri"],
             parameters["textDocument"]["version"],
@@ -53,14 +57,33 @@ impl Editor {
             .unwrap();
     }
 
-    fn send_request(&mut self, method: &str, parameters: Value) -> Value {
+    pub fn send_request(&mut self, method: &str, parameters: Value) -> Value {
         Message::from(Request::new(1.into(), method.into(), parameters))
             .write(self.process.stdin.as_mut().unwrap())
             .unwrap();
-        match Message::read(&mut self.output).unwrap() {
-            Some(Message::Response(response)) => response.response_result.unwrap(),
-            message => panic!("expected a response, got {message:?}"),
+        loop {
+            match Message::read(&mut self.output).unwrap() {
+                Some(Message::Response(response)) => return response.response_result.unwrap(),
+                Some(Message::Notification(Notification { method, params }))
+                    if method == "textDocument/publishDiagnostics" =>
+                {
+                    self.notifications.push_back(params)
+                }
+                message => panic!("expected a response, got {message:?}"),
+            }
         }
+    }
+
+    /// Returns the next diagnostics that the server publishes.
+    pub fn wait_for_diagnostics(&mut self) -> Vec<Value> {
+        let probe = || {
+            self.send_request("textDocument/willSaveWaitUntil", json!({}));
+            self.notifications.pop_front()
+        };
+        let timeout = cdg_testkit::DEFAULT_TIMEOUT;
+        let parameters = cdg_testkit::wait_until("diagnostics arrive", timeout, probe).unwrap();
+        assert_eq!(parameters["uri"], self.uri);
+        parameters["diagnostics"].as_array().unwrap().clone()
     }
 
     /// Edits the first line.

@@ -156,7 +156,8 @@ impl Checkout {
 
     /// Checks the contract of every hook: no output, and exit status 0.
     #[track_caller]
-    pub fn run_hook(&self, arguments: &str, input: &[u8]) {
+    /// Returns the hook's output, which must be empty unless it reports a hold.
+    pub fn run_hook(&self, arguments: &str, input: &[u8]) -> String {
         let mut command = self.create_command(BINARY, &format!("hook {arguments}"));
         command
             .stdin(Stdio::piped())
@@ -169,8 +170,14 @@ impl Checkout {
             stdout,
             stderr,
         } = child.wait_with_output().unwrap();
-        assert_eq!(String::from_utf8_lossy(&[stdout, stderr].concat()), "");
+        let stdout = String::from_utf8(stdout).unwrap();
+        assert!(
+            stdout.is_empty() || stdout.contains("cdg holds these changes"),
+            "{stdout}"
+        );
+        assert_eq!(String::from_utf8_lossy(&stderr), "");
         assert!(status.success());
+        stdout
     }
 
     pub fn write_file(&self, path: &str, content: impl AsRef<[u8]>) {
@@ -346,9 +353,13 @@ impl Agent<'_> {
     }
 
     pub fn send_event(&self, name: &str) {
+        self.read_hook_output(name);
+    }
+
+    pub fn read_hook_output(&self, name: &str) -> String {
         let payload = self.with_field("hook_event_name", name).fields;
         self.checkout
-            .run_hook(self.name, payload.to_string().as_bytes());
+            .run_hook(self.name, payload.to_string().as_bytes())
     }
 
     pub fn submit_prompt(&self, text: &str) {

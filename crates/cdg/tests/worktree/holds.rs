@@ -84,7 +84,7 @@ pub fn resolve_holds(checkout: &Checkout, should_accept: bool) {
 }
 
 /// Returns a clone whose `list` has received the line `remote`, and the owner that wrote it.
-fn receive_line() -> (impl Drop, Checkout, Checkout) {
+pub fn receive_line() -> (impl Drop, Checkout, Checkout) {
     let (cluster, owner) = start_host();
     owner.write_file("list", format_lines("a b c d e f g h"));
     owner.run_cdg("sync");
