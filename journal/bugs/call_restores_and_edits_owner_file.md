@@ -4,5 +4,5 @@
 - Finder: a model that fixed checkouts
 - Symptom: A guest's agent ran `git checkout -p FILE` and `sed -i` on that file in one call. The owner lost the hunk too.
 - Cause: A file that a command other than git names never counted as discarded, unless it was stashed.
-- Fix: It also counts if a git command of the call may restore that path.
-- Test: `git_discards::a_call_that_restores_and_edits_a_file_leaves_the_owner_unchanged`
+- Fix: It also counts if a git command of the call may restore that path. [Labels and holds](../git-labels.md) have since replaced this fix.
+- Test: `git_discards::a_restore_of_staged_lines_leaves_the_owner_unchanged`

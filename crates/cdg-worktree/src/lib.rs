@@ -79,7 +79,9 @@ pub use origins::TracedSpan;
 pub use other_threads::OtherThreads;
 pub use paused_processes::{PauseChecks, run_resuming_holders};
 pub use quarantine::QUARANTINE_ADVICE;
-pub use record::{BlockedFile, BranchStatus, CheckoutReport, Departure, PendingInputs};
+pub use record::{
+    BlockedFile, BranchStatus, CheckoutReport, Departure, PendingInputs, is_stash_branch,
+};
 pub use setup::{InitOutcome, clone_thread, find_checkout, fork_worktree, init_worktree};
 pub use threads::LocalThread;
 pub use transcripts::read_with_transcripts;

@@ -10,8 +10,9 @@ use std::hash::Hash;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::disk::content::{FileContent, MAX_TEXT_BYTES};
+use crate::disk::content::FileContent;
 use crate::disk::{fold_name, split_path};
+use crate::similarity::{is_replaced, list_content_lines, measure_shared_lines};
 
 /// Git's default threshold.
 const MIN_SIMILARITY_PERCENT: usize = 50;
@@ -304,30 +305,6 @@ fn are_similar(old: &FileContent, new: &FileContent) -> bool {
         let size = measure_shared_lines(old, old).max(measure_shared_lines(new, new));
         size > 0 && measure_shared_lines(old, new) * 100 >= MIN_SIMILARITY_PERCENT * size
     }
-}
-
-/// Returns whether `new` keeps at most a tenth of `old`, or consists of at most a tenth of it.
-fn is_replaced(old: &FileContent, new: &FileContent) -> bool {
-    let shorter_size = old.bytes.len().min(new.bytes.len());
-    10 * measure_shared_lines(old, new) <= shorter_size.max(measure_shared_lines(old, old))
-}
-
-fn measure_shared_lines(old: &FileContent, new: &FileContent) -> usize {
-    let (old_lines, new_lines) = (list_content_lines(old), list_content_lines(new));
-    (new_lines.intersection(&old_lines).map(|line| line.len())).sum()
-}
-
-/// Lists the distinct lines without their indentation, in UTF-8 or an encoding such as Latin-1.
-fn list_content_lines(content: &FileContent) -> FxHashSet<&[u8]> {
-    let has_lines = content.as_text().is_some()
-        || (content.bytes.len() <= MAX_TEXT_BYTES && !content.bytes.contains(&0));
-    if !has_lines {
-        return FxHashSet::default();
-    }
-    (content.bytes.split(|byte| *byte == b'\n'))
-        .map(<[u8]>::trim_ascii)
-        .filter(|line| !line.is_empty())
-        .collect()
 }
 
 #[cfg(test)]

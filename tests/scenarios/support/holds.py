@@ -62,3 +62,21 @@ def accept_holds(directory):
     assert holds, f"expected a hold in {directory.root}"
     for hold in holds:
         directory.run_shell(hold["accept_command"])
+
+
+def assert_departure(guest, owner, path):
+    """Check the result of a change of `path` that is labelled as git's, and return to the branch.
+
+    Neither disk changes, and `guest` is told that it has left. Afterwards it has the owner's file.
+    """
+
+    def read_texts():
+        return [directory.read_file(path) for directory in (guest, owner)]
+
+    expected = read_texts()
+    output = guest.run_shell("cdg sync").stdout
+    assert "cdg switch main" in output, f"expected a departure; got {output}"
+    sync_directories(owner, guest)
+    assert read_texts() == expected, f"expected {expected}; got {read_texts()}"
+    guest.run_shell("cdg switch main")
+    assert read_texts() == [expected[1]] * 2, f"after `cdg switch`: got {read_texts()}"

@@ -1,5 +1,6 @@
-"""A guest's edit reaches the owner although it gives a staged value.
+"""A guest's edit is not labelled as git's although it gives a staged value.
 
+It replaces the owner's word, so it reaches the owner once it is accepted.
 --control omits `git status`.
 """
 
@@ -9,6 +10,7 @@
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
+from support.holds import assert_hold
 
 
 def compute_results():
@@ -21,7 +23,8 @@ def compute_results():
     guest.run_shell("sleep 0.1; sed -i s/trial/final/ app.py; sleep 0.1")
     if not IS_CONTROL:
         guest.run_shell("git status")
-    sync_directories(guest, owner)
+    texts = [directory.read_file("app.py") for directory in (guest, owner)]
+    assert_hold(guest, owner, "app.py", *texts, True)
     return 1, owner.read_file("app.py").count("final")
 
 

@@ -6,7 +6,7 @@ scan. --control uses a small file, uses a plain directory, or scans before the s
 
 # /// cases
 # large = { duration_s = 2, failure = '''got \{'is_recorded': False\}''' }
-# stash = { duration_s = 2, failure = '''got \{'is_recorded': False\}''' }
+# stash = { duration_s = 2 }
 # submodule = { duration_s = 2, failure = '''got \{'is_recorded': False\}''' }
 # ///
 
@@ -32,7 +32,9 @@ def compute_results():
     if variant == "stash":
         scan = "cdg status" if IS_CONTROL else "true"
         checkout.run_shell(f"echo marker >> app.py; {scan}; git stash -q; cdg status")
-        changes = checkout.run_shell("cdg log --oneline | cut -d ' ' -f 1 | xargs -n 1 cdg show")
+        stash = checkout.run_shell("git rev-parse stash").stdout[:10]
+        log = "cdg log --oneline " + ("HEAD" if IS_CONTROL else f"stash/{stash}")
+        changes = checkout.run_shell(f"{log} | cut -d ' ' -f 1 | xargs -n 1 cdg show")
         is_recorded = "+marker" in changes.stdout
     else:
         path = "data.bin" if variant == "large" else "library/app.py"

@@ -4,6 +4,7 @@ use super::Capture;
 use super::disk_state::DiskState;
 use super::spool::Observation;
 use crate::error::Result;
+use crate::git::MovementKind;
 
 /// The new commits of one scan, oldest first.
 #[derive(Default)]
@@ -20,7 +21,7 @@ impl Capture {
         let mut commits = NewCommits::default();
         if let Some((repository, old)) = self.get_checkout().zip(state.old_git.as_ref()) {
             for mut movement in repository.list_movements(old, &state.new_git)? {
-                if movement.writes_files {
+                if movement.kind != MovementKind::Commit {
                     (commits.before_git_change).append(&mut commits.after_changes);
                 }
                 commits.after_changes.append(&mut movement.new_commits);

@@ -8,7 +8,7 @@ use crate::admission::scan_time::ScanTime;
 use crate::admission::state::{AdmissionState, HiddenLines, SeenFiles};
 use crate::disk::content::FileChange;
 use crate::disk::index::DirectoryRecord;
-use crate::git::{AccessTimes, GitState, RemovalTime};
+use crate::git::GitSnapshot;
 
 /// What the admission rule has decided in a scan. It is saved together with the scan.
 #[derive(Default)]
@@ -58,22 +58,10 @@ pub struct DiskState {
     pub(super) created_paths: HashSet<String>,
     /// The files that have their recorded bytes on disk, and only a new stored form.
     pub(super) reconverted_paths: HashSet<String>,
-    /// The changed files that were created before git can have written any since the previous scan.
-    pub(super) paths_before_git: HashSet<String>,
     /// The hash of each changed file's content at the previous scan.
     pub(super) old_blobs: BTreeMap<String, BlobId>,
-    /// A time after the creation of every file that was recorded or received.
-    pub(super) known_file_time_ms: u64,
     /// When a name last changed in a directory that was listed.
     pub rename_time_ms: u64,
-    /// Set if git read its ignore rules before the last removal.
-    pub(super) removal_times: Option<(AccessTimes, RemovalTime)>,
-    /// When the user's last git command started, or 0 if that is unknown.
-    pub(super) command_time_ms: u64,
-    /// Whether that command had ended before the last removal.
-    pub(super) is_removal_after_git: bool,
-    /// The files that the closing tool call names.
-    pub(super) written_paths: Vec<String>,
     pub(super) records: HashMap<String, DirectoryRecord>,
     pub(super) skipped: Vec<(String, String)>,
     /// Whether the scan covered every changed file.
@@ -81,10 +69,8 @@ pub struct DiskState {
     /// Whether it also covered the unchanged files.
     pub(super) is_exhaustive: bool,
     /// `None` in a new database.
-    pub(super) old_git: Option<GitState>,
-    pub(super) new_git: GitState,
-    /// The files that have been unsettled since git ran, and the repository before that.
-    pub(super) unsettled_git: (BTreeSet<String>, GitState),
+    pub(super) old_git: Option<GitSnapshot>,
+    pub(super) new_git: GitSnapshot,
 }
 
 impl DiskState {

@@ -87,10 +87,6 @@ impl Capture {
     /// Returns the current rules, and applies changes of git's index to the file index. The caller
     /// holds the scan lock, unless the directory is not active yet.
     pub(crate) fn refresh_rules(&self) -> Result<FileRules> {
-        // This changes the fingerprint of the rules, and so comes first.
-        if let Some(repository) = self.get_checkout() {
-            repository.track_command_time();
-        }
         let (rules, listing) = self.load_rules()?;
         let Some(listing) = listing else {
             return Ok(rules);
@@ -269,18 +265,12 @@ impl Capture {
         let borrowed = files
             .iter_mut()
             .map(|(path, content)| (*path, &mut **content));
-        // A checkout's own read of the attributes must not count as that of the user's git.
-        let should_reset_time =
-            matches!(conversion, Conversion::Smudge) && self.has_unread_attributes()?;
         let mut report = repository.convert_files(settings, conversion, borrowed.collect())?;
         let results = files
             .iter()
             .zip(inputs)
             .map(|((path, content), input)| (*path, content.bytes != input));
         self.check_filters(conversion, results, &mut report)?;
-        if should_reset_time {
-            self.reset_attributes_time()?;
-        }
         Ok(report)
     }
 

@@ -7,7 +7,6 @@ mod admission_migration;
 pub mod checksum;
 mod commits;
 pub mod database;
-pub mod discards;
 pub(crate) mod disk_state;
 pub mod event_files;
 mod existing_files;
@@ -27,9 +26,9 @@ mod private_files;
 mod provenance;
 mod removed_files;
 pub(crate) mod restarts;
-pub mod running_commands;
 pub mod scanning;
 pub mod spool;
+mod stashes;
 mod temporary_copies;
 mod unimported_files;
 mod unrecorded_writes;
@@ -189,9 +188,10 @@ impl Capture {
         let restart_time_ms = self.find_restart_time_ms(&mount)?;
         let emptied_paths = self.extract_emptied_files(&mut state, restart_time_ms)?;
         let moves = self.find_proven_moves(&mut state)?;
-        state.paths_before_git = self.list_paths_before_git(&state)?;
         let commits = self.list_new_commits(&state)?;
-        let git_change = self.extract_git_change(&mut state)?;
+        let git_change = self.extract_git_change(&mut state, &moves)?;
+        let git_files = git_change.as_ref().map_or(&[][..], |(_, files)| files);
+        let stashes = self.list_unscanned_stashes(&state, git_files)?;
         (state.inspected_paths).retain(|path| !state.unsettled_paths.contains(path));
         sync_files(&self.open_root()?, &state.inspected_paths)
             .add_context("sync the changed files in", self.layout.get_root())?;
@@ -217,6 +217,9 @@ impl Capture {
                 database.append_entry(time_ms, &observation, &[])?;
             }
             self.spool_commits(time_ms, commits.before_git_change)?;
+            for (commit, files) in stashes {
+                database.append_entry(time_ms, &Observation::Stash(commit), &files)?;
+            }
             if let Some((change, files)) = git_change {
                 database.append_entry(time_ms, &Observation::Git(change), &files)?;
             }
@@ -237,9 +240,6 @@ impl Capture {
             }
             append_event.map_or(Ok(()), |append_event| append_event())?;
             self.spool_commits(time_ms, commits.after_changes)?;
-            if state.is_complete && state.unsettled_paths.is_empty() {
-                self.reset_attributes_time()?;
-            }
             self.save_index(state)
         })?;
         self.save_scan_time(start_time)
@@ -263,9 +263,7 @@ impl Capture {
 
     /// Call this when scans stop for long. The directory's changes meanwhile have no known time.
     pub(crate) fn remove_scan_times(&self) -> Result<()> {
-        [MOUNT_KEY, discards::COMMAND_TIME_KEY]
-            .into_iter()
-            .try_for_each(|key| self.database.remove_value(key))
+        self.database.remove_value(MOUNT_KEY)
     }
 
     /// Adds a warning, and returns `true`, if `path` is in a submodule or another nested checkout.

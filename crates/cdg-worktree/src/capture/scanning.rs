@@ -9,10 +9,9 @@ use cdg_delta::FileMode;
 use super::Capture;
 use super::disk_state::DiskState;
 use super::file_rules::FileRules;
-use super::git_changes::{GitChange, extract_git_change, list_overwritten_files};
+use super::git_changes::GIT_SNAPSHOT_KEY;
 use super::hidden_edits::hash_lines;
 use super::index_editor::IndexEditor;
-use super::running_commands::RunningCommands;
 use crate::admission::scan_time::ScanTime;
 use crate::clock::get_time_ms;
 use crate::disk::content::FileChange;
@@ -21,11 +20,9 @@ use crate::disk::index::IndexEntry;
 use crate::disk::scan::{DiskChange, Exclusions, Scan, Scope, scan_tree};
 use crate::disk::split_path;
 use crate::error::Result;
-use crate::git::{Conversion, GitState, RemovalTime, Repository, Settings};
+use crate::git::{Conversion, GitSnapshot, Settings};
 use crate::watch::change_log::query_changed_paths;
 
-pub(super) const GIT_STATE_KEY: &str = "git";
-const UNSETTLED_GIT_KEY: &str = "unsettled_git";
 const SKIPPED_PATHS_KEY: &str = "skipped_paths";
 /// The paths that the next complete scan inspects, although no notification may name them.
 const REQUESTED_PATHS_KEY: &str = "requested_paths";
@@ -107,33 +104,39 @@ impl Capture {
         }
         self.database.run_transaction(|| {
             self.database
-                .set_value(GIT_STATE_KEY, &GitState::from_commit(commit))?;
+                .set_value(GIT_SNAPSHOT_KEY, &GitSnapshot::from_commit(commit))?;
             index.save()
         })
     }
 
     /// After [`Self::seed_index`], notes that git has changed nothing, if `HEAD` is that commit.
     pub fn confirm_seeded_head(&self) -> Result<()> {
-        let seeded: GitState = self.database.get_value(GIT_STATE_KEY)?.unwrap_or_default();
-        let current = self.refresh_git_state(&seeded)?;
+        let seeded: GitSnapshot = self
+            .database
+            .get_value(GIT_SNAPSHOT_KEY)?
+            .unwrap_or_default();
+        let current = self.refresh_git_snapshot(&seeded)?;
         if current.head == seeded.head {
-            self.save_git_state(&current)?;
+            self.save_git_snapshot(&current)?;
         }
         Ok(())
     }
 
     /// Returns whether git has changed its index or `HEAD` since the last complete scan.
     pub fn has_unscanned_git_activity(&self) -> Result<bool> {
-        let known: GitState = self.database.get_value(GIT_STATE_KEY)?.unwrap_or_default();
+        let known: GitSnapshot = self
+            .database
+            .get_value(GIT_SNAPSHOT_KEY)?
+            .unwrap_or_default();
         Ok(self
             .get_checkout()
-            .is_some_and(|repository| !repository.is_in_state(&known)))
+            .is_some_and(|repository| !repository.matches_snapshot(&known)))
     }
 
-    fn refresh_git_state(&self, known: &GitState) -> Result<GitState> {
+    fn refresh_git_snapshot(&self, known: &GitSnapshot) -> Result<GitSnapshot> {
         self.get_checkout().map_or_else(
             || Ok(known.clone()),
-            |repository| repository.refresh_state(known),
+            |repository| repository.refresh_snapshot(known),
         )
     }
 
@@ -151,14 +154,10 @@ impl Capture {
         let written_paths = written_paths.unwrap_or_default();
         self.admit_unscanned_writes()?;
         self.name_written_paths(written_paths)?;
-        let old_git: Option<GitState> = self.database.get_value(GIT_STATE_KEY)?;
-        let access_times = self.get_checkout().and_then(Repository::read_access_times);
+        let old_git: Option<GitSnapshot> = self.database.get_value(GIT_SNAPSHOT_KEY)?;
         let known_git = old_git.clone().unwrap_or_default();
-        let mut new_git = self.refresh_git_state(&known_git)?;
-        let (undecided_paths, _) = self.load_undecided_paths()?;
-        let mut is_complete = !matches!(scope, Scope::Paths(_))
-            || new_git != known_git
-            || !undecided_paths.is_empty();
+        let mut new_git = self.refresh_git_snapshot(&known_git)?;
+        let mut is_complete = !matches!(scope, Scope::Paths(_)) || new_git != known_git;
         for attempt_count in 1.. {
             let rules = self.refresh_rules()?;
             let (start_time, admission) = (ScanTime::read_clock(), self.load_admission_state()?);
@@ -201,30 +200,12 @@ impl Capture {
                     MIN_TREE_CHANGE_AGE_MS.saturating_sub(age_ms),
                 ));
             }
-            let command_time_ms = (self.get_checkout())
-                .and_then(Repository::read_user_command_time_ms)
-                .unwrap_or_default();
-            let is_removal_after_git = (self.get_checkout())
-                .zip(self.find_removal_time(&scan, command_time_ms, written_paths))
-                .is_some_and(|(repository, removal)| {
-                    repository.has_ended_before(command_time_ms, access_times, removal)
-                });
-            let removal_times = access_times.and_then(|times| {
-                Some((
-                    times,
-                    self.find_removal_time(&scan, times.listing_time_ms, written_paths)?,
-                ))
-            });
             let mut admission = self.admit_files(&mut scan, &rules, admission, written_paths)?;
             let mut delayed_paths = self.list_unsettled_moves(&scan, is_urgent)?;
             delayed_paths.append(&mut admission.delayed_paths);
-            if !is_urgent {
-                delayed_paths
-                    .append(&mut self.list_edits_after_git(&scan, [&known_git, &new_git])?);
-            }
             let state = self.select_changes(scan, &rules, delayed_paths)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
-            let latest_git = self.refresh_git_state(&new_git)?;
+            let latest_git = self.refresh_git_snapshot(&new_git)?;
             if latest_git == new_git || attempt_count > MAX_SCAN_ATTEMPT_COUNT {
                 let is_exhaustive = matches!(scope, Scope::All);
                 return Ok(DiskState {
@@ -234,41 +215,12 @@ impl Capture {
                     is_exhaustive,
                     old_git,
                     new_git,
-                    removal_times,
-                    command_time_ms,
-                    is_removal_after_git,
-                    written_paths: written_paths.to_vec(),
                     ..state
                 });
             }
             (new_git, is_complete) = (latest_git, true);
         }
         unreachable!("the last attempt returns")
-    }
-
-    /// Returns `None` unless the removals of `scan` may be those of a `git clean` at `listing_time_ms`.
-    fn find_removal_time(
-        &self,
-        scan: &Scan,
-        listing_time_ms: u64,
-        written_paths: &[String],
-    ) -> Option<RemovalTime> {
-        let (removals, writes): (Vec<_>, Vec<_>) = scan
-            .changes
-            .iter()
-            .partition(|change| change.file.is_none());
-        let repository = self.get_checkout()?;
-        let is_possible = listing_time_ms <= scan.rename_time_ms
-            && removals
-                .iter()
-                .any(|change| !written_paths.contains(&change.path));
-        is_possible.then(|| RemovalTime {
-            latest_ms: scan.rename_time_ms,
-            is_exact: !writes.iter().any(|change| {
-                change.old_entry.is_none()
-                    || repository.is_created_after(&change.path, listing_time_ms)
-            }),
-        })
     }
 
     /// Returns a scope that has `scope` and every changed file.
@@ -354,56 +306,6 @@ impl Capture {
         let changes =
             (scan.changes.iter()).filter(|change| change.file.is_none() || is_moved(change));
         changes.map(|change| change.path.clone()).collect()
-    }
-
-    /// Returns the unsettled files that git may have written since an earlier scan, and git's state
-    /// at that scan. It omits the files that no longer delay other changes.
-    fn load_undecided_paths(&self) -> Result<(BTreeSet<String>, GitState)> {
-        let (mut paths, state): (BTreeSet<String>, GitState) =
-            (self.database.get_value(UNSETTLED_GIT_KEY)?).unwrap_or_default();
-        if !paths.is_empty() {
-            let delay_counts = self.load_delay_counts()?;
-            paths.retain(|path| delay_counts.get(path) != Some(&MAX_DELAY_COUNT));
-        }
-        Ok((paths, state))
-    }
-
-    /// Git's change may move the directory to another branch, so no later edit may be recorded before
-    /// it. If a file that git may have replaced is being written, lists the edited files that must wait.
-    fn list_edits_after_git(
-        &self,
-        scan: &Scan,
-        [old, new]: [&GitState; 2],
-    ) -> Result<BTreeSet<String>> {
-        let (undecided_paths, earlier) = self.load_undecided_paths()?;
-        let is_needed = old != new || !undecided_paths.is_empty();
-        let Some(repository) = self.get_checkout().filter(|_| is_needed) else {
-            return Ok(BTreeSet::new());
-        };
-        let (delay_counts, root) = (self.load_delay_counts()?, self.open_root()?);
-        let is_replaced = |path: &String| match undecided_paths.contains(path) {
-            true => repository.is_created_since(path, &earlier),
-            false => old != new && repository.is_created_since(path, old),
-        };
-        let edits = (scan.changes.iter()).filter(|change| !change.is_tree_change());
-        if !edits.clone().any(|change| {
-            is_replaced(&change.path)
-                && delay_counts.get(&change.path) != Some(&MAX_DELAY_COUNT)
-                && !change.is_settled(&root)
-        }) {
-            return Ok(BTreeSet::new());
-        }
-        // What git has written needs the evidence of this scan. Only one earlier state of git is kept.
-        let may_wait = |path: &&String| {
-            !is_replaced(path)
-                || (!repository.has_run_since_write(path)
-                    && (old == new || undecided_paths.is_empty()))
-        };
-        Ok(edits
-            .map(|change| &change.path)
-            .filter(may_wait)
-            .cloned()
-            .collect())
     }
 
     /// Converts the changes of `scan` to their stored form. One that may not be recorded, or not
@@ -545,191 +447,12 @@ impl Capture {
         ))
     }
 
-    /// Removes from `state` what git has changed, and returns it.
-    pub(super) fn extract_git_change(
-        &self,
-        state: &mut DiskState,
-    ) -> Result<Option<(GitChange, Vec<FileChange>)>> {
-        let Some(repository) = self.get_checkout() else {
-            return Ok(None);
-        };
-        let (mut paths, earlier_git): (BTreeSet<String>, GitState) = self
-            .database
-            .get_value(UNSETTLED_GIT_KEY)?
-            .unwrap_or_default();
-        let mut settled = DiskState {
-            changes: state
-                .changes
-                .extract_if(.., |change| paths.remove(&change.path))
-                .collect(),
-            old_git: Some(earlier_git.clone()),
-            new_git: state.new_git.clone(),
-            ..DiskState::default()
-        };
-        settled.created_paths = (settled.changes.iter())
-            .filter_map(|change| state.created_paths.get(&change.path).cloned())
-            .collect();
-        paths.retain(|path| !state.is_complete || state.unsettled_paths.contains(path));
-        state.unsettled_git = match &state.old_git {
-            Some(old) if paths.is_empty() && *old != state.new_git => {
-                (state.unsettled_paths.clone(), old.clone())
-            }
-            _ => (paths, earlier_git),
-        };
-        let commands = match state.changes.is_empty() && settled.changes.is_empty() {
-            true => RunningCommands::default(),
-            false => {
-                // A denied call matters only if git has run, so most hooks read no transcript.
-                let has_git_run = state.has_git_activity()
-                    || self.load_command_time(state)? != Some(state.command_time_ms);
-                RunningCommands(self.database.list_running_commands(has_git_run)?)
-            }
-        };
-        state.known_file_time_ms = self.load_known_file_time()?;
-        let was_cleaned = self.was_cleaned(repository, state, &commands)?;
-        let mut extracted = extract_git_change(repository, state, &commands, was_cleaned)?;
-        if !settled.changes.is_empty()
-            && let Some((mut earlier, mut files)) =
-                extract_git_change(repository, &mut settled, &RunningCommands::default(), false)?
-        {
-            // An earlier entry has the change of branch.
-            earlier.left_git_branch = None;
-            earlier.former_git_branches = Box::default();
-            if let Some((mut later, mut later_files)) = extracted {
-                earlier.left_git_branch = later.left_git_branch;
-                earlier.former_git_branches = later.former_git_branches;
-                earlier.matches_commit &= later.matches_commit;
-                earlier.has_reset |= later.has_reset;
-                earlier.edited_paths.append(&mut later.edited_paths);
-                earlier.unindexed_paths.append(&mut later.unindexed_paths);
-                earlier.moved_paths.append(&mut later.moved_paths);
-                files.append(&mut later_files);
-            }
-            extracted = Some((earlier, files));
-        }
-        let mut overwritten_files = self.index_overwritten_files(repository, state, &commands)?;
-        if let Some(old) = state
-            .old_git
-            .as_ref()
-            .filter(|_| !overwritten_files.is_empty())
-        {
-            let (change, files) =
-                extracted.get_or_insert_with(|| (GitChange::new(old, &state.new_git), Vec::new()));
-            change.matches_commit = false;
-            files.append(&mut overwritten_files);
-        }
-        state.changes.append(&mut settled.changes);
-        state
-            .changes
-            .sort_by(|left, right| left.path.cmp(&right.path));
-        for file in extracted.iter().flat_map(|(_, files)| files) {
-            state.old_blobs.remove(&file.path);
-        }
-        if let Some(old) = state.old_git.as_ref().filter(|old| **old != state.new_git) {
-            let edits = self.list_unscanned_edits(repository, old, &state.new_git)?;
-            if !edits.is_empty() {
-                let (change, _) = extracted
-                    .get_or_insert_with(|| (GitChange::new(old, &state.new_git), Vec::new()));
-                change.unscanned_edits = edits;
-            }
-        }
-        let discards = self.list_possible_discards(repository, state, &commands)?;
-        if let Some(old) = state.old_git.as_ref().filter(|_| !discards.is_empty()) {
-            let (change, _) =
-                extracted.get_or_insert_with(|| (GitChange::new(old, &state.new_git), Vec::new()));
-            change.staged_objects = repository
-                .list_staged_objects(&discards.keys().map(String::as_str).collect(), old)?;
-            change.possible_discards = discards;
-        }
-        Ok(extracted)
-    }
-
-    /// Returns what git has written into the unsettled files of `state`, and indexes them with that content.
-    fn index_overwritten_files(
-        &self,
-        repository: &Repository,
-        state: &mut DiskState,
-        commands: &RunningCommands,
-    ) -> Result<Vec<FileChange>> {
-        let (mut old_index, mut paths) = (IndexEditor::new(&self.database), BTreeSet::new());
-        for path in state
-            .unsettled_paths
-            .iter()
-            .filter(|_| state.has_git_activity())
-        {
-            if old_index
-                .get_entry(path)?
-                .is_some_and(|entry| entry.blob != IndexEntry::UNREAD.blob)
-                && repository.has_file(path)
-            {
-                paths.insert(path.as_str());
-            }
-        }
-        if paths.is_empty() {
-            return Ok(Vec::new());
-        }
-        let files = list_overwritten_files(repository, state, &paths, commands)?;
-        let mut index =
-            IndexEditor::with_records(&self.database, std::mem::take(&mut state.records));
-        for FileChange { path, content } in &files {
-            if let Some((content, old)) = content.as_ref().zip(index.get_entry(path)?) {
-                index.insert_entry(
-                    path,
-                    IndexEntry {
-                        is_forced: old.is_forced,
-                        ..IndexEntry::new(content)
-                    },
-                )?;
-            }
-        }
-        state.records = index.into_records();
-        Ok(files)
-    }
-
-    /// Returns whether `git clean` explains the removals of untracked files in `state`.
-    fn was_cleaned(
-        &self,
-        repository: &Repository,
-        state: &DiskState,
-        commands: &RunningCommands,
-    ) -> Result<bool> {
-        let removals = state
-            .changes
-            .iter()
-            .filter(|change| change.content.is_none());
-        let paths = Vec::from_iter(removals.map(|change| change.path.as_str()));
-        if !paths.is_empty() && commands.has_git_clean() {
-            return Ok(true);
-        }
-        let is_possible = !paths.is_empty() && !paths.iter().any(|path| commands.has_removal(path));
-        let Some((times, removal)) = state.removal_times.filter(|_| is_possible) else {
-            return Ok(false);
-        };
-        // Other programs, such as search tools, read the ignore rules too.
-        if !times.precedes_removal(removal)
-            && self.load_command_time(state)? == Some(state.command_time_ms)
-            && repository.has_command_times()
-        {
-            return Ok(false);
-        }
-        let is_new =
-            |path: &str| state.created_paths.contains(path) || state.unsettled_paths.contains(path);
-        repository.was_cleaned(&paths, is_new, times, removal)
-    }
-
     /// Call this inside the database transaction that spools the changes of `state`.
     pub(super) fn save_index(&self, mut state: DiskState) -> Result<()> {
         self.save_admission(&mut state)?;
         self.save_hidden_edits(&mut state)?;
-        if !state.changes.is_empty()
-            || !state.inspected_paths.is_empty()
-            || state.has_git_activity()
-        {
-            self.save_known_file_time()?;
-        }
         if state.is_complete {
-            self.save_git_state(&state.new_git)?;
-            self.save_command_time(&state)?;
+            self.save_git_snapshot(&state.new_git)?;
             let old_counts = self.load_delay_counts()?;
             let counts = state.unsettled_paths.iter().map(|path| {
                 (
@@ -741,9 +464,6 @@ impl Capture {
             });
             self.database
                 .set_value(DELAY_COUNTS_KEY, &BTreeMap::from_iter(counts))?;
-            self.get_checkout()
-                .into_iter()
-                .for_each(Repository::reset_listing_time);
         } else {
             state
                 .unsettled_paths
@@ -751,8 +471,6 @@ impl Capture {
         }
         self.database
             .set_value(REQUESTED_PATHS_KEY, &state.unsettled_paths)?;
-        self.database
-            .set_value(UNSETTLED_GIT_KEY, &state.unsettled_git)?;
         if state.is_exhaustive {
             self.database.set_value(SKIPPED_PATHS_KEY, &state.skipped)?;
         }

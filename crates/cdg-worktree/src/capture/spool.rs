@@ -11,13 +11,10 @@ use super::database::Database;
 use super::event_files::EventId;
 use super::git_changes::GitChange;
 use super::large_values::remove_files;
-use super::running_commands::RunningCommands;
-use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent, decode_mode, encode_mode};
 use crate::error::{Error, Result};
 use crate::git::GitBaseline;
-use crate::hooks::event::{EventKind, HookEvent, StatedEdit, ToolEffect};
-use crate::hooks::transcript::Transcript;
+use crate::hooks::event::{EventKind, HookEvent, StatedEdit};
 use crate::json::{decode_json, encode_json};
 use crate::renames::ProvenMoves;
 
@@ -53,6 +50,8 @@ pub enum Observation {
     Git(GitChange),
     /// These commits were created in the checkout.
     Commits(Vec<String>),
+    /// The stash with this commit ID has files that no scan has seen, and that are not on disk.
+    Stash(String),
     Hook(Box<HookEvent>),
 }
 
@@ -362,50 +361,6 @@ impl Database {
             self.truncate_log()?;
         }
         Ok(nonces.len())
-    }
-
-    /// Lists the input of each shell call that has an opening hook, and has not ended.
-    /// With `omits_denied_calls`, it reads their transcripts, which alone report a denial.
-    pub(super) fn list_running_commands(&self, omits_denied_calls: bool) -> Result<Vec<String>> {
-        let (entries, mut running) = (
-            self.query_entries("1", [])?,
-            Vec::<(&HookEvent, &str, i64)>::new(),
-        );
-        for (event, sequence) in entries
-            .iter()
-            .filter_map(|entry| Some((entry.get_event()?, entry.sequence)))
-        {
-            match &event.kind {
-                EventKind::ToolStart(call)
-                    if call.effect == ToolEffect::WritesAnyPath && call.proxy_paths.is_none() =>
-                {
-                    running.push((event, &call.id, sequence))
-                }
-                EventKind::ToolEnd(call) => running.retain(|(start, id, _)| {
-                    start.conversation != event.conversation || *id != call.id
-                }),
-                _ => running.retain(|(start, ..)| {
-                    !event.ends_turn(&start.conversation, start.turn.as_deref())
-                }),
-            }
-        }
-        let mut inputs = Vec::new();
-        for (event, call_id, sequence) in running {
-            let mut commands = RunningCommands(vec![self.read_text(sequence)?]);
-            // The recorder reports an unreadable transcript.
-            let has_failed = || {
-                let transcript = Transcript::open(self, event).ok()??;
-                transcript.has_failed(call_id, get_time_ms()).ok()
-            };
-            // A denied call explains no edit, but an interrupted one may have run its git commands.
-            if !(omits_denied_calls
-                && commands.has_only_editing_subcommands()
-                && has_failed() == Some(true))
-            {
-                inputs.append(&mut commands.0);
-            }
-        }
-        Ok(inputs)
     }
 
     /// Returns the time of the opening hook of a call that has not ended.

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, HashSet};
 
 use super::Capture;
+use super::git_changes::GIT_SNAPSHOT_KEY;
 use super::index_editor::IndexEditor;
-use super::scanning::GIT_STATE_KEY;
 use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
 use crate::disk::index::IndexEntry;
 use crate::error::Result;
-use crate::git::{GitState, Movement, Repository, TreeEntry};
+use crate::git::{GitSnapshot, Movement, MovementKind, Repository, TreeEntry};
 
 /// How many of git's other contents for a path are searched for the lines.
 const MAX_SOURCE_COUNT: usize = 12;
@@ -29,14 +29,13 @@ struct SavedTrees {
 }
 
 impl SavedTrees {
-    fn read(repository: &Repository, old: &GitState, new: &GitState) -> Result<Self> {
-        let (mut trees, movements) = (Self::default(), repository.list_movements(old, new)?);
-        // Dropping a stash can uncover an older one at the end of the list.
-        for stash in new
-            .stashes
-            .iter()
-            .take_while(|stash| !old.stashes.contains(stash))
-        {
+    fn read(
+        repository: &Repository,
+        [old, new]: [&GitSnapshot; 2],
+        movements: &[Movement],
+    ) -> Result<Self> {
+        let mut trees = Self::default();
+        for stash in new.list_new_stashes(old) {
             // The parents are `HEAD`, the index and the untracked files.
             let parents = repository.list_parents(stash)?;
             trees.ranges.push((parents.first().cloned(), stash.clone()));
@@ -48,23 +47,20 @@ impl SavedTrees {
                 .extend(parents.into_iter().chain([stash.clone()]));
         }
         // A stash resets `HEAD` to itself. If it has been popped since, only the tree of that merge remains.
-        let is_reset = |movement: &&Movement| {
-            movement.has_stash_reset
-                || (movement.writes_files && movement.from.as_ref() == Some(&movement.to))
-        };
-        if let Some(reset) = movements.last().filter(is_reset) {
-            trees.ranges.extend(
-                repository
-                    .get_merge_tree()?
-                    .map(|tree| (Some(reset.to.clone()), tree)),
-            );
+        if movements.iter().any(|movement| movement.has_stash_reset)
+            && let Some(tree) = new.get_new_merge_tree(old)
+        {
+            trees.ranges.push((new.head.clone(), tree.to_owned()));
         }
-        let last_write = movements.iter().rposition(|movement| movement.writes_files);
-        for (index, movement) in movements.into_iter().enumerate() {
-            if !movement.writes_files && Some(index) < last_write {
-                trees.ranges.push((movement.from, movement.to));
+        let last_write =
+            (movements.iter()).rposition(|movement| movement.kind != MovementKind::Commit);
+        for (index, movement) in movements.iter().enumerate() {
+            if movement.kind == MovementKind::Commit && Some(index) < last_write {
+                trees
+                    .ranges
+                    .push((movement.from.clone(), movement.to.clone()));
             }
-            trees.new_commits.extend(movement.new_commits);
+            trees.new_commits.extend_from_slice(&movement.new_commits);
         }
         Ok(trees)
     }
@@ -78,13 +74,13 @@ fn list_lines(content: Option<&FileContent>) -> Vec<&str> {
 impl Capture {
     /// Returns the commit of `HEAD` at the last scan.
     pub(crate) fn get_scanned_head(&self) -> Result<Option<String>> {
-        let state: Option<GitState> = self.database.get_value(GIT_STATE_KEY)?;
+        let state: Option<GitSnapshot> = self.database.get_value(GIT_SNAPSHOT_KEY)?;
         Ok(state.unwrap_or_default().head)
     }
 
     /// Lists the stashes that git had at the last scan.
     pub(crate) fn list_scanned_stashes(&self) -> Result<Vec<String>> {
-        let state: Option<GitState> = self.database.get_value(GIT_STATE_KEY)?;
+        let state: Option<GitSnapshot> = self.database.get_value(GIT_SNAPSHOT_KEY)?;
         Ok(state.unwrap_or_default().stashes)
     }
 
@@ -93,17 +89,17 @@ impl Capture {
     pub(super) fn list_unscanned_edits(
         &self,
         repository: &Repository,
-        old: &GitState,
-        new: &GitState,
+        [old, new]: [&GitSnapshot; 2],
+        movements: &[Movement],
     ) -> Result<BTreeMap<String, Vec<String>>> {
         let (mut edits, mut index) = (
             BTreeMap::<_, Vec<_>>::new(),
             IndexEditor::new(&self.database),
         );
-        if old.branch.is_none() {
+        if old.branch.is_none() || old == new {
             return Ok(edits);
         }
-        let trees = SavedTrees::read(repository, old, new)?;
+        let trees = SavedTrees::read(repository, [old, new], movements)?;
         let stashes = Vec::from_iter(old.stashes.iter().map(String::as_str));
         for (parent, commit) in &trees.ranges {
             let (entries, mut files) = (

@@ -16,7 +16,6 @@ use super::{Repository, Settings, TreeEntry, create_error, join_fields, split_fi
 use crate::disk::content::FileContent;
 use crate::disk::{is_recordable_path, join_path, list_ancestors};
 use crate::error::{IoContext, Result};
-use crate::platform::read_without_access_time;
 
 pub const ATTRIBUTES_FILE_NAME: &str = ".gitattributes";
 /// The first three can change a file that has no carriage return.
@@ -69,7 +68,7 @@ impl Repository {
             {
                 return Some(true);
             }
-            let text = match read_without_access_time(&file) {
+            let text = match fs::read(&file) {
                 Ok(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
                 Err(error) if error.kind() == std::io::ErrorKind::NotFound => return None,
                 Err(_) => return Some(true),

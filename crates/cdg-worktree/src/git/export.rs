@@ -6,7 +6,6 @@ use std::process::{Child, ChildStdin};
 
 use bytes::Bytes;
 
-use super::command_times::OwnCommandGuard;
 use super::scratch::create_private_directory;
 use super::{Repository, check_status, create_error, join_fields, split_fields};
 use crate::disk::content::{FileContent, encode_mode};
@@ -21,7 +20,6 @@ pub struct CommitBuilder {
     input: BufWriter<ChildStdin>,
     /// The first failed write. It means that git has exited, and `finish` reports why.
     write_result: io::Result<()>,
-    _guard: Option<OwnCommandGuard>,
 }
 
 impl CommitBuilder {
@@ -59,7 +57,6 @@ impl CommitBuilder {
         repository
             .overrides
             .push("core.ignoreCase=false".to_owned());
-        let guard = repository.begin_own_command();
         let mut process = repository
             .create_command(&ARGUMENTS)
             .spawn()
@@ -68,7 +65,6 @@ impl CommitBuilder {
             input: BufWriter::new(process.stdin.take().expect("stdin is piped")),
             process,
             write_result: Ok(()),
-            _guard: guard,
         };
         builder.write_line(format!(
             "commit {reference}\nmark :1\ncommitter {committer}"
@@ -221,13 +217,8 @@ impl Repository {
             "--stdin",
             "-z",
         ];
-        let listing_time_ms = self.get_listing_time_ms();
         let output =
             self.capture_output(&arguments, &join_fields(paths.iter().map(String::as_str)))?;
-        if listing_time_ms.is_none() {
-            // Otherwise this read of the ignore rules would count as that of a `git clean`.
-            self.reset_listing_time();
-        }
         if output.status.code() == Some(1) {
             return Ok(Vec::new());
         }

@@ -2,18 +2,17 @@
 //! repository format and configuration that the user has. No command here uses the network.
 
 mod baseline;
-mod clean;
-mod command_times;
 mod conversion;
 mod export;
 mod history;
-mod index_links;
+mod index_entries;
+mod labels;
 mod lfs;
+mod migration;
 mod objects;
-mod replays;
 mod scratch;
 mod settings;
-mod write_times;
+mod snapshot;
 
 use std::fs;
 use std::io::Write;
@@ -21,13 +20,14 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
-pub(crate) use baseline::{BaselineFile, GitBaseline, PathBlobs};
-pub(crate) use clean::{AccessTimes, RemovalTime};
+pub(crate) use baseline::{BaselineFile, GitBaseline, GitBlob, PathBlobs};
 pub(crate) use conversion::{ATTRIBUTES_FILE_NAME, Conversion, ConversionReport};
 pub(crate) use export::CommitBuilder;
-pub(crate) use history::{DETACHED_HEAD, GitState, Movement};
+pub(crate) use history::{Movement, MovementKind};
+pub(crate) use labels::{DiskFile, GitLabels};
 pub(crate) use objects::{TreeEntry, compute_object_id};
 pub(crate) use settings::Settings;
+pub(crate) use snapshot::{DETACHED_HEAD, GitSnapshot};
 
 use crate::disk::handle::Metadata;
 use crate::error::{Error, IoContext, Result};
@@ -89,6 +89,11 @@ impl Repository {
         self.get_common_directory().join("info/exclude")
     }
 
+    /// Returns the path of `info/attributes`, which linked worktrees share.
+    fn get_attributes_path(&self) -> PathBuf {
+        self.get_common_directory().join("info/attributes")
+    }
+
     pub(crate) fn get_common_directory(&self) -> PathBuf {
         get_common_directory(&self.git_directory)
     }
@@ -127,7 +132,6 @@ impl Repository {
     }
 
     fn capture_output(&self, arguments: &[&str], input: &[u8]) -> Result<Output> {
-        let _guard = self.begin_own_command();
         let mut child = self
             .create_command(arguments)
             .spawn()

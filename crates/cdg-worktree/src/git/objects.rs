@@ -1,8 +1,6 @@
 //! Reads trees and blobs.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::SystemTime;
 
 use bytes::Bytes;
 use cdg_delta::{FileMode, limits};
@@ -116,42 +114,34 @@ impl Repository {
         })))
     }
 
-    /// Returns whether `object` was created after the last write to `path`, as by `git add`, or `None`
-    /// if it is packed. A merge stores its result first. Equal timestamps give `false`.
-    pub(crate) fn is_stored_after_write(&self, object: &str, path: &str) -> Option<bool> {
-        self.compare_storage_time(object, path).map(Ordering::is_gt)
+    /// Returns the object that git's index has for `path`.
+    pub(crate) fn find_indexed_object(&self, path: &str) -> Option<String> {
+        self.query(&["rev-parse", "--quiet", "--verify", &format!(":0:{path}")])
+            .ok()?
     }
 
-    /// Compares the creation of the loose `object` with the last write to `path`.
-    pub(super) fn compare_storage_time(&self, object: &str, path: &str) -> Option<Ordering> {
-        let file_time = (self.root.join(path).symlink_metadata()).and_then(|file| file.modified());
-        Some(self.read_storage_time(object)?.cmp(&file_time.ok()?))
+    pub(crate) fn list_parents(&self, commit: &str) -> Result<Vec<String>> {
+        let output = self.query(&["rev-parse", &format!("{commit}^@")])?;
+        Ok(output
+            .iter()
+            .flat_map(|text| text.lines())
+            .map(str::to_owned)
+            .collect())
     }
 
-    /// Returns when `object` was created, unless it is packed.
-    pub(crate) fn read_storage_time(&self, object: &str) -> Option<SystemTime> {
-        // Storing an object again changes its modification time.
-        let metadata = self.read_object_metadata(object)?;
-        metadata.created().or(metadata.modified()).ok()
-    }
-
-    /// Returns when `object` was created or last stored again, unless it is packed.
-    pub(super) fn read_last_storage_time(&self, object: &str) -> Option<SystemTime> {
-        self.read_object_metadata(object)?.modified().ok()
-    }
-
-    fn read_object_metadata(&self, object: &str) -> Option<std::fs::Metadata> {
-        let (prefix, rest) = object.split_at(2);
-        let path = (self.get_common_directory()).join(format!("objects/{prefix}/{rest}"));
-        path.metadata().ok()
-    }
-
-    /// Lists when each pack was written, or one of its objects was last stored again.
-    pub(super) fn list_pack_times(&self) -> Vec<SystemTime> {
-        let files = self.get_common_directory().join("objects/pack").read_dir();
-        let packs = (files.into_iter().flatten().flatten())
-            .filter(|file| file.path().extension().is_some_and(|name| name == "pack"));
-        Vec::from_iter(packs.filter_map(|pack| pack.metadata().ok()?.modified().ok()))
+    /// Lists the entries of `to` that differ from `from`, removals included.
+    pub(crate) fn diff_commits(&self, from: Option<&str>, to: &str) -> Result<Vec<TreeEntry>> {
+        let Some(from) = from else {
+            return self.list_tree(to, &[]);
+        };
+        let Ok(output) = self.run(&["diff-tree", "-r", "-z", "--no-renames", from, to], b"") else {
+            // `from` has been garbage collected.
+            return self.list_tree(to, &[]);
+        };
+        Ok(split_fields(&output)
+            .chunks_exact(2)
+            .filter_map(TreeEntry::parse_change)
+            .collect())
     }
 
     /// Reads the content that each of `paths` has in `commit`. A file that cannot be read is left out.

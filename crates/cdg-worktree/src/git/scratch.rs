@@ -119,17 +119,6 @@ impl Repository {
         Ok(())
     }
 
-    /// Returns the ID of the tree of `commit` with `entries` applied. It changes the time of no object.
-    pub(super) fn compute_tree_id(&self, commit: &str, entries: &[TreeEntry]) -> Result<String> {
-        let (scratch, directory) = self.create_scratch()?;
-        scratch.run(&["read-tree", commit], b"")?;
-        scratch.update_index(entries)?;
-        let path = directory.path().join("objects/info/alternates");
-        fs::remove_file(&path).add_context("remove", &path)?;
-        let output = scratch.run(&["write-tree", "--missing-ok"], b"")?;
-        Ok(String::from_utf8_lossy(&output).trim().to_owned())
-    }
-
     /// Moves to a working tree in `directory` that has `files`, and links to everything else. A
     /// filter may read the file at its path, as git-lfs does, and may itself be in the working tree.
     pub(super) fn replace_working_tree(

@@ -23,10 +23,7 @@ use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;
 use crate::git_records::{IMPORT_AUTHOR, find_first_import, list_git_changes};
 use crate::holds::parse_held_branch;
-use crate::renames::match_renames;
-use crate::similarity::{
-    is_intermediate, is_replaced, lacks_whole_change, measure_distance, undoes_change,
-};
+use crate::similarity::undoes_change;
 use crate::state_files::generate_id;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -355,16 +352,15 @@ impl Recorder<'_> {
                 .into_iter()
                 .map(|change| (change.path, change.content)),
         );
-        self.retain_written_files(entry, change, &mut files)?;
-        if change.left_git_branch.is_none() && self.state.branches.deferred.is_none() {
-            if change.ends_with_reset
-                && change.matches_commit
-                && !files.is_empty()
-                && !self.is_owner()
-            {
-                self.discard_delayed_updates(&change.commit, &mut files)?;
-            }
-            self.add_discards(entry, change, &mut files)?;
+        files.retain(|path, _| change.is_labelled(path));
+        if change.left_git_branch.is_none()
+            && self.state.branches.deferred.is_none()
+            && change.ends_with_reset
+            && change.matches_commit
+            && !files.is_empty()
+            && !self.is_owner()
+        {
+            self.discard_delayed_updates(&change.commit, &mut files)?;
         }
         let record = change.create_record();
         // An entry is recorded again after a crash, but it must switch only once.
@@ -429,88 +425,6 @@ impl Recorder<'_> {
                     self.state.path_bases.remove(&path);
                     files.insert(path, committed);
                 }
-            }
-        }
-        Ok(())
-    }
-
-    /// Drops the files whose later edit is better explained without git.
-    fn retain_written_files(
-        &mut self,
-        entry: &SpoolEntry,
-        change: &GitChange,
-        files: &mut Files,
-    ) -> Result<()> {
-        if change.edited_paths.is_empty() && change.moved_paths.is_empty() {
-            return Ok(());
-        }
-        let deferred_paths =
-            BTreeSet::from_iter(self.state.branches.list_deferred_paths().cloned());
-        let (mut removed, mut created, mut restored) = (Vec::new(), Vec::new(), Vec::new());
-        let changes = (self.capture.get_database()).read_changes(entry.sequence + 1)?;
-        let contents = Files::from_iter(changes.into_iter().map(|file| (file.path, file.content)));
-        for (path, content) in contents.clone() {
-            let new_path = change.moved_paths.get(&path);
-            let saved = contents.get(new_path.unwrap_or(&path));
-            let recorded = read_content(
-                self.replica.get_document(),
-                &self.state.get_shown_version(&path),
-                &path,
-            )?;
-            let (Some(Some(source)), Some(Some(saved))) = (files.get(&path), saved) else {
-                match (recorded, content) {
-                    (Some(old), None) => removed.push((path, old)),
-                    (None, Some(new)) => created.push((path, new)),
-                    _ => {}
-                }
-                continue;
-            };
-            let is_created = recorded.is_none() && new_path.is_none();
-            let has_stayed = new_path.is_some()
-                && (recorded.as_ref().zip(content.as_ref()))
-                    .is_some_and(|(old, new)| !is_replaced(old, new));
-            if is_created && change.edited_paths.contains(&path) {
-                restored.push((path.clone(), saved.clone()));
-            }
-            let is_written = match change.has_reset {
-                _ if has_stayed && !deferred_paths.contains(&path) => false,
-                true => {
-                    deferred_paths.contains(&path)
-                        || measure_distance(Some(source), saved)
-                            < measure_distance(recorded.as_ref(), saved)
-                }
-                false => match recorded {
-                    // Without a write in git's index, a save that replaces each uncommitted hunk is an edit.
-                    Some(recorded) => {
-                        is_intermediate([&recorded, source, saved])
-                            && (!change.unindexed_paths.contains(&path)
-                                || lacks_whole_change([source, &recorded, saved]))
-                    }
-                    // Git restores a file that a remote change has moved or removed.
-                    None => self.has_received_change(&path)?,
-                },
-            };
-            if !is_written && (new_path.is_some() || change.edited_paths.contains(&path)) {
-                files.remove(&path);
-            }
-        }
-        // A file that has moved back to an earlier path resembles git's content for that path.
-        for (from, to) in match_renames(&Vec::from_iter(&removed), &Vec::from_iter(&restored)) {
-            let (path, saved) = &restored[to];
-            let [move_distance, git_distance] = [
-                Some(&removed[from].1),
-                files.get(path).and_then(Option::as_ref),
-            ]
-            .map(|old| measure_distance(old, saved));
-            if move_distance < git_distance || (move_distance == git_distance && !change.has_reset)
-            {
-                files.remove(path);
-                created.push(restored[to].clone());
-            }
-        }
-        for (index, _) in match_renames(&Vec::from_iter(&removed), &Vec::from_iter(&created)) {
-            if files.get(&removed[index].0) == Some(&None) {
-                files.remove(&removed[index].0);
             }
         }
         Ok(())

@@ -536,10 +536,9 @@ impl Recorder<'_> {
             path_bases: path_bases.collect(),
             swaps: files.iter().map(|file| file.swap.clone()).collect(),
         });
-        self.capture.get_database().run_transaction(|| {
-            (files.iter()).try_for_each(|file| self.note_received_change(&file.swap.path))?;
-            self.save_journal(&progress.journal)
-        })?;
+        self.capture
+            .get_database()
+            .run_transaction(|| self.save_journal(&progress.journal))?;
 
         let results: Vec<_> = files.par_iter().map(StagedFile::install).collect();
         let batch = progress.journal.last_mut().expect("pushed above");

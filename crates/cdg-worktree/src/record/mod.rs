@@ -17,7 +17,6 @@ mod changes;
 mod checkout;
 mod checkout_rules;
 mod commits;
-mod discards;
 mod duplicates;
 mod files;
 mod holds;
@@ -34,6 +33,7 @@ mod provenance;
 mod redactions;
 mod replaced_versions;
 mod sessions;
+mod stashes;
 pub mod state;
 mod unscanned_edits;
 mod untracked_files;
@@ -54,6 +54,7 @@ pub use identity::find_start_version;
 pub use journal::BatchFilter;
 pub use overlays::Overlays;
 pub use sessions::PendingInputs;
+pub use stashes::is_stash_branch;
 pub use untracked_files::read_untracked_content;
 
 use crate::capture::Capture;
@@ -190,6 +191,7 @@ impl<'a> Recorder<'a> {
         match &entry.observation {
             Observation::Hook(event) => self.record_event(entry, event, later)?,
             Observation::Commits(commits) => self.record_commits(entry, commits)?,
+            Observation::Stash(commit) => self.record_stash(entry, commit, later)?,
             Observation::Git(change) => {
                 self.note_unscanned_edits(entry, &change.unscanned_edits, later)?;
                 self.localize_unscanned_edits(entry)?;

@@ -11,7 +11,6 @@ use super::notifier::Notifier;
 use super::removals::RemovalTracker;
 use super::{FailureFilter, RETRY_DELAY, Reporter, SETTLE_DELAY, WatchEvent};
 use crate::capture::disk_state::DiskState;
-use crate::clock::get_time_ms;
 use crate::disk::scan::Scope;
 use crate::error::Result;
 use crate::git::Repository;
@@ -167,18 +166,6 @@ impl DirectoryWatcher {
                 .filter(|_| hints.is_none());
         }
         let Some(scope) = scope else {
-            // An old listing, as by `git status`, would hide that of a `git clean`.
-            if let (Some(repository), None) = (&self.repository, self.unsettled_since)
-                && repository.get_listing_time_ms().is_some_and(|time_ms| {
-                    u128::from(get_time_ms().abs_diff(time_ms)) > MAX_DEBOUNCE_DELAY.as_millis()
-                })
-                && self
-                    .notifier
-                    .as_ref()
-                    .is_some_and(|notifier| notifier.lock_hints().is_none())
-            {
-                repository.reset_listing_time();
-            }
             return Ok(());
         };
 

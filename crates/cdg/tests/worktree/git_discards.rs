@@ -1,66 +1,329 @@
-//! Git commands that discard work without leaving an object, and edits that resemble git's writes.
+//! Git commands that discard work, and their twins: edits that leave the same evidence.
 
-use crate::fixture::{BINARY, Checkout};
+use crate::fixture::Checkout;
+use crate::holds::resolve_holds;
 use crate::owners::{create_origin, create_pair, read_files, sync_all};
+use Outcome::{Departure, Hold, Shared};
 
-fn check_discards(is_agent: bool) {
-    let (_cluster, origin) = create_origin();
-    origin.run_shell("seq 30 > list.txt; git add .; git commit -qm list");
-    for (index, command) in [
-        "printf 'y\\nn\\n' | git stash push -p list.txt",
-        "printf 'y\\nn\\n' | git add -p list.txt; git stash --staged",
-        "printf 'y\\nn\\n' | git restore -p list.txt",
-        "git add new.py; git restore --staged --worktree new.py",
-        "git clean -fdx",
-        "mv .git/info/exclude .git/info/unused; git clean -fd",
-        "git status; sleep 1.1; git clean -fd pricing; git status",
-    ]
-    .into_iter()
-    .enumerate()
-    {
-        let checkouts = create_pair(&origin, &index.to_string());
-        let [owner, guest] = &checkouts;
-        owner.replace_text("list.txt", "2\n", "2\nowner\n");
-        owner.write_file("pricing/discount.py", "DISCOUNT = 5\n");
-        sync_all(&checkouts);
-        guest.run_shell("echo guest >> list.txt");
-        sync_all(&checkouts);
-        let expected = read_files(owner);
-        // The delay separates the file system's timestamps.
-        let command = format!("sleep 0.02; {command}");
-        match is_agent {
-            true => guest.start_agent("claude").run_shell("t1", &command),
-            false => drop(guest.run_shell(&command)),
+/// What a guest's command results in. The guest's own files never change.
+#[derive(Clone, Copy)]
+pub enum Outcome {
+    /// The owner receives the guest's files.
+    Shared,
+    /// The change is labelled as git's, so the guest leaves the branch and the owner's files stay.
+    Departure,
+    /// The guest stays, and the owner receives only what this script does. Both list a hold for the rest.
+    Hold(&'static str),
+}
+
+/// Checks that the guest's unscanned `command` has `outcome`, and ends its holds.
+#[track_caller]
+fn assert_outcome(checkouts: &[Checkout; 2], outcome: Outcome, should_accept: bool, command: &str) {
+    let [owner, guest] = checkouts;
+    let saved = guest.describe_files();
+    let published = match outcome {
+        Shared => saved.clone(),
+        Departure => owner.describe_files(),
+        Hold(script) => {
+            owner.run_shell("rm -rf ../expected; mkdir ../expected; cp -a * ../expected");
+            owner.get_sibling("expected").run_shell(script);
+            owner.get_sibling("expected").describe_files()
         }
-        sync_all(&checkouts);
-        assert_eq!(read_files(owner), expected, "{command}");
-        assert!(owner.root.join("pricing/discount.py").exists(), "{command}");
-        assert_ne!(guest.get_branch(), "main", "{command}");
+    };
+    sync_all(checkouts);
+    let (is_held, is_departure) = (matches!(outcome, Hold(_)), matches!(outcome, Departure));
+    let state = (guest.get_branch() != "main", !owner.list_holds().is_empty());
+    assert_eq!(
+        state,
+        (is_departure, is_held),
+        "(has left, is held): {command}"
+    );
+    assert_eq!(owner.describe_files(), published, "{command}");
+    assert_eq!(guest.describe_files(), saved, "{command}");
+    if is_held {
+        assert_eq!(
+            guest.list_held_paths(),
+            owner.list_held_paths(),
+            "{command}"
+        );
+        resolve_holds(owner, should_accept);
+        sync_all(checkouts);
+        for checkout in checkouts {
+            let expected = if should_accept { &saved } else { &published };
+            assert_eq!(checkout.describe_files(), *expected, "{command}");
+            assert_eq!(checkout.list_held_paths(), [""; 0], "{command}");
+        }
     }
 }
 
-#[test]
-fn a_person_who_discards_work_with_git_leaves_the_owner_unchanged() {
-    check_discards(false);
-}
-
-#[test]
-fn an_agent_that_discards_work_with_git_leaves_the_owner_unchanged() {
-    check_discards(true);
-}
-
-#[test]
-#[ignore = "it predates holds"]
-fn an_edit_that_its_call_stages_reaches_a_guest() {
+/// Runs each command in a new guest twice: as a person's, whose holds are accepted, and as an agent's,
+/// whose holds are dropped. Before it, `steps` run alternately in the owner and the guest, with a sync
+/// after each. `list.txt` is committed with 30 lines.
+pub fn check_commands(steps: &[&str], cases: &[(&str, Outcome)]) {
     let (_cluster, origin) = create_origin();
-    let checkouts = create_pair(&origin, "tax");
-    checkouts[0]
-        .run_shell("seq 30 >> notes.txt; git commit -qam notes; sed -i '2i debug' notes.txt");
-    sync_all(&checkouts);
-    let command = "sed -i '/debug/d; s/^20$/twenty/' notes.txt && git add notes.txt";
-    checkouts[0].start_agent("claude").run_shell("t1", command);
-    sync_all(&checkouts);
-    assert_eq!(read_files(&checkouts[1]), read_files(&checkouts[0]));
+    origin.run_shell(
+        "seq 30 > list.txt; git add .; git commit -qm list; git switch -qc side
+         for line in 9 14; do sed -i ${line}s/$/side/ list.txt; git commit -qam side; done
+         git switch -qc removal main; git rm -q notes.txt; git commit -qm removal; git switch -q main",
+    );
+    let mut failed_commands = Vec::new();
+    for (index, (command, outcome)) in cases.iter().enumerate() {
+        for is_agent in [false, true] {
+            let checkouts = create_pair(&origin, &format!("{index}-{is_agent}"));
+            for (step, checkout) in steps.iter().zip(checkouts.iter().cycle()) {
+                checkout.run_shell(step);
+                sync_all(&checkouts);
+            }
+            // The delay separates the file system's timestamps.
+            let (guest, script) = (&checkouts[1], format!("sleep 0.05; {command}"));
+            let run_script = || drop(guest.run_steps(&script));
+            match is_agent {
+                true => {
+                    (guest.start_agent("claude").with_shell("t1", &script)).run_call(run_script)
+                }
+                false => run_script(),
+            }
+            let check = || assert_outcome(&checkouts, *outcome, !is_agent, command);
+            if std::panic::catch_unwind(std::panic::AssertUnwindSafe(check)).is_err() {
+                failed_commands.push((command, is_agent));
+            }
+        }
+    }
+    assert_eq!(failed_commands, []);
+}
+
+/// Each checkout has added a line to `list.txt`, and has created a file.
+const BOTH_EDIT: &[&str] = &[
+    "sed -i '2a owner' list.txt; mkdir pricing; echo 'DISCOUNT = 5' > pricing/discount.py",
+    "echo guest >> list.txt; echo draft > draft.txt",
+];
+
+/// The guest has staged two lines in each of `list.txt` and the new `staged.txt`, which the owner has
+/// then changed.
+const GUEST_STAGES: &[&str] = &[
+    "seq 41 70 > staged.txt; sed -i '3s/$/ old/; 23s/$/ old/' list.txt staged.txt",
+    "git add -A",
+    "sed -i s/old/new/ list.txt staged.txt; seq 81 99 > untracked.txt",
+];
+
+/// The guest has committed `new.py`, and then each of the owner's two edits of `list.txt`.
+const GUEST_COMMITS: &[&str] = &[
+    ":",
+    "git commit -qam rate; git add new.py; git commit -qm new",
+    "sed -i 2s/$/own/ list.txt",
+    "git commit -qam first",
+    "sed -i 25s/$/own/ list.txt",
+    "git commit -qam second",
+];
+
+#[test]
+fn a_discarded_hunk_of_the_owner_is_held_like_its_deletion() {
+    let cases = [
+        "printf 'y\\nn\\n' | git stash push -p list.txt",
+        "printf 'y\\nn\\n' | git add -p list.txt; git stash --staged",
+        "printf 'y\\nn\\n' | git restore -p list.txt",
+        "sed -i /owner/d list.txt; sleep 0.05; git status",
+        "git log; sed -i /owner/d list.txt",
+    ];
+    check_commands(BOTH_EDIT, &cases.map(|command| (command, Hold(""))));
+}
+
+#[test]
+fn a_discarded_hunk_of_the_guest_is_held_like_its_deletion() {
+    let cases = [
+        ("printf 'n\\ny\\n' | git restore -p list.txt", Hold("")),
+        (
+            "sed -i '/guest/d; s/^20$/twenty/' list.txt && git add list.txt",
+            Hold("sed -i 's/^20$/twenty/' list.txt"),
+        ),
+        (
+            "git status; sed -i /guest/d list.txt; sed -i '15a later' list.txt",
+            Hold("sed -i '15a later' list.txt"),
+        ),
+    ];
+    check_commands(BOTH_EDIT, &cases);
+}
+
+#[test]
+fn a_cleaned_file_is_held_like_its_removal() {
+    let cases = [
+        (
+            "git add new.py; git restore --staged --worktree new.py",
+            Hold(""),
+        ),
+        ("git clean -fdx", Hold("")),
+        ("git status; git clean -fd pricing; git status", Hold("")),
+        (
+            "git clean -qf new.py; echo other > other.py",
+            Hold("echo other > other.py"),
+        ),
+        (
+            "git clean -qf new.py draft.txt; mv notes.txt moved.txt",
+            Hold("mv notes.txt moved.txt"),
+        ),
+        ("git status; rm new.py", Hold("")),
+        ("git clean -qf draft.txt", Hold("")),
+        ("rm draft.txt", Hold("")),
+        ("cdg export git; rm draft.txt", Hold("")),
+    ];
+    check_commands(BOTH_EDIT, &cases);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_git_clean_that_outlasts_a_scan_is_held() {
+    // The prompt pauses the command between its listing and its removals.
+    let command = "rm -f ../prompt
+        (until grep -qs new.py ../prompt; do sleep 0.05; done; cdg status > ../status; echo clean) |
+        git clean -i > ../prompt";
+    check_commands(BOTH_EDIT, &[(command, Hold(""))]);
+}
+
+#[test]
+fn a_return_to_the_committed_blob_is_labelled_once_the_index_confirms_it() {
+    let cases = [
+        (
+            "git restore --source HEAD list.txt; sleep 0.05; git status",
+            Departure,
+        ),
+        (
+            "git checkout-index -f list.txt; sleep 0.05; git status",
+            Departure,
+        ),
+        (
+            "sed -i '/[a-z]/d' list.txt; sleep 0.05; git status",
+            Departure,
+        ),
+        ("git checkout-index -f list.txt", Hold("")),
+        ("sed -i '/[a-z]/d' list.txt", Hold("")),
+        // Git never writes into a file.
+        ("seq 30 > list.txt; sleep 0.05; git status", Hold("")),
+        ("mv list.txt moved.txt; git restore list.txt", Departure),
+    ];
+    check_commands(BOTH_EDIT, &cases);
+}
+
+#[test]
+fn a_restore_of_staged_lines_leaves_the_owner_unchanged() {
+    let cases = [
+        ("git restore .; git commit -qam work", Departure),
+        (
+            "git restore staged.txt; echo guest >> staged.txt",
+            Departure,
+        ),
+        ("printf 'y\\nn\\n' | git restore -p list.txt", Hold("")),
+        ("printf 'y\\nn\\n' | git restore -p staged.txt", Hold("")),
+        (
+            "printf 'y\\nn\\n' | git checkout -p list.txt; sed -i 12d list.txt",
+            Hold("sed -i 12d list.txt"),
+        ),
+        (
+            "git checkout-index -f list.txt; echo guest >> list.txt",
+            Hold("echo guest >> list.txt"),
+        ),
+    ];
+    check_commands(GUEST_STAGES, &cases);
+}
+
+#[test]
+fn a_deletion_beside_a_git_command_that_does_not_write_its_file_is_not_labelled() {
+    let cases = [
+        ("sed -i 7d untracked.txt; git add -A", Hold("")),
+        ("git stash list; sed -i 7d unt*", Hold("")),
+        ("git reset -q; sed -i 7d sta*", Hold("")),
+        ("git checkout -- notes.txt; sed -i 7d unt*", Hold("")),
+        ("sed -i 7d list.txt; git add -A", Shared),
+        ("git reset -q; sed -i 7d list.txt; git status", Shared),
+    ];
+    check_commands(GUEST_STAGES, &cases);
+}
+
+#[test]
+fn a_committed_replacement_of_an_own_line_reaches_the_owner() {
+    let cases = [
+        "sed -i s/guest/final/ list.txt; sleep 0.05; git commit -qam work",
+        "git add .; sed -i s/guest/final/ list.txt; git commit -qam work",
+    ];
+    check_commands(BOTH_EDIT, &cases.map(|command| (command, Shared)));
+}
+
+#[test]
+fn a_move_is_not_labelled_although_its_path_and_blob_are_committed() {
+    let steps = [
+        ":",
+        "mv notes.txt moved.txt",
+        ":",
+        "sed -i '' moved.txt; git diff",
+    ];
+    check_commands(&steps, &[("mv moved.txt notes.txt; git status", Hold(""))]);
+}
+
+#[test]
+fn a_blob_of_another_commit_is_labelled() {
+    let cases = [
+        "git checkout origin/topic -- notes.txt; git commit -qm notes; mv notes.txt moved.txt",
+        "git restore -s origin/topic -- notes.txt",
+        "git checkout HEAD~ -- list.txt",
+        "git revert -n HEAD~",
+        "git revert -n HEAD~4..; git commit -qm x; git gc -q",
+        "git cherry-pick -n origin/side",
+        "git merge -q --squash origin/topic; git commit -qm x",
+        "git merge -q --squash origin/topic; git commit -qm x; sed -i 1d notes.txt; git commit -qam y",
+        "git merge -q --no-commit origin/side; git commit -qm x",
+    ];
+    check_commands(GUEST_COMMITS, &cases.map(|command| (command, Departure)));
+}
+
+#[test]
+fn a_revert_that_is_committed_before_a_scan_is_held_like_its_edit() {
+    let cases = [
+        "git revert -n HEAD~; git commit -qm x",
+        "git revert -n HEAD~2; git commit -qm x",
+        "git revert -n HEAD~; git commit -qm x; git gc -q",
+        "git checkout HEAD~ -- list.txt; git commit -qm x",
+        "sed -i 25s/own// list.txt; git commit -qam x",
+    ];
+    check_commands(GUEST_COMMITS, &cases.map(|command| (command, Hold(""))));
+}
+
+#[test]
+fn a_new_blob_that_is_committed_before_a_scan_is_shared_like_its_edit() {
+    let cases = [
+        "git merge -q --squash origin/side; git commit -qam x",
+        "git cherry-pick -n origin/side; git commit -qm x",
+        "sed -i 14s/$/side/ list.txt; git commit -qam x",
+        "git cherry-pick -n origin/removal; git commit -qm x",
+        "git rm -q notes.txt; git commit -qm x",
+        "git checkout -q origin/topic -- notes.txt; sed -i '1i zero' notes.txt; git commit -qam x",
+        "printf 'zero\\nfirst\\ntopic\\n' > saving; mv saving notes.txt; git commit -qam x",
+    ];
+    check_commands(GUEST_COMMITS, &cases.map(|command| (command, Shared)));
+}
+
+#[test]
+fn a_removal_of_an_uncommitted_file_is_held_although_git_has_staged_it() {
+    check_commands(
+        BOTH_EDIT,
+        &[("git add -A; cdg status; git rm -qf draft.txt", Hold(""))],
+    );
+}
+
+#[test]
+fn a_stale_save_at_the_old_path_of_a_moved_file_is_held_although_git_has_run() {
+    let command = "seq 31 > list.txt; git add new.py";
+    check_commands(&["mv list.txt moved.txt"], &[(command, Hold(""))]);
+}
+
+#[test]
+fn a_restore_of_only_the_mode_is_held_like_chmod() {
+    let cases = [
+        "printf 'y\\nn\\n' | git restore -p tax.py",
+        "chmod -x tax.py; git status",
+    ];
+    check_commands(
+        &["chmod +x tax.py"],
+        &cases.map(|command| (command, Hold(""))),
+    );
 }
 
 #[test]
@@ -111,8 +374,6 @@ fn a_git_clean_on_another_thread_leaves_the_owner_unchanged() {
     guest.run_cdg("init --thread shop/other");
     guest.run_git("clean -fq retry.py");
     guest.run_cdg("sync");
-    // The directory's time then suggests a removal after the git command.
-    guest.run_shell("git status; sleep 1.5; touch .swap; rm .swap");
     guest.run_cdg(&format!(
         "init --thread {}",
         status["thread"].as_str().unwrap()
@@ -122,23 +383,7 @@ fn a_git_clean_on_another_thread_leaves_the_owner_unchanged() {
 }
 
 #[test]
-#[cfg(target_os = "linux")]
-fn a_git_clean_that_outlasts_a_scan_leaves_the_owner_unchanged() {
-    let (_cluster, origin) = create_origin();
-    let checkouts = create_pair(&origin, "tax");
-    // The prompt pauses the command between its listing and its removals.
-    checkouts[1].run_shell(&format!(
-        "(until grep -qs new.py ../prompt; do sleep 0.05; done; {BINARY} status > ../status; echo clean) |
-         git clean -i > ../prompt"
-    ));
-    assert!(!checkouts[1].root.join("new.py").exists());
-    sync_all(&checkouts);
-    assert!(checkouts[0].root.join("new.py").exists());
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn the_scan_of_a_fork_does_not_make_a_removal_count_as_git_clean() {
+fn the_removal_of_an_untracked_file_reaches_a_fork() {
     let checkout = Checkout::create_thread();
     checkout.write_file("obsolete.py", "obsolete = True\n");
     let fork = checkout.create_fork("fork");
@@ -148,18 +393,6 @@ fn the_scan_of_a_fork_does_not_make_a_removal_count_as_git_clean() {
     checkout.run_cdg("status");
     fork.run_cdg("merge main");
     assert!(!fork.root.join("obsolete.py").exists());
-}
-
-#[test]
-#[ignore = "it predates holds"]
-fn a_deletion_in_an_untracked_file_after_a_git_command_reaches_the_owner() {
-    let (_cluster, origin) = create_origin();
-    let checkouts = create_pair(&origin, "tax");
-    checkouts[0].run_shell("seq 3 > list.txt");
-    sync_all(&checkouts);
-    checkouts[1].run_shell("git status; sed -i 2d list.txt; git status");
-    sync_all(&checkouts);
-    assert_eq!(checkouts[0].read_file("list.txt"), "1\n3\n");
 }
 
 #[test]
@@ -179,199 +412,14 @@ fn a_staged_file_that_git_restores_after_a_remote_rename_leaves_the_owner_unchan
     assert_eq!(read_files(&checkouts[0]), expected);
 }
 
-/// Runs each command in a guest, as a person's or an agent's. The guest has staged two lines in each of
-/// `list.txt` and `staged.txt`, which the owner has then changed. Only the first file is committed.
-fn check_staged_files(commands: &[(&str, &str)], is_shared: bool) {
-    let (_cluster, origin) = create_origin();
-    origin.run_shell("seq 30 > list.txt; git add .; git commit -qm list");
-    for (index, (author, command)) in commands.iter().enumerate() {
-        let checkouts = create_pair(&origin, &index.to_string());
-        let [owner, guest] = &checkouts;
-        owner.run_shell(
-            "seq 41 70 > staged.txt; sed -i '3s/$/ old/; 23s/$/ old/' list.txt staged.txt",
-        );
-        sync_all(&checkouts);
-        guest.run_git("add -A");
-        owner.run_shell("sed -i s/old/new/ list.txt staged.txt; seq 81 99 > untracked.txt");
-        sync_all(&checkouts);
-        let (old_files, command) = (read_files(owner), format!("sleep 0.05; {command}"));
-        match *author {
-            "agent" => guest.start_agent("claude").run_shell("t1", &command),
-            _ => drop(guest.run_shell(&command)),
-        }
-        let new_files = read_files(guest);
-        sync_all(&checkouts);
-        assert_eq!(read_files(guest), new_files, "{command}");
-        let expected = if is_shared { new_files } else { old_files };
-        assert_eq!(read_files(owner), expected, "{command}");
-    }
-}
-
 #[test]
-fn a_restore_of_staged_lines_leaves_the_owner_unchanged() {
-    let commands = [
-        ("person", "git restore .; git commit -qam work"),
-        ("agent", "git restore .; git commit -qam work"),
-        ("person", "git restore staged.txt; echo guest >> staged.txt"),
-        ("person", "printf 'y\\nn\\n' | git restore -p list.txt"),
-        ("agent", "printf 'y\\nn\\n' | git restore -p staged.txt"),
-    ];
-    check_staged_files(&commands, false);
-}
-
-#[test]
-fn a_call_that_restores_and_edits_a_file_leaves_the_owner_unchanged() {
-    let commands = [
-        "printf 'y\\nn\\n' | git checkout -p list.txt; sed -i 12d list.txt",
-        "git checkout-index -f list.txt; echo guest >> list.txt",
-        "git restore staged.txt; echo guest >> staged.txt",
-    ];
-    check_staged_files(&commands.map(|command| ("agent", command)), false);
-}
-
-#[test]
-#[ignore = "it predates holds"]
-fn a_deletion_beside_a_git_command_that_does_not_write_its_file_reaches_the_owner() {
-    let commands = [
-        ("person", "sed -i 7d untracked.txt; git add -A"),
-        ("agent", "git stash list; sed -i 7d unt*"),
-        ("agent", "git reset -q; sed -i 7d sta*"),
-        ("agent", "git checkout -- notes.txt; sed -i 7d unt*"),
-    ];
-    check_staged_files(&commands, true);
-}
-
-#[test]
-#[ignore = "it predates holds"]
-fn a_call_that_undoes_an_edit_with_sed_reaches_the_owner_although_git_runs() {
-    check_staged_files(
-        &[("agent", "sed -i 's/ new//' list.txt && git status -s")],
-        true,
-    );
-}
-
-#[test]
-#[ignore = "it predates holds"]
-fn a_committed_replacement_of_an_uncommitted_line_reaches_the_owner() {
-    let (_cluster, origin) = create_origin();
-    origin.run_shell("seq 30 > list.txt; git add .; git commit -qm list");
-    let checkouts = create_pair(&origin, "tax");
-    for command in [
-        "echo draft >> list.txt",
-        "sed -i s/draft/final/ list.txt; sleep 0.05; git commit -qam work",
-    ] {
-        checkouts[1].run_shell(command);
-        sync_all(&checkouts);
-    }
-    assert!(checkouts[0].read_file("list.txt").ends_with("30\nfinal\n"));
-}
-
-/// Runs each of `commands` in a guest, after both checkouts have edited `list.txt`. With `is_edit`,
-/// the owner must receive the result. Otherwise its files must not change.
-fn check_guest_commands(commands: &[&str], is_edit: bool) {
-    let (_cluster, origin) = create_origin();
-    origin.run_shell("seq 30 > list.txt; git add .; git commit -qm list");
-    let failures = commands.iter().enumerate().filter(|(index, command)| {
-        let checkouts = create_pair(&origin, &index.to_string());
-        let [owner, guest] = &checkouts;
-        owner.run_shell("sed -i '2a owner' list.txt");
-        sync_all(&checkouts);
-        guest.run_shell("echo guest >> list.txt; echo draft > draft.txt");
-        sync_all(&checkouts);
-        let old_files = read_files(owner);
-        guest.run_shell(&format!("sleep 0.05; {}", command.replace("cdg", BINARY)));
-        let expected = if is_edit {
-            read_files(guest)
-        } else {
-            old_files
-        };
-        sync_all(&checkouts);
-        read_files(owner) != expected
-    });
-    assert_eq!(Vec::from_iter(failures), []);
-}
-
-#[test]
-#[ignore = "it predates holds"]
-fn a_save_before_the_first_git_command_is_an_edit() {
-    let commands = [
-        "sed -i /owner/d list.txt; sleep 0.05; git status",
-        "sed -i '/[a-z]/d' list.txt; sleep 0.05; git status; git diff; git add .",
-        "git log; sed -i /owner/d list.txt",
-        "mv notes.txt moved.txt; cdg sync; sleep 0.05; sed -i '' moved.txt; sleep 0.05
-         mv moved.txt notes.txt; git status",
-    ];
-    check_guest_commands(&commands, true);
-}
-
-#[test]
-fn a_write_by_git_without_an_update_of_its_index_is_no_edit() {
-    let commands = [
-        "git restore --source HEAD list.txt; sleep 0.05; git status",
-        "git checkout-index -f list.txt; sleep 0.05; git status",
-        // A scan of another worktree resets this access time too.
-        "git restore --source HEAD list.txt; touch -ad @0 .git/info/attributes; git status",
-    ];
-    check_guest_commands(&commands, false);
-}
-
-#[test]
-#[ignore = "it predates holds"]
-fn a_save_directly_after_git_status_is_no_partial_restore() {
-    let command = "touch notes.txt; git status; sed -i /guest/d list.txt; sleep 0.05
-                   sed '15a later' list.txt > ../saved; cat ../saved > list.txt";
-    // Only some saves start in the timer tick in which git ends.
-    check_guest_commands(&[command; 6], true);
-}
-
-#[test]
-#[ignore = "it predates holds"]
-fn a_move_of_a_file_that_was_rewritten_before_the_last_scan_is_an_edit() {
-    let command = "mv notes.txt moved.txt; cdg sync; sleep 0.05; sed -i '' moved.txt; git diff
-                   cdg sync; sleep 0.05; mv moved.txt notes.txt; git status";
-    check_guest_commands(&[command], true);
-}
-
-#[test]
-fn a_restore_of_the_old_path_of_a_renamed_file_is_no_edit() {
-    let (_cluster, origin) = create_origin();
-    let checkouts = create_pair(&origin, "tax");
-    checkouts[1].run_shell("echo guest >> notes.txt");
-    sync_all(&checkouts);
-    let expected = read_files(&checkouts[0]);
-    checkouts[1].run_shell("sleep 0.05; mv notes.txt moved.txt; git restore notes.txt");
-    sync_all(&checkouts);
-    assert_eq!(read_files(&checkouts[0]), expected);
-}
-
-#[test]
-#[ignore = "it predates holds"]
-fn a_removal_directly_after_an_export_is_an_edit() {
-    let commands = ["cdg export git; rm draft.txt", "cdg export git; rm new.py"];
-    check_guest_commands(&commands, true);
-}
-
-#[test]
-fn a_file_of_another_branch_that_is_committed_and_renamed_is_no_edit() {
-    let command = "git checkout origin/topic -- notes.txt; git commit -qm notes
-                   mv notes.txt moved.txt";
-    check_guest_commands(&[command], false);
-}
-
-#[test]
-#[ignore = "it predates holds"]
-fn a_restore_of_only_the_mode_is_told_from_chmod() {
-    let (_cluster, origin) = create_origin();
-    for (command, expected) in [
-        ("printf 'y\\nn\\n' | git restore -p tax.py", "executable"),
-        ("chmod -x tax.py; git status", "regular"),
-    ] {
-        let checkouts = create_pair(&origin, expected);
-        checkouts[0].run_shell("chmod +x tax.py");
-        sync_all(&checkouts);
-        checkouts[1].run_shell(&format!("sleep 0.05; {command}"));
-        sync_all(&checkouts);
-        let mode = checkouts[0].run_shell("test -x tax.py && echo executable || echo regular");
-        assert_eq!(mode.trim(), expected, "{command}");
-    }
+fn a_scan_changes_no_file_of_git() {
+    let checkout = Checkout::create_repository();
+    // Reading a file may update its access time, but never resets it.
+    let list_files =
+        "find .git -name cdg -prune -o -type f -exec stat -c '%n %h %y %z' {} + | sort";
+    let expected = checkout.run_shell(list_files);
+    checkout.init_thread();
+    checkout.run_steps("sed -i s/7/9/ tax.py; cdg status; rm tax.py; cdg status");
+    assert_eq!(checkout.run_shell(list_files), expected);
 }

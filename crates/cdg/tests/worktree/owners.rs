@@ -4,17 +4,17 @@ use cdg_testkit::Cluster;
 use serde_json::json;
 
 use crate::fixture::{BINARY, Checkout, TAX_SOURCE, THREAD};
+use crate::holds::{assert_hold, resolve_holds};
 use crate::syncing::start_host;
 
 /// Each runs in a checkout that has an uncommitted edit and a new file from the thread.
-const GIT_COMMANDS: [&str; 22] = [
+const GIT_COMMANDS: [&str; 21] = [
     "git stash -q; echo unrelated > tax.py",
     "git commit -qam edit; git reset -q --hard origin/topic; echo later >> notes.txt; git add -u",
     "git restore tax.py; sleep 0.02; touch tax.py",
     "git commit -qam edit; git checkout -q origin/main -- tax.py",
     "git stash -q; echo later >> tax.py",
     "git restore tax.py; echo later >> tax.py",
-    "git clean -qfd",
     "git checkout -q .; git clean -qf",
     "git stash -qu",
     "git stash push -q -- tax.py",
@@ -111,7 +111,6 @@ fn git_commands_beside_a_watcher_leave_the_other_checkout_unchanged() {
 }
 
 #[test]
-#[ignore = "it predates holds"]
 fn edits_around_git_commands_that_write_no_file_reach_the_owner() {
     let (_cluster, origin) = create_origin();
     let checkouts = create_pair(&origin, "tax");
@@ -121,8 +120,8 @@ fn edits_around_git_commands_that_write_no_file_reach_the_owner() {
         "save notes.txt three; git commit -qam edit; save notes.txt four; git status",
         "save tax.py five; git commit -qa --amend -m edit; git push -q origin HEAD:pushed",
         "git mv new.py moved.py; cp tax.py copy.py; git add -A",
-        "git rm -qf copy.py; echo scratch > scratch.txt",
-        "rm scratch.txt",
+        "git commit -qm copy; echo scratch > scratch.txt",
+        "git rm -q copy.py",
     ] {
         checkouts[1].run_shell(&format!("{save}; {script}"));
         sync_all(&checkouts);
@@ -135,7 +134,6 @@ fn edits_around_git_commands_that_write_no_file_reach_the_owner() {
 }
 
 #[test]
-#[ignore = "it predates holds"]
 fn a_guest_keeps_earlier_edits_is_told_why_it_left_and_can_return() {
     let (_cluster, origin) = create_origin();
     let [owner, guest] = create_pair(&origin, "tax");
@@ -155,7 +153,9 @@ fn a_guest_keeps_earlier_edits_is_told_why_it_left_and_can_return() {
     guest.write_file("private.txt", "text\n");
     let own_branch = guest.get_branch();
     guest.run_cdg("switch main");
-    guest.replace_text("tax.py", "9", "10");
+    guest
+        .start_agent("claude")
+        .run_edit("t1", "tax.py", "9", "10");
     sync_all(&[guest.clone(), owner.clone()]);
     assert_eq!(read_files(&guest), read_files(&owner));
     assert_eq!(owner.read_file("tax.py"), TAX_SOURCE.replace('7', "10"));
@@ -297,6 +297,8 @@ fn a_deleted_store_or_state_is_rebuilt_from_the_host() {
         guest.run_shell(&format!("rm -r {path}; echo '# {command}' >> tax.py"));
         let expected = read_files(guest);
         guest.run_cdg(command);
+        // The lost state may have had the edit, as may a copy of the directory.
+        resolve_holds(guest, true);
         sync_all(&checkouts);
         assert_eq!(
             [read_files(owner), read_files(guest)],
@@ -330,84 +332,46 @@ fn an_export_merges_with_commits_that_the_thread_lacks() {
 }
 
 #[test]
-#[ignore = "it predates holds"]
-fn a_remote_change_waits_for_a_call_that_names_the_file() {
+fn a_call_that_overwrites_a_remote_change_with_older_text_is_held() {
     let (_cluster, origin) = create_origin();
     let [owner, guest] = create_pair(&origin, "tax");
     owner
         .start_agent("claude")
         .with_edit("t1", "notes.txt", "first", "zero\nfirst")
         .run_call(|| {
-            guest.run_shell("echo guest >> notes.txt; echo guest >> new.py");
+            guest.run_shell("echo guest >> notes.txt");
             sync_all(&[guest.clone(), owner.clone()]);
-            assert_eq!(
-                owner.run_shell("cat notes.txt new.py"),
-                "first\npass\nguest\n"
-            );
+            assert_eq!(owner.read_file("notes.txt"), "first\nguest\n");
             owner.write_file("notes.txt", "zero\nfirst\n");
         });
-    owner.run_cdg("sync");
-    assert_eq!(owner.read_file("notes.txt"), "zero\nfirst\nguest\n");
+    sync_all(&[owner.clone(), guest.clone()]);
+    assert_eq!(guest.read_file("notes.txt"), "zero\nfirst\nguest\n");
+    assert_hold(&owner, &guest, false);
 }
 
 #[test]
-#[ignore = "it predates holds"]
-fn a_save_of_older_text_keeps_a_remote_change_but_a_revision_or_deletion_of_it_stands() {
+fn a_save_that_lacks_or_revises_a_remote_line_is_held() {
     let (_cluster, origin) = create_origin();
-    for (index, (saved, expected)) in [
+    for (index, (saved, published)) in [
         ("zero\nfirst\n", "zero\nfirst\nlimit = 10\n"),
-        ("first\n", "first\n"),
-        ("first\nlimit = 20\n", "first\nlimit = 20\n"),
+        ("first\n", "first\nlimit = 10\n"),
+        ("first\nlimit = 20\n", "first\nlimit = 10\n"),
     ]
     .into_iter()
     .enumerate()
     {
-        let checkouts = create_pair(&origin, &index.to_string());
-        checkouts[1].write_file("notes.txt", "first\nlimit = 10\n");
-        sync_all(&checkouts);
-        checkouts[0].write_file("notes.txt", saved);
-        sync_all(&checkouts);
-        assert_eq!(
-            checkouts.map(|checkout| checkout.read_file("notes.txt")),
-            [expected; 2]
-        );
-    }
-}
-
-#[test]
-fn cleaning_some_untracked_files_leaves_the_other_checkout_unchanged() {
-    let (_cluster, origin) = create_origin();
-    for is_agent in [false, true] {
-        let checkouts = create_pair(&origin, &is_agent.to_string());
-        checkouts[1].write_file("kept.txt", "text\n");
-        sync_all(&checkouts);
-        match is_agent {
-            true => checkouts[1]
-                .start_agent("claude")
-                .run_shell("t1", "git status; git clean -f new.py"),
-            false => drop(checkouts[1].run_git("clean -f new.py")),
+        for should_accept in [false, true] {
+            let checkouts = create_pair(&origin, &format!("{index}-{should_accept}"));
+            checkouts[1].write_file("notes.txt", "first\nlimit = 10\n");
+            sync_all(&checkouts);
+            checkouts[0].write_file("notes.txt", saved);
+            sync_all(&checkouts);
+            let texts = checkouts
+                .each_ref()
+                .map(|checkout| checkout.read_file("notes.txt"));
+            assert_eq!(texts, [saved, published]);
+            assert_hold(&checkouts[0], &checkouts[1], should_accept);
         }
-        sync_all(&checkouts);
-        assert_eq!(checkouts[0].read_file("new.py"), "pass\n");
-    }
-}
-
-#[test]
-fn git_clean_followed_by_a_rename_removes_no_file_from_another_checkout() {
-    let (_cluster, origin) = create_origin();
-    for is_path_reused in [false, true] {
-        let checkouts = create_pair(&origin, &is_path_reused.to_string());
-        // With two removals, recognition does not depend on the delay before the rename.
-        checkouts[1].write_file("second.txt", "text\n");
-        sync_all(&checkouts);
-        checkouts[1].run_git("clean -f new.py second.txt");
-        checkouts[1].rename_file("tax.py", "moved.py");
-        if is_path_reused {
-            checkouts[1].write_file("tax.py", "unrelated\n");
-        }
-        sync_all(&checkouts);
-        assert_eq!(checkouts[0].read_file("new.py"), "pass\n");
-        assert_eq!(checkouts[0].read_file("second.txt"), "text\n");
     }
 }
 
@@ -541,20 +505,6 @@ fn a_move_with_an_edit_is_shared_although_git_has_run() {
 }
 
 #[test]
-#[ignore = "it predates holds"]
-fn a_stale_save_follows_a_remote_rename_although_git_has_run() {
-    let (_cluster, origin) = create_origin();
-    let checkouts = create_pair(&origin, "tax");
-    checkouts[0].rename_file("tax.py", "moved.py");
-    sync_all(&checkouts);
-    let expected = checkouts[0].read_file("moved.py") + "later\n";
-    checkouts[1].write_file("tax.py", format!("{TAX_SOURCE}later\n"));
-    checkouts[1].run_git("add new.py");
-    sync_all(&checkouts);
-    assert_eq!(checkouts[0].read_file("moved.py"), expected);
-}
-
-#[test]
 fn a_file_that_is_open_at_the_first_scan_after_git_wrote_it_stays_gits() {
     let (_cluster, origin) = create_origin();
     let checkouts = create_pair(&origin, "tax");
@@ -567,57 +517,6 @@ fn a_file_that_is_open_at_the_first_scan_after_git_wrote_it_stays_gits() {
     assert_eq!(checkouts[0].read_file("notes.txt"), "first\n");
     assert_eq!(checkouts[1].get_blame("notes.txt:2:1")["author"], "git");
     checkouts[1].assert_unexplained("notes.txt:3:1");
-}
-
-#[test]
-#[ignore = "it predates holds"]
-fn git_clean_is_told_from_a_removal_whatever_follows_it() {
-    let (_cluster, origin) = create_origin();
-    // The delay separates the file system's timestamps.
-    for (index, (script, expected)) in [
-        ("git clean -qf; echo other > other.py", "new.py tax.py"),
-        (
-            "git clean -qf new.py; sleep 1.1; echo other > other.py",
-            "new.py tax.py",
-        ),
-        (
-            "git status; git clean -qf; git status; echo other > other.py",
-            "new.py tax.py",
-        ),
-        (
-            "git status; sleep 0.02; git clean -qf new.py",
-            "new.py tax.py",
-        ),
-        ("git clean -qf new.py; git status", "new.py tax.py"),
-        ("git status; sleep 0.02; rm new.py", "tax.py"),
-        (
-            "git clean -n; mv new.py moved.py; echo 1 >> moved.py",
-            "moved.py tax.py",
-        ),
-    ]
-    .into_iter()
-    .enumerate()
-    {
-        let checkouts = create_pair(&origin, &index.to_string());
-        checkouts[1].write_file("second.txt", "text\n");
-        sync_all(&checkouts);
-        checkouts[1].run_shell(script);
-        sync_all(&checkouts);
-        assert_eq!(
-            checkouts[0].run_shell("echo *.py").trim(),
-            expected,
-            "{script}"
-        );
-    }
-}
-
-#[test]
-fn a_commit_does_not_hide_that_git_wrote_an_edited_file() {
-    let (_cluster, origin) = create_origin();
-    let checkouts = create_pair(&origin, "tax");
-    checkouts[1].run_shell("git checkout -q origin/topic -- notes.txt; sed -i '1i zero' notes.txt; git commit -qam edit");
-    sync_all(&checkouts);
-    assert_eq!(checkouts[0].read_file("notes.txt"), "first\n");
 }
 
 #[test]
@@ -667,17 +566,13 @@ fn an_edit_does_not_hide_that_git_restored_a_file_after_a_remote_rename() {
 }
 
 #[test]
-#[ignore = "it predates holds"]
 fn a_git_switch_after_a_stale_save_leaves_no_file_outdated() {
     let (_cluster, origin) = create_origin();
     let checkouts = create_pair(&origin, "tax");
     checkouts[0].append_text("notes.txt", "remote\n");
     sync_all(&checkouts);
     checkouts[1].write_file("notes.txt", "local\nfirst\n");
-    assert_eq!(
-        checkouts[1].run_json("status")["outdated_paths"],
-        json!(["notes.txt"])
-    );
+    assert_eq!(checkouts[1].list_held_paths(), ["notes.txt"]);
     checkouts[1].run_git("switch -q --detach");
     sync_all(&checkouts);
     assert_eq!(checkouts[1].run_json("status")["outdated_paths"], json!([]));
@@ -756,53 +651,6 @@ fn a_remote_edit_follows_a_move_although_the_old_path_keeps_a_line() {
     sync_all(&checkouts);
     assert_eq!(checkouts[0].read_file("moved.txt"), expected);
     assert_eq!(checkouts[0].read_file("list.txt"), "line number 1\n");
-}
-
-#[test]
-fn a_merge_that_is_committed_before_a_scan_leaves_the_other_checkout_unchanged() {
-    let (_cluster, origin) = create_origin();
-    origin.run_shell(
-        "seq 30 > lines.txt; git add .; git commit -qm lines; git switch -qc side
-         for line in 9 14; do sed -i ${line}s/$/side/ lines.txt; git commit -qam side; done
-         git switch -qc removal main; git rm -q notes.txt; git commit -qm removal; git switch -q main",
-    );
-    let commands = [
-        ("git revert -n HEAD~; git commit -qm x", false),
-        (
-            "git merge -q --squash origin/side; git commit -qam x",
-            false,
-        ),
-        ("git cherry-pick -n origin/side; git commit -qm x", false),
-        ("git revert -n HEAD~2; git commit -qm x", false),
-        ("git revert -n HEAD~3..; git commit -qm x; git gc -q", false),
-        ("git cherry-pick -n origin/removal; git commit -qm x", false),
-        (
-            "git merge -q --squash origin/removal; git commit -qm x",
-            false,
-        ),
-        ("git revert -n HEAD; git commit -qm x", true),
-        ("git revert -n HEAD~2; git commit -qm x", true),
-        ("git checkout HEAD~ -- lines.txt; git commit -qm x", true),
-        ("git restore -s origin/topic -- lines.txt", true),
-    ];
-    for (index, (command, has_hooks)) in commands.into_iter().enumerate() {
-        let checkouts = create_pair(&origin, &index.to_string());
-        let [owner, guest] = &checkouts;
-        guest.run_shell("git add new.py; git commit -qm new");
-        for line in [2, 25] {
-            owner.run_shell(&format!("sed -i {line}s/$/own/ lines.txt"));
-            sync_all(&checkouts);
-            guest.run_git("commit -qam snapshot");
-        }
-        guest.run_cdg("sync");
-        match has_hooks {
-            true => guest.start_agent("claude").run_shell("t1", command),
-            false => drop(guest.run_shell(command)),
-        }
-        let expected = checkouts.each_ref().map(read_files);
-        sync_all(&checkouts);
-        assert_eq!(checkouts.each_ref().map(read_files), expected, "{command}");
-    }
 }
 
 #[test]
@@ -887,8 +735,7 @@ fn a_checkout_stays_on_its_branch_when_git_renames_the_git_branch() {
 }
 
 #[test]
-#[ignore = "it predates holds"]
-fn a_move_back_to_a_committed_path_reaches_the_owner() {
+fn a_move_back_to_a_committed_path_is_not_labelled() {
     let (_cluster, origin) = create_origin();
     origin.run_shell("seq 30 > a.txt; seq 41 70 > b.txt; git add .; git commit -qm lists");
     let histories = [
@@ -913,6 +760,8 @@ fn a_move_back_to_a_committed_path_reaches_the_owner() {
         checkouts[1].run_shell(&format!("sleep 0.05; {command}; sleep 0.05; git add -A"));
         let expected = read_files(&checkouts[1]);
         sync_all(&checkouts);
+        // The move overwrites a received path.
+        assert_hold(&checkouts[1], &checkouts[0], true);
         assert_eq!(read_files(&checkouts[0]), expected, "{command}");
     }
 }

@@ -1,0 +1,211 @@
+//! The state of a repository at a scan. Two snapshots tell what git has done between them.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+
+use super::{PathBlobs, Repository, compute_fingerprint};
+use crate::clock::get_time_ms;
+use crate::error::Result;
+
+/// Releases up to 0.3.1 stored no format, which reads as 0.
+const FORMAT_VERSION: u32 = 1;
+
+/// Files in the git directory of which at least one changes when git writes to the working tree.
+const ACTIVITY_FILES: [&str; 4] = ["HEAD", "index", "logs/HEAD", "reftable/tables.list"];
+
+/// A checkout writes the files, then the index, and moves `HEAD` within about this time.
+const HEAD_UPDATE_DELAY: Duration = Duration::from_millis(500);
+/// An older `index.lock` belongs to a crashed command, or to one that waits for an editor.
+const MAX_LOCK_AGE: Duration = Duration::from_secs(30);
+/// A command that has changed files renames the complete `index.lock` within this time.
+const INDEX_COMMIT_DELAY: Duration = Duration::from_secs(2);
+/// File timestamps lag the system clock by up to one timer tick.
+const TIMESTAMP_LAG: Duration = Duration::from_millis(20);
+
+/// The name in [`GitSnapshot::branch`] while `HEAD` is detached.
+pub const DETACHED_HEAD: &str = "HEAD";
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct GitSnapshot {
+    format: u32,
+    fingerprint: u64,
+    /// When a scan first saw this state.
+    time_ms: u64,
+    pub head: Option<String>,
+    /// `None` if it is unknown.
+    pub branch: Option<String>,
+    /// Newest first.
+    pub stashes: Vec<String>,
+    pub(super) reflog_position: Vec<String>,
+    /// `AUTO_MERGE`: what the last merge, rebase step, cherry-pick or `git stash apply` wrote,
+    /// with its conflict markers.
+    merge_tree: Option<String>,
+    /// Whether `MERGE_HEAD` exists.
+    pub(super) is_merging: bool,
+    /// When git wrote its index. An entry with a later change time is from a later index.
+    pub(super) index_time: Option<SystemTime>,
+    /// Where the index differs from `head`. It can be large, so only a newly read snapshot has it.
+    #[serde(skip)]
+    pub staged_blobs: Option<PathBlobs>,
+}
+
+impl GitSnapshot {
+    /// The state of a checkout of `commit` that no scan has seen.
+    pub fn from_commit(commit: Option<&str>) -> Self {
+        Self {
+            head: commit.map(str::to_owned),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the tree of the last merge, if that is known to have followed `previous`.
+    pub(crate) fn get_new_merge_tree(&self, previous: &Self) -> Option<&str> {
+        let is_new = previous.format == FORMAT_VERSION && self.merge_tree != previous.merge_tree;
+        self.merge_tree.as_deref().filter(|_| is_new)
+    }
+
+    /// Lists the stashes that are known to have followed `previous`, newest first.
+    pub(crate) fn list_new_stashes(&self, previous: &Self) -> &[String] {
+        // Dropping a stash can uncover an older one at the end of the list.
+        let is_new =
+            |stash: &&String| previous.branch.is_some() && !previous.stashes.contains(stash);
+        &self.stashes[..self.stashes.iter().take_while(is_new).count()]
+    }
+}
+
+impl Repository {
+    fn get_activity_fingerprint(&self) -> u64 {
+        compute_fingerprint(ACTIVITY_FILES.map(|name| self.git_directory.join(name)))
+    }
+
+    /// Starts no process.
+    pub(crate) fn matches_snapshot(&self, snapshot: &GitSnapshot) -> bool {
+        snapshot.format == FORMAT_VERSION && self.get_activity_fingerprint() == snapshot.fingerprint
+    }
+
+    /// Runs git only if the repository has changed since `known`.
+    pub(crate) fn refresh_snapshot(&self, known: &GitSnapshot) -> Result<GitSnapshot> {
+        let time_ms = get_time_ms();
+        if self.matches_snapshot(known) {
+            return Ok(known.clone());
+        }
+        if known.format < FORMAT_VERSION {
+            self.remove_time_markers();
+        }
+        let fingerprint = self.get_activity_fingerprint();
+        let [head, merge_tree, merge_head, stash] = self.resolve_objects([
+            "HEAD^{commit}",
+            "AUTO_MERGE^{tree}",
+            "MERGE_HEAD",
+            "refs/stash",
+        ])?;
+        let stashes = match stash {
+            Some(_) => self.query(&[
+                "stash",
+                "list",
+                "-n20",
+                "--no-show-signature",
+                "--format=%H",
+            ])?,
+            None => None,
+        };
+        Ok(GitSnapshot {
+            format: FORMAT_VERSION,
+            fingerprint,
+            time_ms,
+            branch: Some(self.get_branch()?),
+            stashes: (stashes.unwrap_or_default().lines().map(str::to_owned)).collect(),
+            reflog_position: match head {
+                Some(_) => self.read_reflog_position()?,
+                None => Vec::new(),
+            },
+            merge_tree,
+            is_merging: merge_head.is_some(),
+            index_time: get_modification_time(&self.git_directory.join("index")),
+            staged_blobs: Some(self.list_staged_blobs(head.as_deref())?),
+            head,
+        })
+    }
+
+    /// Returns the ID of each of `revisions` that exists.
+    fn resolve_objects<const N: usize>(&self, revisions: [&str; N]) -> Result<[Option<String>; N]> {
+        let input = revisions.join("\n") + "\n";
+        let output = self.run(
+            &["cat-file", "--batch-check=%(objectname)"],
+            input.as_bytes(),
+        )?;
+        let output = String::from_utf8_lossy(&output);
+        let mut lines = output.lines();
+        // The line of an absent object is "REVISION missing".
+        Ok(revisions.map(|_| (lines.next().filter(|line| !line.contains(' '))).map(str::to_owned)))
+    }
+
+    /// A rebase detaches `HEAD`, but stays on its branch.
+    pub fn get_branch(&self) -> Result<String> {
+        let read_rebased_branch =
+            |name| std::fs::read_to_string(self.git_directory.join(name)).ok();
+        let reference = self
+            .query(&["symbolic-ref", "--quiet", "HEAD"])?
+            .or_else(|| {
+                ["rebase-merge/head-name", "rebase-apply/head-name"]
+                    .into_iter()
+                    .find_map(read_rebased_branch)
+            });
+        let name = reference
+            .as_deref()
+            .and_then(|reference| reference.trim().strip_prefix("refs/heads/"));
+        Ok(name.unwrap_or(DETACHED_HEAD).to_owned())
+    }
+
+    fn is_newer_than(&self, name: &str, age: Duration) -> bool {
+        get_modification_time(&self.git_directory.join(name))
+            .is_some_and(|time| time.elapsed().is_ok_and(|elapsed| elapsed < age))
+    }
+
+    pub(crate) fn is_index_locked(&self) -> bool {
+        self.is_newer_than("index.lock", MAX_LOCK_AGE)
+    }
+
+    /// Returns whether a running git command may have made a removal at `removal_time_ms`. Git fills
+    /// `index.lock` after its last change of a file, and before `git commit` starts hooks or an editor.
+    pub(crate) fn may_be_removing_files(&self, removal_time_ms: u64) -> bool {
+        let read_index_time = || {
+            let lock = self.git_directory.join("index.lock").metadata().ok()?;
+            lock.modified().ok().filter(|_| lock.len() > 0)
+        };
+        self.is_index_locked()
+            && read_index_time().is_none_or(|time| {
+                time >= UNIX_EPOCH + Duration::from_millis(removal_time_ms)
+                    && self.is_newer_than("index.lock", INDEX_COMMIT_DELAY)
+            })
+    }
+
+    /// Returns whether a git command may be in the middle of writing the working tree.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.is_index_locked()
+            || self.is_newer_than("HEAD.lock", MAX_LOCK_AGE)
+            || self.is_newer_than("index", HEAD_UPDATE_DELAY)
+    }
+
+    /// Git replaces a file instead of writing into it, so it has not written one that is older than
+    /// `snapshot`. Returns `true` if the file system does not record creation times.
+    pub(crate) fn is_created_since(&self, path: &str, snapshot: &GitSnapshot) -> bool {
+        let metadata = self.root.join(path).symlink_metadata();
+        (metadata.and_then(|metadata| metadata.created()).ok()).is_none_or(|time| {
+            time + TIMESTAMP_LAG >= UNIX_EPOCH + Duration::from_millis(snapshot.time_ms)
+        })
+    }
+
+    /// Git holds `index.lock` while it writes files, and releasing it modifies the git directory.
+    pub(crate) fn has_run_since_write(&self, path: &str) -> bool {
+        get_modification_time(&self.root.join(path)) <= get_modification_time(&self.git_directory)
+            || self.is_index_locked()
+    }
+}
+
+fn get_modification_time(path: &Path) -> Option<SystemTime> {
+    path.symlink_metadata().ok()?.modified().ok()
+}
