@@ -4,5 +4,5 @@
 - Finder: a model that tested clients
 - Symptom: If `cdg lsp` learns of a reload only after a further remote change, the next save inserts the teammate's outdated line again, as the user's typing.
 - Cause: `finish_changes` in `editor/buffer.rs` recognizes a reload only by the present content of the disk.
-- Fix: A change is also a reload if it gives the buffer a text that a checkout wrote after the buffer's saved text, and has replaced since. Earlier texts do not count, since deleting a teammate's line leads back to one. [Further conditions](typing_taken_for_late_reload.md) exclude typing. Cost: the server opens the store at the first change of a buffer that is two or more checkouts behind.
+- Fix: An editor proves only the changes that it makes while the disk has the buffer's saved text. The outdated line is therefore an observed change, which is held.
 - Test: the scenario of the same name
