@@ -157,7 +157,7 @@ impl<'a> ReceivedChanges<'a> {
         for group in segments.chunk_by(|first, second| first.0 == second.0) {
             let deleted = group
                 .iter()
-                .filter(|(_, segment)| segment.is_received_deletion());
+                .filter(|located| located.1.is_received_deletion() && !self.is_duplicate(located));
             let parts = Vec::from_iter(deleted.map(|(_, segment)| segment.text.as_str()));
             if !parts.is_empty() {
                 texts.push((group[0].0.start, parts.concat(), parts));
@@ -177,6 +177,30 @@ impl<'a> ReceivedChanges<'a> {
         texts.iter().any(|(offset, joined, parts)| {
             has_word(&self.add_affixes(*offset, joined))
                 || (parts.iter()).any(|part| has_word(part) || part.lines().any(has_punctuation))
+        })
+    }
+
+    /// Returns whether a tombstone is whole lines that the base still has, as after a move or after a
+    /// merge of equal insertions. Only their exact return undoes anything.
+    fn is_duplicate(&self, (range, segment): &LocatedSegment) -> bool {
+        let mut hashes = list_line_hashes(&segment.text).peekable();
+        (range.start == 0 || self.history.base[..range.start].ends_with('\n'))
+            && segment.text.ends_with('\n')
+            && hashes.peek().is_some()
+            && hashes.all(|hash| !self.get_deleted_lines().contains(&hash))
+    }
+
+    fn get_deleted_lines(&self) -> &FxHashSet<u64> {
+        self.deleted_lines.get_or_init(|| {
+            let segments = self.history.segments.iter();
+            let deleted = segments.filter(|(_, segment)| segment.is_received_deletion());
+            let mut hashes = FxHashSet::from_iter(
+                deleted.flat_map(|(_, segment)| list_line_hashes(&segment.text)),
+            );
+            if !hashes.is_empty() {
+                list_line_hashes(&self.history.base).for_each(|hash| _ = hashes.remove(&hash));
+            }
+            hashes
         })
     }
 
@@ -208,19 +232,8 @@ impl<'a> ReceivedChanges<'a> {
         let deleted_words = self.deleted_words.get_or_init(|| {
             self.collect_tombstone_words(|(_, segment)| segment.is_received_deletion(), base)
         });
-        let deleted_lines = self.deleted_lines.get_or_init(|| {
-            let segments = self.history.segments.iter();
-            let deleted = segments.filter(|(_, segment)| segment.is_received_deletion());
-            let mut hashes = FxHashSet::from_iter(
-                deleted.flat_map(|(_, segment)| list_line_hashes(&segment.text)),
-            );
-            if !hashes.is_empty() {
-                list_line_hashes(base).for_each(|hash| _ = hashes.remove(&hash));
-            }
-            hashes
-        });
         (change.list_inserted_words()).any(|word| deleted_words.contains(word))
-            || has_exclusive_line(change.new_text, change.old_text, deleted_lines)
+            || has_exclusive_line(change.new_text, change.old_text, self.get_deleted_lines())
     }
 }
 

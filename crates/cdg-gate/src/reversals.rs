@@ -14,7 +14,8 @@ use rustc_hash::FxHashSet;
 use crate::changes::{Change, get_touching_blocks, intersect_ranges};
 use crate::history::History;
 
-/// Only periodic text has more partial matches. Keeping the closest ones keeps the search linear.
+/// Only periodic text has more partial matches. Beyond this count, the search assumes that they are
+/// complete at the next change, so that it stays linear.
 const MAX_MATCH_COUNT: usize = 32;
 
 /// Returns, for each of `changes`, whether a part of it only undoes whole received segments.
@@ -206,9 +207,10 @@ impl Matcher<'_> {
         self.matches
             .dedup_by_key(|partial| (partial.end, partial.is_literal));
         if self.matches.len() > MAX_MATCH_COUNT {
-            let center = map_offset(first_index).unwrap_or(self.matches[MAX_MATCH_COUNT / 2].end);
-            (self.matches).sort_unstable_by_key(|partial| partial.end.abs_diff(center));
-            self.matches.truncate(MAX_MATCH_COUNT);
+            let end_index = self.tokens.len().min(last_index + 1);
+            let dropped = self.matches.drain(MAX_MATCH_COUNT / 2..);
+            let start_index = dropped.map(|partial| partial.first_index).min();
+            (self.reversed_ranges).extend(start_index.map(|index| index..end_index));
         }
     }
 }

@@ -92,6 +92,7 @@ fn edits_beside_received_changes_are_published() {
             ("a\n«+b\n»c\n", "a\nb = own\nc\n", None),
             ("a\n«+b\n»c\n", "a\nown\nb\n", None),
             ("f(a, «+b»)\n", "g(x, b, y)\n", None),
+            ("«+use a\n»«#use a\n»", "use a\nuse b\n", None),
             ("a\n«-b = 2\n»c\n", "a\nd = 3\nc\n", None),
             ("«+if x {\n  y\n}\n»", "if x {\n    y\n}\n", None),
             ("«+if x {\n  y\n}\n»", "if x { y }\n", None),
@@ -110,13 +111,12 @@ fn restoring_deleted_text_is_held() {
     check_cases(
         &Context::default(),
         &[
-            ("a\n«-b\n»c\nb\n", "a\nb\nc\nb\n", held("a\nc\nb\n")),
+            ("a\n«-b c\n»c\nb\n", "a\nb d\nc\nb\n", held("a\nc\nb\n")),
             ("a\n«#b\n»c\n", "a\nb\nc\n", held("a\nc\n")),
             ("a\n«-b\n»c\n", "a\nc\nb = 1\n", held("a\nc\n")),
             ("a\n«-a c\n»c\n", "a\nc\na c\n", held("a\nc\n")),
             ("if «-!»x\n", "if !x\n", held("if x\n")),
             ("count«-s» = 1\n", "counts = 2\n", held("count = 1\n")),
-            ("«-f()\n»f()\nf()\n", "f()\nf()\nf()\n", held("f()\nf()\n")),
         ],
     );
 }
@@ -135,6 +135,8 @@ fn reversing_received_whitespace_or_order_is_held() {
             ("a«+\r»\n", "a\n", held("a\r\n")),
             ("a«+ »b\n", "ab\n", held("a b\n")),
             ("«+  »  x\n", "\tx\n", None),
+            ("a\n«-b\n»c\nb\n", "a\nb\nc\nb\n", held("a\nc\nb\n")),
+            ("«-f()\n»f()\nf()\n", "f()\nf()\nf()\n", held("f()\nf()\n")),
             // The diff attributes the deletion to the local line.
             ("«+f()\n»f()\n", "f()\n", held("f()\nf()\n")),
             ("«+f()\n»f()\n", "f()\nown\n", held("f()\nf()\n")),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cdg_diff::{diff_lines, diff_text, diff_text_lines};
+use cdg_diff::{diff_lines, diff_text, diff_text_lines, list_words};
 use cdg_gate::{Proof, Protection, Provenance, Segment, partition_hunks};
 use rand::prelude::*;
 
@@ -198,7 +198,10 @@ impl<'a> History<'a> {
         let tombstones = String::from_iter(tombstones.map(|segment| &*segment.text));
         let is_resurrected = |word: &Identifier| {
             let mut deleters = ledger.deleters.get(word).into_iter().flatten();
-            deleters.any(|&deleter| deleter != index) && tombstones.contains(&format!("w{word:04}"))
+            let text = format!("w{word:04}");
+            deleters.any(|&deleter| deleter != index)
+                && tombstones.contains(&text)
+                && list_words(published_text).any(|other| other == text)
         };
         self.counts.resurrection_count += usize::from(new.difference(&old).any(is_resurrected));
     }

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cdg_diff::list_word_ranges;
 use rand::prelude::*;
 
 const IDENTIFIER_LENGTH: usize = 5;
@@ -60,15 +61,19 @@ impl Ledger {
     pub fn edit_text(&mut self, author: usize, text: &str) -> String {
         let mut lines = split_lines(text);
         let index = self.random.random_range(0..lines.len().max(1));
-        let last_identifier = lines.get(index).and_then(|line| line.rfind('w'));
-        match (self.random.random_range(0..100), last_identifier) {
+        // Concurrent replacements leave two identifiers in one word, which an edit replaces whole.
+        let last_word = (lines
+            .get(index)
+            .and_then(|line| list_word_ranges(line).last()))
+        .filter(|range| lines[index][range.clone()].starts_with('w'));
+        match (self.random.random_range(0..100), last_word) {
             (0..40, _) | (_, None) => {
                 let line_count = *[1, 1, 2, 4].choose(&mut self.random).unwrap();
                 lines.insert(index, self.generate_block(author, line_count));
             }
-            (40..82, Some(start)) => {
+            (40..82, Some(range)) => {
                 let identifier = self.generate_identifier(author);
-                lines[index].replace_range(start..start + IDENTIFIER_LENGTH, &identifier);
+                lines[index].replace_range(range, &identifier);
             }
             (82..96, _) => {
                 let line_count = *[1, 1, 3].choose(&mut self.random).unwrap();
