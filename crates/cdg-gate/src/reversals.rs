@@ -175,8 +175,8 @@ impl Matcher<'_> {
         consume_text(&mut self.matches, &self.text, &base[offset..range.end]);
     }
 
-    /// If the diff has unchanged text at `offset` of the base, completes the matches that agree with
-    /// it, and starts a new one.
+    /// If the diff has unchanged text at `offset` of the base, reports the matches that agree with
+    /// it, and starts a new one. They all continue, because later changes may cancel each other.
     fn align_matches(&mut self, offset: usize) {
         // An insertion at `offset` has unchanged text on both sides.
         let first_index = (self.tokens).partition_point(|(token, _)| token.old.start < offset);
@@ -191,12 +191,11 @@ impl Matcher<'_> {
             let Some(end) = map_offset(index) else {
                 continue;
             };
-            self.matches.retain(|partial| {
+            for partial in &self.matches {
                 if partial.end == end && !partial.is_literal && partial.first_index < index {
                     self.reversed_ranges.push(partial.first_index..index);
                 }
-                partial.end != end || partial.first_index > index
-            });
+            }
             self.matches.push(PartialMatch {
                 end,
                 is_literal: true,

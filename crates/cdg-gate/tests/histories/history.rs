@@ -29,7 +29,7 @@ struct Directory {
     /// The commit and the files of a stash.
     stash: Option<[String; 2]>,
     has_restarted: bool,
-    /// What a git command has removed since the last scan by returning to `HEAD`.
+    /// The uncommitted identifiers that a git command has removed since the last scan by returning to `HEAD`.
     discarded: BTreeSet<Identifier>,
     /// How many actions have written `disk` since the last scan.
     write_count: usize,
@@ -330,7 +330,9 @@ impl<'a> History<'a> {
             GitCommand::Stash | GitCommand::Restore | GitCommand::RestoreHunk
         ) {
             let [old, new] = [&directory.disk, &disk].map(|text| collect_identifiers(text));
-            directory.discarded.extend(old.difference(&new));
+            // One hunk can also be half of the move of a committed line.
+            let committed = collect_identifiers(directory.commits.last().unwrap());
+            directory.discarded.extend(&(&old - &new) - &committed);
         }
         directory.write_disk(disk);
     }
