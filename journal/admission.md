@@ -19,6 +19,8 @@ the previous full scan and no private file has disappeared since. Any other file
 | No birth times | List every new file; or use the modification time | The modification time. A file that leaves an ignored directory and is then written counts as a copy, as it does everywhere after an atomic save. |
 | The first scan after an upgrade | Nothing is new; or the old database's last write is the previous scan | The latter, so that unscanned new files are uploaded. |
 | A hidden file that one call edits and reveals | Keep a copy of it; or its line hashes | Hashes. A copy would put private text in the state, and would upload a line that the call removes before it clears the flag. |
+| An ignored file of the branch in a clone without git | Record it because the branch has it; or list it; or have the owner say what git tracks | The owner says so, in a message. The first option uploads a password that is written after `git rm --cached`. |
+| An older untracked file that equals a received one | Adopt it; or list it; or identify the checkout that started the thread | The last. Adopting it always uploads what a teammate later writes in a private copy of a template. |
 
 ## What failed
 

@@ -23,7 +23,7 @@ use crate::error::{Error, IoContext, Result};
 use crate::git::{DETACHED_HEAD, Repository, TreeEntry};
 use crate::json::write_json_file;
 use crate::layout::{Directory, Layout, acquire_setup_lock, resolve_path};
-use crate::record::{CheckoutReport, append_import_message};
+use crate::record::{CheckoutReport, append_first_import_message, format_root_id};
 use crate::state_files::generate_id;
 use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
 use crate::worktree::{Worktree, parse_thread_name};
@@ -170,7 +170,7 @@ fn import_commit(
         commit,
         previous,
     )?;
-    let file_count = manifest.len();
+    let (file_count, root_id) = (manifest.len(), format_root_id(worktree.get_layout()));
     let mut recorder = worktree.open_recorder()?;
     recorder.join_branch(MAIN_BRANCH, Frontier::default(), true)?;
     if let Some(commit) = commit {
@@ -182,7 +182,7 @@ fn import_commit(
         };
         recorder.write_at_base(get_time_ms(), |transaction, _| {
             transaction.add_git_record(record, None)?;
-            append_import_message(transaction, commit)?;
+            append_first_import_message(transaction, commit, root_id.as_deref())?;
             Ok(transaction.import_tree(commit, manifest.clone())?)
         })?;
     }

@@ -6,8 +6,8 @@ rule.
 """
 
 # /// cases
-# default = { failure = 'got .old' }
-# moved = { failure = 'got .old' }
+# default = {}
+# moved = {}
 # ///
 
 import sys

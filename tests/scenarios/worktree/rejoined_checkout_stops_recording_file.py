@@ -4,7 +4,7 @@ The uncommitted file comes from the previous thread. --control creates it in the
 """
 
 # /// cases
-# default = { failure = 'got .one..\W$' }
+# default = {}
 # ///
 
 from support.case import IS_CONTROL, run_comparison

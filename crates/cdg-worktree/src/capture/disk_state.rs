@@ -25,6 +25,7 @@ pub(super) struct AdmissionUpdate {
     /// The admitted files that wait for a later scan.
     pub delayed_paths: BTreeSet<String>,
     pub removed_digests: Vec<u64>,
+    pub has_new_rules: bool,
 }
 
 impl AdmissionUpdate {

@@ -3,7 +3,7 @@
 //! The first two also exempt it from the ignore rules. Git's index does so for as long as it has the
 //! file, and for one that a built-in rule matches, such as `.env`, only if that was recorded before.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Error, ErrorKind};
 
 use super::Capture;
@@ -22,6 +22,8 @@ use crate::layout::LockKind;
 const NAMED_PATHS_KEY: &str = "named_paths";
 /// The paths that a built-in rule matches, and that are or were recorded.
 const TRACKED_DEFAULT_PATHS_KEY: &str = "tracked_default_paths";
+/// A nonce, set when git's index or a rule has changed since [`Capture::check_tracked_ignored_paths`].
+const TRACKED_PATHS_REQUEST_KEY: &str = "tracked_paths_request";
 
 impl Capture {
     /// Takes those of `paths` that `naming` admits off the list, so that the next scan finds them. Call
@@ -101,6 +103,7 @@ impl Capture {
             // The import has set the flags.
             return Ok(());
         }
+        self.request_tracked_paths_check()?;
         let mut listed_paths = self.load_admission_state()?.listed_paths;
         listed_paths.retain(|path, _| tracked_paths.contains(path) && self.has_file(path));
         self.name_paths(index, listed_paths.keys(), Naming::Add)?;
@@ -149,6 +152,60 @@ impl Capture {
             }
         }
         self.add_paths(TRACKED_DEFAULT_PATHS_KEY, default_paths)
+    }
+
+    pub(super) fn request_tracked_paths_check(&self) -> Result<()> {
+        self.database
+            .set_value(TRACKED_PATHS_REQUEST_KEY, &rand::random::<u64>())
+    }
+
+    /// In a git checkout, calls `publish` with the ignored files that git tracks, if they may have changed.
+    pub fn check_tracked_ignored_paths(
+        &self,
+        publish: impl FnOnce(BTreeSet<String>) -> Result<()>,
+    ) -> Result<()> {
+        let load_request = || self.database.get_value::<u64>(TRACKED_PATHS_REQUEST_KEY);
+        let Some((repository, request)) = self.get_checkout().zip(load_request()?) else {
+            return Ok(());
+        };
+        let mut paths = repository.list_tracked_ignored_paths()?;
+        paths.retain(|path| !is_ignored_by_default(path));
+        let default_paths = self.load_paths(TRACKED_DEFAULT_PATHS_KEY)?;
+        let entries =
+            repository.list_index_entries(&default_paths.iter().map(String::as_str).collect())?;
+        paths.extend(entries.into_iter().map(|entry| entry.path));
+        publish(paths)?;
+        // A scan may have made another request meanwhile.
+        self.database
+            .run_transaction(|| match load_request()? == Some(request) {
+                true => self.database.remove_value(TRACKED_PATHS_REQUEST_KEY),
+                false => Ok(()),
+            })
+    }
+
+    /// Without git, exempts from the ignore rules the recorded files that `statements` say are tracked,
+    /// and no longer the others. A teammate's statement admits no change that exists already.
+    pub fn apply_tracked_paths(&self, statements: &BTreeMap<String, bool>) -> Result<()> {
+        if statements.is_empty() {
+            return Ok(());
+        }
+        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let (mut index, named_paths) = (
+            IndexEditor::new(&self.database),
+            self.load_paths(NAMED_PATHS_KEY)?,
+        );
+        for (path, &is_forced) in statements {
+            if let Some(entry) = index.get_entry(path)?
+                && entry.is_forced != is_forced
+                && !named_paths.contains(path)
+                && (!is_forced
+                    || (self.read_disk_file(path))
+                        .is_some_and(|content| entry.matches_disk_content(&content)))
+            {
+                index.insert_entry(path, IndexEntry { is_forced, ..entry })?;
+            }
+        }
+        self.database.run_transaction(|| index.save())
     }
 
     /// Lets git's index exempt the recorded files that have moved to the ignored `paths`.

@@ -150,6 +150,7 @@ impl Capture {
             seen_files: Some(seen),
             removed_digests,
             listed_paths,
+            has_new_rules: scan.has_new_rules,
             ..update
         })
     }
@@ -314,6 +315,9 @@ impl Capture {
             .retain(|path| edited_paths.contains(path) || state.unsettled_paths.contains(path));
         self.add_paths(ADMITTED_PATHS_KEY, update.older_paths)?;
         self.save_removed_digests(update.removed_digests)?;
+        if update.has_new_rules {
+            self.request_tracked_paths_check()?;
+        }
         self.note_moved_files(update.moved_paths)?;
         self.database.set_value(ADMISSION_KEY, &update.state)
     }

@@ -106,6 +106,8 @@ pub struct Scan {
     pub ignored_paths: Vec<String>,
     /// When a name last changed in a directory that was listed.
     pub rename_time_ms: u64,
+    /// Whether a `.gitignore` has changed.
+    pub has_new_rules: bool,
     /// Whether a name changed in a directory while it was read, so that half of a move may be missing.
     pub has_concurrent_rename: bool,
 }
@@ -275,6 +277,7 @@ impl Scanner<'_> {
             record.fingerprint = metadata.get_stable_fingerprint(self.time_ms);
             directory.check_names(&mut record)?;
             let mut scan = self.scan.lock();
+            scan.has_new_rules |= has_new_rules;
             scan.rename_time_ms = scan.rename_time_ms.max(metadata.get_change_time_ms());
         }
         if record.is_nested_checkout && !is_parent_nested {

@@ -180,6 +180,15 @@ impl Repository {
         Ok(paths)
     }
 
+    /// Lists the files that git tracks although a `.gitignore` matches them.
+    pub(crate) fn list_tracked_ignored_paths(&self) -> Result<BTreeSet<String>> {
+        self.list_files(&[
+            "--cached",
+            "--ignored",
+            "--exclude-per-directory=.gitignore",
+        ])
+    }
+
     /// A nested checkout is one path that ends with `/`.
     pub(crate) fn list_untracked_paths(&self) -> Result<BTreeSet<String>> {
         self.list_files(&["--others", "--exclude-standard"])

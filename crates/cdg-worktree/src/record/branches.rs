@@ -139,6 +139,21 @@ pub fn append_import_message(transaction: &mut Transaction<'_>, commit: &str) ->
     Cause::begin_system_change(transaction, IMPORT_AUTHOR, &format_import_text(commit))
 }
 
+/// As [`append_import_message`], for the import that starts a thread in the directory of `root_id`.
+pub fn append_first_import_message(
+    transaction: &mut Transaction<'_>,
+    commit: &str,
+    root_id: Option<&str>,
+) -> Result<()> {
+    match root_id {
+        Some(id) => Ok(
+            Cause::create_exact(IMPORT_AUTHOR, &format_import_text(commit), id)
+                .apply_to(transaction)?,
+        ),
+        None => append_import_message(transaction, commit).map(drop),
+    }
+}
+
 fn format_import_text(commit: &str) -> String {
     format!("Imported from git commit {commit}.")
 }

@@ -121,6 +121,7 @@ impl Recorder<'_> {
     /// `is_requested` says that the user asked for the changes, as by a merge.
     pub fn check_out_head(&mut self, is_requested: bool) -> Result<CheckoutReport> {
         let report = self.write_head(is_requested)?;
+        self.exchange_tracked_paths()?;
         self.update_hold_notice()?;
         Ok(report)
     }

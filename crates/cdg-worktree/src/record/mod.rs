@@ -35,6 +35,7 @@ mod replaced_versions;
 mod sessions;
 mod stashes;
 pub mod state;
+mod tracked_paths;
 mod unscanned_edits;
 mod untracked_files;
 
@@ -44,9 +45,10 @@ use std::fs::File;
 use cdg_client::{Replica, Transaction};
 
 pub use crate::git_records::{find_first_import, list_git_changes};
-pub use branches::{BranchStatus, Departure, append_import_message};
+pub use branches::{BranchStatus, Departure, append_first_import_message, append_import_message};
 pub use cause::Cause;
 pub use checkout::{BlockedFile, CheckoutReport};
+pub use checkout_rules::format_root_id;
 pub use files::{
     FileUpdate, Hunk, find_claimed_path, list_suffixed_paths, read_content, write_updates,
 };

@@ -260,3 +260,30 @@ fn a_restore_keeps_hidden_edits_and_undoes_the_call_that_revealed_them() {
     ));
     assert_eq!(checkout.read_file("config"), "port\nretries\nhost\n");
 }
+
+#[test]
+fn a_clone_without_git_follows_what_git_tracks() {
+    let (_cluster, owner) = start_host();
+    owner.run_shell("echo 1 | tee a.csv b.csv; git add .");
+    owner.run_cdg("sync");
+    let clone = owner.clone_thread("clone");
+    let mut step_count = 0;
+    let mut run_step = |script: &str, path: &str| {
+        run_script(&owner, &format!("{script}; cdg sync"));
+        step_count += 1;
+        run_script(
+            &clone,
+            &format!("cdg sync; echo step {step_count} >> {path}"),
+        );
+        list_unrecorded_paths(&clone)
+    };
+    assert_eq!(run_step("echo '*.csv' > .gitignore", "a.csv"), [""; 0]);
+    assert_eq!(run_step("git rm -qf --cached a.csv", "a.csv"), ["a.csv"]);
+    // The change that exists already stays private.
+    assert_eq!(run_step("git add -f a.csv", "b.csv"), ["a.csv"]);
+    run_script(&clone, "cdg sync");
+    owner.run_cdg("sync");
+    assert_eq!(owner.run_shell("cat a.csv b.csv"), "1\nstep 1\n1\nstep 3\n");
+    let log = owner.run_cdg("log");
+    assert_eq!(log.matches("Git now tracks").count(), 3, "{log}");
+}
