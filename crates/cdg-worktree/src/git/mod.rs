@@ -54,6 +54,9 @@ impl Repository {
             // In a linked worktree or a submodule, `.git` is a file that names the directory.
             let text = fs::read_to_string(&git_directory).ok()?;
             git_directory = root.join(text.strip_prefix("gitdir:")?.trim());
+        } else if matches!(git_directory.join("HEAD").try_exists(), Ok(false)) {
+            // Git skips it too. A sandbox may create an empty one as a mount point.
+            return None;
         }
         Some(Self {
             root: root.to_owned(),

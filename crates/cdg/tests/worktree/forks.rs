@@ -276,6 +276,15 @@ fn a_fork_that_is_restored_from_a_backup_reverts_no_edit() {
 }
 
 #[test]
+fn an_empty_git_directory_around_a_fork_is_no_checkout() {
+    let checkout = Checkout::create_thread();
+    checkout.create_fork("fork").remove_file("tax.py");
+    checkout.run_shell("mkdir ../.git");
+    checkout.run_cdg("merge fork");
+    assert!(!checkout.root.join("tax.py").exists());
+}
+
+#[test]
 fn a_removal_is_merged_although_the_first_scan_of_the_fork_is_slow() {
     let checkout = Checkout::create_thread();
     checkout.write_file("other", "other\n");
