@@ -136,7 +136,8 @@ fn take_private_entries(
         .collect())
 }
 
-/// Without its fingerprint, each directory is listed again, which finds its private files.
+/// Without its fingerprint, each directory is listed again, which finds its private files. The
+/// flags byte stops the scans of an older watcher that is still running, and has lost its private paths.
 fn request_listings(connection: &Connection) -> Result<()> {
     let mut statement = connection.prepare("SELECT path, record FROM directories")?;
     let rows = statement.query_map([], |row| Ok((row.get(0)?, row.get(1)?)))?;
@@ -146,6 +147,7 @@ fn request_listings(connection: &Connection) -> Result<()> {
             .iter_mut()
             .take(size_of::<u64>())
             .for_each(|byte| *byte = 0);
+        record.push(0);
         let sql = "UPDATE directories SET record = ? WHERE path = ?";
         (connection.prepare_cached(sql)?).execute(params![append_checksum(&path, record), path])?;
     }

@@ -82,6 +82,7 @@ impl Capture {
         self.database.run_transaction(|| {
             let mut state = self.load_admission_state()?;
             state.listed_paths = parent.load_admission_state()?.listed_paths;
+            state.has_full_scan = false;
             self.database.set_value(ADMISSION_KEY, &state)
         })?;
         start_time.map_or(Ok(()), |time| ScanTime::from(time).save(&self.layout))

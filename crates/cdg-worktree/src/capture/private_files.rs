@@ -20,7 +20,7 @@ use crate::disk::index::IndexEntry;
 use crate::disk::scan::{DiskChange, Scan, has_other_mount};
 use crate::disk::{list_ancestors, split_path};
 use crate::error::Result;
-use crate::layout::Layout;
+use crate::layout::Directory;
 
 /// The spooled files that had text before they were admitted, until that is recorded.
 const ADMITTED_PATHS_KEY: &str = "admitted_paths";
@@ -384,7 +384,7 @@ impl Capture {
         for (path, reason) in self.list_skipped_paths()? {
             let absolute = self.layout.get_root().join(&path);
             // A fork or a worktree inside this directory records its own files.
-            if !(absolute.is_dir() && matches!(Layout::load(&absolute), Ok(Some(_)))) {
+            if !(absolute.is_dir() && matches!(Directory::find(&absolute), Ok(Some(_)))) {
                 reasons.insert(path, reason);
             }
         }

@@ -7,7 +7,7 @@
 //! There is one record for each directory, so a hook decodes and writes only what it needs:
 //!
 //! ```text
-//! record = fingerprint:u64le  count file*  count subdirectory:str*  count ignore_text:str*  [flags:u8  [identity:u64le]]
+//! record = fingerprint:u64le  count file*  count subdirectory:str*  count ignore_text:str*  flags:u8  [identity:u64le]
 //! file   = name:str  fingerprint:u64le  blob:[u8; 32]  mode:varint  flags:u8  [disk_digest:u64le]  [identity:u64le]
 //! ```
 
@@ -41,7 +41,7 @@ const CONVERTED_FLAG: u8 = 4;
 /// The file's identity follows. Releases up to 0.3.1 stored none.
 const IDENTITY_FLAG: u8 = 8;
 
-/// The flags of a directory, which releases up to 0.3.1 did not store. Its identity follows the first.
+/// The flags of a directory. Its identity follows the first.
 const DIRECTORY_IDENTITY_FLAG: u8 = 1;
 const MOUNT_POINT_FLAG: u8 = 2;
 const NESTED_CHECKOUT_FLAG: u8 = 4;
@@ -154,11 +154,7 @@ impl DirectoryRecord {
             ignore_texts: read_list(&mut reader, read_string)?,
             ..Self::default()
         };
-        let flags = if reader.is_empty() {
-            0
-        } else {
-            reader.read_u8()?
-        };
+        let flags = reader.read_u8()?;
         record.is_nested_checkout = flags & NESTED_CHECKOUT_FLAG != 0;
         if flags & DIRECTORY_IDENTITY_FLAG != 0 {
             record.identity = Some(DirectoryIdentity {
