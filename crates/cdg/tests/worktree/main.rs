@@ -24,6 +24,7 @@ mod git_discards;
 mod git_imports;
 mod git_merges;
 mod git_rules;
+mod git_stashes;
 mod guessed_bases;
 mod hook_settings;
 mod hooks;
