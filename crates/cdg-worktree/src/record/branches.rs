@@ -4,27 +4,23 @@
 //! created a branch, its owner, records git's changes in it. A guest moves to a branch of its own
 //! before it records such a change, and before the owner's would reach its disk.
 
-use std::collections::btree_map::Entry;
+mod git_changes;
+mod targets;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use cdg_client::Transaction;
-use cdg_core::{HistoryFilter, MAIN_BRANCH};
-use cdg_delta::{Certainty, GitRecord, Operation};
+use cdg_core::MAIN_BRANCH;
+use cdg_delta::{Certainty, GitRecord};
 use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
 use super::duplicates::reconcile_changes;
-use super::{Cause, Origin, Recorder, read_content};
-use crate::capture::git_changes::GitChange;
-use crate::capture::spool::SpoolEntry;
-use crate::clock::get_time_ms;
-use crate::disk::content::{FileChange, FileContent};
+use super::{Cause, Origin, Recorder};
 use crate::error::Result;
-use crate::git_records::{IMPORT_AUTHOR, find_first_import, list_git_changes};
+use crate::git_records::IMPORT_AUTHOR;
 use crate::holds::parse_held_branch;
-use crate::similarity::undoes_change;
-use crate::state_files::generate_id;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BranchState {
@@ -92,8 +88,6 @@ pub struct BranchStatus {
     pub owner: bool,
     pub departure: Option<Departure>,
 }
-
-type Files = BTreeMap<String, Option<FileContent>>;
 
 impl BranchState {
     /// Returns whether the directory is on a branch that does not exist yet.
@@ -354,328 +348,6 @@ impl Recorder<'_> {
             is_local,
         });
         Ok(())
-    }
-
-    pub(super) fn record_git_change(
-        &mut self,
-        entry: &SpoolEntry,
-        change: &GitChange,
-    ) -> Result<()> {
-        let changes = self.capture.get_database().read_changes(entry.sequence)?;
-        let mut files = Files::from_iter(
-            changes
-                .into_iter()
-                .map(|change| (change.path, change.content)),
-        );
-        files.retain(|path, _| change.is_labelled(path));
-        if change.left_git_branch.is_none()
-            && self.state.branches.deferred.is_none()
-            && change.ends_with_reset
-            && change.matches_commit
-            && !files.is_empty()
-            && !self.is_owner()
-        {
-            self.discard_delayed_updates(&change.commit, &mut files)?;
-        }
-        let record = change.create_record();
-        // An entry is recorded again after a crash, but it must switch only once.
-        if let Some(left_git_branch) = &change.left_git_branch
-            && self.state.branches.switch_nonce != Some(entry.nonce)
-        {
-            self.state.branches.switch_nonce = Some(entry.nonce);
-            self.leave_git_branch(left_git_branch, &record);
-        }
-        let git_branch = change.git_branch.clone().unwrap_or_default();
-        let branches = &mut self.state.branches;
-        for name in &change.former_git_branches {
-            if let Some(left) = branches.left.remove(name) {
-                branches.left.entry(git_branch.clone()).or_insert(left);
-            }
-        }
-        match (
-            &mut branches.deferred,
-            branches.left.get(&git_branch).cloned(),
-        ) {
-            (Some(_), Some(left)) => {
-                self.add_deferred_files(&mut files)?;
-                self.return_to_branch(left, &mut files)?;
-            }
-            (Some(deferred), None) if change.matches_commit => {
-                deferred.record = record.clone();
-                deferred.paths.retain(|_, paths| {
-                    paths.retain(|path| !files.contains_key(path));
-                    !paths.is_empty()
-                });
-                deferred
-                    .paths
-                    .entry(change.commit.clone())
-                    .or_default()
-                    .extend(std::mem::take(&mut files).into_keys());
-            }
-            _ if files.is_empty() => {}
-            _ => self.create_deferred_branch()?,
-        }
-        self.record_git_files(files, &record, entry.time_ms)?;
-        self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
-    }
-
-    /// Adds to `files` each file that has its content of `commit` and awaits a remote change. The hard
-    /// reset that wrote `files` has discarded the rest of that change, such as the other half of a move.
-    fn discard_delayed_updates(&mut self, commit: &str, files: &mut Files) -> Result<()> {
-        let (document, mut paths) = (self.replica.get_document(), BTreeSet::new());
-        for (path, base) in &self.state.path_bases {
-            if document
-                .contains_version(&self.state.base, base)
-                .unwrap_or(false)
-            {
-                paths.insert(path.clone());
-            }
-        }
-        if let Some(repository) = self.capture.get_checkout().filter(|_| !paths.is_empty())
-            && repository.resolve_commit(commit)?.is_some()
-        {
-            for (path, committed) in repository.read_paths(commit, &paths)? {
-                let recorded = read_content(document, self.state.get_base(&path), &path)?;
-                if committed.is_some() && *files.get(&path).unwrap_or(&recorded) == committed {
-                    self.state.path_bases.remove(&path);
-                    files.insert(path, committed);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn leave_git_branch(&mut self, git_branch: &str, record: &GitRecord) {
-        let branches = &mut self.state.branches;
-        if branches.deferred.is_none() {
-            let left = LeftBranch {
-                branch: self.replica.get_branch().to_owned(),
-                base: self.state.base.clone(),
-                path_bases: self.state.path_bases.clone(),
-            };
-            branches.left.insert(git_branch.to_owned(), left);
-            branches.deferred = Some(DeferredBranch {
-                record: record.clone(),
-                paths: BTreeMap::new(),
-            });
-            (branches.departure, branches.pinned_version) = (None, None);
-        }
-    }
-
-    /// Continues `left`, and adds to `files` where the disk may differ from it, such
-    /// as in the uncommitted changes that git has carried along.
-    fn return_to_branch(&mut self, mut left: LeftBranch, files: &mut Files) -> Result<()> {
-        let (mut carried_paths, mut holds) = (Vec::new(), self.state.holds.clone());
-        holds.retain(|hold| !hold.paths.is_empty());
-        for path in self
-            .list_outdated_paths(&left.base)?
-            .into_iter()
-            .chain(left.path_bases.keys().cloned())
-            .chain(holds.iter().flat_map(|hold| hold.paths.iter().cloned()))
-        {
-            if let Entry::Vacant(file) = files.entry(path) {
-                let base = &self.state.get_shown_version(file.key());
-                let content = read_content(self.replica.get_document(), base, file.key())?;
-                let content = self.convert_to_disk(file.key(), content)?;
-                carried_paths.push(file.key().clone());
-                file.insert(content);
-            }
-        }
-        self.index_files(&carried_paths)?;
-        // The gate holds the carried changes again, if they undo a change of that branch.
-        self.end_holds(
-            &holds,
-            "Ended, because git has changed the directory's branch.",
-        )?;
-        let head = self.replica.switch_branch(&left.branch)?;
-        // A file that has merged later deltas of that branch must not insert their text again.
-        let mut shared_versions = BTreeMap::new();
-        for (path, content) in files.iter() {
-            let (base, left_base) = (
-                self.state.get_base(path).clone(),
-                left.path_bases.get(path).unwrap_or(&left.base),
-            );
-            let version = match shared_versions.entry([base.clone(), left_base.clone()]) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => {
-                    let shared = self
-                        .replica
-                        .get_document()
-                        .intersect_versions(&base, &head)?;
-                    entry.insert(self.join_versions([left_base, &shared]))
-                }
-            };
-            let document = self.replica.get_document();
-            let (old, later) = (
-                read_content(document, left_base, path)?,
-                read_content(document, version, path)?,
-            );
-            if old != later && !undoes_change([old.as_ref(), later.as_ref(), content.as_ref()]) {
-                left.path_bases.insert(path.clone(), version.clone());
-            }
-        }
-        self.state.branches.current = Some(left.branch);
-        (self.state.base, self.state.path_bases) = (left.base, left.path_bases);
-        Ok(())
-    }
-
-    /// Ends the deferral, and adds its files to `files`, which are newer.
-    fn add_deferred_files(&mut self, files: &mut Files) -> Result<()> {
-        let deferred = self.state.branches.deferred.take();
-        let Some((deferred, repository)) =
-            deferred.zip(self.capture.get_layout().open_repository())
-        else {
-            return Ok(());
-        };
-        for (commit, mut paths) in deferred.paths {
-            paths.retain(|path| !files.contains_key(path));
-            if !paths.is_empty() && repository.resolve_commit(&commit)?.is_some() {
-                files.append(&mut repository.read_paths(&commit, &paths)?);
-            }
-        }
-        Ok(())
-    }
-
-    /// Creates the directory's branch, if it does not exist yet.
-    pub fn create_deferred_branch(&mut self) -> Result<()> {
-        if let Some(version) = self.state.branches.pinned_version.take() {
-            self.leave_branch(&version, false)?;
-            return self.update_state(|_| {});
-        }
-        let Some(record) = self
-            .state
-            .branches
-            .deferred
-            .as_ref()
-            .map(|deferred| deferred.record.clone())
-        else {
-            return Ok(());
-        };
-        let mut files = Files::new();
-        self.add_deferred_files(&mut files)?;
-        self.fork_branch(&self.format_git_branch_name(&record), &Frontier::default())?;
-        self.record_git_files(files, &record, get_time_ms())?;
-        self.write_at_base(get_time_ms(), |transaction, _| {
-            Ok(transaction.add_git_record(record, None).map(drop)?)
-        })
-    }
-
-    /// Saves the state together with the first change, so that no crash leaves the base without them.
-    fn record_git_files(&mut self, files: Files, record: &GitRecord, time_ms: u64) -> Result<()> {
-        let files = files.into_iter();
-        let mut files = Vec::from_iter(files.map(|(path, content)| FileChange { path, content }));
-        self.apply_overlays(&mut files, Some(&record.commit), time_ms)?;
-        let (mut changes, mut has_new_change) = (Vec::new(), false);
-        for file in files {
-            let (document, shown) = (
-                self.replica.get_document(),
-                self.state.get_shown_version(&file.path),
-            );
-            if read_content(document, &shown, &file.path)? != file.content {
-                // A change that only ends a hold leaves the branch as it is.
-                let base = self.state.get_base(&file.path);
-                has_new_change |=
-                    *base == shown || read_content(document, base, &file.path)? != file.content;
-                changes.push(file);
-            }
-        }
-        self.index_replaced_versions(&changes)?;
-        if has_new_change && !self.is_owner() {
-            self.leave_branch(&Frontier::default(), true)?;
-        }
-        self.record_changes(changes, &Origin::Git(record), time_ms)?;
-        self.state.branches.accepted = self.join_versions([&self.state.branches.accepted.clone()]);
-        Ok(())
-    }
-
-    /// Returns the version that the disk should show, or `None` if it follows no branch.
-    pub(super) fn prepare_target(&mut self) -> Result<Option<Frontier>> {
-        self.finish_copy()?;
-        if std::mem::take(&mut self.state.is_source_name_shared) {
-            self.update_state(|state| state.source_name = Some(generate_id()))?;
-        }
-        if self.state.branches.deferred.is_some() {
-            if self.replica.get_document().get_redaction_count() == self.state.redaction_count {
-                return Ok(None);
-            }
-            self.create_deferred_branch()?;
-        }
-        let (head, base) = (self.replica.get_head()?, self.state.base.clone());
-        let has_own_work = self.capture.get_checkout().is_some() || self.state.branches.has_edits;
-        if head != base
-            && has_own_work
-            && !self.state.branches.is_deferred()
-            && let Some(version) = self.find_foreign_git_change(&head)?
-        {
-            let left_branch = self.replica.get_branch().to_owned();
-            self.update_state(|state| {
-                state.branches.pinned_version = Some(version);
-                state.branches.departure = Some(Departure {
-                    left_branch,
-                    is_local: false,
-                });
-            })?;
-        }
-        let local_version = self.merge_path_bases()?;
-        let Some(pinned_version) = self.state.branches.pinned_version.clone() else {
-            return reconcile_changes(self.replica, &local_version, &head).map(Some);
-        };
-        let version = self.join_versions([&pinned_version, &local_version]);
-        if version == pinned_version || version == local_version {
-            return Ok(Some(version));
-        }
-        self.create_deferred_branch()?;
-        Ok(Some(self.replica.get_head()?))
-    }
-
-    /// Moves to a branch of its own at once, if the next checkout would stop following this one.
-    pub fn leave_foreign_branch(&mut self) -> Result<()> {
-        let head = self.replica.get_head()?;
-        if !self.state.branches.is_deferred() {
-            self.state.branches.pinned_version = self.find_foreign_git_change(&head)?;
-        }
-        self.create_deferred_branch()
-    }
-
-    /// If another directory's git has changed this branch, returns the version before that.
-    pub(super) fn find_foreign_git_change(&mut self, head: &Frontier) -> Result<Option<Frontier>> {
-        let known = self.join_versions([
-            &self.state.base.clone(),
-            &self.state.branches.accepted.clone(),
-        ]);
-        let (branch, is_checkout) = (
-            self.replica.get_branch().to_owned(),
-            self.capture.get_checkout().is_some(),
-        );
-        let document = self.replica.get_document();
-        let own_commit = find_first_import(document, &known)?.map(|(_, commit)| commit);
-        // Two directories that were offline have started this thread, or this branch, at once.
-        let imports = document.list_imports(head)?.into_iter();
-        let mut deltas = Vec::from_iter(
-            imports
-                .filter(|(_, commit)| Some(&**commit) != own_commit.as_deref())
-                .map(|(delta, _)| delta),
-        );
-        if (is_checkout || self.state.branches.owned.contains(&branch)) && branch != MAIN_BRANCH {
-            deltas.extend(document.list_history(head, HistoryFilter::ForksAndMerges)?);
-        }
-        let changes = list_git_changes(document, head)?;
-        deltas.extend(changes.into_iter().map(|(delta, _)| delta));
-        for delta in deltas {
-            if document.contains_version(&known, &[delta])? {
-                continue;
-            }
-            let header = document.get_run_structure(delta)?;
-            match header.operation {
-                _ if *header.branch != *branch => {}
-                Operation::Git { .. } => {
-                    return Ok(Some(document.get_run_structure(header.cause)?.parents));
-                }
-                Operation::Import { .. } | Operation::Fork => return Ok(Some(Frontier::default())),
-                _ => {}
-            }
-        }
-        Ok(None)
     }
 
     /// Follows `branch` from now on. The next checkout writes its files.
