@@ -62,7 +62,7 @@ pub fn export_commit(
         return Err(Error::Conversion { path, reason });
     }
     let tip = repository.resolve_commit(&format!("refs/heads/{branch}"))?;
-    let parent = tip.or(repository.resolve_commit("HEAD")?);
+    let parent = tip.clone().or(repository.resolve_commit("HEAD")?);
     let (document, target) = (worktree.get_document(), parent.as_deref());
     let history = SharedHistory::find(document, version, &repository, target)?;
     if let Some(target) = target {
@@ -81,7 +81,7 @@ pub fn export_commit(
         message += &format_trailer(IGNORED_FILES_TRAILER, &ignored_files);
     }
     message += &format_trailer(VERSION_TRAILER, version);
-    let mut builder = CommitBuilder::start(&repository, branch, parent.as_deref(), &message)?;
+    let mut builder = CommitBuilder::start(&repository, branch, tip.as_deref(), parent.as_deref())?;
     // Removals come first, because a file can replace a directory, and the reverse.
     files
         .iter()
@@ -93,7 +93,7 @@ pub fn export_commit(
             .for_each(|content| builder.add_file(path, content));
     }
     Ok(Export {
-        commit: builder.finish()?,
+        commit: builder.finish(&message)?,
         ignored_paths,
     })
 }

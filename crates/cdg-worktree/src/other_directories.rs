@@ -4,8 +4,11 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
+use cdg_client::Store;
+
 use crate::blob_collection::discarded::{discard_directory, remove_discarded_directories};
 use crate::capture::Capture;
+use crate::capture::spool::Observation;
 use crate::disk::index::DirectoryRecord;
 use crate::disk::scan::Scope;
 use crate::error::{IoContext, Result};
@@ -143,7 +146,12 @@ impl Layout {
     /// Deletes the local copy of `thread`. Returns `false`, and keeps it, if the cluster may lack
     /// some of it, its store is open, a directory is on it, or a running turn or a recent stash began in it. An absent directory may only have moved, so
     /// it keeps what [`Directory::restore_pruned_thread`] needs.
-    pub fn prune_thread(&self, thread: &LocalThread) -> Result<bool> {
+    /// With `is_forced`, a thread that the host has deleted need not be acknowledged.
+    pub fn prune_thread(&self, thread: &LocalThread, is_forced: bool) -> Result<bool> {
+        let is_needed = |store: &Store| match is_forced && thread.is_deleted() {
+            true => Ok(false),
+            false => store.has_unconfirmed_data(),
+        };
         let repository_directory = self.get_repository_directory();
         let _lock = acquire_setup_lock(repository_directory)?;
         let members = self.list_members(thread)?;
@@ -152,7 +160,7 @@ impl Layout {
                 return Ok(false);
             }
         }
-        if thread.open_store()?.has_unconfirmed_data()?
+        if is_needed(&thread.open_store()?)?
             || self.has_running_turn(thread)?
             || self.has_recent_stash(thread, &members)?
         {
@@ -169,7 +177,7 @@ impl Layout {
             }
         }
         let store = thread.open_store()?;
-        if !store.try_lock_exclusively()? || store.has_unconfirmed_data()? {
+        if !store.try_lock_exclusively()? || is_needed(&store)? {
             return Ok(false);
         }
         let reservation = thread.reserve_name();
@@ -244,19 +252,41 @@ impl Worktree {
     }
 
     /// Records what hooks have spooled in the rest of the repository. A failure there is a warning here.
-    pub(crate) fn drain_other_spools(&mut self) -> Result<()> {
+    /// Returns the paths that it has recorded in this directory.
+    ///
+    /// Git copies text between directories. So each of its changes is recorded after the earlier entries
+    /// of all spools, in which that text may originate.
+    pub(crate) fn drain_other_spools(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
         let mut results = vec![Layout::retire_inactive(
             self.get_layout().get_repository_directory(),
         )];
+        let (mut others, mut git_changes) = (Vec::new(), Vec::new());
         for layout in self.list_other_worktrees()? {
             results.push(layout.has_spool_entries().and_then(|has_entries| {
-                match has_entries {
-                    true => Worktree::open(layout)?
-                        .drain_spool(Timeouts::SETTLED)
-                        .map(drop),
-                    false => Ok(()),
+                if has_entries {
+                    let mut other = Worktree::open(layout)?;
+                    other.prepare_recording()?;
+                    other.open_recorder()?.drain_edits(Timeouts::SETTLED)?;
+                    let times = other.list_git_change_times()?.into_iter();
+                    git_changes.extend(times.map(|time_ms| (time_ms, Some(others.len()))));
+                    others.push(other);
                 }
+                Ok(())
             }));
+        }
+        let mut paths = Vec::new();
+        if !git_changes.is_empty() {
+            let times = self.list_git_change_times()?.into_iter();
+            git_changes.extend(times.map(|time_ms| (time_ms, None)));
+            git_changes.sort_unstable();
+        }
+        for (time_ms, index) in git_changes {
+            match index.map(|index| &mut others[index]) {
+                Some(other) => {
+                    results.push(other.drain_until(time_ms, Timeouts::SETTLED).map(drop))
+                }
+                None => paths.append(&mut self.drain_until(time_ms, timeouts)?),
+            }
         }
         for error in results.into_iter().filter_map(Result::err) {
             let message = format!(
@@ -266,7 +296,20 @@ impl Worktree {
             self.capture.get_database().add_warning(&message, 1)?;
         }
         self.replica.refresh()?;
-        Ok(())
+        Ok(paths)
+    }
+
+    fn list_git_change_times(&self) -> Result<Vec<u64>> {
+        let entries = self.capture.get_database().list_entries()?.into_iter();
+        let changes = entries.filter(|entry| matches!(entry.observation, Observation::Git(_)));
+        Ok(changes.map(|entry| entry.time_ms).collect())
+    }
+
+    /// Records the spool up to its first change by git after `time_ms`. Returns the changed paths.
+    fn drain_until(&mut self, time_ms: u64, timeouts: Timeouts) -> Result<Vec<String>> {
+        self.open_recorder()?.drain_entries(timeouts, |entry| {
+            entry.time_ms <= time_ms || !matches!(entry.observation, Observation::Git(_))
+        })
     }
 
     /// Frees the space of the file index of a thread that the directory has left. Returning to

@@ -23,6 +23,7 @@ use crate::error::{Error, IoContext, Result};
 use crate::git::{DETACHED_HEAD, Repository, TreeEntry};
 use crate::json::write_json_file;
 use crate::layout::{Directory, Layout, acquire_setup_lock, resolve_path};
+use crate::overlays::find_overlays;
 use crate::record::{CheckoutReport, append_first_import_message, format_root_id};
 use crate::state_files::generate_id;
 use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
@@ -67,7 +68,12 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
         write_postponed_files(&mut Worktree::open(layout.clone())?)?;
     }
     let commit = repository.resolve_commit("HEAD")?;
-    let thread = select_thread(&directory, thread, commit.as_deref())?;
+    let thread = select_thread(
+        &directory,
+        thread,
+        (&repository, commit.as_deref()),
+        previous.as_ref(),
+    )?;
     let mut worktree = Worktree::open(directory.join_thread(thread, MAIN_BRANCH, None)?)?;
     let previous = previous.filter(|layout| layout != worktree.get_layout());
     let mut previous = previous.map(Worktree::open).transpose()?;
@@ -79,6 +85,8 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     let mut imported_count = 0;
     let previous_capture = previous.as_ref().map(|previous| &previous.capture);
     if is_new {
+        let thread = worktree.get_layout().get_local_thread();
+        thread.set_inherited(previous.is_some())?;
         imported_count = import_commit(
             &mut worktree,
             &repository,
@@ -103,6 +111,9 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     previous.iter_mut().try_for_each(Worktree::drop_index)?;
     drop(lock);
     let changed_count = worktree.record_changes()?.len();
+    if is_new && changed_count == 0 {
+        (worktree.get_layout().get_local_thread()).set_inherited(false)?;
+    }
     Ok((
         worktree,
         InitOutcome {
@@ -114,9 +125,14 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     ))
 }
 
-/// Returns the repository's thread `name` if `directory` was on it, if it starts from `commit`, or if an
-/// interrupted `init` left it empty. Otherwise starts one.
-fn select_thread(directory: &Directory, name: &str, commit: Option<&str>) -> Result<LocalThread> {
+/// Returns the repository's thread `name` if `directory` was on it, if an interrupted `init` left it empty,
+/// or if it starts from `commit` and the directory has no edits of its `previous` thread. Otherwise starts one.
+fn select_thread(
+    directory: &Directory,
+    name: &str,
+    (repository, commit): (&Repository, Option<&str>),
+    previous: Option<&Layout>,
+) -> Result<LocalThread> {
     let threads = LocalThread::list_all(&directory.repository_directory)?;
     let renamed = threads
         .iter()
@@ -126,14 +142,29 @@ fn select_thread(directory: &Directory, name: &str, commit: Option<&str>) -> Res
         .filter(|thread| thread.get_name() == name)
         .chain(renamed)
     {
-        if directory.has_joined(thread)
-            || (commit.is_some() && thread.read_first_commit()?.as_deref() == commit)
-            || is_unused_thread(thread)?
+        if directory.has_joined(thread) || is_unused_thread(thread)? {
+            return Ok(thread.clone());
+        }
+        if let Some(commit) = commit
+            && thread.read_first_commit()?.as_deref() == Some(commit)
+            && !previous.map_or(Ok(false), |layout| {
+                has_uncommitted_edits(layout, repository, commit)
+            })?
         {
             return Ok(thread.clone());
         }
     }
     LocalThread::start(&directory.repository_directory, name)
+}
+
+/// Returns whether the directory of `layout` has recorded files that differ from `commit`.
+fn has_uncommitted_edits(layout: &Layout, repository: &Repository, commit: &str) -> Result<bool> {
+    let mut worktree = Worktree::open(layout.clone())?;
+    worktree.record_changes()?;
+    worktree.get_head()?;
+    let version = worktree.get_worktree_version()?;
+    let differences = find_overlays(worktree.get_document(), &version, (repository, commit))?;
+    Ok(!differences.is_empty())
 }
 
 /// Writes the files that a checkout has skipped for a tool call, since the next thread starts from the disk.
@@ -173,19 +204,21 @@ fn import_commit(
     let (file_count, root_id) = (manifest.len(), format_root_id(worktree.get_layout()));
     let mut recorder = worktree.open_recorder()?;
     recorder.join_branch(MAIN_BRANCH, Frontier::default(), true)?;
-    if let Some(commit) = commit {
-        let git_branch = Some(repository.get_branch()?).filter(|name| name != DETACHED_HEAD);
-        let record = GitRecord {
-            commit: commit.into(),
-            previous_commit: None,
-            git_branch: git_branch.map(Into::into),
-        };
-        recorder.write_at_base(get_time_ms(), |transaction, _| {
-            transaction.add_git_record(record, None)?;
+    let git_branch = Some(repository.get_branch()?).filter(|name| name != DETACHED_HEAD);
+    let record = GitRecord {
+        commit: commit.unwrap_or_default().into(),
+        previous_commit: None,
+        git_branch: git_branch.map(Into::into),
+    };
+    recorder.write_at_base(get_time_ms(), |transaction, _| {
+        // A thread exists on the host only with a delta, so one without a commit has this record too.
+        transaction.add_git_record(record, None)?;
+        if let Some(commit) = commit {
             append_first_import_message(transaction, commit, root_id.as_deref())?;
-            Ok(transaction.import_tree(commit, manifest.clone())?)
-        })?;
-    }
+            transaction.import_tree(commit, manifest.clone())?;
+        }
+        Ok(())
+    })?;
     recorder.save_checkpoint(true)?;
     Ok(file_count)
 }

@@ -9,11 +9,14 @@
 //! stores/KEY/
 //!   thread.json   its name
 //!   unclaimed     exists from `cdg init` until the host has confirmed that the name is free
+//!   inherited     exists if it may have started with another thread's edits
+//!   deleted       exists if the host has answered its last sync that it was deleted
 //!   timeline.json the cluster's timeline at its last sync
 //!   store/
 //! ```
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use cdg_client::sync::{SyncError, SyncReport};
@@ -34,9 +37,8 @@ const DESCRIPTION_FILE_NAME: &str = "thread.json";
 const HOST_FILE_NAME: &str = "host.json";
 const TIMELINE_FILE_NAME: &str = "timeline.json";
 const UNKNOWN_TIMELINE: u64 = u64::MAX;
-/// The prefixes of the external IDs of the messages that cause a working directory's first edits, besides
-/// the names of the agents.
-const RECORDER_SOURCES: [&str; 3] = ["disk", "editor", "untracked"];
+const DELETED_FILE_NAME: &str = "deleted";
+const INHERITED_FILE_NAME: &str = "inherited";
 pub(crate) const UNCLAIMED_FILE_NAME: &str = "unclaimed";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -149,7 +151,8 @@ impl LocalThread {
             let unacknowledged_count = counts
                 .as_ref()
                 .map_or(0, |counts| counts.unacknowledged_count);
-            if counts.is_err() || unacknowledged_count > 0 || thread.read_timeline()? != timeline {
+            let may_be_lost = thread.read_timeline()? != timeline && !thread.is_deleted();
+            if counts.is_err() || unacknowledged_count > 0 || may_be_lost {
                 unsynced.push(UnsyncedThread {
                     thread,
                     unacknowledged_count,
@@ -191,6 +194,9 @@ impl LocalThread {
     }
 
     pub(crate) fn note_sync(&self, result: Result<&SyncReport, &SyncError>) -> Result<()> {
+        if let Ok(_) | Err(SyncError::NotFound(_)) = result {
+            self.set_marker(DELETED_FILE_NAME, result.is_err())?;
+        }
         let old_status = HostStatus::load(&self.repository_directory)?;
         let status = match result {
             Ok(report) => HostStatus {
@@ -213,6 +219,30 @@ impl LocalThread {
             )?;
         }
         Ok(())
+    }
+
+    /// Creates or removes the empty file `name` in the thread's directory.
+    fn set_marker(&self, name: &str, is_present: bool) -> Result<()> {
+        let path = self.get_directory().join(name);
+        match (is_present, path.try_exists().add_context("inspect", &path)?) {
+            (true, false) => File::create(&path).map(drop).add_context("create", &path),
+            (false, true) => match fs::remove_file(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+                result => result.add_context("remove", &path),
+            },
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the host has answered the last sync that the thread was deleted.
+    pub fn is_deleted(&self) -> bool {
+        self.get_directory().join(DELETED_FILE_NAME).exists()
+    }
+
+    /// A thread that starts with another thread's edits never joins the host's thread of its name, whose
+    /// edits may be earlier states of those.
+    pub(crate) fn set_inherited(&self, has_inherited_edits: bool) -> Result<()> {
+        self.set_marker(INHERITED_FILE_NAME, has_inherited_edits)
     }
 
     pub(crate) fn read_first_commit(&self) -> Result<Option<String>> {
@@ -248,8 +278,7 @@ impl LocalThread {
             thread.select_free_name();
         }
         create_private_directory(&thread.get_directory())?;
-        let marker = thread.get_directory().join(UNCLAIMED_FILE_NAME);
-        File::create(&marker).add_context("create", &marker)?;
+        thread.set_marker(UNCLAIMED_FILE_NAME, true)?;
         thread.save_description()?;
         Ok(thread)
     }
@@ -389,20 +418,18 @@ impl LocalThread {
         read_json_file(&path)
     }
 
-    /// Takes another name if another checkout has started `remote_store`. All replicas of the thread choose
-    /// the same one.
+    /// Takes another name if `remote_store` has deltas, but none of this thread's. All replicas of the thread
+    /// choose the same one.
     pub(crate) fn resolve_restored_collision(&mut self, remote_store: Store) -> Result<()> {
         let (mut local, mut remote) = (
             Replica::from_store(self.open_store()?, "")?,
             Replica::from_store(remote_store, "")?,
         );
         let (local, remote) = (local.get_document(), remote.get_document());
-        let (local_head, remote_head) =
-            (local.get_head(MAIN_BRANCH)?, remote.get_head(MAIN_BRANCH)?);
+        let local_head = local.get_head(MAIN_BRANCH)?;
         let is_related = (local.get_graph().list_actors())
             .any(|(actor, _)| remote.get_graph().get_actor_length(actor) > 0);
-        // A program with a new store may have written to the lost thread.
-        if is_related || !has_checkout_content(remote, &remote_head)? {
+        if is_related || remote.get_graph().get_frontier().is_empty() {
             return Ok(());
         }
         let suffix = match find_first_import(local, &local_head)? {
@@ -436,6 +463,7 @@ impl LocalThread {
         // Only the owner of a branch may record git's changes in it.
         if imports.is_some_and(|(local, remote)| local.1 == remote.1)
             && list_git_changes(local, &local_head)?.is_empty()
+            && !self.get_directory().join(INHERITED_FILE_NAME).exists()
         {
             self.description.is_second_start = true;
         } else {
@@ -443,25 +471,6 @@ impl LocalThread {
         }
         self.save_description()
     }
-}
-
-/// Returns whether a working directory has recorded any delta of `version`.
-fn has_checkout_content(document: &mut Document, version: &[DeltaId]) -> Result<bool> {
-    if !document.list_imports(version)?.is_empty() {
-        return Ok(true);
-    }
-    for message in document.list_message_ids(version)? {
-        let header = document.get_run_header(message)?;
-        if let Some((source, _)) = header.get_external_id().and_then(|id| id.split_once(':'))
-            && (RECORDER_SOURCES.contains(&source)
-                || crate::agents::Agent::ALL
-                    .iter()
-                    .any(|agent| agent.get_name() == source))
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 /// Returns the first creation of a file, or else the first delta. A later redaction or message can be

@@ -389,7 +389,7 @@ impl Worktree {
             }
         })?;
         let mut paths = BTreeSet::from_iter(self.open_recorder()?.drain_edits(timeouts)?);
-        self.drain_other_spools()?;
+        paths.extend(self.drain_other_spools(timeouts)?);
         let mut recorder = self.open_recorder()?;
         paths.extend(recorder.drain_spool(timeouts)?);
         recorder.resolve_unmarked_files()?;

@@ -4,7 +4,7 @@ One user edits sequentially, and clones the thread into a linked worktree. --con
 """
 
 # /// cases
-# default = { duration_s = 3, failure = 'got .*RATE = (89|98)' }
+# default = { duration_s = 3 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

@@ -4,7 +4,7 @@ Only a program has written the second thread. With --control, a checkout creates
 """
 
 # /// cases
-# default = { duration_s = 3, failure = '''got \['first.txt', 'second.txt'\]''' }
+# default = { duration_s = 3 }
 # ///
 
 from support.case import IS_CONTROL, ROOT, run_comparison

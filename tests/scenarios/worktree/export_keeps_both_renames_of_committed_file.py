@@ -4,7 +4,7 @@
 """
 
 # /// cases
-# default = { failure = 'got 0$' }
+# default = { duration_s = 2 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

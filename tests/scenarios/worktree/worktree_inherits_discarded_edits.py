@@ -2,14 +2,17 @@
 
 merge: the owner merges a fork and stashes that; the worktree then merges the fork.
 fork: a fork keeps an attempt that the owner then undoes; the fork merges the worktree.
-With `earlier`, the owner commits another edit after the discard.
+With `earlier`, the owner commits another edit after the discard. The discard may have `postponed`
+or `rejected` the fork, by the same commands. In both, the worktree's merge changes nothing, as on
+`main`, and `cdg restore --source` gives exactly one copy of the edit.
 --control creates the worktree before those edits.
 """
 
 # /// cases
 # fork = { duration_s = 2 }
 # merge = { duration_s = 2 }
-# "merge earlier" = { duration_s = 2, failure = 'got 0' }
+# "merge earlier postponed" = { duration_s = 2 }
+# "merge earlier rejected" = { duration_s = 2 }
 # ///
 
 import sys
@@ -45,6 +48,15 @@ def compute_results():
     owner.run_shell_call("git stash")
     worktree = worktree or run_subagent()
     worktree.run_shell("cdg merge fork")
+    if "earlier" in sys.argv and not IS_CONTROL:
+        committed = owner.read_file("app.py")
+        owner.run_shell("cdg merge fork")
+        merged = [directory.read_file("app.py") for directory in (owner, worktree)]
+        if "postponed" in sys.argv:
+            worktree.run_shell("cdg restore --source fork app.py")
+        owner.run_shell("cdg merge task")
+        counts = [directory.read_file("app.py").count("attempt") for directory in (owner, worktree)]
+        return ([committed] * 2, [int("postponed" in sys.argv)] * 2), (merged, counts)
     return 1, worktree.read_file("app.py").count("attempt")
 
 

@@ -1,4 +1,5 @@
-//! Writes a commit with `git fast-import`, which touches neither the index nor the working tree.
+//! Writes a commit without touching the index or the working tree. `git fast-import` builds its tree,
+//! and `git commit-tree` gives it the configured author, committer and signature.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufWriter, Write};
@@ -15,7 +16,15 @@ use crate::error::{IoContext, Result};
 // With `--done`, git discards a stream that ends early.
 const ARGUMENTS: [&str; 3] = ["fast-import", "--quiet", "--done"];
 
+/// The branch of the commit that carries the tree. It is reset before git would save it.
+const SCRATCH_REFERENCE: &str = "refs/cdg/export";
+
 pub struct CommitBuilder {
+    repository: Repository,
+    reference: String,
+    /// The commit that `reference` must still have, or `None` if it must not exist.
+    tip: Option<String>,
+    parent: Option<String>,
     process: Child,
     input: BufWriter<ChildStdin>,
     /// The first failed write. It means that git has exited, and `finish` reports why.
@@ -23,12 +32,12 @@ pub struct CommitBuilder {
 }
 
 impl CommitBuilder {
-    /// Starts a commit on `branch` whose tree is initially that of `parent`.
+    /// Starts a commit on `branch`, which is at `tip`. Its tree is initially that of `parent`.
     pub fn start(
         repository: &Repository,
         branch: &str,
+        tip: Option<&str>,
         parent: Option<&str>,
-        message: &str,
     ) -> Result<Self> {
         let reference = format!("refs/heads/{branch}");
         if repository
@@ -52,11 +61,10 @@ impl CommitBuilder {
         let committer = repository
             .query(&["var", "GIT_COMMITTER_IDENT"])?
             .unwrap_or_default();
-        // Otherwise a rename that changes only the case would keep the old name.
         let mut repository = repository.clone();
-        repository
-            .overrides
-            .push("core.ignoreCase=false".to_owned());
+        // Otherwise a rename that changes only the case would keep the old name. The message is UTF-8.
+        let overrides = ["core.ignoreCase=false", "i18n.commitEncoding=UTF-8"];
+        repository.overrides.extend(overrides.map(str::to_owned));
         let mut process = repository
             .create_command(&ARGUMENTS)
             .spawn()
@@ -64,12 +72,16 @@ impl CommitBuilder {
         let mut builder = Self {
             input: BufWriter::new(process.stdin.take().expect("stdin is piped")),
             process,
+            repository,
+            reference,
+            tip: tip.map(str::to_owned),
+            parent: parent.map(str::to_owned),
             write_result: Ok(()),
         };
         builder.write_line(format!(
-            "commit {reference}\nmark :1\ncommitter {committer}"
+            "commit {SCRATCH_REFERENCE}\nmark :1\ncommitter {committer}"
         ));
-        builder.write_data(message.as_bytes());
+        builder.write_data(b"");
         if let Some(parent) = parent {
             builder.write_line(format!("from {parent}"));
         }
@@ -90,14 +102,29 @@ impl CommitBuilder {
     }
 
     /// Updates the branch and returns the new commit.
-    pub fn finish(mut self) -> Result<String> {
-        self.write_line("\nget-mark :1\ndone");
+    pub fn finish(mut self, message: &str) -> Result<String> {
+        self.write_line(format!("\nget-mark :1\nreset {SCRATCH_REFERENCE}\n\ndone"));
         let write_result = self.write_result.and_then(|()| self.input.flush());
         drop(self.input);
         let output = self.process.wait_with_output().add_context("run", "git")?;
         let commit = check_status(&ARGUMENTS, output)?;
         write_result.add_context("write to", "git")?;
-        Ok(String::from_utf8_lossy(&commit).trim().to_owned())
+        let (repository, carrier) = (self.repository, String::from_utf8_lossy(&commit));
+        let tree = format!("{}^{{tree}}", carrier.trim());
+        let commit = repository.commit_tree(&tree, self.parent.as_deref(), message)?;
+        let tip = self.tip.unwrap_or_default();
+        repository.run(
+            &[
+                "update-ref",
+                "-m",
+                "cdg export",
+                &self.reference,
+                &commit,
+                &tip,
+            ],
+            b"",
+        )?;
+        Ok(commit)
     }
 
     fn write_data(&mut self, bytes: &[u8]) {
@@ -114,6 +141,17 @@ impl CommitBuilder {
 }
 
 impl Repository {
+    /// Unlike `git commit`, `git commit-tree` does not read `commit.gpgSign`.
+    fn commit_tree(&self, tree: &str, parent: Option<&str>, message: &str) -> Result<String> {
+        let mut arguments = vec!["commit-tree", tree];
+        arguments.extend(parent.into_iter().flat_map(|parent| ["-p", parent]));
+        let is_signed = self.query(&["config", "--type=bool", "commit.gpgSign"])?;
+        arguments.extend((is_signed.as_deref() == Some("true")).then_some("--gpg-sign"));
+        // Git refuses a NUL in a message.
+        let output = self.run(&arguments, message.replace('\0', "\u{fffd}").as_bytes())?;
+        Ok(String::from_utf8_lossy(&output).trim().to_owned())
+    }
+
     /// Returns whether a worktree is rebasing the branch `reference`, which an abort would reset.
     fn is_rebasing(&self, reference: &str) -> Result<bool> {
         let common_directory = self.get_common_directory();
@@ -280,8 +318,8 @@ impl Repository {
     }
 
     /// Lists `tip` and its ancestors, without `base` and its ancestors, oldest first.
-    pub(crate) fn list_commits(&self, base: &str, tip: &str) -> Result<Vec<String>> {
-        let range = format!("{base}..{tip}");
+    pub(crate) fn list_commits(&self, base: Option<&str>, tip: &str) -> Result<Vec<String>> {
+        let range = base.map_or(tip.to_owned(), |base| format!("{base}..{tip}"));
         let arguments = [
             "rev-list",
             "--topo-order",

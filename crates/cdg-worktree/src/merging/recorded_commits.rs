@@ -82,7 +82,7 @@ impl Worktree {
             return Ok(files);
         }
         let mut source_commits = BTreeMap::<String, String>::new();
-        for later_commit in repository.list_commits(shared_commit, commit)? {
+        for later_commit in repository.list_commits(Some(shared_commit), commit)? {
             let Some(&record) = records.get(&*later_commit) else {
                 continue;
             };

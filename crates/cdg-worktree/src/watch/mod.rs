@@ -289,8 +289,9 @@ impl RepositoryWatcher<'_> {
             if needs_upload {
                 self.downloading_threads.remove(key);
             }
-            if is_idle && synced_threads.contains(&thread) {
-                self.layout.prune_thread(&thread)?;
+            if is_idle && (synced_threads.contains(&thread) || thread.is_deleted()) {
+                self.connections.remove(key);
+                self.layout.prune_thread(&thread, false)?;
             } else if (is_unsynced || is_due)
                 && healthy_count < self.directories.len() + MAX_UPLOAD_COUNT
             {

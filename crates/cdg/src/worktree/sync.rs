@@ -52,6 +52,9 @@ pub struct SyncArguments {
     /// Delete the local copies of the threads that no directory is on, once the host has all of them
     #[arg(long)]
     prune: bool,
+    /// Also prune a thread that the host has deleted before it had all of its deltas
+    #[arg(long, requires = "prune")]
+    force: bool,
     /// Move all of this repository's threads to another cluster than the one that they have synced with
     #[arg(long)]
     adopt_cluster: bool,
@@ -388,15 +391,25 @@ fn sync_threads(
             || unsynced.iter().any(|unsynced| unsynced.thread == *thread)
         {
             let (thread, result) = thread.sync(|store| arguments.sync_store(store));
-            let result = result.and_then(|_| Ok(should_prune && current.prune_thread(&thread)?));
+            let is_deleted = matches!(
+                result,
+                Err(cdg_worktree::Error::Sync(SyncError::NotFound(_)))
+            );
+            let result = match result {
+                Err(error) if !is_deleted => Err(error),
+                _ if should_prune => current.prune_thread(&thread, arguments.force),
+                _ => Ok(false),
+            };
+            let error = match &result {
+                Err(error) => Some(error.format_chain()),
+                Ok(false) if is_deleted => Some(describe_deleted_thread(&thread)?),
+                Ok(_) => None,
+            };
             threads.push(PreviousThread {
                 thread: thread.get_name().to_owned(),
                 pruned: matches!(result, Ok(true)),
-                is_deleted: matches!(
-                    result,
-                    Err(cdg_worktree::Error::Sync(SyncError::NotFound { .. }))
-                ),
-                error: result.err().map(|error| error.format_chain()),
+                is_deleted: is_deleted && result.is_ok(),
+                error,
             });
         } else {
             unchanged_threads.push(thread.clone());
@@ -404,6 +417,18 @@ fn sync_threads(
     }
     threads.extend(download_redactions(&unchanged_threads, arguments));
     Ok(threads)
+}
+
+fn describe_deleted_thread(thread: &LocalThread) -> Result<String> {
+    let reason = match thread.open_store()?.has_unconfirmed_data()? {
+        true => {
+            "has changes that the host never had; `cdg sync --prune --force` discards it once it is unused"
+        }
+        false => "stays while a directory, a process, a running turn or a recent stash uses it",
+    };
+    Ok(format!(
+        "it was deleted on the host, and the local copy {reason}"
+    ))
 }
 
 /// Syncs `threads`, which have nothing to upload, and returns those that may lack a redaction.

@@ -330,3 +330,36 @@ fn an_export_that_a_rebase_has_dropped_stays_dropped() {
         "1\t1\tc\n"
     );
 }
+
+#[test]
+fn an_export_has_the_configured_author_and_signature() {
+    if crate::fixture::skip_without("command -v ssh-keygen") {
+        return;
+    }
+    let checkout = Checkout::create_thread();
+    checkout.run_shell(
+        "ssh-keygen -q -t ed25519 -N '' -f ../key; echo \"* $(cat ../key.pub)\" > ../signers
+        git config gpg.format ssh; git config gpg.ssh.allowedSignersFile ../signers
+        git config commit.gpgSign yes; git config user.signingKey ../missing
+        git config author.email author@example.com; git config committer.email joelle@example.com
+        git config i18n.commitEncoding latin1",
+    );
+    checkout.replace_text("tax.py", "7", "8");
+    let references = checkout.run_git("for-each-ref");
+    assert!(
+        checkout
+            .run_failing("export git -b review")
+            .contains("missing")
+    );
+    assert_eq!(checkout.run_git("for-each-ref"), references);
+
+    checkout.run_git("config user.signingKey ../key");
+    checkout.run_cdg("export git -b review -m Größe");
+    checkout.run_git("verify-commit review");
+    let description = checkout.run_git("log -1 --encoding=UTF-8 --format=%ae,%ce,%s review");
+    assert_eq!(
+        description.trim(),
+        "author@example.com,joelle@example.com,Größe"
+    );
+    assert_eq!(checkout.run_git("for-each-ref").lines().count(), 2);
+}

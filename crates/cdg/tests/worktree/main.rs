@@ -45,5 +45,6 @@ mod repository;
 mod secrets;
 mod stale_saves;
 mod syncing;
+mod thread_names;
 mod unrelated_files;
 mod upgrades;
