@@ -225,7 +225,7 @@ impl Worktree {
     /// Creates the branch of a nested git worktree that has none yet.
     pub(crate) fn start_nested_branch(&mut self) -> Result<()> {
         let layout = self.get_layout().clone();
-        if !layout.is_nested() || self.load_state()?.has_joined() {
+        if !layout.is_nested() || self.load_state()?.has_joined() || self.is_copy()? {
             return Ok(());
         }
         let (shared_commit, mut parent_state) = (SharedCommit::load(&self.capture)?, None);
@@ -248,7 +248,7 @@ impl Worktree {
                 .extend(find_overlays(self.get_document(), &version, commit)?.into_keys());
         }
         let mut recorder = Recorder::open(&self.capture, &mut self.replica, &self.author)?;
-        if !recorder.get_state().has_joined() && !recorder.is_copy()? {
+        if !recorder.get_state().has_joined() {
             recorder.start_branch(layout.get_first_branch(), version)?;
             recorder.write_at_base(get_time_ms(), |transaction, state| {
                 if let Some(parent) = &parent_state {

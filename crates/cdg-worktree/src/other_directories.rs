@@ -115,6 +115,7 @@ impl Layout {
         }
         // Otherwise it has not recorded since an earlier pruning, whose checkpoint it still needs.
         if worktree.load_state()?.has_joined() {
+            worktree.open_recorder()?.save_pruned_state()?;
             worktree.drop_index()?;
         }
         Ok(())

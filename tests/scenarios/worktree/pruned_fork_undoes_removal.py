@@ -4,7 +4,7 @@
 """
 
 # /// cases
-# default = { duration_s = 3, failure = 'got .*: True' }
+# default = { duration_s = 3 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison
@@ -18,7 +18,8 @@ def compute_results():
     owner.run_shell("cdg init --thread shop/next; mv ../fork ../moved")
     owner.run_shell("cdg sync" if IS_CONTROL else "cdg sync --prune")
     moved.run_shell("rm notes.txt; cdg sync")
-    return {"exists": False}, {"exists": (moved.root / "notes.txt").exists()}
+    on_branch = moved.run_shell("cdg show HEAD:notes.txt", check=False).returncode == 0
+    return (False, False), ((moved.root / "notes.txt").exists(), on_branch)
 
 
 run_comparison(compute_results)

@@ -4,6 +4,8 @@
 //! atomic, so its first recording holds each deletion. It also holds the changes that predate the
 //! copy, which the original may record too.
 
+mod pruning;
+
 use std::collections::{BTreeMap, HashSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -162,6 +164,9 @@ impl Recorder<'_> {
 
     /// Rebuilds the file index from the store, unless it is known to describe it.
     pub fn verify_index(&mut self) -> Result<()> {
+        if !self.state.has_joined() {
+            self.restore_pruned_state()?;
+        }
         self.migrate_filtered_files()?;
         self.correct_migrated_ownership()?;
         let (checkpoint, is_copy) = (self.load_checkpoint()?, self.is_copy()?);

@@ -41,7 +41,16 @@ impl RecordedDeltas {
     }
 
     fn format_key(&self, actor: ActorId) -> String {
-        format!("recorded/{}/{:016x}", self.directory, actor.0)
+        format!("{}{:016x}", self.format_prefix(), actor.0)
+    }
+
+    fn format_prefix(&self) -> String {
+        format!("recorded/{}/", self.directory)
+    }
+
+    /// Lists the keys and values of the store's metadata that hold the list.
+    pub fn list_entries(&self) -> Result<Vec<(String, Vec<u8>)>> {
+        Ok(self.store.list_metadata(&self.format_prefix())?)
     }
 
     fn load_sequences(&self, actor: ActorId) -> Result<Sequences> {

@@ -272,8 +272,8 @@ fn a_moved_fork_downloads_its_pruned_thread_again() {
     moved
         .start_agent("claude")
         .run_shell("t1", "echo new > new.py");
-    // The download does not say which text this directory has written.
-    moved.run_steps("cdg sync; cdg resolve tax.py; cdg sync");
+    moved.run_cdg("sync");
+    assert_eq!(moved.run_json("status")["owner"], true);
     checkout.run_cdg(&format!("clone {THREAD} ../reader --branch fork"));
     for directory in [moved, checkout.get_sibling("reader")] {
         assert_eq!(directory.read_file("tax.py"), TAX_SOURCE.replace('7', "9"));
@@ -359,7 +359,6 @@ fn a_fork_that_returns_after_two_prunings_is_uploaded_by_its_parent() {
         checkout.run_cdg("sync");
     }
     checkout.run_cdg(&format!("clone {THREAD} ../reader --branch fork"));
-    checkout.get_sibling("reader").run_cdg("resolve tax.py");
     assert_eq!(
         checkout.get_sibling("reader").run_shell("cat *"),
         TAX_SOURCE.replace('7', "9")
