@@ -10,7 +10,7 @@ The result may depend on random IDs, so several threads are tried.
 # /// cases
 # default = { duration_s = 3 }
 # checkouts = { duration_s = 8 }
-# upstream = { duration_s = 3, failure = 'got [0-9]+ of 12' }
+# upstream = { duration_s = 3 }
 # ///
 
 import sys

@@ -6,7 +6,7 @@ result depends on random IDs, so several threads are tried. --control: it syncs 
 """
 
 # /// cases
-# default = { duration_s = 2, failure = 'got .*: True' }
+# default = { duration_s = 2 }
 # ///
 
 from support.case import IS_CONTROL, ROOT, run_comparison

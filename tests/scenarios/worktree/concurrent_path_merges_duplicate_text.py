@@ -2,14 +2,15 @@
 
 With --control the second replica receives the first merge before its own. With the argument
 `checkouts`, two working directories merge instead. With `reset`, the worktree starts at HEAD, and
-git then resets it.
+git then resets it. A sync over RPC writes nothing, so both copies may then stay, if both replicas
+list them in one conflict.
 """
 
 # /// cases
 # default = { duration_s = 3 }
 # checkouts = { duration_s = 3 }
 # "checkouts reset" = { duration_s = 3 }
-# reset = { duration_s = 3, failure = '''got \{'copy_count': 2\}''' }
+# reset = { duration_s = 3 }
 # ///
 
 import sys
@@ -48,6 +49,12 @@ def merge_in_replicas(cluster):
             sync_replicas()
         second.call_method("merge_branch", branch="task")
         sync_replicas()
+        sync_replicas()
+        conflicts, other_conflicts = (
+            replica.call_method("list_conflicts")["conflicts"] for replica in (first, second)
+        )
+        assert conflicts == other_conflicts, "the replicas list different conflicts"
+        return conflicts
 
 
 def compute_results():
@@ -61,12 +68,16 @@ def compute_results():
     worktree.run_shell_call("echo pass > new.py")
     owner.run_shell("cdg sync")
     guest.run_shell(f"cdg clone {THREAD} .")
+    conflicts = []
     if "checkouts" in sys.argv:
         merge_in_checkouts(owner, guest)
     else:
-        merge_in_replicas(cluster)
+        conflicts = merge_in_replicas(cluster)
     files = read_cluster_files(cluster)
     assert "new.py" in files, "the merge lacks new.py"
+    if "reset" in sys.argv and conflicts:
+        regions = [files[item["path"]][item["offset"] :][: item["length"]] for item in conflicts]
+        return (["feature\nfeature\n"], 2), (regions, files["app.py"].count("feature"))
     return {"copy_count": 1}, {"copy_count": files["app.py"].count("feature")}
 
 

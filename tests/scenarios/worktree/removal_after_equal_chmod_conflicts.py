@@ -4,7 +4,7 @@
 """
 
 # /// cases
-# default = { duration_s = 1, failure = 'got .*edit_remove' }
+# default = { duration_s = 1 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

@@ -222,6 +222,15 @@ impl Index {
         runs.filter_map(move |&run| self.get_last_included_id(&self.runs[run], clock))
     }
 
+    /// Returns whether each change of `file` in `clock` is an ancestor of some removal.
+    pub fn is_removed(&self, file: &FileRecord, clock: Clock) -> bool {
+        let removals = file.removals.list_writes(&self.graph, clock);
+        let is_covered = |change| {
+            (removals.iter()).any(|(removal, ())| self.graph.is_ancestor(change, *removal))
+        };
+        !removals.is_empty() && self.list_file_changes(file, clock).all(is_covered)
+    }
+
     /// Returns the files changed by deltas that only `first` contains, and those for `second`.
     pub fn diff_files(&self, first: Clock, second: Clock) -> [FxHashSet<FileNumber>; 2] {
         let mut files = [FxHashSet::default(), FxHashSet::default()];

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::anchors::AnchoredRange;
 use super::lines::Lines;
-use super::path_merge::decode_tree_conflict;
+use super::merge_writes::is_check_record;
 use super::text_conflicts::three_way::{diff_lines, split_lines};
 use crate::index::{FileRecord, Index};
 use crate::tree::FileState;
@@ -83,7 +83,7 @@ pub(super) fn list_git_merges(
         move |side: &Frontier| side.iter().any(|&tip| graph.is_ancestor(deleter, tip));
     let records = file.conflict_records.iter().filter(move |(id, record)| {
         is_by_git
-            && decode_tree_conflict(record).is_none()
+            && is_check_record(record)
             && graph.includes(clock, *id)
             && has_deleter(&record.sides[0]) != has_deleter(&record.sides[1])
     });

@@ -4,22 +4,23 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cdg_delta::{FileId, FileMode, Operation};
-use cdg_graph::{Clock, DeltaId, Frontier, Graph};
+use cdg_graph::{Clock, DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::file_index::FileIndex;
-use super::merge_sides::{MergeSides, has_common_descendant};
-use super::path_merge::{FileWrites, decode_tree_conflict};
+use super::merge_sides::{MergeSides, are_concurrent, has_common_descendant};
+use super::merge_writes::{MIN_USER_ACTOR, decode_tree_conflict};
+use super::path_merge::FileWrites;
 use super::text_conflicts::{FileOverlaps, Overlap};
 use crate::index::{FileRecord, Index, Register, RunKind};
 use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::unit::OffsetMap;
 use crate::{Document, Error, Result, Source, Unit};
 
-const OVERLAP_INDEX_NAME: &str = "overlaps-5";
+const OVERLAP_INDEX_NAME: &str = "overlaps-6";
 /// Whether each file has an overlap. It is far smaller than the overlaps themselves.
-const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-4";
+const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-5";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -60,25 +61,6 @@ pub struct ConflictPaths {
     pub conflicted: BTreeSet<Arc<str>>,
     /// Their conflicts depend on keystroke times in the pending transcript of a chunk of version 2.
     pub unchecked: BTreeSet<Arc<str>>,
-}
-
-impl FileRecord {
-    /// Lists the records in `clock` of the three-way checks that wrote `delta`: it precedes them, but neither side.
-    pub(super) fn list_writing_merges(
-        &self,
-        graph: &Graph,
-        clock: Clock,
-        delta: DeltaId,
-    ) -> impl Iterator<Item = DeltaId> {
-        let records = self.conflict_records.iter().filter(move |(id, record)| {
-            let mut tips = record.sides.iter().flat_map(|side| side.iter());
-            decode_tree_conflict(record).is_none()
-                && graph.includes(clock, *id)
-                && graph.is_ancestor(delta, *id)
-                && !tips.any(|&tip| graph.is_ancestor(delta, tip))
-        });
-        records.map(|(id, _)| *id)
-    }
 }
 
 /// Finds the conflicts of one version that need no text.
@@ -158,14 +140,21 @@ impl ConflictFinder<'_> {
             })
     }
 
+    /// Returns whether one version of the merge already had all of `deltas`.
+    fn is_in_one_side(self, deltas: &[DeltaId]) -> bool {
+        (self.merge).is_some_and(|merge| !merge.joins_deltas(&self.index.graph, deltas))
+    }
+
     fn is_omitted(self, file: FileId, sides: &[DeltaId]) -> bool {
-        self.merge
-            .is_some_and(|merge| !merge.joins_deltas(&self.index.graph, sides))
+        self.is_in_one_side(sides)
             || has_common_descendant(&self.index.graph, sides, &self.list_resolutions(file))
     }
 
     /// Returns the causally maximal writes of `register` if their values differ.
-    fn find_competing_writes<T: PartialEq>(self, register: &Register<T>) -> Option<Vec<DeltaId>> {
+    pub(super) fn find_competing_writes<T: PartialEq>(
+        self,
+        register: &Register<T>,
+    ) -> Option<Vec<DeltaId>> {
         let writes = register.list_writes(&self.index.graph, self.clock);
         writes
             .iter()
@@ -195,10 +184,7 @@ impl ConflictFinder<'_> {
     fn is_merge_splice(self, file: &FileRecord, change: DeltaId) -> bool {
         let (graph, run) = (&self.index.graph, self.index.runs.find_record(change));
         run.is_some_and(|run| run.kind == RunKind::Splices)
-            && file
-                .list_writing_merges(graph, self.clock, change)
-                .next()
-                .is_some()
+            && file.is_merge_write(graph, self.clock, change)
     }
 
     fn find_edit_remove(self, record: &FileRecord) -> Option<Vec<DeltaId>> {
@@ -209,11 +195,32 @@ impl ConflictFinder<'_> {
         (!self.has_later_change(record, &latest_sides)).then_some(sides)
     }
 
-    /// Finds competing modes of which one has replaced the file by a symbolic link.
+    /// Finds the removals of a file that a merge has concurrently replaced by `record`, with that merge's.
+    fn find_replaced_removal(self, record: &FileRecord) -> Option<Vec<DeltaId>> {
+        let (graph, mut sides) = (&self.index.graph, Vec::new());
+        let replacements = self.index.list_replacements(record.id, self.clock);
+        for &(replacement, removed) in &replacements {
+            for &(removal, ()) in removed.removals.list_past_writes(graph, self.clock) {
+                let pair = [replacement, removal];
+                if are_concurrent(graph, pair)
+                    && self.index.find_replacement(removal).is_none()
+                    && !self.has_later_change(record, &pair)
+                    && !has_common_descendant(graph, &pair, &self.list_resolutions(record.id))
+                {
+                    sides.extend(pair);
+                }
+            }
+        }
+        Some(sides).filter(|sides| !sides.is_empty())
+    }
+
+    /// Finds competing modes of which one has replaced the file by a symbolic link, or that merges have
+    /// copied from different versions of another file.
     pub(super) fn find_type_conflict(self, record: &FileRecord) -> Option<Vec<DeltaId>> {
         let sides = self.find_competing_writes(&record.mode)?;
         let writes = record.mode.list_writes(&self.index.graph, self.clock);
-        (writes.iter().any(|(_, mode)| *mode == FileMode::Symlink)
+        let is_by_merges = sides.iter().all(|id| id.actor < MIN_USER_ACTOR);
+        ((is_by_merges || writes.iter().any(|(_, mode)| *mode == FileMode::Symlink))
             && !self.has_later_change(record, &sides))
         .then_some(sides)
     }
@@ -253,36 +260,31 @@ impl ConflictFinder<'_> {
     }
 
     pub(super) fn list_file_conflicts(self, state: &FileState) -> impl Iterator<Item = Conflict> {
-        let candidates = self
-            .index
-            .files
-            .find_record(state.entry.file)
-            .map(|record| {
-                [
-                    (
-                        ConflictKind::Rename,
-                        self.find_competing_writes(&record.path),
-                    ),
-                    (
-                        ConflictKind::EditRemove,
-                        (self.find_recorded_conflict(record, ConflictKind::EditRemove))
-                            .or_else(|| self.find_edit_remove(record))
-                            .or_else(|| self.find_type_conflict(record)),
-                    ),
-                    (
-                        ConflictKind::Binary,
-                        (self.find_recorded_conflict(record, ConflictKind::Binary))
-                            .or_else(|| self.find_binary_conflict(record, state)),
-                    ),
-                ]
-            });
-        candidates
-            .into_iter()
-            .flatten()
-            .filter_map(move |(kind, sides)| {
-                let sides = sides.filter(|sides| !self.is_omitted(state.entry.file, sides))?;
-                Some(self.create_conflict(kind, &state.entry.path, &sides))
-            })
+        let file = state.entry.file;
+        let candidates = self.index.files.find_record(file).map(|record| {
+            let is_listed = |sides: &Vec<DeltaId>| !self.is_omitted(file, sides);
+            let edit_remove = (self
+                .find_recorded_conflict(record, ConflictKind::EditRemove)
+                .filter(is_listed))
+            .or_else(|| self.find_edit_remove(record).filter(is_listed))
+            .or_else(|| self.find_replaced_removal(record).filter(is_listed))
+            .or_else(|| self.find_type_conflict(record).filter(is_listed));
+            let binary = (self
+                .find_recorded_conflict(record, ConflictKind::Binary)
+                .filter(is_listed))
+            .or_else(|| self.find_binary_conflict(record, state).filter(is_listed));
+            [
+                (
+                    ConflictKind::Rename,
+                    self.find_competing_writes(&record.path).filter(is_listed),
+                ),
+                (ConflictKind::EditRemove, edit_remove),
+                (ConflictKind::Binary, binary),
+            ]
+        });
+        (candidates.into_iter().flatten()).filter_map(move |(kind, sides)| {
+            Some(self.create_conflict(kind, &state.entry.path, &sides?))
+        })
     }
 
     /// Lists the conflicts that a file has after `writes`, other than overlaps and collisions.
@@ -343,7 +345,24 @@ impl ConflictFinder<'_> {
             // A directory's side is its oldest path, so that a later file does not reopen the conflict.
             let writes = directory_writes.get(&**path).into_iter().flatten();
             sides.extend(writes.min_by_key(|&&id| self.index.get_order_key(id)));
-            let is_omitted = files.iter().any(|&file| self.is_omitted(file, &sides));
+            // A resolution has not seen the collision if one of the files was removed then.
+            let records = files
+                .iter()
+                .filter_map(|&file| self.index.files.find_record(file));
+            let mut resolutions =
+                Vec::from_iter(files.iter().flat_map(|&file| self.list_resolutions(file)));
+            resolutions.retain(|&id| {
+                let clock = self
+                    .index
+                    .graph
+                    .get_delta_clock(id)
+                    .expect("the resolution was ingested");
+                !records
+                    .clone()
+                    .any(|record| self.index.is_removed(record, clock))
+            });
+            let is_omitted = self.is_in_one_side(&sides)
+                || has_common_descendant(&self.index.graph, &sides, &resolutions);
             (!is_omitted).then(|| self.create_conflict(ConflictKind::PathCollision, path, &sides))
         });
         conflicts.collect()
@@ -539,6 +558,11 @@ impl<S: Source> Document<S> {
         self.map_weave(state, &[clock], |index, weave, offsets| {
             Ok(offsets.get_map(weave, &index.graph, clock, unit)?)
         })
+    }
+
+    pub(crate) fn has_edit_remove_conflict(&self, state: &FileState, clock: Clock) -> bool {
+        let mut conflicts = self.create_finder(clock, None).list_file_conflicts(state);
+        conflicts.any(|conflict| conflict.kind == ConflictKind::EditRemove)
     }
 
     pub(super) fn create_finder(

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use cdg_delta::{FileId, Operation};
 use cdg_graph::{Clock, DeltaId, Frontier};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::merge_sides::MergeSides;
 use super::path_merge::FileWrites;
@@ -42,11 +42,12 @@ fn has_only_repeated_mode(
             .all(|id| repetitions.contains(&id))
 }
 
-fn plan_removal(file: FileId) -> FileWrites {
+fn plan_removal(file: FileId, replacement: Option<FileId>) -> FileWrites {
     FileWrites {
         file,
         state: None,
         operations: vec![Operation::RemoveFile { file }],
+        replacement,
     }
 }
 
@@ -56,6 +57,7 @@ fn plan_mode_write(state: FileState) -> FileWrites {
         file,
         state: Some(state),
         operations: vec![Operation::SetMode { file, mode }],
+        replacement: None,
     }
 }
 
@@ -90,8 +92,10 @@ impl<S: Source> Document<S> {
         );
         let file_lists =
             [[sides.source, sides.target], [sides.target, sides.source]].map(|clocks| {
-                let records = (records.iter())
-                    .filter(|file| has_only_repeated_mode(&self.index, file, clocks));
+                let records = (records.iter()).filter(|file| {
+                    has_only_repeated_mode(&self.index, file, clocks)
+                        && !self.index.is_kept_deliberately(file.id, clocks)
+                });
                 Vec::from_iter(records.map(|file| file.id))
             });
         let (union, mut writes) = ([&versions[0][..], &versions[1]].concat(), Vec::new());
@@ -116,7 +120,14 @@ impl<S: Source> Document<S> {
                         writes.push(plan_mode_write(state));
                     }
                 } else if (claimants.iter()).all(|&file| self.tree.find_claim(file).is_some()) {
-                    writes.push(plan_removal(entry.file));
+                    // Of two files that the sides have kept instead of each other, the lower ID stays.
+                    let is_replaced = |other: &FileId| {
+                        *other > entry.file && file_lists.iter().any(|files| files.contains(other))
+                    };
+                    writes.push(match claimants.first() {
+                        Some(other) if is_replaced(other) => plan_mode_write(state),
+                        other => plan_removal(entry.file, other.copied()),
+                    });
                 } else {
                     // Each side has removed the other's copy. A later change ends the conflict.
                     writes.push(plan_mode_write(state));
@@ -124,6 +135,33 @@ impl<S: Source> Document<S> {
             }
         }
         Ok(writes)
+    }
+
+    /// Changes each file that `writes` keep instead of a lower one, or that already has a removal, so that
+    /// concurrent removals cannot hide both. The tree must be at the union of the sides.
+    pub(super) fn protect_kept_files(&self, writes: &mut Vec<FileWrites>) {
+        let has_removal = |file| {
+            (self.index.files.find_record(file)).is_some_and(|record| !record.removals.is_empty())
+        };
+        let kept_files =
+            (writes.iter().filter(|writes| !writes.operations.is_empty())).filter_map(|writes| {
+                writes
+                    .replacement
+                    .filter(|&kept| kept > writes.file || has_removal(kept))
+            });
+        let kept_files = BTreeSet::from_iter(kept_files);
+        let indexes = FxHashMap::from_iter(
+            writes
+                .iter()
+                .enumerate()
+                .map(|(index, writes)| (writes.file, index)),
+        );
+        for file in kept_files {
+            match indexes.get(&file) {
+                Some(&index) => writes[index].ensure_change(),
+                None => writes.extend(self.tree.find_claim(file).cloned().map(plan_mode_write)),
+            }
+        }
     }
 
     /// Lists the paths that are contested in one of `versions`.
@@ -167,7 +205,6 @@ impl<S: Source> Document<S> {
             self.check_out(&union)?;
         }
         for (path, states) in groups {
-            let (mut kept_files, mut removed_files) = (BTreeSet::new(), BTreeSet::new());
             for (index, state) in states.iter().enumerate() {
                 for kept in &states[..index] {
                     let path_writes = [kept.path_write, state.path_write];
@@ -179,18 +216,10 @@ impl<S: Source> Document<S> {
                             || self.read_file(&union, &kept.entry.path)?
                                 == self.read_file(&union, &state.entry.path)?)
                     {
-                        kept_files.insert(kept.entry.file);
-                        removed_files.insert(state.entry.file);
+                        writes.push(plan_removal(state.entry.file, Some(kept.entry.file)));
                         break;
                     }
                 }
-            }
-            writes.extend(removed_files.iter().copied().map(plan_removal));
-            for file in kept_files
-                .difference(&removed_files)
-                .filter(|&file| Some(file) > removed_files.first())
-            {
-                writes.extend(self.tree.find_claim(*file).cloned().map(plan_mode_write));
             }
         }
         Ok(writes)

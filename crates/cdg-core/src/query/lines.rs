@@ -63,6 +63,10 @@ impl<'a> Lines<'a> {
             .map_or(self.text.len(), |(prefix, _)| start + prefix.len())
     }
 
+    pub fn get_line(&self, line: usize) -> &'a str {
+        &self.text[self.starts[line].1..self.starts[line + 1].1]
+    }
+
     pub fn get_text(&self, range: Range<u32>) -> &'a str {
         &self.text[self.get_byte_offset(range.start)..self.get_byte_offset(range.end)]
     }

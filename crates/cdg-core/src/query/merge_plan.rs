@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId, Frontier};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::merge_sides::MergeSides;
-use super::path_merge::{FileWrites, GitBases};
-use super::text_conflicts::FileCheck;
+use super::path_merge::{FileWrites, GitBases, has_unshared_merge_splices};
+use super::text_conflicts::{FileCheck, LineEvidence};
 use crate::tree::FileState;
 use crate::{Conflict, ConflictKind, Document, Error, Result, Source, Unit};
 
@@ -79,6 +80,8 @@ impl<S: Source> Document<S> {
             written_files.insert(overriding.file);
             writes.push(overriding);
         }
+        let doubts =
+            self.find_line_doubts(common_files.iter().copied(), [target, source], sides)?;
         let version = [target, source].concat();
         let clock = self.check_out(&version)?;
         let mut contested_paths = None;
@@ -92,6 +95,8 @@ impl<S: Source> Document<S> {
                 &written_files,
             )?);
         }
+        self.protect_kept_files(&mut writes);
+        self.carry_conflicts(&mut writes, sides, clock);
         for FileCheck { state, .. } in &mut files {
             state.entry.path = self.find_assigned_path(state);
         }
@@ -116,7 +121,7 @@ impl<S: Source> Document<S> {
             tree_conflicts.extend(finder.list_remaining_conflicts(&self.tree, writes));
         }
         tree_conflicts.sort_by_key(|conflict| (conflict.path.clone(), conflict.kind));
-        files.extend(self.check_text_files(states, &versions, sides, clock)?);
+        files.extend(self.check_text_files(states, &doubts, &versions, sides, clock)?);
         let mut files = Vec::from_iter(files.into_iter().map(|file| {
             let path = self.find_assigned_path(&file.state);
             (file, path)
@@ -129,6 +134,31 @@ impl<S: Source> Document<S> {
             writes,
             files,
         })
+    }
+
+    /// Returns the doubtful lines of each of `files` that a merge in one of `sides` has edited.
+    fn find_line_doubts(
+        &mut self,
+        files: impl Iterator<Item = FileId>,
+        versions: [&[DeltaId]; 2],
+        sides: MergeSides,
+    ) -> Result<FxHashMap<FileId, LineEvidence>> {
+        let (index, mut doubts) = (&self.index, FxHashMap::default());
+        let files = Vec::from_iter(files.filter(|&file| {
+            (index.files.find_record(file))
+                .is_some_and(|record| has_unshared_merge_splices(index, record, sides))
+        }));
+        if !files.is_empty() {
+            let base = self.intersect_versions(versions[0], versions[1])?;
+            for file in files {
+                doubts.insert(
+                    file,
+                    self.find_doubts(&[file], [Some(file); 2], &base, versions)?
+                        .lines,
+                );
+            }
+        }
+        Ok(doubts)
     }
 
     pub(crate) fn find_assigned_path(&self, state: &FileState) -> Arc<str> {

@@ -26,6 +26,10 @@ impl MergeSides {
     }
 }
 
+pub(super) fn are_concurrent(graph: &Graph, [first, second]: [DeltaId; 2]) -> bool {
+    !graph.is_ancestor(first, second) && !graph.is_ancestor(second, first)
+}
+
 /// Returns whether one of `candidates` descends from all `sides`.
 pub(super) fn has_common_descendant(
     graph: &Graph,

@@ -16,7 +16,7 @@ use serde::{Serialize, Serializer};
 use self::paths::PathTable;
 pub(crate) use self::paths::list_parent_directories;
 use crate::cache::Loader;
-use crate::index::{FileRecord, ImportRecord, Index};
+use crate::index::{ImportRecord, Index};
 use crate::{Error, Result, Source};
 
 /// Estimates how many runs lie between two versions.
@@ -172,24 +172,13 @@ impl Tree {
         let is_removed = index
             .files
             .find_record(file)
-            .is_some_and(|record| self.is_removed(record, index));
+            .is_some_and(|record| index.is_removed(record, self.clock));
         let state = if is_removed {
             None
         } else {
             self.compute_state(file, index)
         };
         self.replace_state(file, state);
-    }
-
-    /// Returns whether each change of the file is an ancestor of some removal.
-    fn is_removed(&self, record: &FileRecord, index: &Index) -> bool {
-        let removals = record.removals.list_writes(&index.graph, self.clock);
-        let is_covered = |change| {
-            removals
-                .iter()
-                .any(|(removal, ())| index.graph.is_ancestor(change, *removal))
-        };
-        !removals.is_empty() && index.list_file_changes(record, self.clock).all(is_covered)
     }
 
     /// Returns the state of `file` with its claimed path, ignoring removals.

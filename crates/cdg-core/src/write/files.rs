@@ -312,6 +312,15 @@ impl<S: Source> Transaction<'_, S> {
             .find_file(path)
             .or(tree.paths.list_claimants(path).first().copied());
         let file = file.ok_or_else(|| Error::FileNotFound(path.to_owned()))?;
+        let state = tree.find_claim(file).expect("the file is visible").clone();
+        // Only a change keeps a removed file. Without one that follows the removal, a later removal that
+        // knows only the conflicting changes would hide all that the user has accepted.
+        if self.document.has_edit_remove_conflict(&state, self.clock) {
+            let mode = state.entry.mode;
+            self.write_with_merge_actor(|writes| {
+                writes.add_run(Operation::SetMode { file, mode }, RunBody::default())
+            })?;
+        }
         self.add_run(Operation::Resolve { file }, RunBody::default())?;
         Ok(())
     }

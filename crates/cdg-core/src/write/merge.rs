@@ -5,7 +5,7 @@ use cdg_delta::{ConflictRecord, Operation, RunBody};
 use cdg_graph::{DeltaId, Frontier};
 
 use super::transaction::TreeStatus;
-use crate::query::MergeCheck;
+use crate::query::{MergeCheck, encode_replacement};
 use crate::{Conflict, Error, GitBases, Result, Source, Transaction, Unit};
 
 impl<S: Source> Transaction<'_, S> {
@@ -27,18 +27,16 @@ impl<S: Source> Transaction<'_, S> {
             return Ok(false);
         }
         let check = self.check_merge(&target, &source, Some(git_bases))?;
-        self.commit.version = target.iter().chain(source.iter()).copied().collect();
-        self.add_marker(
-            Operation::Merge {
-                source_branch: branch.into(),
-            },
-            &source,
-        )
-        .inspect_err(|_| self.commit.version = target)?;
-        self.clock = check.clock;
-        // A refused or empty edit has cached its file's length before the merge.
-        self.pending_texts.clear();
-        self.write_check(&check)?;
+        self.write_with_actor_of(&check, |transaction| {
+            transaction.commit.version = target.iter().chain(source.iter()).copied().collect();
+            let source_branch = branch.into();
+            (transaction.add_marker(Operation::Merge { source_branch }, &source))
+                .inspect_err(|_| transaction.commit.version = target)?;
+            transaction.clock = check.clock;
+            // A refused or empty edit has cached its file's length before the merge.
+            transaction.pending_texts.clear();
+            transaction.write_check(&check)
+        })?;
         self.merge_check = Some(check);
         Ok(true)
     }
@@ -75,7 +73,7 @@ impl<S: Source> Transaction<'_, S> {
         }
         let mut check = self.check_merge(local_version, &received, None)?;
         self.document.retain_effective_checks(&mut check)?;
-        self.write_check(&check)?;
+        self.write_with_actor_of(&check, |transaction| transaction.write_check(&check))?;
         Ok(!self.commit.runs.is_empty())
     }
 
@@ -92,6 +90,22 @@ impl<S: Source> Transaction<'_, S> {
         self.document.check_merge(target, source, git_bases)
     }
 
+    /// A merge that changes the file tree takes an actor of its own.
+    fn write_with_actor_of(
+        &mut self,
+        check: &MergeCheck,
+        write: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        match check
+            .writes
+            .iter()
+            .any(|writes| !writes.operations.is_empty())
+        {
+            true => self.write_with_merge_actor(write),
+            false => write(self),
+        }
+    }
+
     fn write_check(&mut self, check: &MergeCheck) -> Result<()> {
         let marker_cause = self.get_marker_cause(&check.versions[1]);
         let cause = std::mem::replace(&mut self.cause, marker_cause);
@@ -100,13 +114,22 @@ impl<S: Source> Transaction<'_, S> {
         result
     }
 
-    fn write_check_results(&mut self, check: &MergeCheck) -> Result<()> {
-        self.tree_status = TreeStatus::Loaded;
+    fn write_tree_changes(&mut self, check: &MergeCheck) -> Result<()> {
         for writes in &check.writes {
             for operation in &writes.operations {
-                self.add_run(operation.clone(), RunBody::default())?;
+                let id = self.add_run(operation.clone(), RunBody::default())?;
+                if let Some(file) = writes.replacement {
+                    let record = encode_replacement(id).into();
+                    self.add_run(Operation::MarkConflict { file, record }, RunBody::default())?;
+                }
             }
         }
+        Ok(())
+    }
+
+    fn write_check_results(&mut self, check: &MergeCheck) -> Result<()> {
+        self.tree_status = TreeStatus::Loaded;
+        self.write_tree_changes(check)?;
         check.files.iter().try_for_each(|(file, path)| {
             if !file.duplicates.is_empty() {
                 let splices = file

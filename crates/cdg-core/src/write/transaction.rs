@@ -67,6 +67,8 @@ pub struct Transaction<'a, S> {
     pub(super) tree_status: TreeStatus,
     pub(super) pending_texts: FxHashMap<FileId, PendingText>,
     pub(super) merge_check: Option<MergeCheck>,
+    /// The actor of the next writes, instead of the writer's.
+    merge_actor: Option<ActorId>,
     /// Whether the caller chose the parents, so that its offsets may predate a redaction.
     pub(super) has_explicit_version: bool,
     /// The files for which the caller's offsets are known to count the current placeholders.
@@ -147,6 +149,7 @@ impl<'a, S: Source> Transaction<'a, S> {
             tree_status: TreeStatus::Unloaded,
             pending_texts: FxHashMap::default(),
             merge_check: None,
+            merge_actor: None,
             has_explicit_version: false,
             trusted_files: FxHashSet::default(),
         })
@@ -372,7 +375,7 @@ impl<'a, S: Source> Transaction<'a, S> {
 
     /// Returns the writes. Their IDs are never issued again, even if the caller fails to save them.
     pub fn finish(mut self) -> Commit {
-        if let Some(run) = self.commit.runs.last() {
+        if let Some(run) = self.find_last_run(self.writer.get_actor()) {
             self.writer.issued_count = run.header.get_end_sequence();
         }
         if self.default_cause.is_some() {
@@ -478,12 +481,27 @@ impl<'a, S: Source> Transaction<'a, S> {
         Ok(message)
     }
 
+    /// Runs `write` with a new actor whose register writes lose against every concurrent one by a user.
+    pub(super) fn write_with_merge_actor<T>(&mut self, write: impl FnOnce(&mut Self) -> T) -> T {
+        self.merge_actor = Some(self.writer.create_merge_actor());
+        let result = write(self);
+        self.merge_actor = None;
+        result
+    }
+
+    fn find_last_run(&self, actor: ActorId) -> Option<&Run> {
+        self.commit
+            .runs
+            .iter()
+            .rfind(|run| run.header.id.actor == actor)
+    }
+
     fn get_next_id(&mut self) -> DeltaId {
-        match self.commit.runs.last() {
+        let actor = self.merge_actor.unwrap_or(self.writer.get_actor());
+        match self.find_last_run(actor) {
             Some(run) => run.header.get_last_id().advance_by(1),
-            None => self
-                .writer
-                .prepare_next_id(&self.document.index.graph, self.clock),
+            None if self.merge_actor.is_some() => DeltaId::new(actor, 0),
+            None => (self.writer).prepare_next_id(&self.document.index.graph, self.clock),
         }
     }
 

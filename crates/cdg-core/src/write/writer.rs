@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 
+use crate::query::MIN_USER_ACTOR;
+
 /// Leaves half of the sequence numbers for the transaction that crosses this count.
 const MAX_ISSUED_COUNT: u32 = 1 << 30;
 
@@ -16,6 +18,8 @@ pub struct Writer {
     actor: ActorId,
     /// The value from which the next redaction's actor is derived.
     redaction_actor: ActorId,
+    /// The same for merges.
+    merge_actor: ActorId,
     /// The number of IDs that finished transactions have taken from `actor`, saved or not.
     pub(super) issued_count: u32,
     author: Arc<str>,
@@ -27,8 +31,9 @@ pub struct Writer {
 impl Writer {
     pub fn new(actor: ActorId, author: &str, branch: &str) -> Self {
         Self {
-            actor,
+            actor: convert_to_user_actor(actor),
             redaction_actor: actor,
+            merge_actor: actor,
             issued_count: 0,
             author: author.into(),
             branch: branch.into(),
@@ -64,7 +69,7 @@ impl Writer {
     }
 
     pub fn rotate_actor(&mut self) -> ActorId {
-        self.actor = derive_actor("cdg actor rotation", self.actor);
+        self.actor = convert_to_user_actor(derive_actor("cdg actor rotation", self.actor));
         self.issued_count = 0;
         self.actor
     }
@@ -72,6 +77,13 @@ impl Writer {
     pub(super) fn create_redaction_actor(&mut self) -> ActorId {
         self.redaction_actor = derive_actor("cdg redaction actor", self.redaction_actor);
         self.redaction_actor
+    }
+
+    /// Returns a new actor that is lower than that of any writer, so that its register writes lose
+    /// against every concurrent write by a user.
+    pub(super) fn create_merge_actor(&mut self) -> ActorId {
+        self.merge_actor = derive_actor("cdg merge actor", self.merge_actor);
+        ActorId(self.merge_actor.0 % MIN_USER_ACTOR.0)
     }
 
     /// Returns the ID of a new delta whose parents are `clock`. The actor is replaced if the delta
@@ -85,6 +97,17 @@ impl Writer {
         }
         DeltaId::new(self.actor, self.issued_count)
     }
+}
+
+fn convert_to_user_actor(actor: ActorId) -> ActorId {
+    ActorId(
+        actor.0
+            | if actor < MIN_USER_ACTOR {
+                MIN_USER_ACTOR.0
+            } else {
+                0
+            },
+    )
 }
 
 fn derive_actor(context: &str, previous: ActorId) -> ActorId {

@@ -6,6 +6,7 @@ mod conflicts;
 mod files;
 mod history_limit;
 mod ingestion;
+mod merge_writes;
 mod merges;
 mod paged_index;
 mod provenance;

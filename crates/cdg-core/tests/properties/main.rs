@@ -7,6 +7,7 @@ mod model;
 mod model_comments;
 mod model_conflicts;
 mod model_excerpts;
+mod model_merge_writes;
 mod model_overlaps;
 
 use std::collections::BTreeMap;

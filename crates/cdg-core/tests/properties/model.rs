@@ -475,9 +475,11 @@ impl Version<'_> {
             let Some(file) = all_files.iter().find(|file| file.id == id) else {
                 continue;
             };
-            let path = files
-                .iter()
-                .find(|(_, file)| file.id == id)
+            let file_copy = (file.is_removed)
+                .then(|| self.find_file_copy(file, delta, offset, length))
+                .flatten();
+            let shown_id = file_copy.map_or(id, |(id, _)| id);
+            let path = (files.iter().find(|(_, file)| file.id == shown_id))
                 .map_or(&file.claimed_path, |(path, _)| path);
             let is_hidden = file.is_removed || file.blob.is_some();
             let (start, end) = if is_hidden {
@@ -498,7 +500,8 @@ impl Version<'_> {
                 || (kept.len() < length as usize
                     && new_count > kept_count
                     && 4 * kept_count < length as usize);
-            let copy = (!is_hidden).then(|| self.find_comment_copy(file, delta, offset, length));
+            let copy = (!is_hidden && length > 0)
+                .then(|| self.find_comment_copy(file, delta, offset, length));
             let (start, end, is_deleted) = match (copy.flatten())
                 .filter(|copy| is_deleted || (copy.0 <= start && copy.1 >= end))
             {
@@ -510,6 +513,10 @@ impl Version<'_> {
             let anchor_copy =
                 anchor.and_then(|anchor| self.find_comment_copy(file, delta, anchor, 1));
             let (start, end) = anchor_copy.map_or((start, end), |(_, end)| (end, end));
+            let (start, end, is_deleted) = file_copy
+                .map_or((start, end, is_deleted), |(_, (start, end))| {
+                    (start, end, false)
+                });
             let old_text = file
                 .characters
                 .iter()

@@ -1,6 +1,6 @@
-//! The model of a comment whose lines a merge has replaced by a copy in the same file.
+//! The model of a comment whose lines a merge has replaced by a copy.
 
-use cdg_delta::Operation;
+use cdg_delta::{FileId, Operation};
 use cdg_graph::DeltaId;
 
 use crate::model::{Delta, File, Version};
@@ -39,6 +39,47 @@ impl Version<'_> {
                 && record.sides.iter().all(|side| !side.is_empty())
                 && deleters.iter().any(is_merge_write)
         })
+    }
+
+    /// Returns the visible file by which a merge has replaced the removed `file`, and the current bounds
+    /// there of the range `offset` and `length` at `delta`.
+    pub fn find_file_copy(
+        &self,
+        file: &File,
+        delta: &Delta,
+        offset: u32,
+        length: u32,
+    ) -> Option<(FileId, (u64, u64))> {
+        let mut replacements = self.list_all_replacements().into_iter();
+        let (removal, _, id) = replacements.find(|&(_, removed, _)| removed == file.id)?;
+        let kept = self
+            .list_files()
+            .into_values()
+            .find(|other| other.id == id && other.blob.is_none())?;
+        let merge = self.deltas.iter().rfind(|other| {
+            other.id.actor == removal.actor && matches!(other.header.operation, Operation::MarkConflict { file, .. } if file == id)
+        })?;
+        let [old, new] = [(file, delta), (&kept, merge)].map(|(file, delta)| {
+            let characters = file
+                .characters
+                .iter()
+                .filter(|character| delta.has_visible(character));
+            Vec::from_iter(characters.map(|character| character.value))
+        });
+        // An empty range follows the character before it, or else the first one.
+        let range = match length {
+            0 => offset.saturating_sub(1) as usize..offset.max(1) as usize,
+            _ => offset as usize..(offset + length) as usize,
+        };
+        old.get(range.clone())?;
+        let (copy_offset, copy_length) = find_range_copy(&old, &new, range.start, range.end)?;
+        let (start, end) = kept.map_range(merge, copy_offset, copy_length);
+        let bounds = match (offset, length) {
+            (0, 0) => (0, 0),
+            (_, 0) => (end, end),
+            _ => (start, end),
+        };
+        (start < end).then_some((id, bounds))
     }
 
     /// Returns the current bounds of the copy of the range `offset` and `length` of `file` at `delta`.

@@ -90,14 +90,28 @@ impl Version<'_> {
             .model
             .list_maximal(&self.list_file_deltas(file.id, is_removal));
         let edit_remove = self.find_concurrent_changes(&removals, changes.clone());
-        let modes = Some(self.list_writes(file.id, get_written_mode))
-            .filter(|writes| writes.iter().any(|write| write.1 == FileMode::Symlink));
-        let candidates = [edit_remove, modes.and_then(find_competing_writes)];
-        let edit_remove = candidates.into_iter().flatten().find(|sides| {
-            !changes.iter().any(|&change| {
-                self.descends_from_all(change, sides) && !self.is_merge_splice(file, change)
-            })
+        let modes = Some(self.list_writes(file.id, get_written_mode)).filter(|writes| {
+            writes.iter().any(|write| write.1 == FileMode::Symlink)
+                || writes.iter().all(|write| write.0.actor.0 >> 56 == 0)
         });
+        let is_open = |sides: &[DeltaId]| {
+            !self.is_resolved(file, sides)
+                && !changes.iter().any(|&change| {
+                    self.descends_from_all(change, sides) && !self.is_merge_splice(file, change)
+                })
+        };
+        let mut replaced_removals = self.list_replaced_removals(file.id);
+        replaced_removals.retain(|pair| is_open(pair));
+        let replaced_removals = Some(replaced_removals.concat()).filter(|sides| !sides.is_empty());
+        let candidates = [
+            edit_remove,
+            replaced_removals,
+            modes.and_then(find_competing_writes),
+        ];
+        let edit_remove = candidates
+            .into_iter()
+            .flatten()
+            .find(|sides| is_open(sides));
         let blob_writes = self.list_writes(file.id, get_written_blob);
         let blob_write_ids: Vec<_> = blob_writes.iter().map(|write| write.0).collect();
         let hidden_splices =
@@ -119,7 +133,7 @@ impl Version<'_> {
                     sides.extend(record.sides[side].iter());
                 }
             }
-            Some(sides).filter(|sides| !sides.is_empty())
+            Some(sides).filter(|sides| !sides.is_empty() && !self.is_resolved(file, sides))
         };
         let candidates = [
             (
@@ -163,7 +177,18 @@ impl Version<'_> {
                 .map(|file| file.path_write)
                 .chain(directory_write)
                 .collect();
-            if sides.len() > 1 && !claimants.iter().any(|file| self.is_resolved(file, &sides)) {
+            let mut resolutions = claimants.iter().flat_map(|file| {
+                self.list_file_deltas(file.id, |operation| {
+                    matches!(operation, Operation::Resolve { .. })
+                })
+            });
+            let has_seen_collision = |id| {
+                let files = self.model.open_version(&[id]).list_files();
+                self.descends_from_all(id, &sides)
+                    && (claimants.iter())
+                        .all(|file| files.values().any(|other| other.id == file.id))
+            };
+            if sides.len() > 1 && !resolutions.any(has_seen_collision) {
                 conflicts.push(self.create_conflict(ConflictKind::PathCollision, path, &sides));
             }
         }

@@ -145,38 +145,70 @@ impl Text<'_> {
             })
     }
 
-    fn has_conflict(&self, line: usize, tips: &[DeltaId]) -> bool {
-        let mut distinct_tips = Vec::new();
-        'tips: for &tip in tips {
-            for &other in &distinct_tips {
-                if self.version.is_resolved(self.file, &[tip, other])
-                    || self.is_checked([tip, other])
-                {
-                    continue;
-                }
-                let effects = self.list_effects(&(line..line), [&[tip], &[other]]);
-                let [first, second] = effects
-                    .each_ref()
-                    .map(|edits| BTreeSet::from_iter(edits.iter().map(|edit| edit.deleted)));
-                if first == second && !first.contains(&None) {
-                    continue 'tips;
-                }
-                let is_redundant = |id, effect: &BTreeSet<_>, other| {
-                    effect.is_empty()
-                        || (!effect.contains(&None)
-                            && effect.is_subset(other)
-                            && self.version.is_merge_splice(self.file, id))
-                };
-                if !is_redundant(tip, &first, &second)
-                    && !is_redundant(other, &second, &first)
-                    && !self.is_live_typing(&effects, &[])
-                {
-                    return true;
-                }
-            }
-            distinct_tips.push(tip);
+    fn is_settled(&self, pair: [DeltaId; 2]) -> bool {
+        self.version.is_resolved(self.file, &pair) || self.is_checked(pair)
+    }
+
+    /// Returns whether two edits at the gap before `line` conflict, or `None` if they made equal deletions.
+    fn compare_edits(&self, line: usize, [tip, other]: [DeltaId; 2]) -> Option<bool> {
+        if self.is_settled([tip, other]) {
+            return Some(false);
         }
-        false
+        let effects = self.list_effects(&(line..line), [&[tip], &[other]]);
+        let [first, second] = effects
+            .each_ref()
+            .map(|edits| BTreeSet::from_iter(edits.iter().map(|edit| edit.deleted)));
+        let is_redundant = |id, effect: &BTreeSet<_>, other| {
+            effect.is_empty()
+                || (!effect.contains(&None)
+                    && effect.is_subset(other)
+                    && self.version.is_merge_splice(self.file, id))
+        };
+        (first != second || first.contains(&None)).then(|| {
+            !is_redundant(tip, &first, &second)
+                && !is_redundant(other, &second, &first)
+                && !self.is_live_typing(&effects, &[])
+        })
+    }
+
+    fn has_conflict(&self, line: usize, tips: &[DeltaId]) -> bool {
+        if tips.len() < 2 || self.version.is_resolved(self.file, tips) {
+            return false;
+        }
+        let mut distinct_tips = Vec::new();
+        for &tip in tips {
+            let mut results =
+                (distinct_tips.iter()).map(|&other| self.compare_edits(line, [tip, other]));
+            match results.find(|result| *result != Some(false)) {
+                Some(Some(_)) => return true,
+                Some(None) => {}
+                None => distinct_tips.push(tip),
+            }
+        }
+        let mut shared_edits = list_ids(&self.list_edits(&(line..line)));
+        shared_edits.retain(|&id| {
+            (self.records.iter()).any(|(_, record)| {
+                record.sides[0] != record.sides[1]
+                    && record.sides.iter().all(|side| self.is_in_version(id, side))
+            })
+        });
+        (self.version.model.list_maximal(&shared_edits).iter()).any(|&other| {
+            (tips.iter()).any(|&tip| {
+                !self.is_in_version(other, &[tip])
+                    && self.compare_edits(line, [tip, other]) == Some(true)
+            })
+        })
+    }
+
+    /// Returns the lines that the offsets from `start` to `end` touch.
+    fn find_lines(&self, start: u64, end: u64) -> Range<usize> {
+        let count_lines = |end: u64| {
+            self.starts[..self.starts.len() - 1]
+                .iter()
+                .filter(|&&start| (start as u64) < end)
+                .count()
+        };
+        count_lines(start + 1) - 1..count_lines(end)
     }
 
     fn join_regions(&self, mut regions: Vec<Region>) -> Vec<Region> {
@@ -268,13 +300,7 @@ impl Text<'_> {
         let (start, end) = self
             .file
             .map_range(&self.version.model.deltas[&id], offset, length);
-        let count_lines = |end: u64| {
-            self.starts[..self.starts.len() - 1]
-                .iter()
-                .filter(|&&start| (start as u64) < end)
-                .count()
-        };
-        let lines = count_lines(start + 1) - 1..count_lines(end);
+        let lines = self.find_lines(start, end);
         let widen_lines = |margin: usize| lines.start.saturating_sub(margin)..lines.end + margin;
         let list_effects =
             |margin| self.list_effects(&widen_lines(margin), [&record.sides[0], &record.sides[1]]);
@@ -367,6 +393,12 @@ impl Version<'_> {
                     .iter()
                     .filter_map(|&region| text.find_recorded_region(id, record, region)),
             );
+        }
+        for (range, sides) in self.list_merge_races(file) {
+            let lines = text.find_lines(range.start as u64, range.end as u64);
+            if !text.is_settled(sides) && !text.is_corrected(&lines, &sides) {
+                regions.push((lines, sides.to_vec()));
+            }
         }
         let regions = text.join_regions(regions).into_iter();
         regions

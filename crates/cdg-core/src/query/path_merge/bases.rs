@@ -11,7 +11,9 @@ use cdg_delta::{BlobId, FileId};
 use cdg_graph::{Clock, DeltaId};
 use rustc_hash::FxHashMap;
 
-use super::file_version::{Content, FileVersion, contains_changes, move_base, revert_changes};
+use super::file_version::{
+    Content, FileVersion, contains_changes, move_base, retain_merged_changes, revert_changes,
+};
 use super::git_changes::{GitBases, GitChange};
 use super::groups::FileGroup;
 use crate::query::merge_sides::{MergeSides, intersect_clocks};
@@ -84,10 +86,14 @@ impl<S: Source> BaseFinder<'_, S> {
             let delta = self.target_changes[write.change_index].delta;
             if let Some(commit) = self.read_git_base(delta, write)
                 && self.follows_base(delta)?
-                && (self.is_own_change(self.target, delta)?
-                    || self.is_inherited_reset(0, group, write)?)
             {
-                let reverted = revert_changes([&commit, &write.old, &write.new]);
+                let mut reverted = revert_changes([&commit, &write.old, &write.new]);
+                if !self.is_own_change(self.target, delta)? {
+                    let Some(merged) = self.read_first_merge_result(0, group, write)? else {
+                        continue;
+                    };
+                    reverted = retain_merged_changes([&write.old, &reverted, &merged]);
+                }
                 base = move_base([&base, &write.old, &reverted]);
             }
         }
@@ -100,9 +106,9 @@ impl<S: Source> BaseFinder<'_, S> {
             if self.ancestry.iter().any(|(name, _)| *name == branch) {
                 steps.push((delta, Step::Git(write)));
             } else if let Some(merge) = self.find_accepting_merge(group, write)? {
-                steps.push((merge, Step::MergedGit(write)));
-            } else if self.is_inherited_reset(1, group, write)? {
-                steps.push((delta, Step::MergedGit(write)));
+                steps.push((merge, Step::MergedGit(write, write.new.clone())));
+            } else if let Some(merged) = self.read_first_merge_result(1, group, write)? {
+                steps.push((delta, Step::MergedGit(write, merged)));
             }
         }
         if steps.is_empty() && target_writes.is_empty() {
@@ -134,11 +140,12 @@ impl<S: Source> BaseFinder<'_, S> {
                     }
                     (self.document.read_file_versions(&[id], [Some(file)])?).remove(0)
                 }
-                Step::MergedGit(write) => {
+                Step::MergedGit(write, merged) => {
                     if !group.is_copy
                         && let Some(commit) = self.read_shared_commit(write)?
                     {
                         let reverted = revert_changes([&commit, &write.old, &write.new]);
+                        let reverted = retain_merged_changes([&write.old, &reverted, &merged]);
                         base = move_base([&base, &write.old, &reverted]);
                     }
                     continue;
@@ -188,6 +195,9 @@ impl<S: Source> BaseFinder<'_, S> {
                 }
             };
             if is_merged_by_git(target_writes, &base, &version)
+                && shared_changes
+                    .iter()
+                    .all(|&(change, _)| self.document.index.graph.is_ancestor(change, id))
                 && (contains_changes([&base, &version, target])
                     || is_merged_by_git(
                         &self.select_possible_merges(group, target_writes)?,
@@ -350,7 +360,7 @@ impl<S: Source> BaseFinder<'_, S> {
     /// defines its start. The first import stands for a commit that `HEAD` did not move to.
     fn infer_shared_commit(&mut self, write: &GitWrite) -> Result<Option<Option<FileVersion>>> {
         let GitChange { delta, record, .. } = &self.source_changes[write.change_index];
-        if self.document.repeats_start_record(*delta)? {
+        if self.document.defines_start(*delta)? {
             return Ok(Some(write.new.clone()));
         }
         let clock = self.document.get_clock(&[*delta])?;
@@ -387,8 +397,8 @@ impl<S: Source> BaseFinder<'_, S> {
 enum Step<'a> {
     Edit(FileId),
     Git(&'a GitWrite),
-    /// A write to another branch, which the source has merged.
-    MergedGit(&'a GitWrite),
+    /// A write to another branch, which the source has merged, and the file after that merge.
+    MergedGit(&'a GitWrite, Option<FileVersion>),
 }
 
 impl<S: Source> Document<S> {

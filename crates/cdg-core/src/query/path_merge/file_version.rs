@@ -6,7 +6,7 @@ use cdg_delta::{BlobId, FileId, FileMode};
 use cdg_graph::DeltaId;
 use rustc_hash::FxHashSet;
 
-use crate::query::text_conflicts::three_way::{Chunk, list_chunks, split_lines};
+use crate::query::text_conflicts::three_way::{Chunk, Hunk, diff_lines, list_chunks, split_lines};
 use crate::{Document, Result, Source};
 
 #[derive(Clone, PartialEq)]
@@ -99,6 +99,33 @@ pub(super) fn revert_changes([commit, old, new]: [&Option<FileVersion>; 3]) -> O
     })
 }
 
+/// Returns `old` with those of its changes to `new` that `merged` has not undone, wherever it has their lines.
+pub(super) fn retain_merged_changes(
+    [old, new, merged]: [&Option<FileVersion>; 3],
+) -> Option<FileVersion> {
+    let mut result = revert_changes([new, old, merged])?;
+    if let [Some(old), Some(new), Some(merged)] =
+        [old, new, merged].map(|version| version.as_ref()?.content.as_text().map(split_lines))
+    {
+        let merged = FxHashSet::from_iter(merged);
+        let is_merged = |lines: &[&str]| lines.iter().all(|line| merged.contains(line));
+        let (mut text, mut start) = (String::new(), 0);
+        for Hunk {
+            old: old_range,
+            new: new_range,
+        } in diff_lines(&old, &new)
+        {
+            let (old_lines, new_lines) = (&old[old_range.clone()], &new[new_range]);
+            if !is_merged(old_lines) || (!new_lines.is_empty() && is_merged(new_lines)) {
+                text.extend([&old[start..old_range.start], new_lines].concat());
+                start = old_range.end;
+            }
+        }
+        result.content = Content::Text((text + &old[start..].concat()).into());
+    }
+    Some(result)
+}
+
 /// Applies the change from `old` to `new` to `base`. The result differs from `new` only by those changes
 /// from `base` to `old` that `new` still has.
 pub(super) fn move_base([base, old, new]: [&Option<FileVersion>; 3]) -> Option<FileVersion> {
@@ -118,6 +145,11 @@ pub(super) fn move_base([base, old, new]: [&Option<FileVersion>; 3]) -> Option<F
                 let Some(side) = chunk.select_side() else {
                     let old_lines = FxHashSet::from_iter(old[chunk.base.clone()].iter().copied());
                     let insertions = &old_lines - &FxHashSet::from_iter(list_lines(0));
+                    let new_lines = FxHashSet::from_iter(list_lines(1));
+                    text.extend(
+                        list_lines(0)
+                            .filter(|line| !old_lines.contains(line) && !new_lines.contains(line)),
+                    );
                     text.extend(list_lines(1).filter(|line| !insertions.contains(line)));
                     continue;
                 };

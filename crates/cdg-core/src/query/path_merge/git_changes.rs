@@ -76,14 +76,18 @@ impl<S: Source> Document<S> {
     /// Returns whether the git change of `record` follows a fork marker and has no files in `version`.
     /// It then states that its commit has the changes of the version at which the branch starts.
     pub fn is_start_record(&mut self, version: &[DeltaId], record: DeltaId) -> Result<bool> {
-        let [parent] = self
+        Ok(self.follows_fork(record)? && self.find_last_git_write(version, record)? == record)
+    }
+
+    /// Returns whether the git change of `record` is the first write of its branch.
+    pub(super) fn follows_fork(&mut self, record: DeltaId) -> Result<bool> {
+        match self
             .get_run_structure(self.index.get_cause(record))?
             .parents[..]
-        else {
-            return Ok(false);
-        };
-        Ok(self.get_run_structure(parent)?.operation == Operation::Fork
-            && self.find_last_git_write(version, record)? == record)
+        {
+            [parent] => Ok(self.get_run_structure(parent)?.operation == Operation::Fork),
+            _ => Ok(false),
+        }
     }
 
     /// Lists the branch of `version`, the branch that it was forked from, and so on, each with its fork

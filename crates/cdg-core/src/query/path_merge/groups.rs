@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cdg_delta::FileId;
-use cdg_graph::DeltaId;
+use cdg_graph::{Clock, DeltaId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::GitChange;
 use super::file_version::{Content, are_similar};
+use crate::index::Index;
 use crate::tree::FileState;
 use crate::{Document, Result, Source};
 
@@ -87,6 +88,50 @@ fn follow_renamed_bases(groups: &mut [FileGroup], git_paths: &FxHashMap<FileId, 
     }
 }
 
+/// Gives the files that merges in `clock` have replaced by each other one path, which is the base's if it has one.
+fn follow_replacements(groups: &mut [FileGroup], index: &Index, clock: Clock) {
+    let indexes = FxHashMap::from_iter(
+        groups
+            .iter()
+            .enumerate()
+            .map(|(index, group)| (group.files[0], index)),
+    );
+    for group_index in 0..groups.len() {
+        let files = index.list_related_files(groups[group_index].files[0], clock);
+        let related_groups = files
+            .iter()
+            .filter_map(|file| Some(&groups[*indexes.get(file)?]));
+        let shown_groups = related_groups.filter(|group| group.states.iter().any(Option::is_some));
+        if let Some(first) =
+            shown_groups.min_by_key(|group| (group.states[2].is_none(), group.files[0]))
+        {
+            groups[group_index].path = first.path.clone();
+        }
+    }
+}
+
+/// Adds the files that no version shows to the group of the file that both sides show at their path. What git
+/// wrote to them may have been copied to that file.
+fn join_hidden_files(groups: &mut Vec<FileGroup>) {
+    let shown_paths = groups.iter().filter(|group| group.has_both_sides());
+    let shown_paths = FxHashSet::from_iter(shown_paths.map(|group| group.path.clone()));
+    let mut hidden_files = FxHashMap::<_, Vec<_>>::default();
+    let is_hidden = |group: &mut FileGroup| {
+        group.states.iter().all(Option::is_none) && shown_paths.contains(&group.path)
+    };
+    for group in groups.extract_if(.., is_hidden) {
+        hidden_files
+            .entry(group.path)
+            .or_default()
+            .extend(group.files);
+    }
+    for group in groups.iter_mut().filter(|group| group.has_both_sides()) {
+        group
+            .files
+            .extend(hidden_files.remove(&group.path).into_iter().flatten());
+    }
+}
+
 impl<S: Source> Document<S> {
     /// Groups `files` with the others at their paths. `versions` are the target, the source and the base.
     /// `git_paths` has the path at which git created a file or its copy, for files that may have moved since.
@@ -96,6 +141,11 @@ impl<S: Source> Document<S> {
         versions: [&[DeltaId]; 3],
         git_paths: &FxHashMap<FileId, Arc<str>>,
     ) -> Result<Vec<FileGroup>> {
+        let clock = self.get_clock(&[versions[0], versions[1]].concat())?;
+        let related_files = files
+            .iter()
+            .flat_map(|&file| self.index.list_related_files(file, clock));
+        files = related_files.collect();
         let initial_groups = self.create_single_groups(&files, versions, git_paths)?;
         let paths = FxHashSet::from_iter(initial_groups.iter().map(|group| &group.path));
         files.extend(
@@ -122,6 +172,8 @@ impl<S: Source> Document<S> {
             )?;
         }
         separate_renamed_files(&mut single_groups);
+        follow_replacements(&mut single_groups, &self.index, clock);
+        join_hidden_files(&mut single_groups);
         for group in single_groups {
             match group.has_both_sides() {
                 true => groups.push(group),

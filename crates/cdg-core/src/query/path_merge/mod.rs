@@ -5,6 +5,7 @@
 //! did. Such files get a three-way merge, and the writes that turn the union into its result.
 
 mod bases;
+mod doubts;
 mod file_version;
 mod git_changes;
 mod groups;
@@ -20,13 +21,14 @@ use cdg_graph::{Clock, DeltaId};
 use rustc_hash::FxHashSet;
 
 use self::bases::{BaseFinder, GitWrite};
+use self::doubts::Doubts;
 use self::file_version::FileVersion;
 pub use self::git_changes::{GitBases, GitChange};
 use self::groups::FileGroup;
 use self::restorations::{list_restorations, redirect_edits};
-pub(crate) use self::writes::{FileWrites, decode_tree_conflict};
+pub(crate) use self::writes::FileWrites;
 use super::merge_sides::{MergeSides, intersect_clocks};
-use crate::index::{FileRecord, Index, Register, RunKind};
+use crate::index::{FileRecord, Index, Register};
 use crate::{Document, Result, Source};
 
 type SideWrites = (Vec<GitWrite>, Vec<GitWrite>);
@@ -38,52 +40,36 @@ pub(super) struct PathMerge {
     sides: [Option<FileVersion>; 2],
     /// The side in which git has restored the file, if the other side's file stays at another path.
     restoring_side: Option<usize>,
+    has_git_writes: bool,
+    doubts: Doubts,
 }
 
-/// Returns whether only one of `sides` has a merge that edited `file`, whose old text the other has.
-fn has_unshared_merge_splices(index: &Index, file: &FileRecord, sides: MergeSides) -> bool {
+/// Returns whether only one of `sides` has a merge that edited `file`.
+pub(super) fn has_unshared_merge_splices(
+    index: &Index,
+    file: &FileRecord,
+    sides: MergeSides,
+) -> bool {
     let graph = &index.graph;
-    file.conflict_records.iter().any(|(id, record)| {
-        let other_side = match [sides.target, sides.source].map(|side| graph.includes(side, *id)) {
-            [true, false] => sides.source,
-            [false, true] => sides.target,
-            _ => return false,
-        };
-        let previous = index
-            .runs
-            .find_record(DeltaId::new(id.actor, id.sequence.saturating_sub(1)));
-        decode_tree_conflict(record).is_none()
-            && previous.is_some_and(|run| run.kind == RunKind::Splices)
-            && (record.sides.iter())
-                .any(|side| side.iter().all(|&tip| graph.includes(other_side, tip)))
-    })
+    (index.list_editing_merges(file))
+        .any(|id| graph.includes(sides.target, id) != graph.includes(sides.source, id))
 }
 
-/// Returns whether both `sides` have written `register`, and one only has the value that git wrote in
-/// their common ancestors.
-fn repeats_git_write<T: PartialEq>(
+/// Returns whether a write of `register` that only one of `sides` has repeats its value in their common
+/// ancestors. It is no change, but the union would let it compete with a write or a removal of the other.
+fn repeats_shared_value<T: PartialEq>(
     index: &Index,
     register: &Register<T>,
     sides: MergeSides,
     shared_clock: Clock,
 ) -> bool {
     let graph = &index.graph;
-    let [target, source] = [sides.target, sides.source].map(|clock| {
-        let writes = register.list_writes(graph, clock).into_iter();
-        Vec::from_iter(writes.filter(|(id, _)| !graph.includes(shared_clock, *id)))
-    });
-    !target.is_empty()
-        && !source.is_empty()
-        && register
-            .list_writes(graph, shared_clock)
-            .into_iter()
-            .any(|(id, shared)| {
-                index.is_git_write(*id)
-                    && target
-                        .iter()
-                        .chain(&source)
-                        .any(|(_, value)| value == shared)
-            })
+    let shared_writes = register.list_writes(graph, shared_clock);
+    let writes = [sides.target, sides.source].map(|clock| register.list_writes(graph, clock));
+    (writes.iter().flatten()).any(|(id, value)| {
+        !graph.includes(shared_clock, *id)
+            && shared_writes.iter().any(|(_, shared)| shared == value)
+    })
 }
 
 /// Returns whether `sides` have written different modes, between which the union would choose by ID.
@@ -160,9 +146,9 @@ impl<S: Source> Document<S> {
         let rewritten_records = common_records.filter(|record| {
             has_unshared_merge_splices(index, record, sides)
                 || has_competing_modes(index, record, sides)
-                || repeats_git_write(index, &record.path, sides, shared_clock)
-                || repeats_git_write(index, &record.mode, sides, shared_clock)
-                || repeats_git_write(index, &record.blob, sides, shared_clock)
+                || repeats_shared_value(index, &record.path, sides, shared_clock)
+                || repeats_shared_value(index, &record.mode, sides, shared_clock)
+                || repeats_shared_value(index, &record.blob, sides, shared_clock)
         });
         let mut rewritten_files = FxHashSet::from_iter(rewritten_records.map(|record| record.id));
         let has_dropped_commit =
@@ -179,7 +165,8 @@ impl<S: Source> Document<S> {
         if files.is_empty() {
             return Ok(Vec::new());
         }
-        let mut base = self.find_common_version(sides)?;
+        let common_version = self.intersect_versions(target, source)?;
+        let mut base = common_version.clone();
         let target_changes = self.list_unmerged_git_changes(target, source)?;
         let source_changes = self.list_unmerged_git_changes(source, target)?;
         for start in (source_changes.iter())
@@ -233,7 +220,18 @@ impl<S: Source> Document<S> {
             .zip(contents)
             .map(|((group, writes), (sides, base))| {
                 let base = finder.find_base(&group, base, &sides.0, [&writes.0, &writes.1])?;
+                let (document, files) = (
+                    &mut *finder.document,
+                    [0, 1].map(|side| group.get_file(side)),
+                );
                 Ok(PathMerge {
+                    has_git_writes: !(writes.0.is_empty() && writes.1.is_empty()),
+                    doubts: document.find_doubts(
+                        &group.files,
+                        files,
+                        &common_version,
+                        [target, source],
+                    )?,
                     group,
                     base,
                     sides: sides.into(),
@@ -246,18 +244,6 @@ impl<S: Source> Document<S> {
         }
         merges.retain(|merge| !unneeded_files.contains(&merge.group.files[0]));
         Ok(merges)
-    }
-
-    fn find_common_version(&mut self, sides: MergeSides) -> Result<cdg_graph::Frontier> {
-        let graph = &mut self.index.graph;
-        let (clock, mut ids) = (
-            intersect_clocks(graph, &[sides.target, sides.source])?,
-            Vec::new(),
-        );
-        graph.diff_clocks(Default::default(), clock, |actor, _, count| {
-            ids.push(DeltaId::new(actor, count - 1))
-        });
-        Ok(graph.reduce_frontier(&ids))
     }
 
     /// Lists the paths of the files that merging `source` into `target` may change.

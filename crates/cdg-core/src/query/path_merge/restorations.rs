@@ -27,8 +27,9 @@ pub(super) fn list_restorations(groups: &[(FileGroup, SideWrites)]) -> Restorati
         let created_files = FxHashMap::from_iter(original_paths.chain(current_paths));
         restorations.extend(groups.iter().filter_map(|(group, _)| {
             let path = (group.get_path(1 - side)).filter(|path| group.get_path(2) == Some(path))?;
-            let file = (group.get_file(side))
-                .filter(|file| group.files == [*file] && group.get_path(side) != Some(path))?;
+            let file = (group.get_file(side)).filter(|file| {
+                group.get_file(1 - side) == Some(*file) && group.get_path(side) != Some(path)
+            })?;
             Some((file, (*created_files.get(path)?, side)))
         }));
     }
@@ -64,6 +65,8 @@ pub(super) fn redirect_edits(merges: &mut [PathMerge], restorations: &Restoratio
         if let (Some(base), Some(edited)) = (&mut renamed.base, edited) {
             (base.mode, base.content) = (edited.mode, edited.content.clone());
         }
+        // The deletions of the other side apply to the restored file.
+        renamed.doubts.lines = Default::default();
         files.push(*file);
     }
     files

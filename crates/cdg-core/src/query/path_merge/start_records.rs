@@ -5,6 +5,11 @@ use cdg_graph::DeltaId;
 use crate::{Document, Result, Source};
 
 impl<S: Source> Document<S> {
+    /// Returns whether the git change of the record `delta` only defines where its branch starts.
+    pub(super) fn defines_start(&mut self, delta: DeltaId) -> Result<bool> {
+        Ok(self.follows_fork(delta)? || self.repeats_start_record(delta)?)
+    }
+
     /// Returns whether the git record `delta` equals an earlier start record. Its change then returns
     /// files to the commit at which the branch has started, and is no work of that branch.
     pub fn repeats_start_record(&mut self, delta: DeltaId) -> Result<bool> {

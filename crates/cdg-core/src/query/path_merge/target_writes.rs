@@ -30,24 +30,23 @@ impl<S: Source> BaseFinder<'_, S> {
         let Some(marker) = self.find_first_merge(self.target, delta)? else {
             return Ok(false);
         };
-        let changes = self.document.list_group_changes(group, self.sides.target);
-        let merge_writes = changes.into_iter().map(|(id, _)| id).filter(|&id| {
-            id.actor == marker.id.actor && self.document.index.get_cause(id) == marker.cause
-        });
-        let last_write = merge_writes.fold(marker.id, DeltaId::max);
-        let merged = self.read_group(group, &[last_write])?;
+        if self.document.defines_start(delta)? {
+            return Ok(true);
+        }
+        let result = self.document.find_merge_result(marker.id)?;
+        let merged = self.read_group(group, &result)?;
         Ok(contains_changes([&write.new, &write.old, &merged])
             || (write.new.is_none() && merged.is_some()))
     }
 
-    /// Returns whether `write` undid changes that its worktree had started with, and `side` received both
-    /// in one merge. That side then contains the changes, although its files have never had them.
-    pub(super) fn is_inherited_reset(
+    /// If `write` is from another worktree's branch, returns the file after the merge that brought it into
+    /// `side`. That merge has left a return to an older commit out, but restored only what its target had.
+    pub(super) fn read_first_merge_result(
         &mut self,
         side: usize,
         group: &FileGroup,
         write: &GitWrite,
-    ) -> Result<bool> {
+    ) -> Result<Option<Option<FileVersion>>> {
         let (version, changes) = [
             (self.target, self.target_changes),
             (self.source, self.source_changes),
@@ -56,25 +55,16 @@ impl<S: Source> BaseFinder<'_, S> {
             changes[write.change_index].delta,
             &self.document.index.graph,
         );
-        let Some(start) = (changes.iter())
-            .rfind(|change| change.is_start && graph.is_ancestor(change.delta, delta))
-        else {
-            return Ok(false);
-        };
+        let has_start = (changes.iter())
+            .any(|change| change.is_start && graph.is_ancestor(change.delta, delta));
+        if !has_start && !self.document.follows_fork(delta)? {
+            return Ok(None);
+        }
         let Some(marker) = self.find_first_merge(version, delta)? else {
-            return Ok(false);
+            return Ok(None);
         };
-        let (merged, previous): (Vec<_>, Vec<_>) = (marker.parents.iter())
-            .partition(|&&tip| self.document.index.graph.is_ancestor(delta, tip));
-        let shared = self.document.intersect_versions(&previous, &[delta])?;
-        Ok(!shared.is_empty()
-            && contains_changes([&write.old, &write.new, &self.read_group(group, &shared)?])
-            && !contains_changes([
-                &write.old,
-                &write.new,
-                &self.read_group(group, &[start.delta])?,
-            ])
-            && self.is_never_undone(group, write, &merged)?)
+        let result = self.document.find_merge_result(marker.id)?;
+        self.read_group(group, &result).map(Some)
     }
 
     /// Returns whether `delta` is on the branch of `version`, or on one from which that was forked.

@@ -4,11 +4,13 @@ use cdg_delta::{ConflictRecord, FileId, FileMode, Operation, Origin};
 use cdg_graph::{Clock, Frontier};
 
 use super::PathMerge;
+use super::doubts::select_open_conflicts;
 use super::file_version::{FileVersion, compare_texts, select_side};
+use crate::query::MIN_USER_ACTOR;
 use crate::query::lines::Lines;
 use crate::query::merge_sides::MergeSides;
 use crate::query::text_conflicts::three_way::split_lines;
-use crate::query::text_conflicts::{FileCheck, list_repairs};
+use crate::query::text_conflicts::{FileCheck, LineBounds, list_repairs};
 use crate::tree::FileState;
 use crate::{Conflict, ConflictKind, Document, Result, Source};
 
@@ -18,18 +20,22 @@ pub(crate) struct FileWrites {
     /// The result, with its claimed path.
     pub state: Option<FileState>,
     pub operations: Vec<Operation>,
-}
-
-/// A record with one empty version states a conflict of the file tree, whose sides the other one lists.
-pub(crate) fn decode_tree_conflict(record: &ConflictRecord) -> Option<(ConflictKind, &Frontier)> {
-    match &record.sides {
-        [sides, other] if other.is_empty() => Some((ConflictKind::EditRemove, sides)),
-        [other, sides] if other.is_empty() => Some((ConflictKind::Binary, sides)),
-        _ => None,
-    }
+    /// The file that continues this one, if `operations` remove it.
+    pub replacement: Option<FileId>,
 }
 
 impl FileWrites {
+    /// Repeats the file's mode unless it is changed anyway. It then outlasts each concurrent removal.
+    pub fn ensure_change(&mut self) {
+        if let Some(state) = &self.state
+            && (self.operations.iter())
+                .all(|operation| matches!(operation, Operation::MarkConflict { .. }))
+        {
+            let (file, mode) = (self.file, state.entry.mode);
+            self.operations.insert(0, Operation::SetMode { file, mode });
+        }
+    }
+
     fn add_conflict(&mut self, kind: ConflictKind, deltas: Frontier) {
         let mut sides = [deltas, Frontier::default()];
         sides.rotate_left(usize::from(kind == ConflictKind::Binary));
@@ -70,12 +76,37 @@ impl PathMerge {
     pub(super) fn merge_lines(&self) -> Option<Vec<(usize, usize)>> {
         let [target, source] = &self.sides;
         let versions = [self.base.as_ref()?, target.as_ref()?, source.as_ref()?];
+        let (chunks, [base, sides @ ..]) = compare_texts(versions.map(|version| &version.content))?;
         let mut lines = Vec::new();
-        for chunk in compare_texts(versions.map(|version| &version.content))?.0 {
+        for chunk in &chunks {
             let side = chunk.select_side()?;
             lines.extend(chunk.sides[side].clone().map(|line| (side, line)));
         }
-        Some(lines)
+        let bounds = LineBounds::new([&base, &sides[0], &sides[1]], &chunks, &self.doubts.lines);
+        (bounds.permits_result(lines.iter().map(|&(side, line)| sides[side][line])))
+            .then_some(lines)
+    }
+
+    fn has_three_texts(&self) -> bool {
+        let mut versions = self.sides.iter().chain([&self.base]);
+        versions.all(|version| {
+            version
+                .as_ref()
+                .is_some_and(|version| version.content.as_text().is_some())
+        })
+    }
+
+    /// Returns whether the sides differ in something that the base cannot decide.
+    fn is_undecided(&self) -> bool {
+        let [target, source] = [0, 1].map(|side| split_lines(self.get_text(side)));
+        let base = self.base.as_ref().and_then(|base| base.content.as_text());
+        (self.doubts.is_file_doubtful && self.sides[0] != self.sides[1])
+            || LineBounds::new(
+                [&split_lines(base.unwrap_or_default()), &target, &source],
+                &[],
+                &self.doubts.lines,
+            )
+            .has_undecided_line()
     }
 }
 
@@ -101,17 +132,23 @@ impl<S: Source> WritePlanner<'_, S> {
         };
         let content_side = merge.select_side(|version| &version.content);
         let lines = merge.merge_lines();
+        // Without a reliable base, a file keeps the path and the mode of the union.
+        let keeps_registers = target == source && merge.doubts.is_file_doubtful;
         let mode_side = merge.select_side(|version| version.mode);
         if let Some(side) = merge.restoring_side {
             let file = [target, source][side];
-            let writes = self.keep_file(merge, file, [Some(side), mode_side, content_side], false);
+            let writes = self.keep_file(merge, file, [Some(side), mode_side, content_side]);
             self.writes.push(writes);
             return Ok(Vec::from_iter(match lines {
                 Some(lines) => Some(self.replace_text(merge, file, &lines)?),
                 None => self.copy_text(merge, file, content_side.unwrap_or(side))?,
             }));
         }
-        if target != source && content_side.is_none() && lines.is_none() {
+        if target != source
+            && ((lines.is_none() && (content_side.is_none() || merge.has_three_texts()))
+                || merge.is_undecided()
+                || merge.doubts.has_conflict == [true; 2])
+        {
             return self.keep_both_files(merge, [target, source]);
         }
         // Keeping the only changed file spares a copy, which a concurrent edit of the original would double.
@@ -120,6 +157,7 @@ impl<S: Source> WritePlanner<'_, S> {
         let mut files = [(target, 0), (source, 1)];
         files.sort_by_key(|&(file, side)| {
             (
+                !merge.doubts.has_conflict[side],
                 !self.is_visible(file),
                 is_unchanged(side),
                 self.prefers_target && side != 0,
@@ -129,19 +167,27 @@ impl<S: Source> WritePlanner<'_, S> {
         let [kept, other] = files.map(|(file, _)| file);
         let path_side = merge.select_side(|version| &version.path);
         if kept != other {
-            if path_side.is_none() {
+            if path_side.is_none() || mode_side.is_none() {
                 return self.keep_both_files(merge, [target, source]);
             }
-            self.remove_file(other);
+            self.remove_file(other, Some(kept));
         }
         let mut writes = self.keep_file(
             merge,
             kept,
-            [path_side, mode_side.or(Some(0)), content_side],
-            kept > other && self.is_visible(other),
+            [
+                path_side.filter(|_| !keeps_registers),
+                mode_side.or(Some(0)).filter(|_| !keeps_registers),
+                content_side,
+            ],
         );
-        if mode_side.is_none()
-            && (merge.sides.iter().flatten()).any(|side| side.mode == FileMode::Symlink)
+        // The kept file stands for the other, so a concurrent removal of it must be a conflict.
+        if kept != other {
+            writes.ensure_change();
+        }
+        let modes = Vec::from_iter(merge.sides.iter().flatten().map(|side| side.mode));
+        if (mode_side.is_none() && modes.contains(&FileMode::Symlink))
+            || (keeps_registers && modes[0] != modes[1])
         {
             writes.add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
         }
@@ -152,14 +198,7 @@ impl<S: Source> WritePlanner<'_, S> {
             .all(|side| side.content.as_text().is_some());
         let check = if is_text && kept == other {
             let base = merge.base.as_ref().and_then(|base| base.content.as_text());
-            let (state, base) = (self.get_union_state(kept), base.unwrap_or_default());
-            Some((self.document).check_text_with_base(
-                &state,
-                self.versions,
-                self.sides,
-                self.clock,
-                base,
-            )?)
+            Some(self.check_text(merge, kept, base.unwrap_or_default())?)
         } else if let Some(lines) = lines {
             Some(self.replace_text(merge, kept, &lines)?)
         } else if let Some(side) = content_side {
@@ -179,61 +218,93 @@ impl<S: Source> WritePlanner<'_, S> {
         file: FileId,
         side: usize,
     ) -> Result<Option<FileCheck>> {
-        if merge.base == merge.sides[side] {
-            self.remove_file(file);
+        let mut clocks = [self.sides.target, self.sides.source];
+        clocks.rotate_left(side);
+        let is_undecided = merge.is_undecided()
+            || merge.doubts.is_existence_doubtful
+            || self.document.index.is_kept_deliberately(file, clocks);
+        if merge.base == merge.sides[side] && !is_undecided {
+            self.remove_file(file, None);
             return Ok(None);
         }
-        let mut writes = self.keep_file(merge, file, [Some(side); 3], false);
-        if merge.base.is_some() {
+        let mut writes = self.keep_file(merge, file, [Some(side); 3]);
+        let has_user_removal = self.has_user_removal(file, side);
+        if merge.base.is_some() || is_undecided || has_user_removal {
             writes.add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
         }
         self.writes.push(writes);
-        self.copy_text(merge, file, side)
+        // A removal is no deletion of lines, so the edits before it return with the file.
+        match merge.base.as_ref().and_then(|base| base.content.as_text()) {
+            Some(base) if has_user_removal && self.get_union_state(file).entry.blob.is_none() => {
+                self.check_text(merge, file, base).map(Some)
+            }
+            _ => self.copy_text(merge, file, side),
+        }
+    }
+
+    /// Merges the lines of `file`, which both sides have edited in place.
+    fn check_text(&mut self, merge: &PathMerge, file: FileId, base: &str) -> Result<FileCheck> {
+        let (state, base) = (self.get_union_state(file), (base, &merge.doubts.lines));
+        (self.document).check_text_with_base(&state, self.versions, self.sides, self.clock, base)
     }
 
     /// If an earlier merge has copied edits from one of `files` to the other, the union has them in
-    /// both. The first file then gets the text of its side.
+    /// both, and git may have deleted lines of either. Such a file gets the text of its side.
     fn keep_both_files(&mut self, merge: &PathMerge, files: [FileId; 2]) -> Result<Vec<FileCheck>> {
-        let mut writes = files.map(|file| self.keep_file(merge, file, [None; 3], false));
+        let mut writes = files.map(|file| self.keep_file(merge, file, [None; 3]));
         let [target, source] = files.map(|file| self.get_union_state(file));
         let path_writes = [target.path_write, source.path_write];
         let is_collision = target.entry.path == source.entry.path
             && self
                 .sides
                 .joins_deltas(&self.document.index.graph, &path_writes);
-        if !is_collision {
-            writes[1].add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
+        // The collision ends with either file, but the return of a removed one remains to be decided.
+        let is_revived = files.map(|file| !self.is_visible(file));
+        for side in 0..2 {
+            if is_revived[side] || (side == 1 && !is_collision && !is_revived[0]) {
+                writes[side]
+                    .add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
+            }
         }
-        self.writes.extend(writes);
         let mut checks = Vec::new();
         for (side, file) in files.into_iter().enumerate() {
             let index = &self.document.index;
             let other = index.files.find_record(files[1 - side]);
             let clock = [self.sides.target, self.sides.source][side];
             let mut records = other.into_iter().flat_map(|other| &other.conflict_records);
-            if records.any(|(id, _)| {
-                index.graph.includes(self.clock, *id) && !index.graph.includes(clock, *id)
-            }) && self.get_union_state(file).entry.blob.is_none()
+            let is_unshared =
+                |id| index.graph.includes(self.clock, id) && !index.graph.includes(clock, id);
+            if (merge.has_git_writes || records.any(|(id, _)| is_unshared(*id)))
+                && self.get_union_state(file).entry.blob.is_none()
             {
-                checks.extend(self.copy_text(merge, file, side)?);
+                let check = self
+                    .copy_text(merge, file, side)?
+                    .filter(|check| !check.repairs.is_empty());
+                // Only the other file has the deleted edits, so a concurrent merge must not remove it.
+                if check.is_some() {
+                    writes[1 - side].ensure_change();
+                }
+                checks.extend(check);
             }
         }
-        checks.retain(|check| !check.repairs.is_empty());
+        self.writes.extend(writes);
         Ok(checks)
     }
 
-    /// Lists the conflicts of the file tree that `state` has in the union, and already had in a side.
-    fn list_open_conflicts(&self, state: &FileState) -> Vec<Conflict> {
-        let list_conflicts =
-            |clock, state| (self.document.create_finder(clock, None)).list_file_conflicts(state);
-        let sides = [self.sides.target, self.sides.source].into_iter();
-        let kinds = Vec::from_iter(
-            sides.flat_map(|side| list_conflicts(side, state).map(|conflict| conflict.kind)),
+    /// Returns whether a user has removed `file`, and `side` has not seen that.
+    fn has_user_removal(&self, file: FileId, side: usize) -> bool {
+        let (index, clock) = (
+            &self.document.index,
+            [self.sides.target, self.sides.source][side],
         );
-        let conflicts = list_conflicts(self.clock, state);
-        conflicts
-            .filter(|conflict| kinds.contains(&conflict.kind))
-            .collect()
+        let record = index.files.find_record(file).into_iter();
+        let mut removals =
+            record.flat_map(|record| record.removals.list_past_writes(&index.graph, self.clock));
+        removals.any(|&(id, ())| {
+            !index.graph.includes(clock, id)
+                && id.actor >= MIN_USER_ACTOR
+                && !index.is_git_write(id)
+        })
     }
 
     fn is_visible(&self, file: FileId) -> bool {
@@ -244,7 +315,7 @@ impl<S: Source> WritePlanner<'_, S> {
         (self.document.tree.compute_state(file, &self.document.index)).expect("a side has the file")
     }
 
-    fn remove_file(&mut self, file: FileId) {
+    fn remove_file(&mut self, file: FileId, replacement: Option<FileId>) {
         let operations = Vec::from_iter(
             self.is_visible(file)
                 .then_some(Operation::RemoveFile { file }),
@@ -253,23 +324,23 @@ impl<S: Source> WritePlanner<'_, S> {
             file,
             state: None,
             operations,
+            replacement,
         });
     }
 
     /// Makes `file` visible, with the path, the mode and the blob of the three `sides`, where they are set.
-    /// `is_contested` says that a concurrent merge may keep another file instead, and remove this one.
-    fn keep_file(
-        &self,
-        merge: &PathMerge,
-        file: FileId,
-        sides: [Option<usize>; 3],
-        is_contested: bool,
-    ) -> FileWrites {
+    fn keep_file(&self, merge: &PathMerge, file: FileId, sides: [Option<usize>; 3]) -> FileWrites {
         let (mut state, mut operations) = (self.get_union_state(file), Vec::new());
-        let open_conflicts = self.list_open_conflicts(&state);
-        let has_binary_conflict = (self.document.create_finder(self.clock, None))
-            .list_file_conflicts(&state)
-            .any(|conflict| conflict.kind == ConflictKind::Binary);
+        let open_conflicts = self
+            .document
+            .list_open_conflicts(&state, self.sides, self.clock);
+        let finder = self.document.create_finder(self.clock, None);
+        let kinds = Vec::from_iter(
+            finder
+                .list_file_conflicts(&state)
+                .map(|conflict| conflict.kind),
+        );
+        let has_conflict = |kind| kinds.contains(&kind);
         let find_open = |kind| open_conflicts.iter().find(|conflict| conflict.kind == kind);
         let (graph, entry) = (&self.document.index.graph, &mut state.entry);
         let [path, mode, blob] = sides.map(|side| Some(&merge.group.states[side?].as_ref()?.entry));
@@ -284,13 +355,23 @@ impl<S: Source> WritePlanner<'_, S> {
         // A change that follows a removal undoes it, and one that follows competing writes ends their conflict.
         // A conflict that a side has shown is left to its users.
         let ends_conflict = |kind, has_writes: bool| has_writes && find_open(kind).is_none();
+        // A concurrent merge may copy an earlier value from the other file, so the later one needs a write too.
+        let other_files = merge.group.files.iter().filter(|&&other| other != file);
+        let other_records =
+            other_files.filter_map(|&other| self.document.index.files.find_record(other));
+        let has_copied_path = other_records.into_iter().any(|record| {
+            let writes = record.path.list_writes(graph, self.clock).into_iter();
+            let mut renames = writes.filter(|(id, _)| record.id != FileId::Created(*id));
+            renames.any(|(id, _)| {
+                graph.includes(self.sides.target, *id) != graph.includes(self.sides.source, *id)
+            })
+        });
         if !self.is_visible(file)
-            || is_contested
             || mode.is_some_and(|side| {
                 side.mode != entry.mode
                     || ends_conflict(
                         ConflictKind::EditRemove,
-                        removal_count > 0 || self.document.has_type_conflict(file, self.clock),
+                        removal_count > 0 || has_conflict(ConflictKind::EditRemove),
                     )
             })
         {
@@ -301,7 +382,9 @@ impl<S: Source> WritePlanner<'_, S> {
             });
         }
         if let Some(side) = path.filter(|side| {
-            side.path != entry.path || ends_conflict(ConflictKind::Rename, path_count > 1)
+            side.path != entry.path
+                || has_copied_path
+                || ends_conflict(ConflictKind::Rename, path_count > 1)
         }) {
             entry.path = side.path.clone();
             operations.push(Operation::RenameFile {
@@ -310,7 +393,8 @@ impl<S: Source> WritePlanner<'_, S> {
             });
         }
         // Repeating the only blob write would compete with a teammate's concurrent one.
-        let has_competing_blob = blob_count > 1 || (blob_count > 0 && has_binary_conflict);
+        let has_competing_blob =
+            blob_count > 1 || (blob_count > 0 && has_conflict(ConflictKind::Binary));
         if let Some(side) = blob.filter(|side| {
             side.blob != entry.blob || ends_conflict(ConflictKind::Binary, has_competing_blob)
         }) {
@@ -320,17 +404,12 @@ impl<S: Source> WritePlanner<'_, S> {
                 blob: side.blob,
             });
         }
-        let mut writes = FileWrites {
+        FileWrites {
             file,
             state: Some(state),
             operations,
-        };
-        if let Some(conflict) = find_open(ConflictKind::EditRemove)
-            && !writes.operations.is_empty()
-        {
-            writes.add_conflict(conflict.kind, conflict.deltas.clone());
+            replacement: None,
         }
-        writes
     }
 
     /// Returns the last change or removal of each side.
@@ -342,7 +421,16 @@ impl<S: Source> WritePlanner<'_, S> {
             (ids.max_by_key(|&id| self.document.index.get_order_key(id)))
                 .or(version.first().copied())
         });
-        sides.collect()
+        let sides = Frontier::from_iter(sides);
+        // A resolution in one side may follow both changes, and would clear the conflict in advance.
+        match self.sides.joins_deltas(&self.document.index.graph, &sides) {
+            true => sides,
+            false => self
+                .versions
+                .iter()
+                .flat_map(|version| version.iter().copied())
+                .collect(),
+        }
     }
 
     /// Gives `file` the text of `side`, unless that is binary.
@@ -442,6 +530,67 @@ impl<S: Source> WritePlanner<'_, S> {
 }
 
 impl<S: Source> Document<S> {
+    /// Lists the conflicts of the file tree that `state` has in one of `sides`, unless the other has ended them.
+    /// `clock` is their union.
+    fn list_open_conflicts(
+        &self,
+        state: &FileState,
+        sides: MergeSides,
+        clock: Clock,
+    ) -> Vec<Conflict> {
+        let clocks = [sides.target, sides.source];
+        let conflicts = clocks.map(|clock| {
+            Vec::from_iter(self.create_finder(clock, None).list_file_conflicts(state))
+        });
+        let kinds = Vec::from_iter(conflicts.iter().flatten().map(|conflict| conflict.kind));
+        let remaining = self.create_finder(clock, None).list_file_conflicts(state);
+        let remaining = remaining.filter(|conflict| kinds.contains(&conflict.kind));
+        remaining
+            .chain(select_open_conflicts(&self.index.graph, clocks, conflicts).concat())
+            .collect()
+    }
+
+    /// Any change of a file ends its `edit_remove` conflict, and so does its replacement. This adds to
+    /// `writes` the records that keep those of `sides` listed. The tree must be at their union, `clock`.
+    pub(in crate::query) fn carry_conflicts(
+        &self,
+        writes: &mut Vec<FileWrites>,
+        sides: MergeSides,
+        clock: Clock,
+    ) {
+        for index in 0..writes.len() {
+            let FileWrites {
+                file,
+                state,
+                operations,
+                replacement,
+            } = &writes[index];
+            if !operations.is_empty()
+                && let Some(kept) = replacement.or(state.as_ref().map(|_| *file))
+                && let Some(old_state) = self.tree.compute_state(*file, &self.index)
+                && let Some(conflict) = (self
+                    .list_open_conflicts(&old_state, sides, clock)
+                    .into_iter())
+                .find(|conflict| conflict.kind == ConflictKind::EditRemove)
+            {
+                let kept_index = writes
+                    .iter()
+                    .position(|writes| writes.file == kept)
+                    .unwrap_or_else(|| {
+                        let state = self.tree.find_claim(kept).cloned();
+                        writes.push(FileWrites {
+                            file: kept,
+                            state,
+                            operations: Vec::new(),
+                            replacement: None,
+                        });
+                        writes.len() - 1
+                    });
+                writes[kept_index].add_conflict(conflict.kind, conflict.deltas);
+            }
+        }
+    }
+
     /// Returns the writes of `merges`. `sides` are the clocks of `versions`.
     pub(in crate::query) fn plan_path_merges(
         &mut self,

@@ -31,7 +31,7 @@ pub(super) struct ConflictSides<'a> {
 }
 
 /// Lists the deltas that inserted and deleted the character at `index` of `fragment`.
-fn list_edits<'a>(
+pub(in crate::query) fn list_edits<'a>(
     fragment: &Fragment<'a>,
     index: u32,
 ) -> (Option<DeltaId>, impl Iterator<Item = DeltaId> + use<'a>) {

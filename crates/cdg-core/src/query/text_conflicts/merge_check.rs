@@ -5,10 +5,10 @@
 
 use std::ops::Range;
 
-use cdg_delta::Certainty;
+use cdg_delta::{Certainty, FileId};
 use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use cdg_text::Weave;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::duplicates::{Insertions, find_duplicates};
 use super::edit_map::EditMap;
@@ -16,9 +16,10 @@ use super::excerpts::{
     Excerpt, Replacement, apply_replacements, compute_visible_range, read_excerpts,
     select_replacements,
 };
+use super::line_counts::LineEvidence;
+use super::mismatches::{Decision, MergeTexts, SharedLine, TextHistory};
 use super::overlap_finder::{Overlap, find_nearest_effects, list_merge_edits};
 use super::repairs::{Repair, list_repairs};
-use super::three_way::{SharedLine, find_mismatches};
 use crate::index::Index;
 use crate::query::join_ranges;
 use crate::query::lines::Lines;
@@ -66,8 +67,8 @@ struct FileChecker<'a> {
     length: u32,
     /// Replaces the whole text at `base`. A mismatch that is no conflict is then repaired.
     base_text: Option<&'a str>,
-    /// As for [`find_mismatches`].
-    is_criss_cross: bool,
+    /// It is set if git or a merge has edited the file.
+    evidence: Option<&'a LineEvidence>,
     /// As for [`find_duplicates`].
     is_git_copy: &'a dyn Fn(DeltaId) -> bool,
     /// Returns whether git or a merge wrote a delta, which may thus replace text by a copy.
@@ -91,7 +92,11 @@ impl FileChecker<'_> {
         state: &FileState,
         [smaller, larger]: [Clock; 2],
     ) -> Result<FileCheck> {
-        let changes = self.list_changes(smaller, larger)?;
+        // Line counts apply to a whole file.
+        let changes = match self.evidence {
+            Some(_) => std::iter::once(0..self.length).collect(),
+            None => self.list_changes(smaller, larger)?,
+        };
         let mut check = FileCheck::new(state.clone());
         let mut deleted_count = 0;
         for (excerpt, windows) in self.read_windows(&changes)? {
@@ -199,7 +204,9 @@ impl FileChecker<'_> {
             replacements.map(|list| apply_replacements(lines, &window, list));
         let is_base_unchanged = self.base_text == Some(&base);
         let base = self.base_text.unwrap_or(&base);
-        if (source == base && target == lines.text) || (target == base && source == lines.text) {
+        if ((source == base && target == lines.text) || (target == base && source == lines.text))
+            && self.evidence.is_none()
+        {
             return Ok(());
         }
         let [_, side_replacements @ ..] = replacements;
@@ -218,54 +225,84 @@ impl FileChecker<'_> {
             text: String::new(),
         }));
         let text = apply_replacements(lines, &window, &deletions);
-        let mismatches =
-            find_mismatches(base, [&target, &source], &text, self.is_criss_cross, || {
-                let [target_replacements, source_replacements] = side_replacements;
-                list_shared_lines(
-                    lines,
-                    [
-                        (&text, &deletions),
-                        (&target, target_replacements),
-                        (&source, source_replacements),
-                    ],
-                )
-            });
+        let result_lines = Lines::with_start(&text, window.start);
+        // The duplicates at both ends belong to the range.
+        let get_union_range = |lines: &Range<usize>| {
+            let Range { start, end } = result_lines.get_range(lines);
+            restore_offset(start, &deletions)..restore_offset(end + 1, &deletions) - 1
+        };
+        let texts = MergeTexts::new(base, [&target, &source], &text);
+        // If an earlier merge has doubled a line, each side has meant to keep one copy.
+        let mut crossed_lines = texts.list_crossed_lines();
+        if !crossed_lines.is_empty() && !self.has_deleted_concurrent_text(window.clone())? {
+            crossed_lines.clear();
+        }
+        let [target_replacements, source_replacements] = side_replacements;
+        let (evidence, mut history) = (
+            self.evidence,
+            WindowHistory {
+                checker: self,
+                lines,
+                versions: [
+                    (&text, &deletions),
+                    (&target, target_replacements),
+                    (&source, source_replacements),
+                ],
+                get_union_range: &get_union_range,
+                is_base_unchanged,
+            },
+        );
+        let mismatches = texts.find_mismatches(evidence, crossed_lines, &mut history)?;
         if !mismatches.is_empty() {
             let edits = EditMap::build(self.weave, graph, self.clock, lines)?;
-            let result_lines = Lines::with_start(&text, window.start);
-            let (side_lines, mut shift) = (
-                [&target, &source].map(|text| Lines::new(text)),
-                -i64::from(*deleted_count),
-            );
+            let side_lines = [&target, &source].map(|text| Lines::new(text));
+            let mut shift = -i64::from(*deleted_count);
             for mismatch in mismatches {
                 let Range { start, end } = result_lines.get_range(&mismatch.lines);
-                // The duplicates at both ends belong to the range.
-                let range =
-                    restore_offset(start, &deletions)..restore_offset(end + 1, &deletions) - 1;
-                // Where no text is a copy, the IDs prove that the line diff has matched the wrong lines.
-                if let Some(expected) = mismatch.expected.filter(|_| self.base_text.is_some())
-                    && (!(mismatch.is_misaligned && is_base_unchanged)
-                        || self.has_rewrite(range.clone())?)
-                {
-                    let repairs =
-                        list_repairs(&result_lines, mismatch.lines, &expected, &side_lines);
-                    shift += repairs.iter().map(Repair::get_length_change).sum::<i64>();
-                    check.repairs.extend(repairs);
-                    continue;
+                let (start, range) = (i64::from(start) + shift, get_union_range(&mismatch.lines));
+                let repairs = match &mismatch.decision {
+                    Decision::Repair(expected) => {
+                        list_repairs(&result_lines, mismatch.lines, expected, &side_lines)
+                    }
+                    // A line is lost only if git or a merge has deleted some of it.
+                    Decision::Conflict { missing_lines }
+                        if self.base_text.is_some()
+                            && self.has_rewrite(range.clone(), self.clock)? =>
+                    {
+                        let lost_lines = missing_lines.iter().copied().filter(|&(side, line)| {
+                            let text = side_lines[side].get_line(line).trim_end_matches('\n');
+                            let deletions = select_replacements(side_replacements[side], &range);
+                            (deletions
+                                .iter()
+                                .flat_map(|deletion| deletion.text.split('\n')))
+                            .any(|part| part == text || (!part.is_empty() && text.contains(part)))
+                        });
+                        let end = mismatch.lines.end;
+                        list_repairs(
+                            &result_lines,
+                            end..end,
+                            &Vec::from_iter(lost_lines),
+                            &side_lines,
+                        )
+                    }
+                    _ => Vec::new(),
+                };
+                shift += repairs.iter().map(Repair::get_length_change).sum::<i64>();
+                check.repairs.extend(repairs);
+                if let Decision::Conflict { .. } = mismatch.decision {
+                    let (effects, _) = find_nearest_effects(
+                        graph,
+                        &edits,
+                        lines,
+                        &lines.find_lines(&range),
+                        self.sides,
+                    );
+                    let sides = list_merge_edits(graph, effects, self.versions);
+                    check
+                        .regions
+                        .push(start as u32..(i64::from(end) + shift) as u32);
+                    (check.overlaps).push(Overlap::new(graph, &edits, lines, range, sides));
                 }
-                let (effects, _) = find_nearest_effects(
-                    graph,
-                    &edits,
-                    lines,
-                    &lines.find_lines(&range),
-                    self.sides,
-                );
-                let sides = list_merge_edits(graph, effects, self.versions);
-                let [start, end] = [start, end].map(|offset| (i64::from(offset) + shift) as u32);
-                check.regions.push(start..end);
-                check
-                    .overlaps
-                    .push(Overlap::new(graph, &edits, lines, range, sides));
             }
         }
         *deleted_count += duplicates
@@ -276,15 +313,36 @@ impl FileChecker<'_> {
         Ok(())
     }
 
-    /// Returns whether a rewrite that only one side has inserted or deleted text in `range`.
-    fn has_rewrite(&mut self, range: Range<u32>) -> Result<bool> {
+    /// Returns whether the sides have deleted, in `range`, text of the base from concurrent insertions.
+    fn has_deleted_concurrent_text(&mut self, range: Range<u32>) -> Result<bool> {
+        let (graph, mut insertions) = (self.graph, Vec::new());
+        self.weave
+            .visit_range_fragments(graph, self.clock, range, |fragment| {
+                let get_count = |actor| graph.get_included_count(self.base, actor);
+                if !fragment.deleters.is_empty()
+                    && !compute_visible_range(&fragment, get_count).is_empty()
+                {
+                    insertions.extend(fragment.span.origin);
+                }
+            })?;
+        insertions.sort_by_cached_key(|&id| graph.get_depth(id));
+        Ok(insertions
+            .windows(2)
+            .any(|pair| !graph.is_ancestor(pair[0], pair[1])))
+    }
+
+    /// Returns whether a rewrite that `clock` has, and the base lacks, inserted or deleted text in `range`.
+    fn has_rewrite(&mut self, range: Range<u32>, clock: Clock) -> Result<bool> {
         let (graph, mut is_found) = (self.graph, false);
         self.weave
             .visit_range_fragments(graph, self.clock, range, |fragment| {
                 let deletions = fragment.deleters.iter().map(|deleter| deleter.id);
                 is_found = is_found
-                    || (deletions.chain(fragment.span.origin))
-                        .any(|id| !graph.includes(self.base, id) && (self.is_rewrite)(id));
+                    || (deletions.chain(fragment.span.origin)).any(|id| {
+                        graph.includes(clock, id)
+                            && !graph.includes(self.base, id)
+                            && (self.is_rewrite)(id)
+                    });
             })?;
         Ok(is_found)
     }
@@ -303,6 +361,35 @@ impl FileChecker<'_> {
             })?;
         insertions.values_mut().for_each(join_ranges);
         Ok(insertions)
+    }
+}
+
+struct WindowHistory<'a, 'b> {
+    checker: &'a mut FileChecker<'b>,
+    lines: &'a Lines<'a>,
+    /// As for [`list_shared_lines`].
+    versions: [(&'a str, &'a [Replacement]); 3],
+    get_union_range: &'a dyn Fn(&Range<usize>) -> Range<u32>,
+    /// Whether the three-way base is the text of the common ancestors.
+    is_base_unchanged: bool,
+}
+
+impl TextHistory for WindowHistory<'_, '_> {
+    fn list_shared_lines(&self) -> Vec<SharedLine> {
+        list_shared_lines(self.lines, self.versions)
+    }
+
+    fn has_rewrite(&mut self, lines: &Range<usize>, side: Option<usize>) -> Result<bool> {
+        let FileChecker { sides, clock, .. } = *self.checker;
+        let clock = side.map_or(clock, |side| [sides.target, sides.source][side]);
+        self.checker
+            .has_rewrite((self.get_union_range)(lines), clock)
+    }
+
+    /// Where no text is a copy, the IDs prove that the line diff has matched the wrong lines.
+    fn can_repair(&mut self, lines: &Range<usize>, is_misaligned: bool) -> Result<bool> {
+        Ok(self.checker.base_text.is_some()
+            && (!(is_misaligned && self.is_base_unchanged) || self.has_rewrite(lines, None)?))
     }
 }
 
@@ -377,7 +464,7 @@ impl<S: Source> Document<S> {
         versions: &[Frontier; 2],
         sides: MergeSides,
         clock: Clock,
-        base_text: &str,
+        (base_text, evidence): (&str, &LineEvidence),
     ) -> Result<FileCheck> {
         let base = intersect_clocks(&mut self.index.graph, &[sides.source, sides.target])?;
         let git_causes = self.list_git_copy_causes(sides)?;
@@ -391,11 +478,6 @@ impl<S: Source> Document<S> {
                 std::slice::from_ref(&range),
                 &ancestors,
             )?;
-            let has_own_merge = |side, other_side| {
-                (index.files.find_record(state.entry.file).into_iter())
-                    .flat_map(|file| &file.conflict_records)
-                    .any(|(id, _)| graph.includes(side, *id) && !graph.includes(other_side, *id))
-            };
             let mut checker = FileChecker {
                 weave,
                 graph,
@@ -406,17 +488,8 @@ impl<S: Source> Document<S> {
                 length: range.end,
                 base_text: Some(base_text),
                 is_git_copy: &|delta| has_exact_cause(index, delta, &git_causes),
-                is_rewrite: &|delta| {
-                    let mut files = index.files.find_record(state.entry.file).into_iter();
-                    index.is_git_write(delta)
-                        || files.any(|file| {
-                            file.list_writing_merges(graph, clock, delta)
-                                .next()
-                                .is_some()
-                        })
-                },
-                is_criss_cross: has_own_merge(sides.target, sides.source)
-                    && has_own_merge(sides.source, sides.target),
+                is_rewrite: &|delta| index.is_rewrite(state.entry.file, clock, delta),
+                evidence: Some(evidence),
             };
             let mut check = FileCheck::new(state.clone());
             checker.check_window(
@@ -430,10 +503,11 @@ impl<S: Source> Document<S> {
     }
 
     /// Checks those of `states` whose text both `sides` changed. `sides` are the clocks of `versions`,
-    /// and `clock` is their union.
+    /// and `clock` is their union. `doubts` has the files that a merge has edited.
     pub(in crate::query) fn check_text_files(
         &mut self,
         mut states: Vec<FileState>,
+        doubts: &FxHashMap<FileId, LineEvidence>,
         versions: &[Frontier; 2],
         sides: MergeSides,
         clock: Clock,
@@ -481,8 +555,8 @@ impl<S: Source> Document<S> {
                 clock,
                 base_text: None,
                 is_git_copy: &|delta| has_exact_cause(index, delta, &git_causes),
-                is_rewrite: &|_| false,
-                is_criss_cross: false,
+                is_rewrite: &|delta| index.is_rewrite(state.entry.file, clock, delta),
+                evidence: doubts.get(&state.entry.file),
             };
             checker.check_file(state, sorted_sides)
         })

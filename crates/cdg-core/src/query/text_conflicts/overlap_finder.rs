@@ -76,6 +76,14 @@ fn list_mixed_lines(
     })
 }
 
+#[derive(PartialEq)]
+enum Comparison {
+    /// Both only delete the same characters.
+    Equal,
+    Compatible,
+    Conflicting,
+}
+
 struct Region {
     lines: Range<usize>,
     sides: Vec<DeltaId>,
@@ -101,6 +109,8 @@ pub(super) struct OverlapFinder<'a> {
     pub merges: &'a [CheckedMerge],
     /// For an actor, each merge in which only the source has some of its deltas.
     pub merges_by_actor: FxHashMap<ActorId, Vec<MergeSides>>,
+    /// For an actor, the greatest number of its deltas that both sides of a merge have.
+    pub shared_counts: FxHashMap<ActorId, u32>,
     pub keystrokes: &'a Keystrokes,
     /// The deltas that `keystrokes` lacks. Unless there are none, the result is invalid.
     pub missing_keystrokes: &'a mut Vec<DeltaId>,
@@ -195,13 +205,25 @@ pub(super) fn find_nearest_effects(
 
 impl OverlapFinder<'_> {
     /// Lists the overlaps that the rest of the file cannot change. `recorded_regions` are those of the
-    /// unresolved `merges`.
+    /// unresolved `merges`. `merge_races` have a merge's edit, and a concurrent one of the same text.
     pub fn find_overlaps(
         &mut self,
         recorded_regions: &[(&CheckedMerge, Range<u32>)],
+        merge_races: &[(Range<u32>, [DeltaId; 2])],
     ) -> Vec<Overlap> {
         let (mut regions, mut undecided_line) = self.find_unchecked_regions();
         regions.append(&mut self.find_recorded_regions(recorded_regions, &mut undecided_line));
+        for (range, sides @ [first, second]) in merge_races {
+            let lines = self.lines.find_lines(range);
+            if !self.is_complete && lines.end + 1 >= self.lines.get_count() {
+                undecided_line = undecided_line.min(lines.start);
+            } else if !self.is_settled(*first, *second) && !self.is_corrected(sides, &lines) {
+                regions.push(Region {
+                    lines,
+                    sides: sides.to_vec(),
+                });
+            }
+        }
         let convert_region = |region: Region| {
             let (range, sides) = (
                 self.lines.get_range(&region.lines),
@@ -340,36 +362,71 @@ impl OverlapFinder<'_> {
             return false;
         }
         // Of tips that made equal deletions, only the first is compared with the others.
-        let (spans, mut distinct_tips) = (&SpanIndex::new(spans, tips.len()), Vec::new());
+        let (index, mut distinct_tips) = (&SpanIndex::new(spans, tips.len()), Vec::new());
         'tips: for &tip in tips {
             for &other in &distinct_tips {
-                if has_common_descendant(graph, &[tip, other], self.resolutions)
-                    || self.is_checked(tip, other)
-                    || self.is_checked(other, tip)
-                {
-                    continue;
-                }
-                let [target, source] = [tip, other]
-                    .map(|id| graph.get_delta_clock(id).expect("the edit was ingested"));
-                let sides = MergeSides { target, source };
-                let effects = compute_effects(graph, spans, sides);
-                let [first, second] = &effects;
-                if !first.has_insertions
-                    && !second.has_insertions
-                    && first.deletions == second.deletions
-                {
-                    continue 'tips;
-                }
-                if !self.is_redundant(tip, first, second)
-                    && !self.is_redundant(other, second, first)
-                    && !self.is_live_typing(&effects, sides)
-                {
-                    return true;
+                match self.compare_edits(index, tip, other) {
+                    Comparison::Conflicting => return true,
+                    Comparison::Equal => continue 'tips,
+                    Comparison::Compatible => {}
                 }
             }
             distinct_tips.push(tip);
         }
-        false
+        // A merge does not check the edits that both of its sides have, and later edits may hide them.
+        let shared_edits = spans.iter().filter_map(|span| {
+            let last_sequence = self.get_shared_count(span.first_id.actor).checked_sub(1)?;
+            let id = span
+                .get_latest_id()
+                .min(DeltaId::new(span.first_id.actor, last_sequence));
+            (span.get_earliest_id() <= id).then_some(id)
+        });
+        let shared_edits = shared_edits.collect();
+        reduce_edits(graph, shared_edits).iter().any(|&other| {
+            (tips.iter()).any(|&tip| {
+                !graph.is_ancestor(other, tip)
+                    && self.compare_edits(index, tip, other) == Comparison::Conflicting
+            })
+        })
+    }
+
+    fn get_shared_count(&mut self, actor: ActorId) -> u32 {
+        *self.shared_counts.entry(actor).or_insert_with(|| {
+            let get_count = |clock| self.graph.get_included_count(clock, actor);
+            let sides = self.merges.iter().map(|merge| merge.sides);
+            let counts = sides.map(|sides| get_count(sides.target).min(get_count(sides.source)));
+            counts.max().unwrap_or(0)
+        })
+    }
+
+    /// Returns whether a resolution or a three-way check has seen the concurrent edits `first` and `second`.
+    fn is_settled(&mut self, first: DeltaId, second: DeltaId) -> bool {
+        has_common_descendant(self.graph, &[first, second], self.resolutions)
+            || self.is_checked(first, second)
+            || self.is_checked(second, first)
+    }
+
+    /// Compares what the concurrent edits `tip` and `other`, with their ancestors, did to `spans`.
+    fn compare_edits(&mut self, spans: &SpanIndex<'_>, tip: DeltaId, other: DeltaId) -> Comparison {
+        if self.is_settled(tip, other) {
+            return Comparison::Compatible;
+        }
+        let graph = self.graph;
+        let [target, source] =
+            [tip, other].map(|id| graph.get_delta_clock(id).expect("the edit was ingested"));
+        let sides = MergeSides { target, source };
+        let effects = compute_effects(graph, spans, sides);
+        let [first, second] = &effects;
+        if !first.has_insertions && !second.has_insertions && first.deletions == second.deletions {
+            Comparison::Equal
+        } else if self.is_redundant(tip, first, second)
+            || self.is_redundant(other, second, first)
+            || self.is_live_typing(&effects, sides)
+        {
+            Comparison::Compatible
+        } else {
+            Comparison::Conflicting
+        }
     }
 
     /// Returns whether `effect`, which ends with `tip`, is empty or only deletes duplicates that

@@ -1,5 +1,7 @@
 //! Lists the overlaps of files. A page reads only as much of a file's start as it needs.
 
+use std::ops::Range;
+
 use cdg_graph::{Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
@@ -8,9 +10,10 @@ use super::overlap_finder::{CheckedMerge, Keystrokes, Overlap, OverlapFinder};
 use crate::cache::ChunkPart;
 use crate::index::FileRecord;
 use crate::query::anchors::AnchoredRange;
+use crate::query::copies::{RootIndex, list_crossed_deletions};
 use crate::query::lines::Lines;
-use crate::query::merge_sides::{MergeSides, has_common_descendant};
-use crate::query::path_merge::decode_tree_conflict;
+use crate::query::merge_sides::{MergeSides, are_concurrent, has_common_descendant};
+use crate::query::merge_writes::is_check_record;
 use crate::tree::FileState;
 use crate::{Document, Error, FileReader, Result, Source};
 
@@ -31,6 +34,8 @@ pub(in crate::query) struct FileOverlaps {
 struct ConflictRecords {
     resolutions: Vec<DeltaId>,
     merges: Vec<CheckedMerge>,
+    /// The edits of the files that merges have replaced by this one.
+    replaced_files: RootIndex,
 }
 
 impl ConflictRecords {
@@ -41,7 +46,7 @@ impl ConflictRecords {
             let [target, source] = &record.sides;
             let mut tips = target.iter().chain(source.iter());
             if graph.includes(clock, id)
-                && decode_tree_conflict(&record).is_none()
+                && is_check_record(&record)
                 && tips.all(|&tip| graph.is_ancestor(tip, id))
             {
                 let sides = MergeSides {
@@ -55,23 +60,52 @@ impl ConflictRecords {
         Ok(Self {
             resolutions: resolutions.iter().map(|(id, ())| *id).collect(),
             merges,
+            replaced_files: RootIndex::default(),
         })
     }
 }
 
 impl FileReader<'_> {
+    /// Lists where a merge has copied or deduplicated text that another writer concurrently deleted or copied,
+    /// with those two deltas.
+    fn list_merge_races(
+        &mut self,
+        replaced_files: &RootIndex,
+    ) -> Result<Vec<(Range<u32>, [DeltaId; 2])>> {
+        let (index, clock, file) = (self.index, self.clock, self.state.entry.file);
+        let record = index.files.find_record(file).expect("the file has splices");
+        if index.list_editing_merges(record).next().is_none() {
+            return Ok(Vec::new());
+        }
+        let roots = RootIndex::read(index, (file, self.get_weave()), [clock, Clock::default()])?;
+        let copies = (roots.spans.iter().filter(|span| span.is_copy))
+            .filter_map(|span| Some((span, span.insertion?)));
+        let matches = copies.flat_map(|(span, copy)| {
+            let deletions = roots
+                .list_deletions(span)
+                .chain(replaced_files.list_deletions(span));
+            deletions.map(move |(range, deletion)| (range, [copy, deletion]))
+        });
+        let mut pairs = list_crossed_deletions(index, (record, self.get_weave()), clock)?;
+        pairs.extend(roots.list_double_copies(&index.graph));
+        pairs.extend(matches.filter(|(_, pair)| are_concurrent(&index.graph, *pair)));
+        Ok(pairs)
+    }
+
     /// Finds at least `limit` overlaps, or all. They are invalid if it adds to `missing_keystrokes`.
     fn find_overlaps(
         &mut self,
         ConflictRecords {
             resolutions,
             merges,
+            replaced_files,
         }: &ConflictRecords,
         keystrokes: &Keystrokes,
         missing_keystrokes: &mut Vec<DeltaId>,
         limit: usize,
     ) -> Result<FileOverlaps> {
         let (graph, clock, length) = (&self.index.graph, self.clock, self.get_length()?);
+        let merge_races = self.list_merge_races(replaced_files)?;
         let (weave, mut region_merges, mut anchors) = (self.get_weave(), Vec::new(), Vec::new());
         for merge in merges
             .iter()
@@ -107,10 +141,11 @@ impl FileReader<'_> {
                 resolutions,
                 merges,
                 merges_by_actor: FxHashMap::default(),
+                shared_counts: FxHashMap::default(),
                 keystrokes,
                 missing_keystrokes,
             };
-            let overlaps = finder.find_overlaps(&recorded_regions);
+            let overlaps = finder.find_overlaps(&recorded_regions, &merge_races);
             if is_complete || overlaps.len() >= limit {
                 return Ok(FileOverlaps {
                     overlaps,
@@ -147,7 +182,18 @@ impl<S: Source> Document<S> {
             let file = files
                 .find_record(state.entry.file)
                 .expect("the file has splices");
-            records.insert(file.id, ConflictRecords::collect(graph, file, clock)?);
+            let mut file_records = ConflictRecords::collect(graph, file, clock)?;
+            let replacements = self.index.list_replacements(file.id, clock);
+            let replaced_files =
+                Vec::from_iter(replacements.iter().map(|(_, replaced)| replaced.id));
+            if self.index.list_editing_merges(file).next().is_some() {
+                self.add_root_edits(
+                    &mut file_records.replaced_files,
+                    replaced_files,
+                    [clock, Clock::default()],
+                )?;
+            }
+            records.insert(state.entry.file, file_records);
         }
         let mut results = vec![FileOverlaps::default(); states.len()];
         let (mut pending_indexes, mut keystrokes) =

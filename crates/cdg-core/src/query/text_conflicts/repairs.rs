@@ -39,12 +39,11 @@ pub(in crate::query) fn list_repairs<'a>(
     expected: &[(usize, usize)],
     sides: &[Lines<'a>; 2],
 ) -> Vec<Repair> {
-    let get_line = |text: &Lines<'a>, line: usize| text.get_text(text.get_range(&(line..line + 1)));
-    let old = Vec::from_iter(lines.clone().map(|line| get_line(merged, line)));
+    let old = Vec::from_iter(lines.clone().map(|line| merged.get_line(line)));
     let new = Vec::from_iter(
         expected
             .iter()
-            .map(|&(side, line)| get_line(&sides[side], line)),
+            .map(|&(side, line)| sides[side].get_line(line)),
     );
     let repairs = diff_lines(&old, &new).into_iter().map(|hunk| {
         let blocks = expected[hunk.new].chunk_by(|left, right| (left.0, left.1 + 1) == *right);

@@ -1,0 +1,324 @@
+//! Relates the copies that merges have inserted to the deletions of their originals.
+//!
+//! A deletion names characters, so it misses their copies. Each copy names its origin, and all
+//! characters with one *root* are the same text for a user.
+
+use std::ops::Range;
+
+use cdg_delta::{CharacterId, FileId};
+use cdg_graph::{Clock, DeltaId, Graph};
+use cdg_text::{Fragment, Weave};
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use super::characters::visit_indexed_fragments;
+use super::merge_sides::are_concurrent;
+use super::text_conflicts::list_edits;
+use crate::index::{FileRecord, Index};
+use crate::{Document, Result, Source};
+
+/// The file and the delta in which a text was first written. Imported text has no delta.
+type Root = (FileId, Option<DeltaId>);
+
+/// The offsets of a part of a span, and the delta that has deleted or copied the same text.
+pub(super) type Match = (Range<u32>, DeltaId);
+
+/// Ranges of the text of roots, each with the delta that deleted or copied it.
+#[derive(Default)]
+struct RootRanges(FxHashMap<Root, Vec<(Range<u32>, DeltaId)>>);
+
+/// Visible characters of one delta.
+pub(super) struct RootSpan {
+    pub insertion: Option<DeltaId>,
+    offset: u32,
+    /// The root of their origin, if they have one, or else their own.
+    original: (Root, Range<u32>),
+    /// Their own root, if a user or git has restored them. No earlier deletion then applies to them.
+    restored: Option<(Root, Range<u32>)>,
+    /// Whether a merge has inserted them.
+    pub is_copy: bool,
+}
+
+/// The text of a file at one version, by root.
+#[derive(Default)]
+pub(super) struct RootIndex {
+    pub spans: Vec<RootSpan>,
+    /// Those of users. Neither git's nor a merge's deletion of one copy applies to the others.
+    deletions: RootRanges,
+    /// The text of `deletions`, with a line break after each gap.
+    pub deleted_text: String,
+    /// Those of merges, visible or not.
+    copies: RootRanges,
+}
+
+/// Characters of a fragment that one delta inserted, and the same deltas deleted.
+struct Part {
+    /// In the fragment.
+    indexes: Range<u32>,
+    /// The number of visible characters before it.
+    offset: u32,
+    insertion: Option<DeltaId>,
+    deleters: SmallVec<[DeltaId; 2]>,
+}
+
+/// Replicas divide a text into different fragments, but the parts of each character are equal.
+fn list_parts<'a>(fragment: &'a Fragment<'_>) -> impl Iterator<Item = Part> + 'a {
+    let is_uniform =
+        !fragment.span.is_typed && fragment.deleters.iter().all(|deleter| deleter.step == 0);
+    let length = if is_uniform { fragment.span.length } else { 1 };
+    (0..fragment.span.length)
+        .step_by(length as usize)
+        .map(move |index| {
+            let (insertion, deleters) = list_edits(fragment, index);
+            Part {
+                indexes: index..index + length,
+                offset: fragment.offset + index * u32::from(fragment.deleters.is_empty()),
+                insertion,
+                deleters: deleters.collect(),
+            }
+        })
+}
+
+impl RootRanges {
+    fn add_range(&mut self, root: Root, indexes: &Range<u32>, delta: DeltaId) {
+        self.0
+            .entry(root)
+            .or_default()
+            .push((indexes.clone(), delta));
+    }
+
+    fn list_matches<'a>(
+        &'a self,
+        (root, indexes): &'a (Root, Range<u32>),
+        offset: u32,
+    ) -> impl Iterator<Item = Match> + 'a {
+        self.0
+            .get(root)
+            .into_iter()
+            .flatten()
+            .filter_map(move |(other, delta)| {
+                let (start, end) = (other.start.max(indexes.start), other.end.min(indexes.end));
+                let get_offset = |index: u32| offset + (index - indexes.start);
+                (start < end).then(|| (get_offset(start)..get_offset(end), *delta))
+            })
+    }
+}
+
+impl RootIndex {
+    pub fn list_deletions<'a>(&'a self, span: &'a RootSpan) -> impl Iterator<Item = Match> + 'a {
+        (self.deletions).list_matches(
+            span.restored.as_ref().unwrap_or(&span.original),
+            span.offset,
+        )
+    }
+
+    pub fn list_copies<'a>(&'a self, span: &'a RootSpan) -> impl Iterator<Item = Match> + 'a {
+        self.copies.list_matches(&span.original, span.offset)
+    }
+
+    /// Lists the visible text that has a concurrent, visible copy, with the deltas that inserted the two.
+    pub fn list_double_copies(&self, graph: &Graph) -> Vec<(Range<u32>, [DeltaId; 2])> {
+        let (mut visible_text, mut pairs) = (RootRanges::default(), Vec::new());
+        let spans = self
+            .spans
+            .iter()
+            .filter_map(|span| Some((span, span.insertion?)));
+        let spans = spans.filter(|(span, _)| span.is_copy || span.restored.is_some());
+        let copies = FxHashSet::from_iter(
+            spans
+                .clone()
+                .filter(|(span, _)| span.is_copy)
+                .map(|(_, id)| id),
+        );
+        (spans.clone())
+            .for_each(|(span, id)| visible_text.add_range(span.original.0, &span.original.1, id));
+        for (span, id) in spans {
+            let matches = visible_text.list_matches(&span.original, span.offset);
+            let matches = matches.filter(|(_, other)| {
+                (span.is_copy || copies.contains(other)) && are_concurrent(graph, [id, *other])
+            });
+            pairs.extend(matches.map(|(range, other)| (range, [id, other])));
+        }
+        pairs
+    }
+
+    /// Reads `file` at `clock`, without the deletions and the copies that `other_clock` has too.
+    pub fn read(
+        index: &Index,
+        (file, weave): (FileId, &mut Weave),
+        [clock, other_clock]: [Clock; 2],
+    ) -> Result<Self> {
+        let (graph, record) = (&index.graph, index.files.find_record(file));
+        let is_by_merge = |id| record.is_some_and(|record| record.is_merge_write(graph, clock, id));
+        let (mut roots, mut user_deletions) = (Self::default(), FxHashMap::default());
+        let mut deleted_ranges = Vec::new();
+        visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
+            for Part {
+                indexes,
+                offset,
+                insertion,
+                mut deleters,
+            } in list_parts(&fragment)
+            {
+                let start = if fragment.span.is_typed {
+                    0
+                } else {
+                    first_index + indexes.start
+                };
+                let get_indexes = |first: u32| {
+                    let start = start.saturating_add(first);
+                    start..start.saturating_add(indexes.len() as u32)
+                };
+                let own = ((file, insertion), get_indexes(0));
+                let original = insertion
+                    .and_then(|id| index.get_attribution(id)?.origin.as_ref())
+                    .map(|origin| {
+                        let CharacterId { delta, offset } = origin.character;
+                        let is_import = index.imports.iter().any(|import| import.id == delta);
+                        (
+                            (origin.file, (!is_import).then_some(delta)),
+                            get_indexes(offset),
+                        )
+                    });
+                let copy = insertion.filter(|&id| original.is_some() && is_by_merge(id));
+                if let (Some(id), Some((root, indexes))) = (copy, &original)
+                    && !graph.includes(other_clock, id)
+                {
+                    roots.copies.add_range(*root, indexes, id);
+                }
+                if deleters.is_empty() {
+                    roots.spans.push(RootSpan {
+                        insertion,
+                        offset,
+                        restored: (original.is_some() && copy.is_none()).then(|| own.clone()),
+                        original: original.unwrap_or(own),
+                        is_copy: copy.is_some(),
+                    });
+                    continue;
+                }
+                deleters.retain(|&mut id| {
+                    !graph.includes(other_clock, id)
+                        && *(user_deletions.entry(id))
+                            .or_insert_with(|| !is_by_merge(id) && !index.is_git_write(id))
+                });
+                for (root, indexes) in original.iter().chain([&own]) {
+                    (deleters.iter()).for_each(|&id| roots.deletions.add_range(*root, indexes, id));
+                }
+                if !deleters.is_empty() {
+                    let content_start = fragment.content_start;
+                    deleted_ranges.push((
+                        offset,
+                        content_start + indexes.start..content_start + indexes.end,
+                    ));
+                }
+            }
+        })?;
+        for gap in deleted_ranges.chunk_by(|left, right| left.0 == right.0) {
+            roots.deleted_text +=
+                &(weave.read_content(gap.iter().map(|(_, range)| range.clone()))? + "\n");
+        }
+        Ok(roots)
+    }
+}
+
+impl<S: Source> Document<S> {
+    /// Adds to `roots` the deletions and the copies of `files`, as [`RootIndex::read`] finds them. The tree
+    /// must be at the first of `clocks`.
+    pub(super) fn add_root_edits(
+        &mut self,
+        roots: &mut RootIndex,
+        files: impl IntoIterator<Item = FileId>,
+        clocks: [Clock; 2],
+    ) -> Result<()> {
+        for file in files {
+            let Some(state) = self.tree.compute_state(file, &self.index) else {
+                continue;
+            };
+            let other = self.map_weave(&state, &clocks[..1], |index, weave, _| {
+                RootIndex::read(index, (file, weave), clocks)
+            })?;
+            roots.deleted_text += &other.deleted_text;
+            for (ranges, other) in [
+                (&mut roots.deletions, other.deletions),
+                (&mut roots.copies, other.copies),
+            ] {
+                for (root, list) in other.0 {
+                    ranges.0.entry(root).or_default().extend(list);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Finds where a merge has deleted one of two insertions at one position as a duplicate, while a writer who saw both
+/// deleted the other. Returns the visible text between them, with those two deletions.
+pub(super) fn list_crossed_deletions(
+    index: &Index,
+    (file, weave): (&FileRecord, &mut Weave),
+    clock: Clock,
+) -> Result<Vec<(Range<u32>, [DeltaId; 2])>> {
+    let (graph, mut parts, mut crossings) = (&index.graph, Vec::new(), Vec::new());
+    weave.visit_fragments(graph, clock, |fragment| {
+        // The first character of typed text is its oldest, and stands for the visible others.
+        parts.extend(list_parts(&fragment).take(if fragment.deleters.is_empty() {
+            1
+        } else {
+            usize::MAX
+        }));
+    })?;
+    let mut merge_writes = FxHashMap::default();
+    let mut is_by_merge = |id| {
+        *merge_writes
+            .entry(id)
+            .or_insert_with(|| file.is_merge_write(graph, clock, id))
+    };
+    // Whether `part` is deleted once the transaction of `deletion` has ended.
+    let has_deletion_of = |part: &Part, deletion: DeltaId| {
+        (part.deleters.iter())
+            .any(|&id| id.actor == deletion.actor || graph.is_ancestor(id, deletion))
+    };
+    for (position, duplicate) in parts.iter().enumerate() {
+        let is_duplicate =
+            !duplicate.deleters.is_empty() && duplicate.deleters.iter().all(|&id| is_by_merge(id));
+        let Some(insertion) = duplicate.insertion.filter(|_| is_duplicate) else {
+            continue;
+        };
+        let is_at_same_position = |part: &&Part| {
+            !part.deleters.is_empty()
+                || part
+                    .insertion
+                    .is_some_and(|id| !graph.is_ancestor(id, insertion))
+        };
+        let before = parts[..position]
+            .iter()
+            .rev()
+            .take_while(is_at_same_position);
+        for other in before.chain(parts[position + 1..].iter().take_while(is_at_same_position)) {
+            let Some(other_insertion) = other
+                .insertion
+                .filter(|&id| are_concurrent(graph, [id, insertion]))
+            else {
+                continue;
+            };
+            for &deletion in duplicate
+                .deleters
+                .iter()
+                .filter(|&&id| graph.is_ancestor(other_insertion, id))
+            {
+                for &other_deletion in &other.deleters {
+                    if graph.is_ancestor(insertion, other_deletion)
+                        && are_concurrent(graph, [deletion, other_deletion])
+                        && !has_deletion_of(other, deletion)
+                        && !has_deletion_of(duplicate, other_deletion)
+                    {
+                        let range =
+                            duplicate.offset.min(other.offset)..duplicate.offset.max(other.offset);
+                        crossings.push((range, [deletion, other_deletion]));
+                    }
+                }
+            }
+        }
+    }
+    Ok(crossings)
+}

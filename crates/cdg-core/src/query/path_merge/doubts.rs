@@ -1,0 +1,236 @@
+//! Finds what a base cannot decide, and the deletions that it does not show.
+//!
+//! - Common ancestors with several tips are a union that no merge has checked. It is right only
+//!   outside its conflicts.
+//! - A base may lack a line because git has deleted it, which a merge undoes. A user's deletion of that
+//!   line, or of its copy, then looks like the other side's insertion.
+
+use cdg_delta::FileId;
+use cdg_graph::{Clock, DeltaId, Graph};
+use rustc_hash::FxHashSet;
+
+use crate::query::copies::{Match, RootIndex};
+use crate::query::join_ranges;
+use crate::query::lines::Lines;
+use crate::query::merge_sides::has_common_descendant;
+use crate::query::text_conflicts::LineEvidence;
+use crate::query::text_conflicts::three_way::split_lines;
+use crate::{Conflict, ConflictKind, Document, Result, Source, Unit};
+
+#[derive(Default)]
+pub(in crate::query) struct Doubts {
+    pub lines: LineEvidence,
+    /// Whether the base has a conflict of the file tree, or competing modes.
+    pub is_file_doubtful: bool,
+    /// Whether the base has a file that a merge of its tips could have removed.
+    pub is_existence_doubtful: bool,
+    /// If both sides show a file, whether each lists a conflict of it that the other has not resolved.
+    pub has_conflict: [bool; 2],
+}
+
+/// Returns the `conflicts` of each side, without those that the other has ended: it has their deltas, and does
+/// not list them.
+pub(super) fn select_open_conflicts(
+    graph: &Graph,
+    clocks: [Clock; 2],
+    conflicts: [Vec<Conflict>; 2],
+) -> [Vec<Conflict>; 2] {
+    [0, 1].map(|side| {
+        let is_open = |conflict: &&Conflict| {
+            (conflict.deltas.iter()).any(|&id| !graph.includes(clocks[1 - side], id))
+                || conflicts[1 - side].iter().any(|other| {
+                    other.kind == conflict.kind
+                        && (other.kind != ConflictKind::Overlap || other.deltas == conflict.deltas)
+                })
+        };
+        conflicts[side].iter().filter(is_open).cloned().collect()
+    })
+}
+
+/// Lists those of `lines` that `matches` touch, or with `must_cover` those that they cover. Line breaks do
+/// not count, unless the line is empty.
+fn list_matching_lines(
+    lines: &Lines<'_>,
+    matches: impl Iterator<Item = Match>,
+    must_cover: bool,
+) -> Vec<String> {
+    let mut matches = Vec::from_iter(matches.map(|(range, _)| range));
+    join_ranges(&mut matches);
+    let mut indexes = Vec::new();
+    for range in matches {
+        indexes.extend(lines.find_lines(&range).filter(|&line| {
+            let start = lines.get_start(line);
+            let end = (start + 1).max(lines.get_start(line + 1).saturating_sub(1));
+            if must_cover {
+                range.start <= start && end <= range.end
+            } else {
+                range.start < end
+            }
+        }));
+    }
+    indexes.dedup();
+    indexes
+        .into_iter()
+        .map(|line| lines.get_line(line).into())
+        .collect()
+}
+
+impl<S: Source> Document<S> {
+    /// Lists the conflicts of `file` at `version`. It moves the tree.
+    fn list_file_conflicts(&mut self, version: &[DeltaId], file: FileId) -> Result<Vec<Conflict>> {
+        match self.find_entry(version, file)? {
+            Some(entry) => self.list_conflicts(version, Some(&entry.path), None, Unit::Scalar),
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// Returns the doubts about `files` in a merge of `sides`, whose common ancestors are `base`.
+    /// `shown_files` are those that the sides show. It moves the tree.
+    pub(in crate::query) fn find_doubts(
+        &mut self,
+        files: &[FileId],
+        shown_files: [Option<FileId>; 2],
+        base: &[DeltaId],
+        sides: [&[DeltaId]; 2],
+    ) -> Result<Doubts> {
+        let mut doubts = Doubts::default();
+        if base.len() > 1 {
+            self.add_union_doubts(&mut doubts, files, base)?;
+        }
+        let [Some(target), Some(source)] = shown_files else {
+            return Ok(doubts);
+        };
+        let conflicts = [
+            self.list_file_conflicts(sides[0], target)?,
+            self.list_file_conflicts(sides[1], source)?,
+        ];
+        let clocks = [self.get_clock(sides[0])?, self.get_clock(sides[1])?];
+        let conflicts = select_open_conflicts(&self.index.graph, clocks, conflicts);
+        let indexes = [
+            self.index_side(files, target, sides)?,
+            self.index_side(files, source, [sides[1], sides[0]])?,
+        ];
+        for (side, (text, index)) in indexes.iter().enumerate() {
+            let (lines, other) = (Lines::new(text), &indexes[1 - side].1);
+            doubts.has_conflict[side] = !conflicts[side].is_empty();
+            let ranges = (conflicts[side].iter())
+                .filter_map(|conflict| conflict.offset.zip(conflict.length));
+            let conflicting = ranges.flat_map(|(offset, length)| {
+                lines.find_lines(&(offset as u32..(offset + length) as u32))
+            });
+            (doubts.lines.conflicting[side])
+                .extend(conflicting.map(|line| lines.get_line(line).into()));
+            doubts.lines.deleted[side] = list_matching_lines(
+                &lines,
+                index
+                    .spans
+                    .iter()
+                    .flat_map(|span| other.list_deletions(span)),
+                false,
+            );
+            doubts.lines.copied[side] = list_matching_lines(
+                &lines,
+                index.spans.iter().flat_map(|span| other.list_copies(span)),
+                true,
+            );
+            let deleted_texts = FxHashSet::from_iter(other.deleted_text.lines());
+            let equal_lines = split_lines(text)
+                .into_iter()
+                .filter(|line| line.lines().any(|line| deleted_texts.contains(line)));
+            doubts
+                .lines
+                .equal_to_deleted
+                .extend(equal_lines.map(String::from));
+        }
+        Ok(doubts)
+    }
+
+    /// Adds what the several tips of `base` leave open about `files`.
+    fn add_union_doubts(
+        &mut self,
+        doubts: &mut Doubts,
+        files: &[FileId],
+        base: &[DeltaId],
+    ) -> Result<()> {
+        let mut claimants = Vec::new();
+        for &file in files {
+            let mut conflicts = self.list_file_conflicts(base, file)?;
+            let (clock, graph) = (self.check_out(base)?, &self.index.graph);
+            // Both sides have seen the outcome of deltas that one tip already had.
+            let is_new = |deltas: &[DeltaId]| !has_common_descendant(graph, deltas, base);
+            conflicts.retain(|conflict| {
+                conflict.kind == ConflictKind::PathCollision || is_new(&conflict.deltas)
+            });
+            let record = self.index.files.find_record(file);
+            let modes = record.and_then(|record| {
+                self.create_finder(clock, None)
+                    .find_competing_writes(&record.mode)
+            });
+            doubts.is_file_doubtful |= modes.is_some_and(|writes| is_new(&writes))
+                || conflicts
+                    .iter()
+                    .any(|conflict| conflict.kind != ConflictKind::Overlap);
+            if let Some(state) = self.tree.find_claim(file) {
+                claimants.extend(self.tree.paths.list_claimants(&state.entry.path));
+            }
+            for detail in self.describe_conflicts(base, &conflicts, Unit::Scalar)? {
+                let texts = detail.sides.into_iter().map(|side| side.text);
+                for text in texts.chain([detail.merged]).flatten() {
+                    doubts
+                        .lines
+                        .doubtful
+                        .extend(split_lines(&text).into_iter().map(String::from));
+                }
+            }
+        }
+        if doubts.is_file_doubtful {
+            let versions = self.read_file_versions(base, claimants.iter().copied().map(Some))?;
+            let texts = versions
+                .iter()
+                .flatten()
+                .filter_map(|version| version.content.as_text());
+            let line_sets =
+                Vec::from_iter(texts.map(|text| FxHashSet::from_iter(split_lines(text))));
+            let lines = (line_sets.iter().flatten())
+                .filter(|line| line_sets.iter().any(|set| !set.contains(*line)));
+            doubts
+                .lines
+                .doubtful
+                .extend(lines.map(|line| String::from(*line)));
+        }
+        for &tip in base
+            .iter()
+            .filter(|_| files.len() > 1 && !claimants.is_empty())
+        {
+            self.check_out(&[tip])?;
+            let exists = |&file: &FileId| self.tree.compute_state(file, &self.index).is_some();
+            let is_shown = |&file: &FileId| self.tree.find_claim(file).is_some();
+            doubts.is_existence_doubtful |= files.iter().any(exists) && !files.iter().any(is_shown);
+        }
+        Ok(())
+    }
+
+    /// Returns the text and the spans of `shown_file` at `side`, with the edits of `files` that `other_side` lacks.
+    fn index_side(
+        &mut self,
+        files: &[FileId],
+        shown_file: FileId,
+        [side, other_side]: [&[DeltaId]; 2],
+    ) -> Result<(String, RootIndex)> {
+        let (other_clock, clock) = (self.get_clock(other_side)?, self.check_out(side)?);
+        let state = self
+            .tree
+            .compute_state(shown_file, &self.index)
+            .expect("the side has the file");
+        let (text, mut roots) = self.map_weave(&state, &[clock], |index, weave, _| {
+            let text = weave.read_text(&index.graph, clock)?;
+            Ok((
+                text,
+                RootIndex::read(index, (shown_file, weave), [clock, other_clock])?,
+            ))
+        })?;
+        let hidden_files = files.iter().copied().filter(|&file| file != shown_file);
+        self.add_root_edits(&mut roots, hidden_files, [clock, other_clock])?;
+        Ok((text, roots))
+    }
+}

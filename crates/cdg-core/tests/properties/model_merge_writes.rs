@@ -1,0 +1,209 @@
+//! The rules of the model for a merge's own writes that are concurrent with a user's.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cdg_delta::{FileId, Operation};
+use cdg_graph::DeltaId;
+use cdg_model::Character;
+
+use crate::model::{File, Version, is_removal};
+
+/// A file, the delta that inserted a character unless it was imported, and its index in that text.
+type Root = (FileId, Option<DeltaId>, u32);
+
+impl Version<'_> {
+    fn are_concurrent(&self, first: DeltaId, second: DeltaId) -> bool {
+        !self.model.is_ancestor(first, second) && !self.model.is_ancestor(second, first)
+    }
+
+    /// Lists the removal, the removed file and the kept file of each replacement.
+    pub fn list_all_replacements(&self) -> Vec<(DeltaId, FileId, FileId)> {
+        let replacements = self
+            .deltas
+            .iter()
+            .filter_map(|delta| match &delta.header.operation {
+                Operation::MarkConflict { file, record } if record.sides[0] == record.sides[1] => {
+                    let removal = *record.sides[0].first()?;
+                    Some((
+                        removal,
+                        self.model.deltas[&removal].header.operation.get_file()?,
+                        *file,
+                    ))
+                }
+                _ => None,
+            });
+        replacements.collect()
+    }
+
+    /// Lists the removals that have replaced other files by `file`, in any number of steps, with those files.
+    fn list_replacements(&self, file: FileId) -> BTreeMap<DeltaId, FileId> {
+        let (all_replacements, mut replacements) = (self.list_all_replacements(), BTreeMap::new());
+        for _ in &all_replacements {
+            for &(removal, removed, kept) in &all_replacements {
+                if kept == file || replacements.values().any(|other| *other == kept) {
+                    replacements.insert(removal, removed);
+                }
+            }
+        }
+        replacements
+    }
+
+    /// Lists each replacement of a file by `file` with each other removal that is concurrent with it.
+    pub fn list_replaced_removals(&self, file: FileId) -> Vec<[DeltaId; 2]> {
+        let (all_replacements, mut pairs) = (self.list_all_replacements(), Vec::new());
+        for (replacement, removed) in self.list_replacements(file) {
+            for removal in self.list_file_deltas(removed, is_removal) {
+                if self.are_concurrent(replacement, removal)
+                    && all_replacements.iter().all(|other| other.0 != removal)
+                {
+                    pairs.push([replacement, removal]);
+                }
+            }
+        }
+        pairs
+    }
+
+    /// Lists, for each character of `file`, its own root and that of its origin.
+    fn list_roots(&self, file: &File) -> Vec<(Root, Option<Root>)> {
+        let mut counts = BTreeMap::new();
+        let roots = file.characters.iter().map(|character| {
+            let count = counts.entry(character.origin).or_insert(0);
+            let index = std::mem::replace(count, *count + 1);
+            let attribution = character
+                .origin
+                .and_then(|id| self.model.deltas[&id].header.attribution.as_ref());
+            let original = attribution
+                .and_then(|attribution| attribution.origin.as_ref())
+                .map(|origin| {
+                    let delta = origin.character.delta;
+                    let operation = self
+                        .model
+                        .deltas
+                        .get(&delta)
+                        .map(|delta| &delta.header.operation);
+                    let is_import = matches!(operation, Some(Operation::Import { .. }));
+                    (
+                        origin.file,
+                        (!is_import).then_some(delta),
+                        origin.character.offset + index,
+                    )
+                });
+            ((file.id, character.origin, index), original)
+        });
+        roots.collect()
+    }
+
+    fn is_git_write(&self, id: DeltaId) -> bool {
+        (self.model.deltas.values()).any(|delta| {
+            matches!(delta.header.operation, Operation::Git(_))
+                && self.get_cause(delta.id) == self.get_cause(id)
+        })
+    }
+
+    /// Lists the offsets of `file` at which a merge has copied or deduplicated text that another writer has
+    /// concurrently deleted or copied, each with those two deltas.
+    pub fn list_merge_races(&self, file: &File) -> Vec<(Range<usize>, [DeltaId; 2])> {
+        let (replacements, mut deletions, mut pairs) =
+            (self.list_replacements(file.id), Vec::new(), Vec::new());
+        let has_merge_splice = (self.deltas.iter()).any(|delta| {
+            delta.header.operation.get_file() == Some(file.id)
+                && self.is_merge_splice(file, delta.id)
+        });
+        if !has_merge_splice {
+            return pairs;
+        }
+        let mut files = self.list_all_files();
+        files
+            .retain(|other| other.id == file.id || replacements.values().any(|id| *id == other.id));
+        for other in &files {
+            for (character, (own, original)) in other.characters.iter().zip(self.list_roots(other))
+            {
+                for &id in &character.deleters {
+                    if !self.is_merge_splice(other, id) && !self.is_git_write(id) {
+                        deletions.extend(original.into_iter().chain([own]).map(|root| (root, id)));
+                    }
+                }
+            }
+        }
+        let has_deletion_of = |character: &Character, deletion: DeltaId| {
+            (character.deleters.iter())
+                .any(|&id| id.actor == deletion.actor || self.model.is_ancestor(id, deletion))
+        };
+        let roots = self.list_roots(file);
+        let get_offset = |index: usize| {
+            file.characters[..index]
+                .iter()
+                .filter(|other| other.deleters.is_empty())
+                .count()
+        };
+        for (index, (character, (_, original))) in file
+            .characters
+            .iter()
+            .zip(self.list_roots(file))
+            .enumerate()
+        {
+            let (Some(insertion), offset) = (character.origin, get_offset(index)) else {
+                continue;
+            };
+            if character.deleters.is_empty() && self.is_merge_splice(file, insertion) {
+                let matches = deletions.iter().filter(|(root, _)| Some(*root) == original);
+                pairs.extend(
+                    matches.map(|&(_, deletion)| (offset..offset + 1, [insertion, deletion])),
+                );
+            }
+            for (other, (_, other_original)) in file.characters.iter().zip(&roots) {
+                if let Some(other_insertion) = other.origin
+                    && original.is_some()
+                    && original == *other_original
+                    && character.deleters.is_empty()
+                    && other.deleters.is_empty()
+                    && [insertion, other_insertion]
+                        .iter()
+                        .any(|&id| self.is_merge_splice(file, id))
+                {
+                    pairs.push((offset..offset + 1, [insertion, other_insertion]));
+                }
+            }
+            if character
+                .deleters
+                .iter()
+                .any(|&id| !self.is_merge_splice(file, id))
+            {
+                continue;
+            }
+            for (other_index, other) in file.characters.iter().enumerate() {
+                let between = &file.characters[index.min(other_index)..index.max(other_index)];
+                let is_at_same_position = between.iter().all(|between| {
+                    !between.deleters.is_empty()
+                        || between
+                            .origin
+                            .is_some_and(|id| !self.model.is_ancestor(id, insertion))
+                });
+                let Some(other_insertion) = other
+                    .origin
+                    .filter(|&id| is_at_same_position && self.are_concurrent(id, insertion))
+                else {
+                    continue;
+                };
+                for &deletion in &character.deleters {
+                    for &other_deletion in &other.deleters {
+                        if self.model.is_ancestor(other_insertion, deletion)
+                            && self.model.is_ancestor(insertion, other_deletion)
+                            && !has_deletion_of(other, deletion)
+                            && !has_deletion_of(character, other_deletion)
+                        {
+                            let other_offset = get_offset(other_index);
+                            pairs.push((
+                                offset.min(other_offset)..offset.max(other_offset),
+                                [deletion, other_deletion],
+                            ));
+                        }
+                    }
+                }
+            }
+        }
+        pairs.retain(|(_, [first, second])| self.are_concurrent(*first, *second));
+        pairs
+    }
+}
