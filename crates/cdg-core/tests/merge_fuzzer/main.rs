@@ -1,0 +1,66 @@
+//! Checks that no merge drops, revives or doubles a line, or overrides a path or a mode, outside a listed
+//! conflict, and that replicas agree.
+//!
+//! `CDG_SEED` sets the first seed and `CDG_SEED_COUNT` the number of histories. A failure prints the
+//! shrunk history: the replica, the branch, the action, and then each file and each `!conflict`.
+
+mod history;
+mod ledger;
+mod observation;
+mod simulation;
+
+use rayon::prelude::*;
+
+use history::History;
+use simulation::{Simulation, Statistics};
+
+/// Files have 1 to 12 lines, so many concurrent edits are adjacent. About 26% of the merges conflict.
+const MAX_CONFLICT_RATE: f64 = 0.3;
+const MAX_PRINTED_FAILURE_COUNT: usize = 40;
+
+/// A failure has the violation and the log.
+fn run_history(history: &History) -> Result<Statistics, String> {
+    let mut simulation = Simulation::default();
+    let run = std::panic::AssertUnwindSafe(|| simulation.run_history(history));
+    match std::panic::catch_unwind(run).unwrap_or(Err("Panic".into())) {
+        Ok(()) => Ok(simulation.statistics),
+        Err(violation) => Err(format!("{violation}\n{}", simulation.log)),
+    }
+}
+
+#[test]
+fn merges_keep_every_edit_outside_their_conflicts() {
+    let read_setting =
+        |name, default| std::env::var(name).map_or(default, |value| value.parse::<u64>().unwrap());
+    let first_seed = read_setting("CDG_SEED", 0);
+    let seeds = first_seed..first_seed + read_setting("CDG_SEED_COUNT", 3000);
+    let results = seeds
+        .into_par_iter()
+        .map(|seed| run_history(&History::generate(seed)).map_err(|_| seed));
+    let (mut total, mut failed_seeds) = (Statistics::default(), Vec::new());
+    for result in results.collect::<Vec<_>>() {
+        match result {
+            Ok(statistics) => {
+                total.merge_count += statistics.merge_count;
+                total.clean_input_count += statistics.clean_input_count;
+                total.conflict_count += statistics.conflict_count;
+            }
+            Err(seed) => failed_seeds.push(seed),
+        }
+    }
+    let reports = failed_seeds
+        .par_iter()
+        .take(MAX_PRINTED_FAILURE_COUNT)
+        .map(|&seed| {
+            let history = History::generate(seed).shrink(|history| run_history(history).is_err());
+            format!("seed {seed}: {}", run_history(&history).unwrap_err())
+        });
+    let mut reports = reports.collect::<Vec<_>>();
+    reports.sort_by_key(|report| report.lines().count());
+    println!(
+        "{} histories failed; the others had {total:?}",
+        failed_seeds.len()
+    );
+    assert!(reports.is_empty(), "\n{}", reports.join("\n"));
+    assert!(total.conflict_count as f64 <= MAX_CONFLICT_RATE * total.clean_input_count as f64);
+}
