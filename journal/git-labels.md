@@ -40,3 +40,6 @@ content keeps its file.
 
 Ranking by percentage was still arbitrary for files that differ in one replaced line, since only the length of that line decided. Pairs
 are ranked by shared bytes, and a tie pairs nothing. Masking redacted text needs a source even for a tie, and has its own function.
+
+A one-to-one match among the changed files was not enough: after `rm -r api; cp -r web client`, the only removed and the only created
+Dockerfile are equal. A scan therefore also looks up both contents in the file index, if no inode explains a removal and a creation.

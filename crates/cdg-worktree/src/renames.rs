@@ -5,10 +5,11 @@
 //! a removal and a creation, so a concurrent edit is a conflict and never lands in another file.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::disk::content::FileContent;
 use crate::disk::{fold_name, split_path};
@@ -24,8 +25,27 @@ const MIN_REPLACED_FILE_BYTES: usize = 20;
 
 type NamedFile = (String, FileContent);
 
-/// Maps the new path of each file whose inode has moved between two scans to its old path.
-pub type ProvenMoves = BTreeMap<String, String>;
+/// What a scan knows about moves, beyond the contents of the changed files.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ProvenMoves {
+    /// Maps the new path of each file whose inode has moved to its old path.
+    pub old_paths: BTreeMap<String, String>,
+    /// The removed and created files that equal a file which remains, so that their content proves nothing.
+    pub duplicated_paths: BTreeSet<String>,
+}
+
+impl ProvenMoves {
+    pub const fn new() -> Self {
+        Self {
+            old_paths: BTreeMap::new(),
+            duplicated_paths: BTreeSet::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.old_paths.is_empty() && self.duplicated_paths.is_empty()
+    }
+}
 
 /// The file at one path before and after a scan.
 pub type PathChange<'a> = [Option<&'a NamedFile>; 2];
@@ -42,11 +62,15 @@ pub fn match_changes(changes: &[PathChange<'_>], moves: &ProvenMoves) -> Vec<(us
         _ => true,
     }));
     let list_files = |side: usize| Vec::from_iter(changes.iter().map(|change| change[side]));
-    let mut matcher = Matcher::new(list_files(0), list_files(1));
-    for (source, target) in select_renames(changes, &is_discontinued, moves) {
+    let (mut matcher, old_paths) = (Matcher::new(list_files(0), list_files(1)), &moves.old_paths);
+    matcher.duplicated_paths.extend(&moves.duplicated_paths);
+    for (source, target) in select_renames(changes, &is_discontinued, old_paths) {
         matcher.add_pair(source, target);
     }
-    let moved_paths = [moves.values().collect(), FxHashSet::from_iter(moves.keys())];
+    let moved_paths = [
+        old_paths.values().collect(),
+        FxHashSet::from_iter(old_paths.keys()),
+    ];
     for (files, moved_paths) in [&mut matcher.removed, &mut matcher.created]
         .into_iter()
         .zip(moved_paths)
@@ -68,7 +92,7 @@ pub fn match_changes(changes: &[PathChange<'_>], moves: &ProvenMoves) -> Vec<(us
 fn select_renames(
     changes: &[PathChange<'_>],
     is_discontinued: &[bool],
-    moves: &ProvenMoves,
+    moves: &BTreeMap<String, String>,
 ) -> BTreeMap<usize, usize> {
     let [old_indexes, new_indexes] = [0, 1].map(|side| {
         let files = changes.iter().enumerate().filter(|_| !moves.is_empty());
@@ -120,6 +144,8 @@ struct Matcher<'a> {
     pairs: Vec<(usize, usize)>,
     /// The old and the new path of each of `pairs`.
     paired_paths: Vec<[&'a str; 2]>,
+    /// The files that only their path or their directory can pair.
+    duplicated_paths: FxHashSet<&'a String>,
 }
 
 impl<'a> Matcher<'a> {
@@ -129,6 +155,7 @@ impl<'a> Matcher<'a> {
             created,
             pairs: Vec::new(),
             paired_paths: Vec::new(),
+            duplicated_paths: FxHashSet::default(),
         }
     }
 
@@ -149,11 +176,17 @@ impl<'a> Matcher<'a> {
         let reused_paths =
             FxHashSet::from_iter(removed_paths.filter(|path| created_paths.contains(path)));
         let get_bytes = |file: &'a NamedFile| Some(&file.1.bytes).filter(|bytes| !bytes.is_empty());
-        self.match_unique_keys(|(path, _)| (!reused_paths.contains(path)).then(|| fold_name(path)));
-        self.match_unique_keys(get_bytes);
+        self.match_unique_keys(
+            |(path, _)| (!reused_paths.contains(path)).then(|| fold_name(path)),
+            Self::add_pair,
+        );
+        self.match_unique_keys(get_bytes, Self::add_content_pair);
         self.match_moved_directories();
-        self.match_unique_keys(|(path, content)| Some((split_path(path).1, &content.bytes)));
-        self.match_unique_keys(get_bytes);
+        self.match_unique_keys(
+            |file| Some((split_path(&file.0).1, get_bytes(file)?)),
+            Self::add_content_pair,
+        );
+        self.match_unique_keys(get_bytes, Self::add_content_pair);
         self.match_similar_lines();
         self.match_moved_directories();
         self.pairs
@@ -167,8 +200,22 @@ impl<'a> Matcher<'a> {
         }
     }
 
+    /// Adds a pair whose only evidence is its content, unless a file that remains has that content too.
+    fn add_content_pair(&mut self, source: usize, target: usize) {
+        let mut files = [self.removed[source], self.created[target]]
+            .into_iter()
+            .flatten();
+        if !files.any(|(path, _)| self.duplicated_paths.contains(path)) {
+            self.add_pair(source, target);
+        }
+    }
+
     /// Pairs the files of each key that exactly one removed file and one created file have.
-    fn match_unique_keys<K: Hash + Eq>(&mut self, get_key: impl Fn(&'a NamedFile) -> Option<K>) {
+    fn match_unique_keys<K: Hash + Eq>(
+        &mut self,
+        get_key: impl Fn(&'a NamedFile) -> Option<K>,
+        add_pair: fn(&mut Self, usize, usize),
+    ) {
         let [sources, targets] = [&self.removed, &self.created].map(|files| {
             let files = files.iter().enumerate();
             map_unique_values(files.filter_map(|(index, file)| Some((get_key((*file)?)?, index))))
@@ -178,7 +225,7 @@ impl<'a> Matcher<'a> {
         );
         pairs.sort_unstable();
         for (source, target) in pairs {
-            self.add_pair(source, target);
+            add_pair(self, source, target);
         }
     }
 
@@ -217,7 +264,7 @@ impl<'a> Matcher<'a> {
             let (unique_pairs, tied_pairs) = partition_candidates(candidates.collect());
             for (source, target) in unique_pairs {
                 if !tied_sources.contains(&source) && !tied_targets.contains(&target) {
-                    self.add_pair(source, target);
+                    self.add_content_pair(source, target);
                 }
             }
             tied_sources.extend(tied_pairs.iter().map(|pair| pair.0));
@@ -321,12 +368,16 @@ mod tests {
                 (*path, (path.to_string(), FileContent { mode, bytes }))
             }))
         });
-        let paths = std::collections::BTreeSet::from_iter(old.keys().chain(new.keys()));
+        let paths = BTreeSet::from_iter(old.keys().chain(new.keys()));
         let changes = Vec::from_iter(paths.iter().map(|path| [old.get(*path), new.get(*path)]));
-        let moves = (moves
+        let old_paths = (moves
             .iter()
             .map(|(from, to)| (to.to_string(), from.to_string())))
         .collect();
+        let moves = ProvenMoves {
+            old_paths,
+            ..ProvenMoves::new()
+        };
         let format_pair = |(source, target): (usize, usize)| {
             let [old, new] = [changes[source][0], changes[target][1]].map(Option::unwrap);
             format!("{}>{}", old.0, new.0)
@@ -347,6 +398,10 @@ mod tests {
         ] {
             assert_eq!(list_renames([&old, new], &[]), [""; 0], "{new:?}");
         }
+        assert_eq!(
+            list_renames([&[("a/empty", "")], &[("b/empty", "")]], &[]),
+            [""; 0]
+        );
         let copies = [("b", "*"), ("c", "*")];
         assert_eq!(list_renames([&[("a", "*")], &copies], &[]), [""; 0]);
     }

@@ -209,7 +209,7 @@ impl Capture {
         let mut is_replaced = |path: &String| -> Result<bool> {
             if !(has_activity || repository.has_run_since_write(path))
                 || !repository.is_created_since(path, old)
-                || moves.contains_key(path)
+                || moves.old_paths.contains_key(path)
                 || state.reconverted_paths.contains(path)
             {
                 return Ok(false);
@@ -219,7 +219,7 @@ impl Capture {
             Ok(identity.is_none()
                 || index.get_entry(path)?.and_then(|entry| entry.identity) != identity)
         };
-        let moved_paths = BTreeSet::from_iter(moves.values());
+        let moved_paths = BTreeSet::from_iter(moves.old_paths.values());
         for FileChange { path, content } in &state.changes {
             let file = match content {
                 Some(content) if is_replaced(path)? => {

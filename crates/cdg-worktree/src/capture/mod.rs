@@ -187,9 +187,10 @@ impl Capture {
         let mount = Mount::read(self.layout.get_root());
         let restart_time_ms = self.find_restart_time_ms(&mount)?;
         let emptied_paths = self.extract_emptied_files(&mut state, restart_time_ms)?;
-        let moves = self.find_proven_moves(&mut state)?;
+        let mut moves = self.find_proven_moves(&mut state)?;
         let commits = self.list_new_commits(&state)?;
         let git_change = self.extract_git_change(&mut state, &moves)?;
+        moves.duplicated_paths = self.list_duplicated_paths(&state, &moves)?;
         let git_files = git_change.as_ref().map_or(&[][..], |(_, files)| files);
         let stashes = self.list_unscanned_stashes(&state, git_files)?;
         (state.inspected_paths).retain(|path| !state.unsettled_paths.contains(path));
@@ -209,7 +210,7 @@ impl Capture {
                     old_blobs: BTreeMap::new(),
                     emptied_paths,
                     write_time_ms: None,
-                    moves: BTreeMap::new(),
+                    moves: Default::default(),
                     git_baseline: None,
                     is_after_restart: true,
                     reconverted_paths: Default::default(),

@@ -1,6 +1,6 @@
 //! Proves which files have moved between two scans, by the identities in the file index.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::Capture;
 use super::disk_state::DiskState;
@@ -8,6 +8,7 @@ use super::index_editor::IndexEditor;
 use crate::disk::content::FileChange;
 use crate::disk::handle::FileIdentity;
 use crate::disk::index::{DirectoryRecord, IndexEntry};
+use crate::disk::scan::Scope;
 use crate::disk::{join_path, split_path};
 use crate::error::Result;
 use crate::git::Conversion;
@@ -45,13 +46,12 @@ impl Capture {
             add_distinct_files(&mut old_paths, directory, [old, new]);
             add_distinct_files(&mut new_paths, directory, [new, old]);
         }
-        let moves =
-            ProvenMoves::from_iter(new_paths.iter().filter_map(|(identity, paths)| {
-                match (&paths[..], &old_paths.get(identity)?[..]) {
-                    ([to], [from]) => Some((to.clone(), from.clone())),
-                    _ => None,
-                }
-            }));
+        let moves = BTreeMap::from_iter(new_paths.iter().filter_map(|(identity, paths)| {
+            match (&paths[..], &old_paths.get(identity)?[..]) {
+                ([to], [from]) => Some((to.clone(), from.clone())),
+                _ => None,
+            }
+        }));
         let changed_paths = BTreeSet::from_iter(state.changes.iter().map(|change| &change.path));
         let exchanged_paths = (moves.values())
             .filter(|path| moves.contains_key(*path) && !changed_paths.contains(path));
@@ -60,7 +60,57 @@ impl Capture {
             state.changes.append(&mut files);
             (state.changes).sort_by(|left, right| left.path.cmp(&right.path));
         }
-        Ok(moves)
+        Ok(ProvenMoves {
+            old_paths: moves,
+            ..ProvenMoves::new()
+        })
+    }
+
+    /// Computes [`ProvenMoves::duplicated_paths`]. It reads the whole file index, which must still be
+    /// that of the previous scan, only if no inode explains both a removal and a creation of `state`.
+    pub(super) fn list_duplicated_paths(
+        &self,
+        state: &DiskState,
+        moves: &ProvenMoves,
+    ) -> Result<BTreeSet<String>> {
+        let moved_paths = BTreeSet::from_iter(moves.old_paths.iter().flat_map(<[_; 2]>::from));
+        let changes = (state.changes.iter()).filter(|change| !moved_paths.contains(&change.path));
+        let mut removals = (changes.clone().filter(|change| change.content.is_none())).peekable();
+        let mut creations =
+            (changes.filter(|change| state.created_paths.contains(&change.path))).peekable();
+        if removals.peek().and(creations.peek()).is_none() {
+            return Ok(BTreeSet::new());
+        }
+        let mut paths_by_blob = HashMap::<_, Vec<_>>::new();
+        for FileChange { path, content } in removals.chain(creations) {
+            let blob = content
+                .as_ref()
+                .map(|content| IndexEntry::new(content).blob);
+            if let Some(blob) = blob.or(state.old_blobs.get(path).copied()) {
+                paths_by_blob.entry(blob).or_default().push(path.clone());
+            }
+        }
+        // Any other file may be the original of a copy, also if it has been edited or moved since.
+        let removals = state
+            .changes
+            .iter()
+            .filter(|change| change.content.is_none());
+        let removed_paths = BTreeSet::from_iter(
+            removals
+                .map(|change| &change.path)
+                .filter(|path| !moved_paths.contains(path)),
+        );
+        let mut paths = BTreeSet::new();
+        for (directory, bytes) in self.database.read_directories(&Scope::All)? {
+            for (name, entry) in DirectoryRecord::decode(&bytes)?.files {
+                if paths_by_blob.contains_key(&entry.blob)
+                    && !removed_paths.contains(&join_path(&directory, &name))
+                {
+                    paths.extend(paths_by_blob.remove(&entry.blob).into_iter().flatten());
+                }
+            }
+        }
+        Ok(paths)
     }
 
     /// Reads those of `paths` that still have their content in `index`. The next scan finds the others.

@@ -33,7 +33,7 @@ pub enum Observation {
         /// When the first of the files was written, if a commit may lie between that and the scan.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         write_time_ms: Option<u64>,
-        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        #[serde(default, skip_serializing_if = "ProvenMoves::is_empty")]
         moves: ProvenMoves,
         /// `None` outside a git checkout.
         #[serde(default, skip_serializing_if = "Option::is_none")]

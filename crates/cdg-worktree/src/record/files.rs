@@ -150,7 +150,9 @@ pub fn plan_updates(
     for FileChange { path, content } in changes {
         let new = content.clone().map(|content| (path.clone(), content));
         let update = FileUpdate::read(document, base, path, new)?;
-        updates.extend((update.new != update.old || moves.contains_key(path)).then_some(update));
+        updates.extend(
+            (update.new != update.old || moves.old_paths.contains_key(path)).then_some(update),
+        );
     }
     let sides = (updates.iter()).map(|update| [update.old.as_ref(), update.new.as_ref()]);
     let pairs = match_changes(&Vec::from_iter(sides), moves);

@@ -1,6 +1,6 @@
 //! A concurrent edit follows the file that it was made in, although another file has equal content.
 
-use crate::fixture::Checkout;
+use crate::fixture::{BINARY, Checkout};
 use crate::owners::sync_all;
 use crate::syncing::start_host;
 
@@ -50,23 +50,37 @@ fn an_edit_follows_the_inode_of_an_equal_file() {
 
 #[test]
 fn an_edit_follows_a_directory_that_was_copied_and_removed() {
-    let script = "cp -r api server; cp -r web client; rm -r api web";
-    assert_eq!(move_beside_edit(0, true, script).1, "server/Dockerfile\n");
+    for script in [
+        "cp -r api server; cp -r web client; rm -r api web",
+        "cp -r api server; rm -r api",
+    ] {
+        assert_eq!(
+            move_beside_edit(0, true, script).1,
+            "server/Dockerfile\n",
+            "{script}"
+        );
+    }
 }
 
 #[test]
 fn an_edit_of_a_file_with_no_proven_successor_is_a_conflict() {
-    let script = "cp -r api server; cp -r web client; rm -r api web";
-    let (mover, _) = move_beside_edit(0, false, script);
-    for path in ["client/Dockerfile", "server/Dockerfile"] {
-        assert_eq!(mover.read_file(path), DOCKERFILE);
+    for (script, has_siblings) in [
+        ("cp -r api server; cp -r web client; rm -r api web", false),
+        ("cp -r web client; rm -r api", false),
+        ("cp -r web client; rm -r api", true),
+        (
+            "cp -r web client; rm -r api; echo x >> client/Dockerfile",
+            true,
+        ),
+        ("cp -r web client; rm -r api; mv web moved", true),
+    ] {
+        let (mover, paths) = move_beside_edit(0, has_siblings, script);
+        assert!(
+            !paths.contains("client") && !paths.contains("server"),
+            "{script}: {paths}"
+        );
+        let output = mover.create_command(BINARY, "conflicts").output().unwrap();
+        let conflicts = String::from_utf8_lossy(&output.stdout);
+        assert!(conflicts.contains("api/Dockerfile"), "{script}: {output:?}");
     }
-    let conflicts = mover
-        .create_command(crate::fixture::BINARY, "conflicts")
-        .output()
-        .unwrap();
-    assert!(
-        String::from_utf8_lossy(&conflicts.stdout).contains("api/Dockerfile"),
-        "{conflicts:?}"
-    );
 }
