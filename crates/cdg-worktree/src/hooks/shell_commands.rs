@@ -6,11 +6,9 @@ const READING_PROGRAMS: [&str; 14] = [
     "true", "wc",
 ];
 /// The other programs that leave each file which they write.
-const WRITING_PROGRAMS: [&str; 2] = ["sed", "tee"];
+const WRITING_PROGRAMS: [&str; 4] = ["cp", "sed", "sort", "tee"];
 /// The programs that neither remove a file nor write an argument to one, with their usual options.
-const NEUTRAL_PROGRAMS: [&str; 9] = [
-    "chmod", "cp", "cut", "mkdir", "rg", "rmdir", "sort", "touch", "tr",
-];
+const NEUTRAL_PROGRAMS: [&str; 7] = ["chmod", "cut", "mkdir", "rg", "rmdir", "touch", "tr"];
 /// The programs that can remove a file, but write no argument to one in the working directory.
 const REMOVING_PROGRAMS: [&str; 3] = ["git", "mv", "rm"];
 
@@ -97,6 +95,10 @@ fn parse_script(command: &str) -> Option<Script<'_>> {
             _ => {
                 let word;
                 (word, rest) = split_word(rest)?;
+                // An array or a function starts here, not a subshell.
+                if rest.starts_with('(') {
+                    return None;
+                }
                 if std::mem::take(&mut is_command_start) {
                     script.programs.push(word);
                 }
@@ -152,6 +154,8 @@ mod tests {
             ("cat <<END\ntext\nEND\nmake", (false, false)),
             ("echo a > b; rm b", (false, false)),
             ("echo a | tee b; git clean -fX", (false, false)),
+            ("echo a | sort -o b; rm b", (false, false)),
+            ("ls(echo)", (false, false)),
             ("echo \"$(make)\"", (false, false)),
             ("cat <(make)", (false, false)),
             ("A=1 ls", (false, false)),

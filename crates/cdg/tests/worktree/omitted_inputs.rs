@@ -122,31 +122,65 @@ fn without_a_watcher_a_command_that_changes_a_directory_keeps_only_public_words(
     }
 }
 
+/// Runs `command` until its message has `expected`, which is so once the
+/// watcher has observed all of the call.
+#[cfg(target_os = "linux")]
+fn repeat_command(checkout: &Checkout, command: &str, expected: &str) {
+    let (agent, mut index) = (checkout.start_agent("claude"), 0);
+    let probe = || {
+        index += 1;
+        agent.run_shell(
+            &format!("{command}{index}"),
+            &format!("{command} report{index}"),
+        );
+        checkout
+            .run_cdg("log -n 1")
+            .contains(expected)
+            .then_some(())
+    };
+    cdg_testkit::wait_until(expected, cdg_testkit::DEFAULT_TIMEOUT, probe).unwrap();
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn a_watcher_tells_a_removed_private_file_from_none() {
     let checkout = create_checkout();
     let _watcher = checkout.start_watcher();
-    let (agent, mut index) = (checkout.start_agent("claude"), 0);
-    // The words are omitted until the watcher observes every directory.
-    let mut run_command = |command: &str| {
-        index += 1;
-        agent.run_shell(&index.to_string(), &format!("{command} report{index}"));
-        let log = checkout.run_json("log -n 1");
-        log["messages"][0]["text"].as_str().unwrap().to_owned()
-    };
-    let probe = || {
-        run_command("sh -c 'touch $1' unpublished")
-            .contains("unpublished")
-            .then_some(())
-    };
-    cdg_testkit::wait_until("an input is whole", cdg_testkit::DEFAULT_TIMEOUT, probe).unwrap();
-    let probe = || {
-        let text = run_command("sh release.sh swordfish");
-        assert!(!text.contains("swordfish"), "{text}");
-        text.contains("deploy/a.key is ignored").then_some(())
-    };
-    cdg_testkit::wait_until("the key is seen", cdg_testkit::DEFAULT_TIMEOUT, probe).unwrap();
+    repeat_command(&checkout, "sh -c 'touch $1' unpublished", "unpublished");
+    repeat_command(
+        &checkout,
+        "sh release.sh swordfish",
+        "deploy/a.key is ignored",
+    );
+    assert!(!checkout.run_cdg("log").contains("swordfish"));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_removal_that_the_watcher_cannot_report_to_a_hook_still_omits_the_secret() {
+    let checkout = create_checkout();
+    checkout.write_file(
+        "deploy/once.sh",
+        "echo $1 > deploy/a.key\nrm deploy/a.key\n",
+    );
+    let removals = "for i in $(seq 99); do : > deploy/$i; rm deploy/$i; done\n";
+    checkout.write_file(
+        "deploy/many.sh",
+        format!("sh deploy/once.sh $1\n{removals}"),
+    );
+    let _watcher = checkout.start_watcher();
+    repeat_command(&checkout, "sh -c 'touch $1' unpublished", "unpublished");
+    let agent = checkout.start_agent("claude");
+    let call = agent.with_shell("t1", "sh deploy/once.sh swordfish");
+    (call.with_field("tool_response", json!({ "backgroundTaskId": "b1" }))).run_call(|| {});
+    checkout.run_shell("sh deploy/once.sh swordfish");
+    agent
+        .with_field("background_tasks", json!([]))
+        .send_event("Stop");
+    agent.run_shell("t2", "sh deploy/many.sh swordfish");
+    let log = checkout.run_cdg("log -n 2");
+    assert!(!log.contains("swordfish"), "{log}");
+    assert_eq!(log.matches("Input omitted").count(), 2, "{log}");
 }
 
 #[test]
