@@ -27,6 +27,7 @@ the previous full scan and no private file has disappeared since. Any other file
 - Taking the reason of a private file from the list at the time of the decision. Naming had removed it there, so an edit call's file counted as formerly ignored.
 - Treating a file whose index entry the recorder drops, as after the loss of the store, like any new file. It is older than the last scan, so it was listed, and the checkout could not adopt it.
 - Keeping the scan time in a copied directory. Its files can be older than its state, so the birth of the root now bounds the time.
+- Counting the watcher's scans from their exact start. Beside a generator that stages each of 300 files for 20 ms, 1 to 5 were listed: those that were staged during a scan. Such scans now count as 2 s earlier.
 - Skipping an unmounted directory only in scans. A checkout wrote a new file under the mount point, and the next mount removed it everywhere.
 
 ## Cost

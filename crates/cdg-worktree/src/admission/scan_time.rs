@@ -26,6 +26,8 @@ const FILE_CLOCK: ClockId = ClockId::RealtimeCoarse;
 const FILE_CLOCK: ClockId = ClockId::Realtime;
 /// File systems that store no nanoseconds round a time down by up to this much.
 const COARSE_RESOLUTION: Duration = Duration::from_secs(2);
+/// How long before a scan a running program may have created a file that it then moves into place.
+const STAGING_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub struct ScanTime(SystemTime);
@@ -109,6 +111,14 @@ impl ScanTime {
         (options.write(true).create(true).truncate(false).open(path))
             .and_then(|mut file| file.write_all(&self.encode(layout)))
             .add_context("write", path)
+    }
+
+    /// Returns the time to save for a scan that may have run beside such a program, and missed its file.
+    pub fn exclude_staging(self, previous: Option<Self>) -> Self {
+        let time = self.0.checked_sub(STAGING_DURATION).unwrap_or(self.0);
+        // After the clock was set back, the previous time is in the future.
+        let previous = previous.filter(|previous| previous.0 <= self.0);
+        Self(previous.map_or(time, |previous| previous.0.max(time)))
     }
 
     /// Returns whether the file of `metadata` was born at or after this time. Without birth times,

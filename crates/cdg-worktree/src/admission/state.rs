@@ -28,8 +28,6 @@ pub struct AdmissionState {
     pub listed_paths: BTreeMap<String, Reason>,
     /// The paths that have been named since the last full scan.
     pub named_paths: BTreeMap<String, Naming>,
-    /// Whether a partial scan has found a private file absent since then.
-    pub has_private_removal: bool,
     /// The first full scan finds the uncommitted files that the thread starts with.
     pub has_full_scan: bool,
 }

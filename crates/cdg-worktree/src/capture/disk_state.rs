@@ -26,6 +26,7 @@ pub(super) struct AdmissionUpdate {
     pub delayed_paths: BTreeSet<String>,
     pub removed_digests: Vec<u64>,
     pub has_new_rules: bool,
+    pub has_private_removal: bool,
 }
 
 impl AdmissionUpdate {
@@ -52,6 +53,8 @@ pub struct DiskState {
     pub(super) admission: AdmissionUpdate,
     /// When the scan started, if it covered every changed file.
     pub(super) start_time: Option<ScanTime>,
+    /// Whether a program may have been writing files meanwhile.
+    pub may_have_writer: bool,
     /// The changed files that git hides, by `skip-worktree` or `assume-unchanged`.
     pub(super) hidden_files: BTreeMap<String, HiddenLines>,
     /// The files that were read or found absent.

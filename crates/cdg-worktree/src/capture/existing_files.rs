@@ -123,7 +123,6 @@ impl Capture {
             admission: std::mem::take(&mut state.admission),
             ..DiskState::default()
         };
-        decisions.admission.state.has_private_removal = false;
         let mut index = IndexEditor::new(&self.database);
         self.database.run_transaction(|| {
             self.save_admission(&mut decisions)?;
@@ -131,6 +130,16 @@ impl Capture {
             index.save()
         })?;
         self.save_scan_time(state.start_time)
+    }
+
+    /// Returns `None` for a partial scan.
+    pub(super) fn compute_scan_time(&self, state: &DiskState) -> Result<Option<ScanTime>> {
+        match state.start_time {
+            Some(time) if state.may_have_writer => {
+                Ok(Some(time.exclude_staging(ScanTime::load(&self.layout)?)))
+            }
+            time => Ok(time),
+        }
     }
 
     pub(super) fn save_scan_time(&self, time: Option<ScanTime>) -> Result<()> {

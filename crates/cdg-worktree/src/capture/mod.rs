@@ -125,11 +125,11 @@ impl Capture {
     pub fn observe_disk(
         &mut self,
         scope: &Scope,
-        should_keep: impl FnOnce(&DiskState) -> bool,
+        should_keep: impl FnOnce(&mut DiskState) -> bool,
     ) -> Result<bool> {
         let _lock = self.layout.acquire_lock(LockKind::Scan)?;
-        let state = self.scan_disk(scope, None)?;
-        let is_kept = should_keep(&state);
+        let mut state = self.scan_disk(scope, None)?;
+        let is_kept = should_keep(&mut state);
         if is_kept {
             self.save_disk_state(state, None::<fn() -> _>)?;
         }
@@ -196,7 +196,7 @@ impl Capture {
         (state.inspected_paths).retain(|path| !state.unsettled_paths.contains(path));
         sync_files(&self.open_root()?, &state.inspected_paths)
             .add_context("sync the changed files in", self.layout.get_root())?;
-        let start_time = state.start_time;
+        let scan_time = self.compute_scan_time(&state)?;
         database.run_transaction(|| {
             database.append_unspooled_events()?;
             database.add_ignored_paths(&state.ignored_paths)?;
@@ -243,7 +243,7 @@ impl Capture {
             self.spool_commits(time_ms, commits.after_changes)?;
             self.save_index(state)
         })?;
-        self.save_scan_time(start_time)
+        self.save_scan_time(scan_time)
     }
 
     /// If `HEAD` has moved since the last scan, returns when the first of the changed files was written.

@@ -85,7 +85,7 @@ impl Capture {
         let mut seen = self.load_seen_files()?;
         let statuses = self.inspect_unrecorded_paths(scan)?;
         let index = self.index_provenance(scan, rules, &state, &seen, &statuses)?;
-        state.has_private_removal |= index.has_private_removal;
+        update.has_private_removal = index.has_private_removal;
         let mut facts = self.collect_facts(&state, &index, &statuses, written_paths)?;
         update.delayed_paths =
             self.mark_temporary_copies(scan, rules, &mut facts, written_paths)?;
@@ -184,7 +184,7 @@ impl Capture {
                 provenance,
                 is_born_after_scan: scan_time
                     .is_some_and(|time| time.precedes_birth(&status.metadata)),
-                has_private_removal: state.has_private_removal,
+                has_private_removal: index.has_private_removal,
                 ..PathFacts::default()
             };
             all_facts.insert(path.clone(), facts);
@@ -307,7 +307,7 @@ impl Capture {
         }
         if state.is_complete {
             update.state.named_paths.clear();
-            (update.state.has_private_removal, update.state.has_full_scan) = (false, true);
+            update.state.has_full_scan = true;
         }
         // What git has written is git's, however old it is.
         let edited_paths = HashSet::<_>::from_iter(state.changes.iter().map(|file| &file.path));

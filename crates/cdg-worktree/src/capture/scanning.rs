@@ -142,7 +142,7 @@ impl Capture {
 
     /// `written_paths` are the files that a closing tool call names.
     ///
-    /// A creation or removal of any other file may be half of a move, and git may have written
+    /// A creation or removal of any other file, also a private one, may be half of a move, and git may have written
     /// any file, so both widen a partial scope.
     pub(super) fn scan_disk(
         &self,
@@ -201,8 +201,12 @@ impl Capture {
                 ));
             }
             let mut admission = self.admit_files(&mut scan, &rules, admission, written_paths)?;
+            if admission.has_private_removal && !std::mem::replace(&mut is_complete, true) {
+                continue;
+            }
             let mut delayed_paths = self.list_unsettled_moves(&scan, is_urgent)?;
             delayed_paths.append(&mut admission.delayed_paths);
+            let has_concurrent_rename = scan.has_concurrent_rename;
             let state = self.select_changes(scan, &rules, delayed_paths)?;
             // The files and `HEAD` must be from one moment: the scan is repeated if git ran during it.
             let latest_git = self.refresh_git_snapshot(&new_git)?;
@@ -211,6 +215,7 @@ impl Capture {
                 return Ok(DiskState {
                     admission,
                     start_time: is_complete.then_some(start_time),
+                    may_have_writer: has_concurrent_rename || !state.unsettled_paths.is_empty(),
                     is_complete,
                     is_exhaustive,
                     old_git,

@@ -183,6 +183,8 @@ impl DirectoryWatcher {
         );
         let mut has_unsettled_paths = false;
         let is_kept = self.worktree.capture.observe_disk(&scope, |scan| {
+            // Unlike a hook or a command, the watcher does not run between two programs.
+            scan.may_have_writer = true;
             has_unsettled_paths = !scan.unsettled_paths.is_empty();
             !self.removals.is_removal_running(&root, scan)
                 && unsettled_duration >= get_required_delay(scan, repository)

@@ -128,12 +128,13 @@ fn a_moved_private_file_is_listed_until_it_is_named() {
 }
 
 #[test]
-fn a_removal_that_a_partial_scan_finds_counts_in_the_next_full_scan() {
+fn a_private_removal_widens_the_scan_of_an_edit_call() {
     let checkout = create_checkout();
     run_script(&checkout, "mv ignored lib/moved; sed -i s/x/y/ lib/moved");
     checkout
         .start_agent("claude")
         .run_edit("t1", "tax.py", "7", "9");
+    checkout.write_file("later", "new\n");
     assert_eq!(list_unrecorded_paths(&checkout), ["lib/moved", "untracked"]);
     assert_not_stored(&checkout);
 }
