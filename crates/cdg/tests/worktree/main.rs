@@ -6,6 +6,7 @@ mod causes;
 mod commands;
 mod commit_records;
 mod foreign_agents;
+mod hold_commands;
 mod hold_reports;
 mod holds;
 mod hook_faults;
