@@ -2,6 +2,7 @@
 
 mod git_bases;
 mod recorded_commits;
+mod squashed_commits;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

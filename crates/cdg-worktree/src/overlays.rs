@@ -47,6 +47,11 @@ impl Overlay {
     pub fn complete_file(&self, file: &Option<FileContent>) -> Option<Option<FileContent>> {
         merge_files([&self.committed, &self.start, file], EqualChanges::KeepOne)
     }
+
+    /// Returns whether `file` has every change from the commit to the start version.
+    pub fn is_contained_in(&self, file: &Option<FileContent>) -> bool {
+        self.complete_file(file).as_ref() == Some(file)
+    }
 }
 
 /// Reads the overlays of `paths`. It omits a path whose file `repository` cannot read.

@@ -147,14 +147,6 @@ impl SharedHistory {
     }
 }
 
-/// Another replica supplies `name`, so it must not be taken for a revision expression.
-pub fn resolve_recorded_commit(repository: &Repository, name: &str) -> Result<Option<String>> {
-    match name.bytes().all(|byte| byte.is_ascii_hexdigit()) {
-        true => repository.resolve_commit(name),
-        false => Ok(None),
-    }
-}
-
 /// Lists the commits of `repository` on which `version` has been, oldest first, each with the
 /// delta that moved the thread there.
 fn list_thread_commits(
@@ -169,7 +161,7 @@ fn list_thread_commits(
     let (mut commits, mut resolved_names) = (Vec::<(DeltaId, String)>::new(), HashMap::new());
     for (delta, name) in import.into_iter().chain(changes) {
         if !resolved_names.contains_key(&name) {
-            resolved_names.insert(name.clone(), resolve_recorded_commit(repository, &name)?);
+            resolved_names.insert(name.clone(), repository.resolve_recorded_commit(&name)?);
         }
         let Some(Some(commit)) = resolved_names.get(&name) else {
             continue;

@@ -7,7 +7,6 @@ use cdg_client::Document;
 use cdg_delta::{BlobId, FileMode};
 use cdg_graph::DeltaId;
 
-use super::commits::resolve_recorded_commit;
 use super::merge_file;
 use crate::disk::content::FileContent;
 use crate::error::Result;
@@ -216,7 +215,7 @@ impl<'a> FileHistory<'a> {
         }
         let mut heads = Vec::new();
         for name in names {
-            heads.extend(resolve_recorded_commit(self.repository, name)?);
+            heads.extend(self.repository.resolve_recorded_commit(name)?);
         }
         Ok(heads.is_empty()
             || !self

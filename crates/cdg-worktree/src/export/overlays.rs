@@ -7,7 +7,6 @@ use cdg_core::HistoryFilter;
 use cdg_delta::Operation;
 use cdg_graph::DeltaId;
 
-use super::commits::resolve_recorded_commit;
 use super::files::FileSides;
 use crate::error::Result;
 use crate::git::Repository;
@@ -54,7 +53,7 @@ impl ExportOverlays {
             return Ok(Self::default());
         };
         let (Some(commit), Some(target), false) = (
-            resolve_recorded_commit(repository, &start.record.commit)?,
+            repository.resolve_recorded_commit(&start.record.commit)?,
             target,
             has_merged_parent(document, version, &start)?,
         ) else {

@@ -317,6 +317,14 @@ impl Repository {
         Ok(output.split_terminator('\0').map(str::to_owned).collect())
     }
 
+    /// Another replica supplies `name`, so it must not be taken for a revision expression.
+    pub(crate) fn resolve_recorded_commit(&self, name: &str) -> Result<Option<String>> {
+        match name.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+            true => self.resolve_commit(name),
+            false => Ok(None),
+        }
+    }
+
     /// Lists `tip` and its ancestors, without `base` and its ancestors, oldest first.
     pub(crate) fn list_commits(&self, base: Option<&str>, tip: &str) -> Result<Vec<String>> {
         let range = base.map_or(tip.to_owned(), |base| format!("{base}..{tip}"));

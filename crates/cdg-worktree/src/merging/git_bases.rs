@@ -26,7 +26,10 @@ fn convert_files(files: BTreeMap<String, Option<FileContent>>) -> CommitFiles {
 impl Worktree {
     /// Reads from git what merging `source` into `target`, the directory's head, needs to know.
     pub fn read_git_bases(&mut self, target: &[DeltaId], source: &[DeltaId]) -> Result<GitBases> {
-        let (mut bases, document) = (GitBases::new(), self.get_document());
+        let squashed = self.find_squashed_commit(target, source)?;
+        let mut bases =
+            GitBases::from_iter(squashed.map(|(record, files)| (record, convert_files(files))));
+        let document = self.get_document();
         let changes = document.list_unmerged_git_changes(source, target)?;
         let target_changes = document.list_unmerged_git_changes(target, source)?;
         let starts = Vec::from_iter(

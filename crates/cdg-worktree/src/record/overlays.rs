@@ -155,8 +155,7 @@ impl Recorder<'_> {
         commit: &str,
     ) -> Result<Vec<String>> {
         let has_overlay = |path: &String, file: &Option<FileContent>| {
-            (overlays.get(path))
-                .is_some_and(|overlay| overlay.complete_file(file).as_ref() == Some(file))
+            (overlays.get(path)).is_some_and(|overlay| overlay.is_contained_in(file))
         };
         let changes = (changes.iter()).filter(|change| has_overlay(&change.path, &change.content));
         let paths = BTreeSet::from_iter(changes.map(|change| change.path.clone()));

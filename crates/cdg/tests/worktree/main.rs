@@ -44,6 +44,7 @@ mod random_workflows;
 mod renames;
 mod repository;
 mod secrets;
+mod squash_merges;
 mod stale_saves;
 mod syncing;
 mod thread_names;

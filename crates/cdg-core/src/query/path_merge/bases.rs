@@ -7,7 +7,7 @@
 //! - Where git took a commit that the source started at out of the target, the base changes likewise.
 //! - Once git has brought the changes of the source into the target, they are part of the base.
 
-use cdg_delta::{BlobId, FileId};
+use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId};
 use rustc_hash::FxHashMap;
 
@@ -340,13 +340,7 @@ impl<S: Source> BaseFinder<'_, S> {
             let Some((mode, bytes)) = files.get(&**path)? else {
                 continue;
             };
-            let blob = Content::Blob(BlobId::compute(bytes));
-            let content = match str::from_utf8(bytes) {
-                Ok(text) if versions.clone().all(|other| other.content != blob) => {
-                    Content::Text(text.into())
-                }
-                _ => blob,
-            };
+            let content = Content::from_git(bytes, versions.clone());
             return Some(Some(FileVersion {
                 path: path.clone(),
                 mode: *mode,

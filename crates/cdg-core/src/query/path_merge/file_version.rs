@@ -23,6 +23,15 @@ pub(super) struct FileVersion {
 }
 
 impl Content {
+    /// Converts a file of a commit. It is a blob if it is not UTF-8, or one of `versions` is that blob.
+    pub fn from_git<'a>(bytes: &[u8], mut versions: impl Iterator<Item = &'a FileVersion>) -> Self {
+        let blob = Self::Blob(BlobId::compute(bytes));
+        match str::from_utf8(bytes) {
+            Ok(text) if versions.all(|version| version.content != blob) => Self::Text(text.into()),
+            _ => blob,
+        }
+    }
+
     pub fn as_text(&self) -> Option<&str> {
         match self {
             Self::Text(text) => Some(text),

@@ -27,6 +27,9 @@ pub struct GitChange {
 ///
 /// A start of the source has an empty entry if the target has its commit. If git has dropped the commit
 /// of a start from the target, those changes have their paths in the latest ancestor that is left.
+///
+/// A commit record of the source has an entry if another commit of the target has all of its changes. That
+/// has the files of the common ancestors with those changes.
 pub type GitBases = BTreeMap<DeltaId, BTreeMap<String, Option<(FileMode, Bytes)>>>;
 
 impl Index {

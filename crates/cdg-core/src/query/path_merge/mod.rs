@@ -10,6 +10,7 @@ mod file_version;
 mod git_changes;
 mod groups;
 mod restorations;
+mod squashed_bases;
 mod start_records;
 mod target_writes;
 mod writes;
@@ -132,6 +133,10 @@ impl<S: Source> Document<S> {
             source: self.get_clock(source)?,
         };
         let shared_clock = intersect_clocks(&mut self.index.graph, &[sides.target, sides.source])?;
+        let squashed_record = self.find_squashed_record(git_bases);
+        let squashed_files =
+            squashed_record.map(|record| self.list_squashed_files(record, git_bases));
+        let squashed_files = squashed_files.transpose()?;
         let index = &self.index;
         let git_records = index.git_records.iter().map(|(id, _)| *id);
         let has_new_git_change = git_records
@@ -151,6 +156,7 @@ impl<S: Source> Document<S> {
                 || repeats_shared_value(index, &record.blob, sides, shared_clock)
         });
         let mut rewritten_files = FxHashSet::from_iter(rewritten_records.map(|record| record.id));
+        rewritten_files.extend(squashed_files.into_iter().flatten());
         let has_dropped_commit =
             (git_bases.keys()).any(|&id| index.graph.includes(sides.target, id));
         let numbers =
@@ -219,7 +225,14 @@ impl<S: Source> Document<S> {
             .into_iter()
             .zip(contents)
             .map(|((group, writes), (sides, base))| {
-                let base = finder.find_base(&group, base, &sides.0, [&writes.0, &writes.1])?;
+                let side_writes = [&writes.0[..], &writes.1];
+                let squashed_base = squashed_record.and_then(|record| {
+                    finder.read_squashed_base(record, &group, [&sides.0, &sides.1], side_writes)
+                });
+                let base = match squashed_base {
+                    None => finder.find_base(&group, base, &sides.0, side_writes)?,
+                    base => base,
+                };
                 let (document, files) = (
                     &mut *finder.document,
                     [0, 1].map(|side| group.get_file(side)),
