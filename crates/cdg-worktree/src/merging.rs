@@ -149,7 +149,7 @@ impl Worktree {
     }
 
     /// Lists the overlaid files of a git worktree that merging `branch` writes: all of them, if the
-    /// worktree has started from that branch or its parent is on it.
+    /// worktree has started from that branch, its parent is on it, or its start version contains it.
     pub fn list_released_overlays(&mut self, branch: &str) -> Result<BTreeSet<String>> {
         let state = self.load_state()?;
         if state.overlays.is_empty() {
@@ -161,7 +161,9 @@ impl Worktree {
         let parent_branch = parent.map(|parent| parent.read_branch(self.get_store()));
         let is_parent = ancestry.iter().skip(1).any(|(name, _)| **name == *branch)
             || parent_branch.transpose()?.as_deref() == Some(branch);
-        Ok(match is_parent {
+        let source = self.get_document().get_head(branch)?;
+        let is_in_start = (self.get_document()).contains_version(&state.start_version, &source)?;
+        Ok(match is_parent || is_in_start {
             true => state.overlays.get_paths().clone(),
             false => BTreeSet::new(),
         })

@@ -288,3 +288,36 @@ fn overlays_outlast_a_lost_file_index_and_changes_of_git_branch() {
         assert_eq!(parent.read_file("numbers"), expected, "{script}");
     }
 }
+
+#[test]
+fn merging_a_branch_that_the_commit_omits_writes_its_edits() {
+    let parent = Checkout::create_thread();
+    let fork = parent.create_fork("fork");
+    fork.replace_text("tax.py", "7", "9");
+    parent.run_cdg("merge fork");
+    parent.run_shell("echo x > other; git add other; git commit -qm other");
+    parent.run_git("worktree add -q --detach .claude/worktrees/task");
+    let mut worktree = parent.clone();
+    worktree.root.push(".claude/worktrees/task");
+    worktree.start_agent("claude").run_shell("t1", "true");
+    assert_eq!(worktree.run_json("merge fork")["paths"], json!(["tax.py"]));
+    assert_eq!(worktree.read_file("tax.py"), fork.read_file("tax.py"));
+}
+
+#[test]
+fn an_edit_conflicts_if_git_has_deleted_the_commit() {
+    let [parent, worktree] = create_checkouts();
+    let commit = worktree.run_git("rev-parse HEAD");
+    worktree.run_git("reset -q --soft HEAD~");
+    parent.run_git("reset -q --soft HEAD~");
+    parent.run_shell("git reflog expire --expire=now --all; rm -f .git/ORIG_HEAD .git/worktrees/*/ORIG_HEAD; git gc -q --prune=now");
+    parent.run_shell(&format!("! git cat-file -e {commit}"));
+    worktree
+        .start_agent("claude")
+        .run_edit("t5", "numbers", "30", "thirty");
+    assert_eq!(
+        list_conflicted_paths(&parent, "merge task"),
+        json!(["numbers"])
+    );
+    parent.run_shell("set -e; grep thirty numbers*; grep draft numbers*");
+}
