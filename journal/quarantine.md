@@ -17,7 +17,7 @@ The deltas and the disks are equal in both histories.
 
 ## Decisions
 
-- **The state is only a set of paths.** The quarantined ranges are derived from the redactions each time, and their characters are read
+- **The state has only paths and versions.** The quarantined ranges are derived from the redactions each time, and their characters are read
   from the disk. Saving the characters would keep a secret in the store, and a digest of a short range can be guessed.
 - **One erased text is found by causality.** Two erased characters belong together if they were adjacent in the first version that had
   both. The earlier code took one range for one text, so it missed typed secrets. Counting all characters of a redaction would
@@ -31,4 +31,11 @@ The deltas and the disks are equal in both histories.
 - **An edit that is unrecorded when the redaction arrives** has no remnant in the thread. The temporary digests of an erased text
   therefore cover each 8 adjacent bytes of it, and a new line with one of them quarantines the file. Those digests are weaker than that
   of the whole text, so they exist only while some directory still has the text itself.
+- **Only a command ends a quarantine.** The first version ended it when the file equalled its recorded content. In 100 random histories
+  of four commands each, 18 then uploaded the kept characters, mostly by `git stash`, a scan and `git stash pop`.
+- **Moves are found before changes are grouped by their bases,** and without similarity. Both earlier versions uploaded a renamed file in
+  a few later random histories. After those fixes, 163 histories, 160 of them new, had no upload and no loss; those in which
+  `git stash pop` failed were not checked.
+- **An ended hold is no replacement.** A search keeps the characters that a branch head has reused. The head of a superseded or dropped
+  held branch stays forever, so it would keep most of a secret that no directory shows.
 - **A binary file that git writes is not quarantined.** Git has the original, so erasing the copy loses nothing.

@@ -43,5 +43,9 @@ pub use query::{
 };
 pub use source::Source;
 pub use tree::FileEntry;
+
+/// Starts the name of each branch on which a working directory holds changes back from another
+/// branch. Such a branch ends with a message, or when it is merged.
+pub const HELD_BRANCH_PREFIX: &str = "held/";
 pub use unit::Unit;
 pub use write::{Commit, MAX_FILE_LENGTH, Transaction, Writer};

@@ -12,13 +12,13 @@
 use std::collections::BTreeSet;
 
 use cdg_client::{Document, Replica};
+pub use cdg_core::HELD_BRANCH_PREFIX;
 use cdg_delta::Role;
 use cdg_graph::{DeltaId, Frontier};
 use serde::Serialize;
 
 use crate::error::Result;
 
-pub const HELD_BRANCH_PREFIX: &str = "held/";
 /// Keeps the name of a held branch within the limit for branch names.
 const MAX_TARGET_CHARACTER_COUNT: usize = 200;
 

@@ -9,15 +9,32 @@ pub const QUARANTINE_ADVICE: &str =
 impl Worktree {
     /// Lists the files that keep redacted text on this disk, because it may be part of a new value.
     pub fn list_quarantined_paths(&mut self) -> Result<Vec<String>> {
-        if self.get_store().is_read_only() || self.get_store().get_redaction_count()? == 0 {
+        let state = self.load_state()?;
+        let is_current = state.redaction_count == self.get_store().get_redaction_count()?;
+        if self.get_store().is_read_only() || (is_current && state.quarantine.is_empty()) {
             return Ok(Vec::new());
         }
         self.open_recorder()?.list_quarantined_paths()
     }
 
+    /// Quarantines the files that are so in `previous`, the directory's former thread.
+    pub(crate) fn inherit_quarantine(&mut self, previous: &mut Worktree) -> Result<()> {
+        let paths = previous
+            .open_recorder()?
+            .get_state()
+            .quarantine
+            .list_paths();
+        self.open_recorder()?.quarantine_files(&paths)
+    }
+
     /// Records the file at `path` as it is on disk, if it is quarantined. Returns the changed paths.
     pub fn release_quarantined_file(&mut self, path: &str) -> Result<Vec<String>> {
-        if !self.list_quarantined_paths()?.contains(&path.to_owned()) {
+        if !self
+            .load_state()?
+            .quarantine
+            .list_paths()
+            .contains(&path.to_owned())
+        {
             return Ok(Vec::new());
         }
         self.open_recorder()?.begin_release(path)?;

@@ -98,6 +98,7 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     }
     if let Some(previous) = &mut previous {
         worktree.continue_conversations(previous)?;
+        worktree.inherit_quarantine(previous)?;
         worktree.capture.inherit_ignore_rules(&previous.capture)?;
         worktree.capture.inherit_marked_files(&previous.capture)?;
         if !is_new {

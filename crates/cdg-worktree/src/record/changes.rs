@@ -81,6 +81,9 @@ impl Recorder<'_> {
         time_ms: u64,
     ) -> Result<()> {
         self.adopt_accepted_holds()?;
+        // Before the grouping, because the two halves of a move can have different bases.
+        let is_git = matches!(origin, Origin::Git(_));
+        let changes = self.mask_quarantined_text(changes, origin.get_moves(), is_git)?;
         let mut groups: BTreeMap<Option<Frontier>, Vec<FileChange>> = BTreeMap::new();
         for change in changes {
             let path_base = self.state.path_bases.get(&change.path).cloned();

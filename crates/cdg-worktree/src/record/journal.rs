@@ -19,6 +19,7 @@ use crate::disk::split_path;
 use crate::disk::write::{create_entry, remove_temporary_files};
 use crate::error::{IoContext, Result};
 use crate::layout::LockKind;
+use crate::renames::ProvenMoves;
 
 const JOURNAL_KEY: &str = "checkout_journal";
 /// How long a displaced file is kept. On Linux, it is also kept while it is open for writing.
@@ -142,12 +143,13 @@ impl Recorder<'_> {
             path: swap.path.clone(),
             content: Some(content),
         };
+        let changes = self.mask_quarantined_text(vec![change], &ProvenMoves::new(), false)?;
         let attribution = self.create_attribution(get_time_ms());
         let origin = Origin::Disk(&DiskChanges::new(&attribution));
         self.record_group(
             BaseKind::Displaced(swap.id),
             base,
-            &[change],
+            &changes,
             &origin,
             get_time_ms(),
         )

@@ -27,7 +27,7 @@ impl Recorder<'_> {
             self.capture.get_database(),
         );
         let document = self.replica.get_document();
-        if document.get_redaction_count() > 0 {
+        if document.get_redaction_count() > 0 || !self.state.quarantine.is_empty() {
             let message = format!(
                 "the edits in stash {commit:.10} are not recorded until git applies it, because they may hold redacted text"
             );

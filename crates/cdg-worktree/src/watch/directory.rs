@@ -60,6 +60,7 @@ pub struct DirectoryWatcher {
     pending_download: Option<PendingDownload>,
     blocked_files: Vec<BlockedFile>,
     holds: Vec<HoldStatus>,
+    quarantined_paths: Vec<String>,
     branch: Option<BranchStatus>,
     announced_branch: Option<String>,
     /// No step runs before this time, because the last one failed.
@@ -105,6 +106,7 @@ impl DirectoryWatcher {
             pending_download: None,
             blocked_files: Vec::new(),
             holds: Vec::new(),
+            quarantined_paths: Vec::new(),
             branch: None,
             announced_branch: None,
             retry_time: Instant::now(),
@@ -331,7 +333,17 @@ impl DirectoryWatcher {
             self.next_rescan_time = self.next_rescan_time.min(Instant::now() + RETRY_DELAY);
         }
         self.blocked_files = result.blocked_files;
+        self.report_quarantined_files(report)?;
         self.report_holds(report)
+    }
+
+    fn report_quarantined_files(&mut self, report: Reporter<'_>) -> Result<()> {
+        let paths = self.worktree.list_quarantined_paths()?;
+        for path in (paths.iter()).filter(|path| !self.quarantined_paths.contains(path)) {
+            report(WatchEvent::Quarantined(self.get_layout(), path));
+        }
+        self.quarantined_paths = paths;
+        Ok(())
     }
 
     fn report_holds(&mut self, report: Reporter<'_>) -> Result<()> {

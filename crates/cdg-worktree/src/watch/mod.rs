@@ -56,6 +56,8 @@ pub enum WatchEvent<'a> {
     /// A hold that has been accepted, dropped or superseded, or whose difference has vanished.
     HoldEnded(&'a Layout, &'a HoldStatus),
     Blocked(&'a Layout, &'a BlockedFile),
+    /// A file that was not quarantined at the previous checkout.
+    Quarantined(&'a Layout, &'a str),
     BranchChanged(&'a Layout, &'a BranchStatus),
     /// The host had an unrelated thread with the requested name.
     Renamed(&'a LocalThread),

@@ -251,7 +251,7 @@ fn print_status(printer: &mut Printer, status: &Status) -> io::Result<()> {
     print_section(
         printer,
         &format!(
-            "Quarantined files, with redacted text that only this disk has ({QUARANTINE_ADVICE})"
+            "Quarantined files, which may have redacted text that only this disk has ({QUARANTINE_ADVICE})"
         ),
         status.quarantined_paths.iter(),
     )?;

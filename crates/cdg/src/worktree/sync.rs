@@ -313,7 +313,7 @@ fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
     check_previous_threads(&previous_threads)?;
     ensure!(
         quarantined_paths.is_empty(),
-        "the quarantined files {quarantined_paths:?} have redacted text that only this disk has; {QUARANTINE_ADVICE}"
+        "the quarantined files {quarantined_paths:?} may have redacted text that only this disk has; {QUARANTINE_ADVICE}"
     );
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cdg_client::sync::ServerConfig;
-use cdg_worktree::{Layout, WatchEvent, watch_repository};
+use cdg_worktree::{Layout, QUARANTINE_ADVICE, WatchEvent, watch_repository};
 use serde_json::{Value, json};
 
 use super::output::{FormatArguments, format_count};
@@ -111,6 +111,13 @@ fn describe_event(event: WatchEvent<'_>, has_server: bool) -> (Option<&Layout>, 
             Some(layout),
             json!({ "event": "blocked", "path": file.path, "reason": file.reason }),
             format!("warning: did not write {}: {}", file.path, file.reason),
+        ),
+        WatchEvent::Quarantined(layout, path) => (
+            Some(layout),
+            json!({ "event": "quarantined", "path": path }),
+            format!(
+                "warning: {path} may have redacted text that only this disk has; {QUARANTINE_ADVICE}"
+            ),
         ),
         WatchEvent::BranchChanged(layout, status) => {
             let reason = status

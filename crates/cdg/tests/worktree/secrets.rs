@@ -2,6 +2,7 @@
 
 mod erasure;
 mod extent;
+mod holds;
 mod quarantine;
 
 use std::fs;

@@ -15,7 +15,7 @@ use super::encodings::list_encodings;
 use super::selection::{Selection, VisibleSpan};
 use super::{SearchGap, clip_ranges, find_occurrences, subtract_ranges};
 use crate::query::join_ranges;
-use crate::{Document, Error, Result, Source};
+use crate::{Document, Error, HELD_BRANCH_PREFIX, Result, Source};
 
 /// A shorter part of a secret is neither erased as a prefix nor reported.
 const MIN_FRAGMENT_LENGTH: usize = 8;
@@ -139,11 +139,28 @@ impl<'a> SecretForms<'a> {
 }
 
 impl<S: Source> Document<S> {
+    /// Omits the held branches that have ended, since no directory shows their heads.
     pub(super) fn list_head_clocks(&mut self) -> Result<Vec<(Arc<str>, Clock)>> {
+        let (held_branches, branches): (Vec<_>, Vec<_>) = (self.list_branches().into_iter())
+            .partition(|branch| branch.starts_with(HELD_BRANCH_PREFIX));
         let mut heads = Vec::new();
-        for branch in self.list_branches() {
+        for branch in branches {
             let head = self.get_head(&branch)?;
             heads.push((branch, self.get_clock(&head)?));
+        }
+        let branch_count = heads.len();
+        for branch in held_branches {
+            let head = self.get_head(&branch)?;
+            let is_closed = head
+                .iter()
+                .any(|&tip| self.index.check_message(tip).is_ok());
+            let is_accepted = (heads[..branch_count].iter()).any(|&(_, clock)| {
+                head.iter()
+                    .all(|&tip| self.index.graph.includes(clock, tip))
+            });
+            if !is_closed && !is_accepted {
+                heads.push((branch, self.get_clock(&head)?));
+            }
         }
         Ok(heads)
     }

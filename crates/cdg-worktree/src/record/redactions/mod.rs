@@ -45,7 +45,7 @@ impl Recorder<'_> {
         old_blobs: &BTreeMap<String, BlobId>,
         is_git: bool,
     ) -> Result<Vec<FileChange>> {
-        let mut changes = self.mask_quarantined_text(changes)?;
+        let mut changes = changes.to_vec();
         // Git keeps the original of a file that it has written, so a checkout may erase that copy.
         if !is_git {
             self.quarantine_redacted_blobs(&mut changes, is_base_current, old_blobs)?;

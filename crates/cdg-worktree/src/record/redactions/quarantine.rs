@@ -7,7 +7,8 @@
 //! - No checkout overwrites those characters. It writes the other changes if their lines are intact.
 //! - No change records them. It gets placeholders if their lines are intact, and is otherwise dropped.
 //!
-//! The quarantine ends when the file equals its recorded content, as after `cdg add` or `cdg restore`.
+//! Only `cdg add` or `cdg restore` ends the quarantine. Characters that have left the disk can return, as
+//! from a stash or an editor's undo, so a file that equals its recorded content is merely not listed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -28,7 +29,7 @@ use crate::error::{IoContext, Result};
 use crate::layout::LockKind;
 use crate::record::Recorder;
 use crate::record::files::read_content;
-use crate::renames::find_closest_sources;
+use crate::renames::ProvenMoves;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Phase {
@@ -39,21 +40,26 @@ enum Phase {
     Discarded,
 }
 
-/// The quarantined files of one directory, by path.
+/// The quarantined files of one directory.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Quarantine(BTreeMap<String, Phase>);
+#[serde(default)]
+pub struct Quarantine {
+    phases: BTreeMap<String, Phase>,
+    /// For each path, a version in which its file has the remnants. It identifies their lines elsewhere.
+    versions: BTreeMap<String, Frontier>,
+}
 
 impl Quarantine {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.phases.is_empty()
     }
 
     pub fn is_released(&self, path: &str) -> bool {
-        self.0.get(path) == Some(&Phase::Released)
+        self.phases.get(path) == Some(&Phase::Released)
     }
 
-    fn list_paths(&self) -> Vec<String> {
-        self.0.keys().cloned().collect()
+    pub fn list_paths(&self) -> Vec<String> {
+        self.phases.keys().cloned().collect()
     }
 }
 
@@ -138,11 +144,14 @@ impl Recorder<'_> {
     }
 
     fn load_recorded_file(&mut self, path: &str) -> Result<Option<RecordedFile>> {
-        let Some(content) = self.read_recorded_content(path)? else {
+        self.load_file_at(&self.state.get_shown_version(path), path)
+    }
+
+    fn load_file_at(&mut self, version: &Frontier, path: &str) -> Result<Option<RecordedFile>> {
+        let Some(content) = read_content(self.replica.get_document(), version, path)? else {
             return Ok(None);
         };
-        let version = self.state.get_shown_version(path);
-        let mut remnants = self.replica.get_document().list_remnants(&version, path)?;
+        let mut remnants = self.replica.get_document().list_remnants(version, path)?;
         remnants
             .retain(|remnant| (remnant.editors.iter()).any(|(author, _)| **author == *self.author));
         Ok(Some(RecordedFile { content, remnants }))
@@ -175,12 +184,15 @@ impl Recorder<'_> {
     }
 
     fn set_phase(&mut self, path: &str, phase: Option<Phase>) -> Result<()> {
-        if self.state.quarantine.0.get(path) == phase.as_ref() {
+        if self.state.quarantine.phases.get(path) == phase.as_ref() {
             return Ok(());
         }
         self.update_state(|state| match phase {
-            Some(phase) => drop(state.quarantine.0.insert(path.to_owned(), phase)),
-            None => drop(state.quarantine.0.remove(path)),
+            Some(phase) => drop(state.quarantine.phases.insert(path.to_owned(), phase)),
+            None => {
+                state.quarantine.phases.remove(path);
+                state.quarantine.versions.remove(path);
+            }
         })
     }
 
@@ -192,6 +204,7 @@ impl Recorder<'_> {
             return Ok(());
         }
         let mut paths = BTreeSet::from_iter(self.state.path_bases.keys().cloned());
+        paths.extend((self.state.holds.iter()).flat_map(|hold| hold.paths.iter().cloned()));
         let edited_paths = document.list_edited_redacted_paths(&self.state.base)?;
         paths.extend(edited_paths.iter().map(ToString::to_string));
         for path in &paths {
@@ -219,8 +232,12 @@ impl Recorder<'_> {
                 Some(ranges) => !has_only_placeholders(&disk_text, &ranges),
                 None => !other.get_ranges().is_empty(),
             };
-            if is_quarantined && !self.state.quarantine.0.contains_key(path) {
-                self.set_phase(path, Some(Phase::Active))?;
+            if is_quarantined && !self.state.quarantine.phases.contains_key(path) {
+                self.update_state(|state| {
+                    let version = state.get_shown_version(path);
+                    state.quarantine.versions.insert(path.clone(), version);
+                    state.quarantine.phases.insert(path.clone(), Phase::Active);
+                })?;
             }
             self.record_remnants(path, &short, &disk_text)?;
         }
@@ -253,23 +270,32 @@ impl Recorder<'_> {
 
     /// Returns `changes` with placeholders for the quarantined characters, and without the files in
     /// which those may have any position. A file that receives such characters is quarantined too.
-    pub(super) fn mask_quarantined_text(
+    pub(in crate::record) fn mask_quarantined_text(
         &mut self,
-        changes: &[FileChange],
+        changes: Vec<FileChange>,
+        moves: &ProvenMoves,
+        is_git: bool,
     ) -> Result<Vec<FileChange>> {
-        let mut files = BTreeMap::new();
+        let (mut files, mut originals) = (BTreeMap::new(), Vec::new());
         for path in self.state.quarantine.list_paths() {
-            if !self.state.quarantine.is_released(&path) {
+            if self.state.quarantine.is_released(&path) {
+                continue;
+            }
+            if let Some(version) = self.state.quarantine.versions.get(&path).cloned() {
+                let original = self.load_file_at(&version, &path)?;
+                originals.extend(original.map(|file| file.select_remnants(|_| true)));
+            }
+            if changes.iter().any(|change| change.path == path) {
                 let file = self.load_recorded_file(&path)?;
                 files.insert(path, file);
             }
         }
-        if files.is_empty() {
-            return Ok(changes.to_vec());
+        if files.is_empty() && originals.is_empty() {
+            return Ok(changes);
         }
-        let old_paths = self.find_quarantined_moves(&files, changes)?;
+        let old_paths = self.find_quarantined_moves(&files, &changes, moves, is_git)?;
         let mut masked_changes = Vec::new();
-        for FileChange { path, content } in changes {
+        for FileChange { path, content } in &changes {
             let masked = match (content, files.get(old_paths.get(path).unwrap_or(path))) {
                 (None, _) => None,
                 (Some(content), Some(file)) => {
@@ -279,7 +305,7 @@ impl Recorder<'_> {
                         masked => masked,
                     }
                 }
-                (Some(content), None) => Some(self.mask_copied_lines(&files, path, content)?),
+                (Some(content), None) => Some(self.mask_copied_lines(&originals, path, content)?),
             };
             masked_changes.push(FileChange {
                 path: path.clone(),
@@ -289,32 +315,39 @@ impl Recorder<'_> {
         Ok(masked_changes)
     }
 
-    /// Returns the old path of each of `files` that `changes` move, by its new path.
+    /// Returns, by their new paths, the old path of each of `files` that `changes` may move. If one is
+    /// removed and nothing shows where it went, every new file may be that one, unless git wrote it.
     fn find_quarantined_moves(
         &mut self,
         files: &BTreeMap<String, Option<RecordedFile>>,
         changes: &[FileChange],
+        moves: &ProvenMoves,
+        is_git: bool,
     ) -> Result<BTreeMap<String, String>> {
-        let (mut removed, mut created) = (Vec::new(), Vec::new());
-        for FileChange { path, content } in changes {
-            match (content, files.get(path)) {
-                (None, Some(Some(file))) => removed.push((path.clone(), file.content.clone())),
-                (Some(content), None) if self.read_recorded_content(path)?.is_none() => {
-                    created.push((path.clone(), content.clone()))
+        let mut old_paths = moves.old_paths.clone();
+        old_paths.retain(|_, old_path| files.contains_key(old_path));
+        let is_lost = |change: &&FileChange| {
+            change.content.is_none()
+                && files.contains_key(&change.path)
+                && !old_paths.values().any(|old_path| *old_path == change.path)
+        };
+        if let Some(removal) = changes.iter().find(is_lost).filter(|_| !is_git) {
+            for FileChange { path, content } in changes {
+                if content.is_some()
+                    && !moves.old_paths.contains_key(path)
+                    && self.read_recorded_content(path)?.is_none()
+                {
+                    old_paths.insert(path.clone(), removal.path.clone());
                 }
-                _ => {}
             }
         }
-        let pairs = find_closest_sources(&Vec::from_iter(&removed), &Vec::from_iter(&created));
-        Ok((pairs.into_iter())
-            .map(|(old, new)| (created[new].0.clone(), removed[old].0.clone()))
-            .collect())
+        Ok(old_paths)
     }
 
-    /// Masks the lines of the quarantined `files` that are new in `content`, the file at `path`.
+    /// Masks the lines of the remnants in `originals` that are new in `content`, the file at `path`.
     fn mask_copied_lines(
         &mut self,
-        files: &BTreeMap<String, Option<RecordedFile>>,
+        originals: &[RemnantText],
         path: &str,
         content: &FileContent,
     ) -> Result<FileContent> {
@@ -327,9 +360,8 @@ impl Recorder<'_> {
             .as_ref()
             .and_then(decode_text)
             .unwrap_or_default();
-        let ranges = Vec::from_iter(files.values().flatten().flat_map(|file| {
-            (file.select_remnants(|_| true)).list_copied_ranges(&old_text, &text)
-        }));
+        let list_ranges = |original: &RemnantText| original.list_copied_ranges(&old_text, &text);
+        let ranges = Vec::from_iter(originals.iter().flat_map(list_ranges));
         if !has_only_placeholders(&text, &ranges) {
             self.set_phase(path, Some(Phase::Active))?;
         }
@@ -405,8 +437,7 @@ impl Recorder<'_> {
         Ok(())
     }
 
-    /// Decides how a checkout of `target` treats the quarantined files among `paths`, and ends the
-    /// quarantines that are obsolete.
+    /// Decides how a checkout of `target` treats the quarantined files among `paths`.
     pub(in crate::record) fn plan_quarantined_writes(
         &mut self,
         target: &Frontier,
@@ -415,7 +446,7 @@ impl Recorder<'_> {
         self.protect_remnants()?;
         let mut writes = QuarantinedWrites::default();
         for path in self.list_quarantined_paths()? {
-            if !paths.contains(&path) || self.state.quarantine.0[&path] == Phase::Discarded {
+            if !paths.contains(&path) || self.state.quarantine.phases[&path] == Phase::Discarded {
                 continue;
             }
             let entry = IndexEditor::new(self.capture.get_database()).get_entry(&path)?;
@@ -441,17 +472,22 @@ impl Recorder<'_> {
         Ok(writes)
     }
 
-    /// Lists the quarantined files on disk, after it has ended the quarantines that are obsolete.
+    /// Lists the quarantined files that differ from the recorded ones, and ends the quarantine of each
+    /// that a checkout has overwritten.
     pub fn list_quarantined_paths(&mut self) -> Result<Vec<String>> {
         let mut paths = Vec::new();
         for path in self.state.quarantine.list_paths() {
             if self.differs_from_recorded(&path)? {
                 paths.extend(self.read_disk_content(&path)?.map(|_| path));
-            } else if !(self.capture.get_database().list_spooled_paths()?).contains(&path) {
+            } else if self.state.quarantine.phases[&path] == Phase::Discarded {
                 self.set_phase(&path, None)?;
             }
         }
         Ok(paths)
+    }
+
+    pub fn quarantine_files(&mut self, paths: &[String]) -> Result<()> {
+        (paths.iter()).try_for_each(|path| self.set_phase(path, Some(Phase::Active)))
     }
 
     /// Makes the next scan record the quarantined file at `path` with its erased characters.
@@ -479,11 +515,11 @@ impl Recorder<'_> {
 
     /// Makes the next checkout overwrite the quarantined files within `prefixes`, unless they change.
     pub fn discard_quarantined_files(&mut self, prefixes: &[String]) -> Result<()> {
-        for path in self.list_quarantined_paths()? {
+        for path in self.state.quarantine.list_paths() {
             if prefixes.iter().any(|prefix| is_within_path(&path, prefix)) {
                 self.update_state(|state| {
                     (state.path_bases).insert(path.clone(), state.get_base(&path).clone());
-                    state.quarantine.0.insert(path, Phase::Discarded);
+                    state.quarantine.phases.insert(path, Phase::Discarded);
                 })?;
             }
         }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use cdg_client::{Document, Replica, Store, get_default_author};
 use cdg_core::{MAIN_BRANCH, Occurrences, Unit};
 use cdg_delta::REDACTION_PLACEHOLDER;
-use cdg_graph::Frontier;
+use cdg_graph::{DeltaId, Frontier};
 use cdg_worktree::{Layout, Worktree};
 
 use super::Arguments;
@@ -31,6 +31,10 @@ impl Arguments {
                     self.select_version(worktree.get_document(), &version, &path)?;
                 }
                 self.check_disk_offsets(&mut worktree, &path)?;
+            } else {
+                let holds = worktree.list_holds()?.into_iter();
+                let holds = holds.filter(|hold| hold.paths.contains(&path));
+                self.held_versions.extend(holds.map(|hold| hold.tip));
             }
         } else if !is_whole_file {
             let mut replica = Replica::from_store(store.clone(), &get_default_author())?;
@@ -90,6 +94,35 @@ impl Arguments {
             true => document.get_head(self.get_branch())?.to_vec(),
             false => self.version.clone(),
         };
+        if self.held_versions.is_empty() {
+            // A program that names a store gets exactly its range.
+            return self.locate_range_at(document, version, path, self.store.store.is_none());
+        }
+        // A hold is another state of this file, so what it shares with the branch is erased too.
+        let mut found = Occurrences::default();
+        let versions = self.held_versions.iter().map(|tip| &tip[..]);
+        for version in versions.chain([&version[..]]) {
+            if document.find_file(version, path)?.is_some()
+                && !document.read_file_bytes(version, path)?.is_empty()
+            {
+                let mut part = self.locate_range_at(document, version, path, false)?;
+                (found.redaction.ranges).append(&mut part.redaction.ranges);
+                (found.redaction.blobs).append(&mut part.redaction.blobs);
+                (found.redaction.blob_ranges).append(&mut part.redaction.blob_ranges);
+                found.paths.append(&mut part.paths);
+                found.origin_threads.append(&mut part.origin_threads);
+            }
+        }
+        Ok(found)
+    }
+
+    fn locate_range_at(
+        &self,
+        document: &mut Document,
+        version: &[DeltaId],
+        path: &str,
+        keeps_replacements: bool,
+    ) -> Result<Occurrences> {
         let is_binary = document
             .find_file(version, path)?
             .is_some_and(|entry| entry.blob.is_some());
@@ -109,8 +142,7 @@ impl Arguments {
             path,
             offset,
             if is_whole_blob { 0 } else { length },
-            // A program that names a store gets exactly its range.
-            self.store.store.is_none(),
+            keeps_replacements,
         )?)
     }
 }

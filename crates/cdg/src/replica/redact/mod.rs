@@ -15,7 +15,7 @@ use cdg_client::sync::ServerConfig;
 use cdg_client::{Replica, Store, get_default_author};
 use cdg_core::Occurrences;
 use cdg_delta::{BlobId, BlobRange};
-use cdg_graph::DeltaId;
+use cdg_graph::{DeltaId, Frontier};
 use cdg_protocol::ThreadName;
 use cdg_server::redaction::ThreadReport;
 use cdg_worktree::{Layout, QUARANTINE_ADVICE, Worktree};
@@ -38,6 +38,9 @@ pub struct Arguments {
     /// With --path: the version, as comma-separated delta IDs [default: the head of --branch]
     #[arg(long, requires = "path", value_delimiter = ',', value_name = "DELTAS")]
     version: Vec<DeltaId>,
+    /// The tips of the open holds of a file that is erased as a whole.
+    #[arg(skip)]
+    held_versions: Vec<Frontier>,
     /// With --path: the branch whose file is read; the redaction takes effect on all branches
     /// [default: that of the working directory, or main with --store]
     #[arg(long)]

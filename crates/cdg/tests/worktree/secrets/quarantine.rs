@@ -103,6 +103,10 @@ fn no_later_change_uploads_or_overwrites_the_kept_characters() {
             "sed 's/KEY = /API_KEY = /' keys > moved; rm keys",
             json!(["moved"]),
         ),
+        (
+            "grep KEY keys | tr -d ' ' > moved; rm keys",
+            json!(["moved"]),
+        ),
         ("cp keys copy", json!(["copy", "keys"])),
         (
             "grep KEY keys >> tax.py; sed -i /KEY/d keys",
@@ -138,18 +142,24 @@ fn no_later_change_uploads_or_overwrites_the_kept_characters() {
 }
 
 #[test]
-fn deleting_the_line_or_the_file_ends_the_quarantine() {
-    for script in ["sed -i /KEY/d keys", "rm keys"] {
+fn kept_characters_that_leave_the_disk_are_quarantined_again_when_they_return() {
+    for (removal, restoration, path) in [
+        ("sed -i /KEY/d keys", "cp ../copy keys", "keys"),
+        ("rm keys", "sed s/KEY/TOKEN/ ../copy > keys", "keys"),
+        ("git stash -qu", "git stash pop -q", "keys"),
+        ("sed -i /KEY/d keys", "grep KEY ../copy >> tax.py", "tax.py"),
+    ] {
         let (_cluster, author) = start_host();
         author.write_file("keys", format_settings(OLD_SUFFIX));
         let redactor = redact_concurrently(&author);
-        author.run_shell(script);
-        // The removal of an uncommitted file is held while the redactor follows the branch.
-        crate::holds::resolve_holds(&author, true);
-        for checkout in [&author, &redactor] {
-            checkout.run_cdg("sync");
-            checkout.run_shell("! grep -q KEY *");
-        }
+        author.run_shell(&format!("cp keys ../copy; {removal}"));
+        author.run_cdg("sync");
+        author.run_shell(restoration);
+        assert_quarantined(&author, path);
+        assert!(author.read_file(path).contains(KEPT));
+        assert_not_stored(&author, KEPT);
+        redactor.run_cdg("sync");
+        assert_not_stored(&redactor, KEPT);
     }
 }
 
@@ -248,4 +258,38 @@ fn an_edit_that_is_unrecorded_when_the_redaction_arrives_is_quarantined_too() {
         checkout.run_cdg(&format!("add {path}"));
         assert_eq!(checkout.run_cdg(&format!("show HEAD:{path}")), text);
     }
+}
+
+#[test]
+fn the_next_thread_keeps_the_quarantine() {
+    let (_cluster, author) = start_host();
+    author.write_file("keys", "KEY = ''\n");
+    author.commit_all();
+    author.write_file("keys", format_settings(OLD_SUFFIX));
+    redact_concurrently(&author);
+    author.run_cdg("init --thread shop/next");
+    assert_quarantined(&author, "keys");
+    // A blocked checkout gives the file a base of its own.
+    author.write_file("notes", "another-secret");
+    author.run_failing("redact --text another-secret");
+    for (from, to) in [("keys", "moved"), ("moved", "keys")] {
+        author.rename_file(from, to);
+        assert_quarantined(&author, to);
+    }
+    assert_not_stored(&author, KEPT);
+    author.run_cdg("add keys");
+    author.run_cdg("sync");
+    assert_eq!(
+        author.run_cdg("show HEAD:keys"),
+        format_settings(NEW_SUFFIX)
+    );
+}
+
+#[test]
+fn a_watcher_reports_a_quarantined_file() {
+    let (_cluster, author) = start_host();
+    author.write_file("keys", format_settings(OLD_SUFFIX));
+    redact_concurrently(&author);
+    let watcher = author.start_watcher();
+    assert_eq!(watcher.wait_for_event("quarantined")["path"], "keys");
 }
