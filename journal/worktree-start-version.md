@@ -63,3 +63,7 @@ Wrong guesses:
   `merge_of_sibling_worktree_revives_line` failed. Commit records answer that now.
 - That the merge by path needed no change. It takes a git write that returns to an earlier version of the source for an undo. The versions before
   a recorded overlay were never on disk, so `git stash pop` of the parent's stash was dropped from the merge until they were excluded.
+
+A throwaway script compared `cdg merge` with `git merge-file` on random histories of a parent and one worktree: edits, partial commits, stashes,
+resets, rebases, merges and blame, with the worktree at `HEAD` or `HEAD~`. In 1,700 histories, no file differed outside a conflict, and no conflict
+was extra. Release 0.3.1 had none in 400 either, so this shows only that single merges have not regressed. Its bugs need a third party.
