@@ -1,11 +1,8 @@
 # A merge loses a file that git restored after a rename
-- Status: open
-- Kind: data loss
-- Known issue: After `mv FILE COPY` and `git restore .`, a merge can omit the edits of `FILE`, if it was merged and stashed before; `COPY` has the text
-- Advice: Copy with `cp`
+- Status: fixed
 - Scripts: `merge_after_second_rename_and_restore`
 - Finder: a model that checked fixes
 - Symptom: After `mv FILE COPY` and `git restore .`, a merge can omit `FILE` or its edits, if it is also renamed before or after, or was merged and stashed; `COPY` has the text.
 - Cause: The fix for `merge_after_rename_and_restore` left these triggers. By reading, `mark_restored_files` in `path_merge/mod.rs` knows only a file's path at the base.
-- Fix: Partial. `mark_restored_files` now also knows the paths that a file had between the source's renames, which fixes `renamed_before`. `list_restorations` also finds a restored file by the path at which git created it, which fixes `renamed_after`; by reading, a comment on a moved edit does not follow it there. `follow_removed_renames` also pairs a removed file with one that git created at an earlier path, which fixes `removed_copy` and `merged_by_git`, where the merge had neither file, or a false conflict after an edit. `merged_file` is open, with no attempt. By reading, the restore moves the base to a commit with the source's own edit, and keeping the base instead would delete a merged edit that the commit lacks.
-- Test: `tests/scenarios/worktree/merge_after_second_rename_and_restore.py`, an expected failure with `merged_file`
+- Fix: `mark_restored_files` now also knows the paths that a file had between the source's renames, which fixes `renamed_before`. `list_restorations` also finds a restored file by the path at which git created it, which fixes `renamed_after`; by reading, a comment on a moved edit does not follow it there. `follow_removed_renames` also pairs a removed file with one that git created at an earlier path, which fixes `removed_copy` and `merged_by_git`, where the merge had neither file, or a false conflict after an edit. `merged_file` has passed since the changes to how worktrees start and git's writes are labelled; which of them fixed it was not determined. Both files reach the parent, so no hold masks it.
+- Test: `tests/scenarios/worktree/merge_after_second_rename_and_restore.py`

@@ -121,6 +121,13 @@ testViewer("the selection and comments follow moved and restored text", async (w
   await tab.expectText("#comments .badge", ["text deleted"]);
   await runStash("pop");
   await expectText("b.py", /^Written.*Add shipping.*Moved or restored/s);
+
+  await workspace.recordTurn("Round the cost", "edit b.py", {
+    "b.py": `# b\n${FUNCTION.replace("* 3", "// 3")}`,
+  });
+  await tab.expectText("#code >>> .mark-comment", /\/\//);
+  await tab.expectText("#comments a", ["b.py:3"]);
+  await tab.expectText("#comments .badge", []);
 });
 
 testViewer(

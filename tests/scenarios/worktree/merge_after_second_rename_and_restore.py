@@ -11,7 +11,7 @@
 
 # /// cases
 # merged_by_git = { duration_s = 3 }
-# merged_file = { duration_s = 3, failure = '''got \['copy.py'\]''' }
+# merged_file = { duration_s = 3 }
 # removed_copy = { duration_s = 3 }
 # renamed_after = { duration_s = 3 }
 # renamed_before = { duration_s = 3 }

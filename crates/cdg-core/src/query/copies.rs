@@ -116,6 +116,34 @@ impl RootIndex {
         self.copies.list_matches(&span.original, span.offset)
     }
 
+    /// Lists the text that users have moved from `old` both to this file and to `other`, with the two insertions.
+    pub fn list_shared_moves<'a>(
+        &'a self,
+        other: &Self,
+        old: &'a Self,
+    ) -> impl Iterator<Item = (Range<u32>, [DeltaId; 2])> + 'a {
+        let get_move = |span: &RootSpan| span.insertion.filter(|_| span.restored.is_some());
+        let mut moved_text = RootRanges::default();
+        for span in &other.spans {
+            if let Some(id) = get_move(span) {
+                moved_text.add_range(span.original.0, &span.original.1, id);
+            }
+        }
+        self.spans.iter().flat_map(move |span| {
+            let is_moved = |_: &DeltaId| {
+                old.deletions
+                    .list_matches(&span.original, 0)
+                    .next()
+                    .is_some()
+            };
+            let pairs = get_move(span).filter(is_moved).into_iter().flat_map(|id| {
+                (moved_text.list_matches(&span.original, span.offset))
+                    .map(move |(range, other)| (range, [id, other]))
+            });
+            Vec::from_iter(pairs)
+        })
+    }
+
     /// Lists the visible text that has a concurrent, visible copy, with the deltas that inserted the two.
     pub fn list_double_copies(&self, graph: &Graph) -> Vec<(Range<u32>, [DeltaId; 2])> {
         let (mut visible_text, mut pairs) = (RootRanges::default(), Vec::new());

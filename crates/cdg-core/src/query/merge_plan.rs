@@ -122,6 +122,7 @@ impl<S: Source> Document<S> {
         }
         tree_conflicts.sort_by_key(|conflict| (conflict.path.clone(), conflict.kind));
         files.extend(self.check_text_files(states, &doubts, &versions, sides, clock)?);
+        self.check_concurrent_moves(&mut files, sides, clock)?;
         let mut files = Vec::from_iter(files.into_iter().map(|file| {
             let path = self.find_assigned_path(&file.state);
             (file, path)

@@ -5,6 +5,7 @@ mod blame;
 mod characters;
 mod comment_copies;
 mod comments;
+mod concurrent_moves;
 mod conflicts;
 mod copies;
 mod diff;

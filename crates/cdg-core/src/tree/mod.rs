@@ -30,6 +30,9 @@ pub struct FileEntry {
     #[serde(serialize_with = "serialize_file_id")]
     pub file: FileId,
     pub path: Arc<str>,
+    /// The path that the file has lost to another one, if `path` has the suffix of a collision.
+    #[serde(skip)]
+    pub claimed_path: Option<Arc<str>>,
     pub mode: FileMode,
     /// The content of a binary file, or `None` for a text file.
     #[serde(serialize_with = "serialize_blob_id")]
@@ -209,6 +212,7 @@ impl Tree {
         let entry = FileEntry {
             file,
             path,
+            claimed_path: None,
             mode: mode
                 .map(|(_, mode)| *mode)
                 .or(initial.map(|entry| entry.mode))?,
@@ -265,7 +269,10 @@ impl Tree {
     /// Returns the state of `file`, if it is visible.
     pub fn find_state(&self, file: FileId) -> Option<FileState> {
         let mut state = self.find_claim(file)?.clone();
-        state.entry.path = self.paths.assign_path(&state.entry.path, file);
+        let path = self.paths.assign_path(&state.entry.path, file);
+        if path != state.entry.path {
+            state.entry.claimed_path = Some(std::mem::replace(&mut state.entry.path, path));
+        }
         Some(state)
     }
 

@@ -2,15 +2,19 @@
 //!
 //! Each file *claims* the path in its path register. A claim is *contested* if another file claims
 //! the same path or a path below it. Then the directory, or else the lowest file ID, keeps the
-//! path, and the other files append `~FILEID` until the name is free.
+//! path, and the other files append `~FILEID` until the name is free. A name that would then be too long
+//! for a file system loses its last characters first.
 
 use std::collections::BTreeSet;
-use std::fmt::Write;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use cdg_delta::FileId;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+
+/// The longest file name of common file systems.
+const MAX_NAME_BYTES: usize = 255;
 
 #[derive(Default)]
 pub(crate) struct PathTable {
@@ -24,6 +28,16 @@ pub(crate) struct PathTable {
 /// Lists the directories that contain `path`, innermost first.
 pub(crate) fn list_parent_directories(path: &str) -> impl Iterator<Item = &str> {
     path.rmatch_indices('/').map(|(index, _)| &path[..index])
+}
+
+fn append_suffix(path: &str, suffix: &str) -> String {
+    let (directory, name) = path.split_at(path.rfind('/').map_or(0, |index| index + 1));
+    [
+        directory,
+        &name[..name.floor_char_boundary(MAX_NAME_BYTES.saturating_sub(suffix.len()))],
+        suffix,
+    ]
+    .concat()
 }
 
 impl PathTable {
@@ -95,18 +109,27 @@ impl PathTable {
         {
             return claimed_path.clone();
         }
-        let mut path = claimed_path.to_string();
-        while self.claims.contains_key(path.as_str()) || self.is_directory(&path) {
-            write!(path, "~{file}").expect("writing to a string cannot fail");
-        }
-        path.into()
+        let mut paths =
+            (1..).map(|count| append_suffix(claimed_path, &format!("~{file}").repeat(count)));
+        let path =
+            paths.find(|path| !self.claims.contains_key(path.as_str()) && !self.is_directory(path));
+        path.expect("each suffix is longer").into()
     }
 
     /// Returns the file to which `path` is assigned.
     pub fn find_file(&self, path: &str) -> Option<FileId> {
-        let unsuffixed_paths = path.rmatch_indices('~').map(|(index, _)| &path[..index]);
+        // The path without its suffixes is the claimed one, or the start of a contested one.
+        let prefixes = path.rmatch_indices('~').map(|(index, _)| &path[..index]);
+        let contested_paths = prefixes.flat_map(|prefix| {
+            let later_paths = self
+                .contested_paths
+                .range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+            later_paths
+                .map(|other| &**other)
+                .take_while(move |other| other.starts_with(prefix))
+        });
         std::iter::once(path)
-            .chain(unsuffixed_paths)
+            .chain(contested_paths)
             .find_map(|claimed_path| {
                 let (claimed_path, files) = self.claims.get_key_value(claimed_path)?;
                 files

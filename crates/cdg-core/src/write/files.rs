@@ -377,6 +377,7 @@ impl<S: Source> Transaction<'_, S> {
         let entry = FileEntry {
             file,
             path: path.into(),
+            claimed_path: None,
             mode,
             blob,
             imported_blob: None,

@@ -539,3 +539,58 @@ fn the_mode_that_a_merge_has_repeated_does_not_undo_a_concurrent_one() {
         );
     }
 }
+
+#[test]
+fn restoring_the_line_that_a_side_deleted_clears_the_conflict() {
+    for (line, expected_count) in [("two\n", 0), ("other\n", 1)] {
+        let mut fixture = Fixture::with_fork("one\ntwo\nthree\nfour\n");
+        fixture.edit_branch("fork", &[(13, 0, "!")]);
+        fixture.edit_branch("main", &[(4, 4, "")]);
+        assert_eq!(fixture.merge_into("main", "fork").len(), 1);
+        fixture.edit_head((4, 0, line));
+        assert_eq!(fixture.list_conflicts().len(), expected_count);
+    }
+}
+
+#[test]
+fn each_name_of_a_collision_fits_a_file_system() {
+    for name in [
+        "n".repeat(229),
+        "n".repeat(230),
+        "é".repeat(127),
+        "n~".repeat(127),
+    ] {
+        let (mut fixture, paths) = (
+            Fixture::with_fork(""),
+            ["x", "y"].map(|end| format!("src/{name}{end}")),
+        );
+        let mut expected = vec![String::new()];
+        for (branch, path) in ["main", "fork"]
+            .into_iter()
+            .flat_map(|branch| paths.iter().map(move |path| (branch, path)))
+        {
+            fixture.writer.set_branch(branch);
+            let (text, mode) = (format!("{branch} {path}"), cdg_delta::FileMode::Regular);
+            fixture
+                .write(|writes| writes.create_file(path, &text, mode))
+                .unwrap();
+            expected.push(text);
+        }
+        assert_eq!(fixture.merge_into("main", "fork").len(), 2);
+        let head = fixture.get_head();
+        let mut texts = Vec::from_iter(fixture.document.list_files(&head).unwrap().iter().map(
+            |entry| {
+                assert!(entry.path.len() <= "src/".len() + 255, "{}", entry.path);
+                let text = fixture.read_text(&entry.path);
+                assert!(
+                    text.is_empty()
+                        || text.ends_with(&**entry.claimed_path.as_ref().unwrap_or(&entry.path))
+                );
+                text
+            },
+        ));
+        texts.sort();
+        expected.sort();
+        assert_eq!(texts, expected);
+    }
+}

@@ -55,7 +55,7 @@ pub enum Deviation {
     Dropped(String),
     Revived(String),
     Doubled(String),
-    /// A line that no user has written or accepted.
+    /// A line, or a repetition of one, that no user has written or accepted.
     Mixed(String),
     /// The name and the value of a register that no user's latest write has.
     Overridden(String, String),
@@ -107,6 +107,19 @@ impl Observation {
 
     pub fn list_words(&self) -> impl Iterator<Item = &str> {
         self.files.iter().flat_map(|file| list_words(&file.text))
+    }
+
+    /// Lists each line, and each pair of adjacent equal lines.
+    pub fn list_passages(&self) -> impl Iterator<Item = &str> {
+        let pairs = self.files.iter().flat_map(|file| {
+            let ends = Vec::from_iter(file.text.match_indices('\n').map(|(index, _)| index + 1));
+            let starts = std::iter::once(0).chain(ends.clone());
+            let pairs = starts
+                .zip(ends)
+                .filter(|&(start, end)| file.text[end..].starts_with(&file.text[start..end]));
+            pairs.map(|(start, end)| &file.text[start..2 * end - start])
+        });
+        self.list_lines().chain(pairs)
     }
 
     pub fn list_lines(&self) -> impl Iterator<Item = &str> {
@@ -188,7 +201,7 @@ impl Observation {
             }
         });
         let mixed_lines = self
-            .list_lines()
+            .list_passages()
             .filter(|line| !ledger.known_lines.contains(*line));
         let mut deviations =
             Vec::from_iter(deviations.chain(mixed_lines.map(|line| Deviation::Mixed(line.into()))));

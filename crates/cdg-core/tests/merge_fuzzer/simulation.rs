@@ -267,8 +267,8 @@ impl Simulation {
             self.ledger.add_word_event(word, event);
         }
         let new_lines = new
-            .list_lines()
-            .filter(|line| old.list_lines().all(|other| other != *line));
+            .list_passages()
+            .filter(|line| old.list_passages().all(|other| other != *line));
         self.ledger.known_lines.extend(new_lines.map(String::from));
         let [old_registers, new_registers] = [&old, &new].map(|observation| {
             Vec::from_iter(observation.files.iter().flat_map(File::list_registers))

@@ -145,6 +145,42 @@ impl Text<'_> {
             })
     }
 
+    /// Returns whether corrections beside `lines` have given them the text of one of `sides`.
+    fn is_side_restored(&self, lines: &Range<usize>, sides: &[DeltaId]) -> bool {
+        let has_correction = |&line: &usize| {
+            self.edits.iter().any(|edit| {
+                edit.slot == 2 * line + 1
+                    && self.version.descends_from_all(edit.id, sides)
+                    && !self.version.is_merge_splice(self.file, edit.id)
+            })
+        };
+        let start = lines.start - (0..lines.start).rev().take_while(has_correction).count();
+        let end = lines.end
+            + (lines.end..self.starts.len() - 1)
+                .take_while(has_correction)
+                .count();
+        let (mut offset, mut characters) = (0, Vec::new());
+        for character in &self.file.characters {
+            let is_visible = character.deleters.is_empty();
+            if self.starts[start] <= offset && offset + usize::from(is_visible) <= self.starts[end]
+            {
+                characters.push(character);
+            }
+            offset += usize::from(is_visible);
+        }
+        let read_text = |is_included: &dyn Fn(DeltaId) -> bool| {
+            let visible = characters.iter().filter(|character| {
+                character.origin.is_none_or(is_included)
+                    && !character.deleters.iter().any(|&id| is_included(id))
+            });
+            String::from_iter(visible.map(|character| character.value))
+        };
+        (start..end) != *lines
+            && (sides.iter()).any(|&side| {
+                read_text(&|id| self.is_in_version(id, &[side])) == read_text(&|_| true)
+            })
+    }
+
     fn is_settled(&self, pair: [DeltaId; 2]) -> bool {
         self.version.is_resolved(self.file, &pair) || self.is_checked(pair)
     }
@@ -402,6 +438,7 @@ impl Version<'_> {
         }
         let regions = text.join_regions(regions).into_iter();
         regions
+            .filter(|(lines, sides)| !text.is_side_restored(lines, sides))
             .map(|(lines, sides)| {
                 let range = text.starts[lines.start]..text.starts[lines.end];
                 let ids =

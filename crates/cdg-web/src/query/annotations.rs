@@ -1,5 +1,7 @@
 //! Comments and conflicts.
 
+use std::collections::HashSet;
+
 use cdg_core::{Comment, Unit};
 use cdg_delta::{CharacterId, FileId, Operation, split_at_scalar};
 use cdg_graph::DeltaId;
@@ -45,18 +47,21 @@ impl QueryReader<'_> {
                 continue;
             };
             let [first, last] = ends.map(|end| self.document.follow_character(version, file, end));
-            let (Some(first), Some(last)) = (first?, last?) else {
-                continue;
+            let (path, start, end) = match (first?, last?) {
+                (Some(first), Some(last)) if first.path != last.path => continue,
+                (Some(first), last) => (
+                    first.path,
+                    Some(first.offset),
+                    last.map(|last| last.offset + 1),
+                ),
+                (None, Some(last)) => (last.path, None, Some(last.offset + 1)),
+                (None, None) => continue,
             };
-            // Replaced text can keep its first and last character.
-            let is_same_text = |moved: &str| moved.split_whitespace().eq(text.split_whitespace());
-            if first.path == last.path && first.offset <= last.offset {
-                let length = last.offset + 1 - first.offset;
-                let file_text = self.document.read_file(version, &first.path)?;
-                if slice_text(&file_text, first.offset, length).is_some_and(is_same_text) {
-                    (comment.path, comment.offset) = (first.path, first.offset);
-                    (comment.length, comment.deleted_text) = (length, None);
-                }
+            let file_text = self.document.read_file(version, &path)?;
+            if let Some((offset, length)) = find_moved_range(&file_text, [start, end], text.trim())
+            {
+                (comment.path, comment.offset) = (path, offset);
+                (comment.length, comment.deleted_text) = (length, None);
             }
         }
         Ok(())
@@ -204,6 +209,55 @@ impl QueryReader<'_> {
     }
 }
 
+/// Returns the offset and the length in `text` of the moved `quote`, unless other text has replaced most of it.
+/// `bounds` are its start and its end. One is `None` if an edit has replaced the word there.
+fn find_moved_range(text: &str, bounds: [Option<u64>; 2], quote: &str) -> Option<(u64, u64)> {
+    let (word_count, line_count) = (quote.split_whitespace().count(), quote.lines().count());
+    let count_characters = |parts: &mut dyn Iterator<Item = &str>| {
+        parts.map(|part| part.chars().count() as u64).sum::<u64>()
+    };
+    // It counts the characters of as many words as `quote` has, on at most as many lines.
+    let measure_quote = |characters: &mut dyn Iterator<Item = char>| {
+        let (mut words, mut lines, mut length, mut is_in_word) = (0, 1, 0, false);
+        for (index, character) in (1..).zip(characters) {
+            words += usize::from(!is_in_word && !character.is_whitespace());
+            (is_in_word, lines) = (
+                !character.is_whitespace(),
+                lines + usize::from(character == '\n'),
+            );
+            if words > word_count || lines > line_count {
+                break;
+            }
+            length = if is_in_word { index } else { length };
+        }
+        length
+    };
+    let split_text = |offset: u64| split_at_scalar(text, offset as usize);
+    let (start, end) = match bounds {
+        [Some(start), None] => (
+            start,
+            start + measure_quote(&mut split_text(start)?.1.chars()),
+        ),
+        [None, Some(end)] => (
+            end - measure_quote(&mut split_text(end)?.0.chars().rev()),
+            end,
+        ),
+        [start, end] => (start?, end?),
+    };
+    let moved = slice_text(text, start, end.checked_sub(start)?)?;
+    // Replaced text can keep its first and last character.
+    let is_separator = |character: char| !character.is_alphanumeric();
+    let old_words = HashSet::<_>::from_iter(quote.split(is_separator));
+    let kept_count = count_characters(
+        &mut moved
+            .split(is_separator)
+            .filter(|word| old_words.contains(word)),
+    );
+    let [old_count, count] =
+        [quote, moved].map(|text| count_characters(&mut text.split(is_separator)));
+    (3 * kept_count >= old_count.max(count)).then_some((start, end - start))
+}
+
 fn slice_text(text: &str, offset: u64, length: u64) -> Option<&str> {
     let (_, rest) = split_at_scalar(text, offset as usize)?;
     split_at_scalar(rest, length as usize).map(|(slice, _)| slice)
@@ -217,5 +271,28 @@ fn describe_operation(operation: &Operation) -> String {
         Operation::SetBlob { blob: Some(_), .. } => "Wrote binary content".into(),
         Operation::Import { .. } => "Imported the file".into(),
         _ => "Changed the file".into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{find_moved_range, slice_text};
+
+    #[test]
+    fn a_moved_comment_survives_a_changed_word_but_not_a_replacement() {
+        let quote = "return weight * rate + base_fee";
+        for (line, has_ends, is_followed) in [
+            ("return weight * price + base_fee", [true, true], true),
+            ("yield weight * rate + base_fee", [false, true], true),
+            ("return weight * rate + é", [true, false], true),
+            ("raise NotImplementedError from none", [true, true], false),
+        ] {
+            let text = format!("def cost():\n    {line}\nrun()\n");
+            let ends = [16, 16 + line.chars().count() as u64];
+            let bounds = [0, 1].map(|index| has_ends[index].then_some(ends[index]));
+            let range = find_moved_range(&text, bounds, quote);
+            let moved = range.and_then(|(offset, length)| slice_text(&text, offset, length));
+            assert_eq!(moved, is_followed.then_some(line));
+        }
     }
 }

@@ -434,15 +434,15 @@ impl Recorder<'_> {
                 let content = (progress.quarantined_contents.remove(path)).unwrap_or(content);
                 let mut write = FileWrite::new(path, progress.index.get_entry(path)?, content);
                 if write.expected.is_none() {
-                    let file = document.find_file(target, path)?.map(|entry| entry.file);
+                    let entry = document.find_file(target, path)?;
+                    let file = entry.as_ref().map(|entry| entry.file);
                     write.entry.is_forced =
                         is_initially_forced(progress.import_rules.as_mut(), document, file, path)?;
                     progress.has_creations = true;
-                    if let Some((claimed_path, id)) = path.rsplit_once('~')
-                        && file.is_some_and(|file| file.to_string() == id)
+                    if let Some(claimed_path) = entry.and_then(|entry| entry.claimed_path)
                         && let Some(repository) = self.capture.get_layout().open_repository()
                     {
-                        repository.copy_filter_attribute(claimed_path, path)?;
+                        repository.copy_filter_attribute(&claimed_path, path)?;
                     }
                 }
                 let is_current = write

@@ -45,6 +45,44 @@ pub(crate) struct FileCheck {
 }
 
 impl FileCheck {
+    /// Adds a conflict, unless the check already changes or lists some of its text.
+    pub(in crate::query) fn add_overlap(&mut self, overlap: Overlap) {
+        let touches = |range: &Range<u32>, other: &Range<u32>| {
+            range.start <= other.end && other.start <= range.end
+        };
+        let mut listed_ranges = self
+            .duplicates
+            .iter()
+            .chain(self.overlaps.iter().map(|other| &other.range));
+        let earlier_duplicates = self
+            .duplicates
+            .iter()
+            .filter(|range| range.end < overlap.range.start);
+        let start = overlap.range.start
+            - earlier_duplicates
+                .map(|range| range.len() as u32)
+                .sum::<u32>();
+        let range = start..start + overlap.range.len() as u32;
+        if listed_ranges.any(|other| touches(other, &overlap.range))
+            || self
+                .repairs
+                .iter()
+                .any(|repair| touches(&repair.range, &range))
+        {
+            return;
+        }
+        let earlier_repairs = self
+            .repairs
+            .iter()
+            .filter(|repair| repair.range.end < start);
+        let start =
+            (i64::from(start) + earlier_repairs.map(Repair::get_length_change).sum::<i64>()) as u32;
+        let index = self.regions.partition_point(|region| region.start < start);
+        self.regions
+            .insert(index, start..start + range.len() as u32);
+        self.overlaps.insert(index, overlap);
+    }
+
     pub(in crate::query) fn new(state: FileState) -> Self {
         Self {
             state,

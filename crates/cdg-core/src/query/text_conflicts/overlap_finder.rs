@@ -338,6 +338,26 @@ impl OverlapFinder<'_> {
             })
     }
 
+    /// Returns the lines of `overlap` with the adjacent ones that have a correction, if there are such lines.
+    pub fn widen_to_corrections(&self, overlap: &Overlap) -> Option<Range<usize>> {
+        let has_correction = |&line: &usize| {
+            self.has_correction(
+                &overlap.sides,
+                self.edits
+                    .list_line_edits(line)
+                    .iter()
+                    .map(EditSpan::get_latest_id),
+            )
+        };
+        let lines = self.lines.find_lines(&overlap.range);
+        let start = lines.start - (0..lines.start).rev().take_while(has_correction).count();
+        let end = lines.end
+            + (lines.end..self.lines.get_count())
+                .take_while(has_correction)
+                .count();
+        Some(start..end).filter(|widened| *widened != lines)
+    }
+
     /// Returns whether `line` has an edit that some of `sides` descend from, but not all.
     fn is_changed_by_some(&self, line: usize, sides: &[Clock]) -> bool {
         self.edits.list_line_edits(line).iter().any(|span| {

@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use cdg_graph::{Clock, DeltaId, Graph};
+use cdg_text::Weave;
 use rustc_hash::FxHashMap;
 
 use super::edit_map::EditMap;
 use super::overlap_finder::{CheckedMerge, Keystrokes, Overlap, OverlapFinder};
+use super::side_texts::read_ancestor_texts;
 use crate::cache::ChunkPart;
 use crate::index::FileRecord;
 use crate::query::anchors::AnchoredRange;
@@ -63,6 +65,25 @@ impl ConflictRecords {
             replaced_files: RootIndex::default(),
         })
     }
+}
+
+/// Returns whether `selected` of `lines`, the text at `clock`, are as in the version of one of `sides`.
+fn equals_side(
+    weave: &mut Weave,
+    graph: &Graph,
+    clock: Clock,
+    (lines, selected): (&Lines<'_>, &Range<usize>),
+    sides: &[DeltaId],
+) -> Result<bool> {
+    let side_clocks = sides.iter().filter_map(|&side| graph.get_delta_clock(side));
+    let (ancestors, range) = (
+        Vec::from_iter([Clock::default()].into_iter().chain(side_clocks)),
+        lines.get_range(selected),
+    );
+    let texts = read_ancestor_texts(weave, graph, clock, range.clone(), &ancestors)?;
+    Ok(texts[1..]
+        .iter()
+        .any(|text| text == lines.get_text(range.clone())))
 }
 
 impl FileReader<'_> {
@@ -145,7 +166,17 @@ impl FileReader<'_> {
                 keystrokes,
                 missing_keystrokes,
             };
-            let overlaps = finder.find_overlaps(&recorded_regions, &merge_races);
+            let mut overlaps = Vec::new();
+            for overlap in finder.find_overlaps(&recorded_regions, &merge_races) {
+                // Restoring a line that one side has deleted is an edit beside the region.
+                match finder.widen_to_corrections(&overlap) {
+                    Some(widened) if !is_complete && widened.end + 1 >= lines.get_count() => break,
+                    Some(widened)
+                        if equals_side(weave, graph, clock, (lines, &widened), &overlap.sides)? => {
+                    }
+                    _ => overlaps.push(overlap),
+                }
+            }
             if is_complete || overlaps.len() >= limit {
                 return Ok(FileOverlaps {
                     overlaps,

@@ -111,8 +111,7 @@ fn remove_copy(
             && let Some(deltas) = list_runs(document, merged, creation)?
         {
             tip = repeat_edits(replica, creation, &deltas, kept, &created_entry.path)?;
-            let claimed_path = entry.path.strip_suffix(&format!("~{creation}"));
-            if claimed_path.is_none() && entry.path != created_entry.path {
+            if entry.claimed_path.is_none() && entry.path != created_entry.path {
                 moved_path = Some(kept_entry.path).filter(|path| *path == created_entry.path);
             }
         } else {
