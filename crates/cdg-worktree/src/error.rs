@@ -22,7 +22,7 @@ pub enum Error {
     #[error("the store of thread {0:?} is empty; run `cdg sync` to download it")]
     EmptyStore(String),
     #[error(
-        "{0:?} lacks a change of the current thread, because a running tool call names it; start the next thread after that call has ended, or 15 minutes after its start"
+        "{0:?} lacks a change of the current thread, because it changed during the checkout; repeat the command"
     )]
     UnwrittenChange(String),
     #[error(

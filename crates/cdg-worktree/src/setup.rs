@@ -168,12 +168,12 @@ fn has_uncommitted_edits(layout: &Layout, repository: &Repository, commit: &str)
     Ok(!differences.is_empty())
 }
 
-/// Writes the files that a checkout has skipped for a tool call, since the next thread starts from the disk.
+/// Writes the files that a checkout has skipped, since the next thread starts from the disk.
 fn write_postponed_files(worktree: &mut Worktree) -> Result<()> {
-    let reason = WriteError::InUse.to_string();
-    if (worktree.list_blocked_files()?.iter()).all(|file| file.reason != reason) {
+    if worktree.list_blocked_files()?.is_empty() {
         return Ok(());
     }
+    let reason = WriteError::InUse.to_string();
     let mut files = worktree.update_files()?.blocked_files.into_iter();
     (files.find(|file| file.reason == reason))
         .map_or(Ok(()), |file| Err(Error::UnwrittenChange(file.path)))

@@ -3,12 +3,14 @@
 The owner's disk image is copied and mounted at the same path in another mount namespace, as on a
 machine that is cloned with its machine ID. `git stash -u` then runs in the copy.
 With `new_adapter`, the copy also sees another boot ID and network adapter.
+With `earlier`, the stash also discards a file that the owner shared before the copy.
 With --control, the checkout is copied with `cp -a` instead.
 """
 
 # /// cases
 # new_adapter = { duration_s = 3, needs = ["loop devices"] }
 # default = { duration_s = 3, needs = ["loop devices"] }
+# earlier = { duration_s = 3, needs = ["loop devices"], failure = "got .*'main-" }
 # ///
 
 import shlex
@@ -41,6 +43,8 @@ def compute_results():
     disk, snapshot = Disk(), Disk("snapshot")
     owner, follower = create_repository("disk/checkout"), Directory("follower")
     owner.run_shell(f"cdg init --thread {THREAD}; cdg sync")
+    if "earlier" in sys.argv:
+        owner.run_shell("echo 'earlier = 1' > earlier.py; cdg sync")
     if IS_CONTROL:
         owner.run_shell(f"cp -a . {snapshot.root}/checkout")
     else:

@@ -32,11 +32,11 @@ def measure():
     upgrade_cluster(cluster, "0.2" if IS_CONTROL else "current")
     run_as_alice(owner, "sync")
     (owner / "a.txt").write_text(
-        editor_buffer.replace("line 15 of the original file", "the change by alice")
+        editor_buffer.replace("line 15 of the original file", "changed_line = 15")
     )
     run_as_alice(owner, "sync")
     run_as_bob(guest, "sync")
-    return ["the acknowledged change by bob", "the change by alice"], [
+    return ["the acknowledged change by bob", "changed_line = 15"], [
         line for line in (guest / "a.txt").read_text().splitlines() if "change" in line
     ]
 

@@ -1,12 +1,15 @@
 """A line that is inserted into a copied, unrecorded function must keep its position (W8).
 
-A checkout is copied with an unrecorded test function. The original then inserts an attribute after
-`#[test]`. With --control the checkout is synced before it is copied.
+A checkout is copied with an unrecorded test function. The original, or the `copy`, then inserts an
+attribute after `#[test]`. With --control the checkout is synced before it is copied.
 """
 
 # /// cases
-# default = { duration_s = 10, failure = 'got .*ignore' }
+# default = { duration_s = 10 }
+# copy = { duration_s = 10, failure = 'got .*ignore' }
 # ///
+
+import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import Directory, create_repository, start_cluster, sync_directories
@@ -21,7 +24,7 @@ def run_history(index):
     original.write_file("a.rs", text + FUNCTION.replace("NAME", "second"))
     original.run_shell("cdg sync; " * IS_CONTROL + f"cp -a . ../copy_{index}")
     directories = [original, Directory(f"copy_{index}")]
-    edited = directories[index // 2 % 2]
+    edited = directories["copy" in sys.argv]
     edited.replace_text("a.rs", "fn second", "#[ignore]\nfn second")
     expected = edited.read_file("a.rs")
     edited.run_shell("cdg status")

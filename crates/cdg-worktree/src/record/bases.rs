@@ -40,6 +40,10 @@ fn keeps_changes(
     {
         return Ok(false);
     }
+    // An edit of a version with a conflict would count as its resolution.
+    if !(document.list_conflicted_paths(version, |other| other == path)?).is_empty() {
+        return Ok(false);
+    }
     let counts = document.count_actor_deltas(base)?;
     let is_later = |delta: DeltaId| counts.get(&delta.actor) <= Some(&delta.sequence);
     let protection = Protection {

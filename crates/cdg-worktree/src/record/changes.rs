@@ -185,12 +185,14 @@ impl Recorder<'_> {
         let mut split = self.split_candidates(&base, candidates, facts)?;
         let mut version = base;
         let mut git_cause = None;
+        let held = Vec::from_iter(split.holds.iter().map(|hold| &hold.updates[..]));
+        self.assign_origins(
+            &origin.create_group(&version, time_ms),
+            &mut split.published,
+            &held,
+        )?;
         if !split.published.is_empty() {
             let group = origin.create_group(&version, time_ms);
-            // Text may have moved from a held hunk to a published one.
-            for hold in &split.holds {
-                self.index_removals(&group, &hold.updates)?;
-            }
             (version, git_cause) =
                 self.publish_updates(kind, &group, changes, split.published, origin)?;
         }
@@ -221,7 +223,6 @@ impl Recorder<'_> {
         let paths = updates.iter().flat_map(FileUpdate::list_paths);
         let paths = paths.chain(changes.iter().map(|change| &*change.path));
         let paths = BTreeSet::from_iter(paths.map(str::to_owned));
-        self.assign_origins(group, &mut updates)?;
         let suffixed_paths =
             list_suffixed_paths(self.replica.get_document(), group.base, &updates)?;
         let received_origins = self.list_received_origins(group.base, &updates)?;

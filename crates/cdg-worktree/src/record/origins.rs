@@ -103,31 +103,44 @@ impl Recorder<'_> {
     }
 
     /// Sets the origins of the hunks of `updates`. Adds an update for each file with text that was
-    /// pasted before `updates` cut it.
+    /// pasted before `updates` cut it. The `held` updates are part of the same save, and may cut text too.
     pub(super) fn assign_origins(
         &mut self,
         group: &ChangeGroup<'_>,
         updates: &mut Vec<FileUpdate>,
+        held: &[&[FileUpdate]],
     ) -> Result<()> {
+        // New origins would be concurrent with a hold, and could bring back the text that it deletes.
+        let held_updates = held.iter().copied().flatten();
+        let shown_paths = self
+            .state
+            .holds
+            .iter()
+            .flat_map(|hold| hold.paths.iter().cloned());
+        let new_paths = held_updates.clone().flat_map(FileUpdate::list_paths);
+        let held_paths = FxHashSet::from_iter(shown_paths.chain(new_paths.map(str::to_owned)));
         let renames = match group.is_checkout {
             true => self.load_earlier_renames()?,
             false => Renames::new(),
         };
         self.use_origin_finder(|finder| {
-            let pasted_lines = group.index_removed_lines(finder, updates)?;
+            let mut pasted_lines = BTreeMap::new();
+            for updates in held.iter().copied().chain([&updates[..]]) {
+                pasted_lines.append(&mut group.index_removed_lines(finder, updates)?);
+            }
             for (path, Paste { cause, .. }) in &pasted_lines {
-                if updates
-                    .iter()
-                    .flat_map(FileUpdate::list_paths)
-                    .all(|other| other != path)
+                if !held_paths.contains(path)
+                    && updates
+                        .iter()
+                        .flat_map(FileUpdate::list_paths)
+                        .all(|other| other != path)
                 {
                     let mut update = FileUpdate::read(finder.document, group.base, path, None)?;
                     (update.new, update.cause) = (update.old.clone(), cause.clone());
                     updates.extend(update.old.is_some().then_some(update));
                 }
             }
-            let texts = updates
-                .iter()
+            let texts = (updates.iter().chain(held.iter().copied().flatten()))
                 .filter_map(|update| Some((update.old.as_ref()?.0.as_str(), update.get_texts().1)));
             let (changed_texts, mut hunk_lists) = (texts.collect(), Vec::new());
             for update in updates.iter() {
@@ -176,7 +189,7 @@ impl Recorder<'_> {
         self.use_origin_finder(|finder| {
             add_versions(finder, source, group.time_ms, LineEvent::Shelved, &files)
         })?;
-        self.assign_origins(&group, updates)
+        self.assign_origins(&group, updates, &[])
     }
 
     /// Indexes `updates`, which have resulted in `version`.

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::arguments::{PathFilter, resolve_revision};
 use super::holds::warn_of_omitted_holds;
-use super::output::{FormatArguments, format_count};
+use super::output::{FormatArguments, escape_controls, format_count};
 use super::sync::{TransferArguments, format_rename_notice, print_checkout};
 
 const INIT_HINT: &str = "Next: `cdg hook install` links an agent's edits to its messages; \
@@ -143,11 +143,16 @@ pub fn run_clone(arguments: CloneArguments) -> Result<()> {
             .wait_until(Until::Complete)
             .context("the files are cloned, but not all messages; `cdg sync` continues")?;
         if sync_report.has_write_role && worktree.announce_directory()? {
-            (arguments
+            let upload = arguments
                 .transfer
-                .start_transfer(worktree.get_store(), false)?)
-            .wait_until(Until::Complete)
-            .context("the files are cloned, but their owner does not know; `cdg sync` continues")?;
+                .start_transfer(worktree.get_store(), false);
+            // A cluster that accepts no writes can still be read.
+            if let Err(error) = upload.and_then(|upload| upload.wait_until(Until::Complete)) {
+                eprintln!(
+                    "warning: the branch's owner does not know of this clone until `cdg sync`: {}",
+                    escape_controls(&error.format_chain())
+                );
+            }
         }
     }
     print_new_worktree("Cloned", &mut worktree, &report, arguments.format)?;

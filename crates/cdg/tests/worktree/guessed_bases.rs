@@ -153,3 +153,18 @@ fn a_copy_holds_its_first_removals_whether_they_were_missed_or_deliberate() {
     copy.run_failing("show HEAD:named");
     assert_eq!(copy.read_file("missed"), "first\n");
 }
+
+#[test]
+fn the_spooled_edits_of_a_copy_conflict_with_a_removal_that_it_downloads_first() {
+    let (_cluster, owner) = start_host();
+    owner.run_steps("cdg sync; cp -a . ../copy; rm tax.py; cdg sync");
+    let copy = owner.get_sibling("copy");
+    for (id, line) in [("t1", "first"), ("t2", "second")] {
+        (copy.start_agent("claude")).run_shell(id, &format!("echo {line} >> tax.py"));
+    }
+    sync_checkouts([&copy, &owner]);
+    assert_eq!(
+        owner.run_json("conflicts")["conflicts"][0]["kind"],
+        "edit_remove"
+    );
+}

@@ -242,6 +242,59 @@ fn a_held_removal_ends_when_the_file_returns_and_keeps_a_new_file_at_its_path_he
 }
 
 #[test]
+fn a_held_removal_outlasts_a_remote_change_of_its_file() {
+    for command in [
+        "echo later >> list",
+        "echo later >> list; mv list moved",
+        "chmod +x list",
+    ] {
+        for should_accept in [true, false] {
+            let (_cluster, guest, owner) = receive_line();
+            guest.run_steps("rm list; cdg sync");
+            let expected = guest.describe_files();
+            owner.run_shell(command);
+            sync_checkouts([&owner, &guest]);
+            assert_eq!(guest.describe_files(), expected, "{command}");
+            assert_hold(&guest, &owner, should_accept);
+        }
+    }
+}
+
+#[test]
+fn text_that_a_held_change_cuts_keeps_its_cause_where_it_is_pasted() {
+    let line = "def compute_total(prices): return sum(prices)\n";
+    for order in [[0, 1, 2], [0, 2, 1], [1, 2, 0]] {
+        let (_cluster, guest, owner) = receive_line();
+        (owner.start_agent("claude")).run_edit("t1", "list", "h\n", &format!("h\n{line}"));
+        sync_checkouts([&owner, &guest]);
+        for step in order {
+            match step {
+                0 => guest.replace_text("list", line, ""),
+                1 => guest.replace_text("tax.py", "RATE", &format!("{line}RATE")),
+                _ => drop(guest.run_cdg("status")),
+            }
+        }
+        assert_eq!(guest.list_held_paths(), ["list"]);
+        assert_eq!(guest.list_causes("tax.py:1:1"), ["tool: Edit"], "{order:?}");
+    }
+}
+
+#[test]
+fn a_hold_takes_no_text_from_a_file_that_git_has_restored_since() {
+    let (_cluster, guest, owner) = receive_line();
+    guest.run_steps("echo received >> list; cdg sync");
+    owner.run_steps(
+        "cdg sync; echo '# own' >> tax.py; cdg sync; sed -i /received/d list; cdg sync
+         git restore tax.py; cdg sync",
+    );
+    guest.run_steps("cdg sync; cdg switch main; sed -i '1a later' list; cdg sync");
+    owner.run_cdg("sync");
+    assert!(owner.read_file("list").contains("later"));
+    assert!(!owner.read_file("tax.py").contains("own"));
+    assert_eq!(owner.list_held_paths(), ["list"]);
+}
+
+#[test]
 fn a_hold_follows_a_rename_in_either_directory() {
     let (_cluster, guest, owner) = receive_line();
     guest.run_steps("sed -i /remote/d list; cdg sync; mv list first; cdg sync");

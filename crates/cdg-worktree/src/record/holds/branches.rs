@@ -2,12 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use cdg_client::Transaction;
 use cdg_delta::Role;
+use cdg_gate::HoldReason;
 use cdg_graph::Frontier;
 
 use super::candidates::list_candidates;
+use super::causes::read_cause;
 use super::gate::{PlannedHold, Reason, ScanFacts};
-use super::paths::ChangedPaths;
+use super::paths::{ChangedPaths, remove_collision_suffix};
 use crate::clock::get_time_ms;
 use crate::disk::content::FileChange;
 use crate::error::{Error, Result};
@@ -128,7 +131,11 @@ impl Recorder<'_> {
         let is_candidate = |hold: &ShownHold| {
             hold.paths == paths && parse_held_branch(&hold.branch, branch).is_some()
         };
-        let Some(index) = holds.iter().position(is_candidate) else {
+        // A suffix stays only while its collision does, which another hold may end.
+        let has_suffix = paths
+            .iter()
+            .any(|path| remove_collision_suffix(path) != path);
+        let Some(index) = holds.iter().position(is_candidate).filter(|_| !has_suffix) else {
             return Ok(None);
         };
         let version = add_tips(base, &holds[index..=index]);
@@ -165,7 +172,7 @@ impl Recorder<'_> {
         is_shown: bool,
     ) -> Result<Frontier> {
         let paths = list_paths(&updates);
-        self.assign_origins(group, &mut updates)?;
+        self.assign_origins(group, &mut updates, &[])?;
         // An update that only adds origins to another file does not belong to the hold.
         updates.retain(|update| update.list_paths().all(|path| paths.contains(path)));
         let suffixed_paths =
@@ -173,10 +180,8 @@ impl Recorder<'_> {
         let layout = self.capture.get_layout();
         let recorded = RecordedDeltas::new(self.replica.get_store(), layout, &self.state);
         let received_origins = self.list_received_origins(group.base, &updates)?;
-        // The number is random, because a copy that has not been detected has the same directory ID.
-        let number = rand::random_range(ANNOUNCEMENT_NUMBER + 1..=u32::MAX);
         let mut hold = ShownHold {
-            branch: format_held_branch(self.get_directory_id(), number, self.replica.get_branch()),
+            branch: self.generate_held_branch(),
             paths: if is_shown { paths } else { BTreeSet::new() },
             is_copied: reason == Reason::Copy,
             ..ShownHold::default()
@@ -187,8 +192,7 @@ impl Recorder<'_> {
             group.base,
             group.time_ms,
             |transaction, batch| {
-                let (text, id) = (format!("This change {reason}."), format_open_id(&name));
-                transaction.create_message(Role::System, &text, None, Some(&id))?;
+                append_reason(transaction, &name, reason)?;
                 let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
                 recorded.add_writes(transaction, &received_origins, batch)?;
                 hold.tip = transaction.get_version().clone();
@@ -200,6 +204,66 @@ impl Recorder<'_> {
         self.index_updates(group, &tip, &updates)?;
         self.report_refusals(&refusals)?;
         Ok(tip)
+    }
+
+    fn generate_held_branch(&self) -> String {
+        // The number is random, because a copy that has not been detected has the same directory ID.
+        let number = rand::random_range(ANNOUNCEMENT_NUMBER + 1..=u32::MAX);
+        format_held_branch(self.get_directory_id(), number, self.replica.get_branch())
+    }
+
+    /// Returns `hold`, or its successor if `target` has edited a file that it removes. An edit wins
+    /// over a concurrent removal, so the checkout would otherwise undo that removal on disk.
+    pub(super) fn repeat_removals(
+        &mut self,
+        hold: &ShownHold,
+        target: &Frontier,
+    ) -> Result<ShownHold> {
+        let document = self.replica.get_document();
+        let tip = document.get_head(&hold.branch)?;
+        let base = document.intersect_versions(&tip, target)?;
+        let version = Frontier::from_iter(target.iter().chain(tip.iter()).copied());
+        let mut updates = Vec::new();
+        for diff in document.list_changed_files(&base, &tip)? {
+            if let (Some(old), None) = (diff.old, diff.new)
+                && let Some(entry) = document.find_entry(&version, old.file)?
+            {
+                updates.push(FileUpdate {
+                    cause: Some(read_cause(document, hold.tip[0])?),
+                    ..FileUpdate::read(document, &version, &entry.path, None)?
+                });
+            }
+        }
+        if updates.is_empty() {
+            return Ok(hold.clone());
+        }
+        // The disk still shows the tip of `hold`, which is an ancestor of the new branch.
+        let next = ShownHold {
+            branch: self.generate_held_branch(),
+            ..hold.clone()
+        };
+        let (layout, state) = (self.capture.get_layout(), &self.state);
+        (self.replica).write_fork_batch(
+            &next.branch,
+            &version,
+            get_time_ms(),
+            |transaction, batch| {
+                append_reason(
+                    transaction,
+                    &next.branch,
+                    Reason::Gate(HoldReason::DeletesReceivedText),
+                )?;
+                state.log_hold(layout, &next, batch);
+                write_updates(transaction, &updates, &[]).map(drop)
+            },
+        )?;
+        self.state.add_logged_hold(next.clone());
+        self.end_holds(
+            std::slice::from_ref(hold),
+            "Repeated after a change of the removed file.",
+        )?;
+        self.update_state(|_| {})?;
+        Ok(next)
     }
 
     /// Holds the changes on disk again for the current branch, if git has led the directory there.
@@ -218,7 +282,7 @@ impl Recorder<'_> {
             let shown = add_tips(&base, std::slice::from_ref(&hold));
             let candidates =
                 list_candidates(self.replica.get_document(), [&base, &shown], Vec::new())?;
-            let reason = Reason::Gate(cdg_gate::HoldReason::ContinuesHold);
+            let reason = Reason::Gate(HoldReason::ContinuesHold);
             let held_paths = hold.paths.iter().map(|path| (path.clone(), reason));
             let facts = ScanFacts {
                 held_paths: held_paths.collect(),
@@ -241,6 +305,20 @@ impl Recorder<'_> {
         }
         Ok(())
     }
+}
+
+/// Writes the message that opens `held_branch`.
+fn append_reason(
+    transaction: &mut Transaction<'_>,
+    held_branch: &str,
+    reason: Reason,
+) -> Result<()> {
+    let (text, external_id) = (
+        format!("This change {reason}."),
+        format_open_id(held_branch),
+    );
+    transaction.create_message(Role::System, &text, None, Some(&external_id))?;
+    Ok(())
 }
 
 fn list_paths(updates: &[FileUpdate]) -> BTreeSet<String> {

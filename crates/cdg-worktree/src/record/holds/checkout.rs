@@ -114,15 +114,13 @@ impl Recorder<'_> {
 
     /// Returns `hold` as it applies to `target`, or ends it if its difference has vanished.
     fn update_hold(&mut self, hold: &ShownHold, target: &Frontier) -> Result<Option<ShownHold>> {
-        let is_gained = hold.is_copied && self.has_gained_changes(hold, target)?;
-        if !is_gained {
+        let mut next = hold.clone();
+        if !(hold.is_copied && self.has_gained_changes(hold, target)?) {
             self.remove_held_duplicates(&hold.branch, target)?;
+            next = self.repeat_removals(hold, target)?;
             let document = self.replica.get_document();
-            let mut next = ShownHold {
-                tip: document.get_head(&hold.branch)?,
-                ..hold.clone()
-            };
-            let version = add_tips(target, std::slice::from_ref(&next));
+            next.tip = document.get_head(&next.branch)?;
+            let version = add_tips(target, [&next]);
             next.paths = list_changed_paths(document, target, &version)?;
             if has_difference(document, [target, &version], &next.paths)? {
                 return Ok(Some(next));
@@ -130,7 +128,7 @@ impl Recorder<'_> {
         }
         close_hold(
             self.replica,
-            &hold.branch,
+            &next.branch,
             "Ended, because the branch has this change.",
         )?;
         Ok(None)
@@ -153,7 +151,12 @@ impl Recorder<'_> {
     /// Merges `target` into `held_branch` if both have made one change, which the disk would show twice.
     fn remove_held_duplicates(&mut self, held_branch: &str, target: &Frontier) -> Result<()> {
         let branch = self.replica.get_branch().to_owned();
-        let tip = self.replica.get_document().get_head(held_branch)?;
+        let document = self.replica.get_document();
+        let tip = document.get_head(held_branch)?;
+        // A merge leaves out some of git's changes on its source, by writes that would join the hold.
+        if !document.list_unmerged_git_changes(target, &tip)?.is_empty() {
+            return Ok(());
+        }
         let result = self.replica.use_branch(held_branch, |replica| {
             replica.write_batch(|transaction, _| {
                 (transaction.merge_branch(&branch)).map_err(|error| Some(error.into()))?;
