@@ -9,9 +9,10 @@ use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
 use crate::disk::is_within_path;
 use crate::error::Result;
+use crate::file_update::FileUpdate;
 use crate::record::{
-    Cause, FileUpdate, find_claimed_path, list_suffixed_paths, read_content,
-    read_untracked_content, write_updates,
+    Cause, find_claimed_path, list_suffixed_paths, read_content, read_untracked_content,
+    write_updates,
 };
 use crate::worktree::Worktree;
 

@@ -427,7 +427,7 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
-    use crate::editor::list_keystrokes;
+    use crate::editor::keystrokes::list_keystrokes;
 
     #[test]
     fn the_changes_turn_the_saved_text_into_the_buffer() {

@@ -10,12 +10,13 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use super::keystrokes::Change;
+use crate::cause::Cause;
 use crate::clock::get_time_ms;
 use crate::diff::{Replacement, diff_text};
 use crate::digest::compute_digest;
 use crate::error::{IoContext, Result};
+use crate::file_update::{FileUpdate, Hunk};
 use crate::layout::Layout;
-use crate::record::{Cause, FileUpdate, Hunk};
 use crate::state_files::create_private_directory;
 
 /// Saves share one `system` message for each interval of this length.

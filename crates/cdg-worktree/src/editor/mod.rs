@@ -7,9 +7,8 @@
 mod buffer;
 mod evidence;
 mod held_lines;
-mod keystrokes;
+pub(crate) mod keystrokes;
 
 pub use buffer::EditorBuffer;
 pub(crate) use evidence::apply_evidence;
 pub use held_lines::HeldLines;
-pub(crate) use keystrokes::{Change, list_keystrokes};

@@ -12,7 +12,6 @@
 mod attribution;
 mod bases;
 mod branches;
-mod cause;
 mod changes;
 mod checkout;
 mod checkout_rules;
@@ -44,14 +43,13 @@ use std::fs::File;
 
 use cdg_client::{Replica, Transaction};
 
+pub use crate::cause::Cause;
+pub use crate::file_update::FileUpdate;
 pub use crate::git_records::{find_first_import, list_git_changes};
 pub use branches::{BranchStatus, Departure, append_first_import_message, append_import_message};
-pub use cause::Cause;
 pub use checkout::{BlockedFile, CheckoutReport};
 pub use checkout_rules::format_root_id;
-pub use files::{
-    FileUpdate, Hunk, find_claimed_path, list_suffixed_paths, read_content, write_updates,
-};
+pub use files::{find_claimed_path, list_suffixed_paths, read_content, write_updates};
 pub use identity::find_start_version;
 pub use journal::BatchFilter;
 pub use overlays::Overlays;

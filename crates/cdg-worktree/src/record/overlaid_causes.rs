@@ -3,10 +3,11 @@
 
 use std::ops::Range;
 
-use super::{FileUpdate, Recorder};
+use super::Recorder;
 use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
 use crate::error::Result;
+use crate::file_update::FileUpdate;
 use crate::overlays::Overlay;
 
 impl Recorder<'_> {

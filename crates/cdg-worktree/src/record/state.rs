@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 use super::branches::BranchState;
 use super::overlays::Overlays;
 use super::redactions::Quarantine;
-use super::sessions::Sessions;
 use crate::error::Result;
 use crate::json::{decode_json, encode_json};
 use crate::layout::Layout;
+use crate::sessions::Sessions;
 
 const KEY_PREFIX: &str = "worktree/";
 

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::files::{FileUpdate, Hunk};
 use super::{Cause, Recorder, read_content};
 use crate::capture::Capture;
 use crate::capture::spool::SpoolEntry;
 use crate::diff::{Replacement, hash_line, is_word_character, list_line_ranges};
 use crate::disk::content::FileContent;
 use crate::error::Result;
+use crate::file_update::{FileUpdate, Hunk};
 
 const CAUSES_KEY: &str = "unscanned_edits";
 /// As long as the origin index keeps the lines of recorded edits.

@@ -8,8 +8,8 @@ use cdg_core::HistoryFilter;
 use cdg_delta::{FileId, Operation};
 use cdg_graph::{DeltaId, Frontier};
 
-use super::attribution::Attribution;
 use super::{Cause, DiskChanges, Origin, Recorder, read_content};
+use crate::attribution::Attribution;
 use crate::capture::hidden_edits::rebuild_text;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::Result;

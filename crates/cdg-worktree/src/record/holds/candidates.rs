@@ -9,7 +9,8 @@ use cdg_graph::Frontier;
 
 use super::causes::{SavedCauses, read_cause};
 use crate::error::Result;
-use crate::record::{FileUpdate, read_content};
+use crate::file_update::FileUpdate;
+use crate::record::read_content;
 
 /// The difference between one file of the base and the disk, before the gate has split it.
 pub struct Candidate {

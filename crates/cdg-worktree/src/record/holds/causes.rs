@@ -7,8 +7,8 @@ use cdg_graph::DeltaId;
 
 use crate::diff::{Replacement, diff_text};
 use crate::error::Result;
+use crate::file_update::Hunk;
 use crate::record::Cause;
-use crate::record::files::Hunk;
 
 /// The causes of the changes in a saved text.
 #[derive(Default)]

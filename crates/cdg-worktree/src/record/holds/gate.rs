@@ -14,9 +14,10 @@ use super::paths::{PathMap, remove_collision_suffix};
 use crate::diff::{Replacement, read_segments};
 use crate::disk::content::FileContent;
 use crate::error::Result;
+use crate::file_update::FileUpdate;
 use crate::git::{BaselineFile, GitBaseline};
 use crate::record::provenance::Provenance;
-use crate::record::{FileUpdate, Recorder, read_content};
+use crate::record::{Recorder, read_content};
 
 /// What a scan knows beyond the files. The default describes changes that git has made.
 #[derive(Default)]

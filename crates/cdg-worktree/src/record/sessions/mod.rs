@@ -1,42 +1,23 @@
-//! Turns hook events into linked messages:
-//!
-//! ```text
-//! prompt <- assistant text <- tool call
-//!    ^                           ^  (if it starts a subagent)
-//!    +-- final reply             +-- assistant text <- tool call
-//! ```
+//! Records the spool's hook events as [messages](crate::sessions).
 
-mod calls;
-mod messages;
 mod other_directories;
 mod pending_inputs;
-mod state;
 mod threads;
 
-use cdg_client::Transaction;
 use cdg_graph::DeltaId;
 
 pub use pending_inputs::PendingInputs;
-pub use state::{CallPhase, InputStatus, OpenCall, Sessions};
 
 use super::Recorder;
 use super::state::RecorderState;
-use crate::capture::Capture;
 use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
 use crate::error::Result;
 use crate::hooks::event::{EventKind, HookEvent, ToolCall};
+use crate::sessions::{CallPhase, OpenCall, SessionWriter};
 
 /// How long a call waits for its transcript or for the call that started its subagent.
 const LINK_EXPIRY_MS: u64 = 3600 * 1000;
-
-/// Writes messages and updates [`Sessions`] in one transaction.
-struct SessionWriter<'a, 'document> {
-    transaction: &'a mut Transaction<'document>,
-    sessions: &'a mut Sessions,
-    capture: &'a Capture,
-    user: &'a str,
-}
 
 impl Recorder<'_> {
     /// `later` holds the spool entries after `entry`.

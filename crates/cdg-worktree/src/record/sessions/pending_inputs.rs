@@ -5,10 +5,10 @@ use std::collections::HashMap;
 
 use cdg_graph::DeltaId;
 
-use super::state::InputStatus;
 use crate::capture::Capture;
 use crate::error::Result;
 use crate::layout::{Layout, LockKind};
+use crate::sessions::InputStatus;
 use crate::worktree::Worktree;
 
 /// The text that each message of a running call will be extended by.

@@ -8,39 +8,34 @@
 //! | Either of the last two, until the call completes | Shown as unknown, with that candidate |
 //! | Anything else. The author is the directory's user only if there is no candidate. | Unknown |
 
-mod candidates;
+mod candidate;
 mod proofs;
 mod statement;
 
 use std::cell::LazyCell;
 
-use cdg_delta::{Certainty, UNKNOWN_AUTHOR};
+use cdg_delta::Certainty;
 use rustc_hash::FxHashSet;
 
-use super::files::{FileUpdate, Hunk};
-use super::{Cause, Recorder};
-use crate::capture::spool::SpoolEntry;
+use crate::cause::Cause;
 use crate::diff::{
     Replacement, diff_text, is_word_character, list_line_ranges, list_words, mentions_name,
 };
-use crate::digest::compute_digest;
 use crate::disk::split_path;
-use crate::error::Result;
-use crate::hooks::event::{EventKind, PatchAction, StatedEdit};
+use crate::file_update::{FileUpdate, Hunk};
+use crate::hooks::event::{PatchAction, StatedEdit};
 use crate::hooks::masking::mask_credentials;
-use candidates::{Candidate, Completion, Execution};
+pub use candidate::{Candidate, Completion, Execution};
 use proofs::Replay;
+pub use statement::count_edit_texts;
 use statement::{IndexedText, Statement, diff_targets};
 
-/// Changes with no known cause share one `system` message for each interval of this length.
-const SYSTEM_MESSAGE_INTERVAL_MS: u64 = 15 * 60 * 1000;
-
 pub struct Attribution {
-    candidates: Vec<Candidate>,
+    pub candidates: Vec<Candidate>,
     /// The cause of a change without candidates.
-    unexplained: Cause,
+    pub unexplained: Cause,
     /// The cause of a change whose candidates do not decide it.
-    ambiguous: Cause,
+    pub ambiguous: Cause,
     /// The time of the changes' deltas, if it is not that of their scan.
     pub write_time_ms: Option<u64>,
 }
@@ -65,47 +60,6 @@ struct FileEvidence<'a> {
     combined_replay: Option<Replay>,
     old: &'a str,
     new: &'a str,
-}
-
-impl Recorder<'_> {
-    /// Returns an attribution without candidates.
-    pub(super) fn create_attribution(&self, time_ms: u64) -> Attribution {
-        let (user, directory) = (self.author, self.get_source_name());
-        let create_cause = |author: &str, reason: &str| {
-            let text = format!("Changed on disk in the working directory of {user}, {reason}.");
-            let interval = time_ms / SYSTEM_MESSAGE_INTERVAL_MS;
-            let external_id = format!("disk:{directory}:{interval}:{}", compute_digest(&text));
-            Cause::create_unknown(author, &text, &external_id)
-        };
-        Attribution {
-            candidates: Vec::new(),
-            write_time_ms: None,
-            unexplained: create_cause(user, "by no recorded tool call"),
-            ambiguous: create_cause(UNKNOWN_AUTHOR, "possibly by a tool call"),
-        }
-    }
-
-    /// `precedes_hook` says that the hook after `entry` found its changes.
-    pub(super) fn prepare_attribution(
-        &mut self,
-        entry: &SpoolEntry,
-        precedes_hook: bool,
-        later: &[SpoolEntry],
-    ) -> Result<Attribution> {
-        if let (true, Some(next)) = (precedes_hook, later.first())
-            && let Some(event) = next.get_event()
-            && let EventKind::ToolEnd(call) = &event.kind
-        {
-            self.record_unopened_call(next, event, call)?;
-        }
-        let foreign_messages = self.localize_calls(entry)?;
-        let mut candidates = self.list_candidates(entry, later)?;
-        candidates.retain(|candidate| !foreign_messages.contains(&candidate.message));
-        Ok(Attribution {
-            candidates,
-            ..self.create_attribution(entry.time_ms)
-        })
-    }
 }
 
 impl Attribution {

@@ -1,8 +1,8 @@
 //! The life cycle of a tool call, and the decision whether its message may hold its input.
 
-use super::SessionWriter;
 use super::messages::open_transcript;
 use super::state::{CallPhase, InputStatus, OpenCall};
+use super::writer::SessionWriter;
 use crate::capture::spool::SpoolEntry;
 use crate::capture::{ASSUMED_CALL_DURATION_MS, Capture};
 use crate::clock::get_time_ms;
@@ -26,7 +26,7 @@ impl OpenCall {
     }
 
     /// Returns the call as a closing hook would describe it now.
-    pub(super) fn inspect_files(&self, capture: &Capture) -> Result<ToolCall> {
+    pub fn inspect_files(&self, capture: &Capture) -> Result<ToolCall> {
         let mut call = self.call.clone();
         if call.unrecorded_path.is_none() && call.effect == ToolEffect::WritesAnyPath {
             capture.inspect_call(&mut call, self.start_time_ms, &self.read_input(capture)?)?;
@@ -35,7 +35,7 @@ impl OpenCall {
     }
 
     /// Returns what local commands show after the tool's name.
-    pub(super) fn format_pending_input(&self, capture: &Capture) -> Result<String> {
+    pub fn format_pending_input(&self, capture: &Capture) -> Result<String> {
         let path = self.inspect_files(capture)?.unrecorded_path;
         Ok(split_call_text(&self.read_input(capture)?, path.as_deref()).1)
     }

@@ -2,77 +2,22 @@
 
 use std::collections::BTreeMap;
 
-use cdg_delta::Certainty;
-use cdg_graph::DeltaId;
+use cdg_delta::UNKNOWN_AUTHOR;
 
-use super::statement::count_edit_texts;
+use super::Recorder;
+pub(super) use crate::attribution::Attribution;
+use crate::attribution::{Candidate, Completion, Execution, count_edit_texts};
 use crate::capture::spool::{CallInput, SpoolEntry};
-use crate::disk::is_within_path;
+use crate::cause::Cause;
+use crate::digest::compute_digest;
 use crate::error::Result;
 use crate::hooks::event::{EventKind, ToolEffect};
-use crate::record::sessions::{CallPhase, InputStatus, OpenCall};
-use crate::record::{Cause, Recorder};
+use crate::sessions::{CallPhase, InputStatus, OpenCall};
 
+/// Changes with no known cause share one `system` message for each interval of this length.
+const SYSTEM_MESSAGE_INTERVAL_MS: u64 = 15 * 60 * 1000;
 /// After this time, a call without a closing hook more probably belongs to a killed agent.
 const MAX_RUNNING_TIME_MS: u64 = 15 * 60 * 1000;
-
-/// What the hooks say about whether a call ran when the change was made.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Execution {
-    /// A closing hook shows that it ran.
-    Confirmed,
-    /// It is running, or waiting for the user's permission.
-    Open,
-    /// It has no closing hook: it was denied, interrupted or left running. Or it is a
-    /// shell call that only reads, or the scan covers time before or after it.
-    Doubtful,
-    /// An edit call that had ended. The agent's other hooks may have been running.
-    Finished,
-}
-
-/// Whether a call has run to its end. One that has not may have been denied.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Completion {
-    Completed,
-    /// It may still complete. Readers show a link to it as unknown until then.
-    Pending,
-    /// It is over, and has not completed. It is never more than a candidate.
-    Abandoned,
-}
-
-pub struct Candidate {
-    pub message: DeltaId,
-    pub author: &'static str,
-    pub execution: Execution,
-    pub completion: Completion,
-    pub is_shell: bool,
-    /// Whether a later scan during the call shows one of its edits being applied.
-    pub has_later_write: bool,
-    pub paths: Vec<String>,
-    /// For a call of another working directory, the files and directories that it names in this one.
-    pub proxy_paths: Option<Vec<String>>,
-    pub input: CallInput,
-}
-
-impl Candidate {
-    /// Returns whether the call may write the file at `path` without naming it.
-    pub fn may_write(&self, path: &str) -> bool {
-        let contains_path = |named: &String| is_within_path(path, named);
-        self.is_shell
-            && (self.proxy_paths.as_ref()).is_none_or(|paths| paths.iter().any(contains_path))
-    }
-
-    /// The closing hook of an edit call that has failed names no path.
-    pub fn has_succeeded(&self) -> bool {
-        self.execution == Execution::Confirmed && !self.paths.is_empty()
-    }
-
-    pub fn create_cause(&self, certainty: Certainty) -> Cause {
-        let is_pending = self.completion == Completion::Pending;
-        Cause::new(self.message, certainty, self.author)
-            .with_candidates(is_pending.then_some(self.message).into_iter())
-    }
-}
 
 /// Returns the execution and the paths of `open` at `time_ms`, by looking ahead in the spool.
 fn follow_call<'a>(
@@ -113,8 +58,47 @@ fn is_replaced_proxy(open: &OpenCall, later: &[SpoolEntry]) -> bool {
 }
 
 impl Recorder<'_> {
+    /// Returns an attribution without candidates.
+    pub(super) fn create_attribution(&self, time_ms: u64) -> Attribution {
+        let (user, directory) = (self.author, self.get_source_name());
+        let create_cause = |author: &str, reason: &str| {
+            let text = format!("Changed on disk in the working directory of {user}, {reason}.");
+            let interval = time_ms / SYSTEM_MESSAGE_INTERVAL_MS;
+            let external_id = format!("disk:{directory}:{interval}:{}", compute_digest(&text));
+            Cause::create_unknown(author, &text, &external_id)
+        };
+        Attribution {
+            candidates: Vec::new(),
+            write_time_ms: None,
+            unexplained: create_cause(user, "by no recorded tool call"),
+            ambiguous: create_cause(UNKNOWN_AUTHOR, "possibly by a tool call"),
+        }
+    }
+
+    /// `precedes_hook` says that the hook after `entry` found its changes.
+    pub(super) fn prepare_attribution(
+        &mut self,
+        entry: &SpoolEntry,
+        precedes_hook: bool,
+        later: &[SpoolEntry],
+    ) -> Result<Attribution> {
+        if let (true, Some(next)) = (precedes_hook, later.first())
+            && let Some(event) = next.get_event()
+            && let EventKind::ToolEnd(call) = &event.kind
+        {
+            self.record_unopened_call(next, event, call)?;
+        }
+        let foreign_messages = self.localize_calls(entry)?;
+        let mut candidates = self.list_candidates(entry, later)?;
+        candidates.retain(|candidate| !foreign_messages.contains(&candidate.message));
+        Ok(Attribution {
+            candidates,
+            ..self.create_attribution(entry.time_ms)
+        })
+    }
+
     /// Returns whether an edit call that names one of `paths` has no closing hook yet.
-    pub(in crate::record) fn has_open_edit(
+    pub(super) fn has_open_edit(
         &self,
         paths: &[String],
         entry: &SpoolEntry,
@@ -183,11 +167,7 @@ impl Recorder<'_> {
         })
     }
 
-    pub(super) fn list_candidates(
-        &self,
-        entry: &SpoolEntry,
-        later: &[SpoolEntry],
-    ) -> Result<Vec<Candidate>> {
+    fn list_candidates(&self, entry: &SpoolEntry, later: &[SpoolEntry]) -> Result<Vec<Candidate>> {
         let changed_paths = self
             .capture
             .get_database()

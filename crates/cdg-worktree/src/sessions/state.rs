@@ -292,6 +292,12 @@ impl Sessions {
         sessions
     }
 
+    /// Returns the thread of `message`, unless it is in this one.
+    pub fn find_thread(&self, message: DeltaId) -> Option<&str> {
+        let found = self.foreign_messages.iter().find(|(id, _)| *id == message);
+        found.map(|(_, thread)| thread.as_str())
+    }
+
     pub fn list_retained_nonces(&self) -> Vec<i64> {
         self.open_calls
             .iter()

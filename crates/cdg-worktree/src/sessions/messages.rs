@@ -3,8 +3,8 @@
 use cdg_delta::{Certainty, Role, limits};
 use cdg_graph::DeltaId;
 
-use super::SessionWriter;
 use super::state::{Ancestors, PendingLink, Prompt, Resumption, Sessions, push_recent};
+use super::writer::SessionWriter;
 use crate::agents::notification::compute_schedule_digest;
 use crate::capture::database::Database;
 use crate::capture::spool::SpoolEntry;
