@@ -25,6 +25,7 @@
 
 mod checkpoint;
 mod error;
+pub mod holds;
 mod login;
 mod maintenance;
 mod origins;

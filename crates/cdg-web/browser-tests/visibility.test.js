@@ -194,3 +194,55 @@ testViewer(
     assert.equal(await tab.page.$eval("input", (input) => input.value), "nvoic");
   },
 );
+
+testViewer("a git checkout without an edit is announced", async (workspace, tab) => {
+  await workspace.startThread({ "a.txt": "first\n" });
+  workspace.writeFiles({ "a.txt": "second\n" });
+  const commit = "git -c user.name=J -c user.email=j@example.com commit -qam second";
+  await workspace.runProgram("sh", ["-c", `git branch old && ${commit}`]);
+  await tab.openUrl(await workspace.startViewer());
+  await tab.expectText(CODE, ["second"]);
+  await workspace.runProgram("git", ["checkout", "-q", "old"]);
+  await workspace.sendHook({ hook_event_name: "SessionStart" });
+  await workspace.runCdg("status");
+  await expectVisible(tab, "body", "old", "#checkout");
+});
+
+testViewer(
+  "a held change is counted, and shown with its diff until it ends",
+  async (workspace, tab) => {
+    await workspace.startThread({ "a.txt": "first\n" });
+    await workspace.runCdg("fork", "../helper");
+    workspace.writeFiles({ "../helper/a.txt": "first\nthe helper's line\n" });
+    await workspace.runCdg("merge", "helper");
+    workspace.writeFiles({ "a.txt": "first\n" });
+    await tab.openUrl(await workspace.startViewer());
+    await tab.expectText(".tab .badge", ["1"]);
+    await tab.clickElement(".tab", "holds");
+    await expectVisible(tab, "#holds", "the helper's line");
+    await tab.expectText("#branch option", ["helper", "main"]);
+    await workspace.runCdg("resolve", "a.txt");
+    await expectVisible(tab, "#holds", "No held changes");
+    await tab.expectText(".tab .badge", []);
+  },
+);
+
+testViewer(
+  "a merge's row opens its result, with one copy of an equal change",
+  async (workspace, tab) => {
+    const call = workspace.startReplica();
+    const { version } = await call("create_file", { path: "a.txt", text: "first\n" });
+    for (const branch of ["one", "two"]) {
+      await call("create_branch", { branch, version });
+      await call("edit_file", { path: "a.txt", splices: [[6, 0, "shared\n"]] });
+      await call("create_file", { path: "new.txt", text: "new\n" });
+    }
+    await call("switch_branch", { branch: "main" });
+    for (const branch of ["one", "two"]) await call("merge_branch", { branch });
+    await call("edit_file", { path: "a.txt", splices: [[0, 0, "later\n"]] });
+    await openStore(workspace, tab, "&path=a.txt&tab=branches");
+    await tab.clickElement(".marker", "Merge two");
+    await tab.expectText(CODE, ["firstshared"]);
+    await tab.expectText("#files a", ["a.txt", "new.txt"]);
+  },
+);

@@ -7,7 +7,11 @@ export type TextRange = { offset: number; length: number };
 export type Authorship = { author: string; relayed_by?: string; restored_by?: string };
 export type FileEntry = { file: string; path: string; mode: string; blob: string | null };
 export type Delta = { delta: string; authorship: Authorship; time: number | null; branch: string };
-export type Marker = Delta & { kind: "fork" | "merge"; source_branch: string | null };
+export type Marker = Delta & {
+  kind: "fork" | "merge";
+  source_branch: string | null /** For a merge, the version after its own writes. */;
+  version: Version;
+};
 /** A message and its parents. The omitted ones precede the last. */
 export type Chain = { messages: Message[]; omitted_count: number };
 export type Cause = Delta & { certainty: Certainty; chain: Chain; candidates: Message[] };
@@ -54,7 +58,7 @@ export interface Trace {
 
 export interface Change {
   version: Version;
-  certainty: Certainty;
+  certainty?: Certainty;
   old: FileEntry | null;
   new: FileEntry | null;
   lines: [sign: " " | "+" | "-", number: number, text: string][];
@@ -83,6 +87,14 @@ export interface Conflict {
   sides: { cause: Cause; action: string; line: number | null; text: string | null }[];
 }
 
+export interface Hold {
+  id: string;
+  author: string;
+  paths: string[];
+  reason: string | null;
+  changes: Change[];
+}
+
 export interface Status {
   head: Version;
   branches: string[];
@@ -93,7 +105,12 @@ export interface Status {
 }
 
 /** The thread and the branch of the working directory that a local viewer serves. */
-export type Checkout = { thread: string; branch: string };
+export type Checkout = {
+  thread: string;
+  branch: string;
+  /** Set while git has checked out something that no branch of the thread has yet. */
+  unrecorded_head: string | null;
+};
 
 export interface FileResult {
   kind: "text" | "binary" | "missing" | "removed";
@@ -136,6 +153,7 @@ export interface Results {
   };
   list_comments: List<FileComment>;
   list_conflicts: List<Conflict>;
+  list_holds: List<Hold> & { count: number };
   get_history_step: { index: number; step_count: number; step: Delta | null };
   list_markers: List<Marker>;
 }

@@ -77,11 +77,15 @@ export function BranchGraph({ thread, deltaCount }: { thread: string; deltaCount
   return (
     <div id="branches" class="panel">
       <PagedList result={result} emptyText="No forks or merges" onMore={raiseLimit}>
-        {({ kind, delta, branch, source_branch, authorship, time }, index) => {
+        {({ kind, delta, version, branch, source_branch, authorship, time }, index) => {
           const title =
             kind === "merge" ? `Merge ${source_branch} into ${branch}` : `Fork ${branch}`;
           return (
-            <Link key={delta} class="marker" to={{ branch, version: delta, offset: undefined }}>
+            <Link
+              key={delta}
+              class="marker"
+              to={{ branch, version: version.join("."), offset: undefined }}
+            >
               <RowGraph row={rows[index]} kind={kind} laneCount={laneCount} />
               <div class="single-line" title={title}>
                 {title}

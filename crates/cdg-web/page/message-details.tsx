@@ -21,7 +21,7 @@ function describeChange({ old, new: entry }: Change) {
   return descriptions.filter(Boolean).join(", ");
 }
 
-function FileChange({ change }: { change: Change }) {
+export function FileChange({ change }: { change: Change }) {
   const { path, file } = (change.new ?? change.old) as FileEntry;
   const line = change.lines.find(([sign]) => sign !== " ")?.[1];
   return (
@@ -31,7 +31,9 @@ function FileChange({ change }: { change: Change }) {
           {path}
         </Link>
         <span>{describeChange(change)}</span>
-        {change.certainty !== "exact" && <CertaintyBadge certainty={change.certainty} />}
+        {change.certainty && change.certainty !== "exact" && (
+          <CertaintyBadge certainty={change.certainty} />
+        )}
         <Link
           class="version-link muted"
           to={{ ...locateFile(path, file, line), version: change.version.join(".") }}

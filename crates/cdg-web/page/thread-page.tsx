@@ -5,29 +5,42 @@ import { Comments, Conflicts } from "./annotations";
 import type { Scope, Status } from "./api";
 import { BranchGraph } from "./branch-graph";
 import type { CodeView } from "./code-view";
-import { Link, LoadState } from "./components";
+import { Badge, Link, LoadState, useLimit } from "./components";
 import { Conversation } from "./conversation";
 import { FileList } from "./file-list";
 import { FilePane } from "./file-pane";
-import { useQuery } from "./loader";
+import { Holds } from "./holds";
+import { useLoader, useQuery } from "./loader";
 import { replaceLocation, type ViewLocation } from "./location";
 import { MessageDetails } from "./message-details";
 import { Origin } from "./origin";
+import { runQuery } from "./requests";
 import { useSelection } from "./selection";
 import { useCheckout, useStatus } from "./status";
 import { Timeline } from "./timeline";
 
-const TABS = ["conversation", "comments", "conflicts", "branches"];
+const TABS = ["conversation", "comments", "conflicts", "holds", "branches"];
+const HOLD_PAGE_SIZE = 10;
 
 /** Edits on disk reach only the working directory's branch, so a live view of another one says so. */
 function CheckoutNotice({ thread, location }: { thread: string; location: ViewLocation }) {
   const checkout = useCheckout();
   if (!checkout || location.version) return null;
+  if (checkout.unrecorded_head)
+    return (
+      <p id="checkout" class="note" role="status">
+        Git has checked out {checkout.unrecorded_head}. This page shows the files from before that,
+        until the first edit or prompt there.
+      </p>
+    );
   if (checkout.thread === thread && checkout.branch === location.branch) return null;
   return (
     <p id="checkout" class="note" role="status">
       The working directory is on{" "}
-      <Link class="inline-link" to={{ ...checkout, path: location.path }}>
+      <Link
+        class="inline-link"
+        to={{ thread: checkout.thread, branch: checkout.branch, path: location.path }}
+      >
         branch {checkout.branch} of {checkout.thread}
       </Link>
       .
@@ -85,7 +98,16 @@ function ThreadView(props: {
   const selection = useSelection(scope, location);
   const { message } = selection;
   const codeView = useRef<CodeView>();
+  const [holdLimit, raiseHoldLimit] = useLimit(HOLD_PAGE_SIZE);
   const tab = TABS.find((tab) => tab === location.tab) ?? TABS[0];
+  const holdQuery = { thread, branch: location.branch, limit: tab === "holds" ? holdLimit : 0 };
+  const holds = useLoader(
+    holdQuery,
+    [status.delta_count, status.redaction_count],
+    (signal) => runQuery("list_holds", holdQuery, signal),
+    { isBackground: true },
+  );
+  const holdCount = holds.value?.count;
   return (
     <main id="thread">
       <FileList scope={scope} location={location} />
@@ -109,6 +131,9 @@ function ThreadView(props: {
           {TABS.map((name) => (
             <Link key={name} class="tab" to={{ tab: name }} aria-current={name === tab}>
               {name}
+              {name === "holds" && Boolean(holdCount) && (
+                <Badge kind="conflict">{`${holdCount}`}</Badge>
+              )}
             </Link>
           ))}
         </nav>
@@ -121,6 +146,7 @@ function ThreadView(props: {
           />
           {tab === "comments" && <Comments scope={scope} />}
           {tab === "conflicts" && <Conflicts scope={scope} />}
+          {tab === "holds" && <Holds result={holds} onMore={raiseHoldLimit} />}
           {tab === "branches" && <BranchGraph thread={thread} deltaCount={status.delta_count} />}
         </div>
         {!scope.hasTranscripts && (

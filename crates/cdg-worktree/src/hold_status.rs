@@ -6,8 +6,8 @@ use std::path::Path;
 use serde::Serialize;
 
 use crate::error::Result;
-use crate::holds::Hold;
 use crate::worktree::Worktree;
+use cdg_client::holds::Hold;
 
 /// An open hold, as one directory sees it.
 #[derive(Clone, Debug, PartialEq, Serialize)]

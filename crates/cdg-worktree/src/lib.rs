@@ -33,7 +33,6 @@ mod git;
 mod git_records;
 mod hold_notices;
 mod hold_status;
-mod holds;
 pub mod hooks;
 mod json;
 mod layout;
@@ -69,6 +68,7 @@ pub use automatic::{
     record_removed_directories,
 };
 pub use capture::Warning;
+pub use cdg_client::holds::{HELD_BRANCH_PREFIX, Hold, is_held_branch, list_holds};
 pub use disk::content::encode_mode;
 pub use disk::is_within_path;
 pub use editor::{EditorBuffer, HeldLines};
@@ -76,7 +76,6 @@ pub use error::{Error, Result};
 pub use export::export_commit;
 pub use git_records::{find_last_commit, find_start_record, list_commit_records};
 pub use hold_status::HoldStatus;
-pub use holds::{HELD_BRANCH_PREFIX, Hold, is_held_branch, list_holds};
 pub use layout::Layout;
 pub use lock_timeout::run_with_pause_detection;
 pub use origins::TracedSpan;

@@ -4,10 +4,10 @@ use cdg_client::Store;
 use cdg_graph::Frontier;
 
 use crate::error::Result;
-use crate::holds::{Hold, close_hold, list_holds};
 use crate::layout::Layout;
 use crate::record::state::RecorderState;
 use crate::worktree::Worktree;
+use cdg_client::holds::{Hold, close_hold, list_holds};
 
 impl Layout {
     /// Lists the paths at which this directory shows a hold, as of its last recording or checkout.
@@ -21,7 +21,7 @@ impl Worktree {
     /// Lists the open holds of all directories for this directory's branch.
     pub fn list_holds(&mut self) -> Result<Vec<Hold>> {
         let branch = self.get_branch().to_owned();
-        list_holds(self.replica.read()?, &branch)
+        Ok(list_holds(self.replica.read()?, &branch)?)
     }
 
     /// Makes the owner of the branch protect its own published work, because this directory shows it.

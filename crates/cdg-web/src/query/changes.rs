@@ -88,18 +88,9 @@ impl QueryReader<'_> {
                     let anchor = (items.len(), spans[0].character);
                     anchors.entry(entry.file).or_default().push(anchor);
                 }
-                let mut lines = diff_lines(&old_text, &new_text);
-                let is_truncated = lines.len() > MAX_DIFF_LINE_COUNT;
-                lines.truncate(MAX_DIFF_LINE_COUNT);
-                items.push(json!({
-                    "version": edit.to,
-                    "certainty": edit.certainty,
-                    "old": old,
-                    "new": new,
-                    "lines": lines,
-                    "is_truncated": is_truncated,
-                    "current_line": null,
-                }));
+                let mut item = describe_change(&edit.to, [(old, &old_text), (new, &new_text)]);
+                item["certainty"] = json!(edit.certainty);
+                items.push(item);
             }
         }
         for (file, anchors) in anchors {
@@ -118,7 +109,7 @@ impl QueryReader<'_> {
     }
 
     /// An absent or binary file counts as empty.
-    fn read_entry_text(
+    pub(super) fn read_entry_text(
         &mut self,
         version: &[DeltaId],
         entry: Option<&FileEntry>,
@@ -168,6 +159,18 @@ impl QueryReader<'_> {
             .map(|(offset, length)| json!({ "offset": offset, "length": length }))
             .collect())
     }
+}
+
+/// `sides` are the old and the new entry of a file, each with its text. `version` has the new one.
+pub(super) fn describe_change(
+    version: &[DeltaId],
+    sides: [(Option<FileEntry>, &str); 2],
+) -> serde_json::Value {
+    let [(old, old_text), (new, new_text)] = sides;
+    let mut lines = diff_lines(old_text, new_text);
+    let is_truncated = lines.len() > MAX_DIFF_LINE_COUNT;
+    lines.truncate(MAX_DIFF_LINE_COUNT);
+    json!({ "version": version, "old": old, "new": new, "lines": lines, "is_truncated": is_truncated, "current_line": null })
 }
 
 /// Returns the offset of the first character of `new` that differs from `old`, or else of its last.

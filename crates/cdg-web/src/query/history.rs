@@ -1,5 +1,6 @@
 //! Branches, their heads and their history.
 
+use cdg_client::holds::is_held_branch;
 use cdg_core::{HistoryFilter, MAIN_BRANCH};
 use cdg_delta::Operation;
 use cdg_graph::{DeltaId, Frontier};
@@ -10,9 +11,11 @@ use super::{QueryReader, Result};
 impl QueryReader<'_> {
     pub(super) fn get_status(&mut self, branch: &str) -> Result {
         let document = &mut *self.document;
+        let mut branches = document.list_branches();
+        branches.retain(|name| **name == *branch || !is_held_branch(name));
         Ok(json!({
             "head": document.get_head(branch)?,
-            "branches": document.list_branches(),
+            "branches": branches,
             "delta_count": document.get_graph().get_delta_count(),
             "redaction_count": document.get_redaction_count(),
             "pending_transcript_bytes": document.get_source().get_counts()?.pending_transcript_bytes,
@@ -90,9 +93,16 @@ impl QueryReader<'_> {
         let ids = self
             .document
             .list_history(&frontier, HistoryFilter::ForksAndMerges)?;
-        let mut items = Vec::new();
-        for &id in ids.iter().rev().take(limit) {
+        let (mut items, mut has_more) = (Vec::new(), false);
+        for &id in ids.iter().rev() {
             let header = self.document.get_run_structure(id)?;
+            if is_held_branch(&header.branch) {
+                continue;
+            }
+            has_more = items.len() == limit;
+            if has_more {
+                break;
+            }
             let (kind, source_branch) = match (header.operation, header.parents.last()) {
                 (Operation::Merge { source_branch }, _) => ("merge", Some(source_branch)),
                 (_, Some(&parent)) => (
@@ -102,9 +112,13 @@ impl QueryReader<'_> {
                 (_, None) => ("fork", None),
             };
             let mut marker = self.describe_delta(id)?;
+            marker["version"] = match kind {
+                "merge" => json!(self.document.find_merge_result(id)?),
+                _ => json!([id]),
+            };
             (marker["kind"], marker["source_branch"]) = (kind.into(), json!(source_branch));
             items.push(marker);
         }
-        Ok(json!({ "items": items, "has_more": ids.len() > limit }))
+        Ok(json!({ "items": items, "has_more": has_more }))
     }
 }

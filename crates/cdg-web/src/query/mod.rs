@@ -4,6 +4,7 @@ mod annotations;
 mod changes;
 mod files;
 mod history;
+mod holds;
 mod indexed_causes;
 mod keys;
 mod messages;
@@ -106,6 +107,11 @@ pub enum Query {
         version: Frontier,
         limit: usize,
     },
+    /// The open holds of `branch`, and their `count`.
+    ListHolds {
+        branch: String,
+        limit: usize,
+    },
     /// One run in the history of `head`: the one at `index`, else the last one in `version`.
     GetHistoryStep {
         head: Frontier,
@@ -201,6 +207,7 @@ impl QueryReader<'_> {
             }
             Query::ListComments { version, limit } => self.list_comments(version, *limit),
             Query::ListConflicts { version, limit } => self.list_conflicts(version, *limit),
+            Query::ListHolds { branch, limit } => self.list_holds(branch, *limit),
             Query::GetHistoryStep {
                 head,
                 version,

@@ -16,8 +16,8 @@ use super::{Recorder, read_content};
 use crate::diff::read_segments;
 use crate::disk::content::{FileChange, FileContent};
 use crate::error::{Error, Result};
-use crate::holds::list_changed_paths;
 use crate::renames::ProvenMoves;
+use cdg_client::holds::list_changed_paths;
 
 /// How many of a file's latest versions are compared with the disk.
 const MAX_CANDIDATE_COUNT: usize = 200;

@@ -20,7 +20,7 @@ use super::duplicates::reconcile_changes;
 use super::{Cause, Origin, Recorder};
 use crate::error::Result;
 use crate::git_records::IMPORT_AUTHOR;
-use crate::holds::parse_held_branch;
+use cdg_client::holds::parse_held_branch;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BranchState {

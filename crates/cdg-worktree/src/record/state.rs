@@ -109,6 +109,19 @@ impl Layout {
         let branch = RecorderState::load(store, self)?.branches.current;
         Ok(branch.unwrap_or_else(|| self.get_first_branch().to_owned()))
     }
+
+    /// Returns the git branch or the commit that the directory is on, while the thread has no branch for it.
+    pub fn read_unrecorded_head(&self, store: &Store) -> Result<Option<String>> {
+        let state = RecorderState::load(store, self)?;
+        let record = state.branches.get_deferred_record();
+        Ok(record.map(|record| {
+            record
+                .git_branch
+                .as_ref()
+                .unwrap_or(&record.commit)
+                .to_string()
+        }))
+    }
 }
 
 impl RecorderState {

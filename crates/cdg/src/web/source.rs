@@ -135,7 +135,10 @@ impl ThreadSource for LocalSource {
         let thread = layout.get_thread();
         let store = self.get_or_open_thread(thread)?.lock().store.clone();
         let branch = layout.read_branch(&store).map_err(convert_worktree_error)?;
-        Ok(serde_json::json!({ "thread": thread, "branch": branch }))
+        let head = layout
+            .read_unrecorded_head(&store)
+            .map_err(convert_worktree_error)?;
+        Ok(serde_json::json!({ "thread": thread, "branch": branch, "unrecorded_head": head }))
     }
 
     fn run_query(

@@ -14,14 +14,14 @@ use super::paths::{ChangedPaths, remove_collision_suffix};
 use crate::clock::get_time_ms;
 use crate::disk::content::FileChange;
 use crate::error::{Error, Result};
-use crate::holds::{
-    close_hold, format_held_branch, format_open_id, is_closed, list_changed_paths,
-    parse_held_branch,
-};
 use crate::record::origins::ChangeGroup;
 use crate::record::provenance::RecordedDeltas;
 use crate::record::state::{ShownHold, add_tips};
 use crate::record::{FileUpdate, Recorder, list_suffixed_paths, read_content, write_updates};
+use cdg_client::holds::{
+    close_hold, format_held_branch, format_open_id, is_closed, list_changed_paths,
+    parse_held_branch,
+};
 
 /// The number of the held branch that has no changes, and only announces its directory.
 const ANNOUNCEMENT_NUMBER: u32 = 0;

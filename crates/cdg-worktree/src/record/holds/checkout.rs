@@ -12,9 +12,11 @@ use super::paths::ChangedPaths;
 use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
 use crate::error::Result;
-use crate::holds::{close_hold, is_closed, is_held_branch, list_changed_paths, parse_held_branch};
 use crate::record::state::{ShownHold, add_tips};
 use crate::record::{Recorder, read_content};
+use cdg_client::holds::{
+    close_hold, is_closed, is_held_branch, list_changed_paths, parse_held_branch,
+};
 
 fn format_dropped_key(path: &str) -> String {
     format!("dropped/{path}")

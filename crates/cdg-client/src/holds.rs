@@ -11,13 +11,14 @@
 
 use std::collections::BTreeSet;
 
-use cdg_client::{Document, Replica};
 pub use cdg_core::HELD_BRANCH_PREFIX;
 use cdg_delta::Role;
 use cdg_graph::{DeltaId, Frontier};
 use serde::Serialize;
 
-use crate::error::Result;
+use crate::{Document, Replica};
+
+type Result<T> = std::result::Result<T, crate::Error>;
 
 /// Keeps the name of a held branch within the limit for branch names.
 const MAX_TARGET_CHARACTER_COUNT: usize = 200;
@@ -42,12 +43,12 @@ pub fn is_held_branch(name: &str) -> bool {
     name.starts_with(HELD_BRANCH_PREFIX)
 }
 
-pub(crate) fn format_held_branch(directory: &str, number: u32, target: &str) -> String {
+pub fn format_held_branch(directory: &str, number: u32, target: &str) -> String {
     format!("{HELD_BRANCH_PREFIX}{directory}-{number}/{target:.MAX_TARGET_CHARACTER_COUNT$}")
 }
 
 /// Returns the directory ID in `name`, if that is a held branch for `target`.
-pub(crate) fn parse_held_branch<'a>(name: &'a str, target: &str) -> Option<&'a str> {
+pub fn parse_held_branch<'a>(name: &'a str, target: &str) -> Option<&'a str> {
     let (id, suffix) = name.strip_prefix(HELD_BRANCH_PREFIX)?.split_once('/')?;
     let expected = target.chars().take(MAX_TARGET_CHARACTER_COUNT);
     suffix
@@ -56,7 +57,7 @@ pub(crate) fn parse_held_branch<'a>(name: &'a str, target: &str) -> Option<&'a s
         .then_some(id.rsplit_once('-')?.0)
 }
 
-pub(crate) fn format_open_id(held_branch: &str) -> String {
+pub fn format_open_id(held_branch: &str) -> String {
     format!("hold:open:{}", get_hold_id(held_branch))
 }
 
@@ -65,7 +66,7 @@ fn get_hold_id(held_branch: &str) -> &str {
 }
 
 /// Returns whether a message ends `held_branch`.
-pub(crate) fn is_closed(document: &mut Document, held_branch: &str) -> Result<bool> {
+pub fn is_closed(document: &mut Document, held_branch: &str) -> Result<bool> {
     for &tip in document.get_head(held_branch)?.iter() {
         // Only a message is its own cause.
         if document.get_cause(tip)?.0 == tip {
@@ -76,7 +77,7 @@ pub(crate) fn is_closed(document: &mut Document, held_branch: &str) -> Result<bo
 }
 
 /// Ends `held_branch` with a message that has `text`, unless it has ended.
-pub(crate) fn close_hold(replica: &mut Replica, held_branch: &str, text: &str) -> Result<()> {
+pub fn close_hold(replica: &mut Replica, held_branch: &str, text: &str) -> Result<()> {
     if is_closed(replica.read()?, held_branch)? {
         return Ok(());
     }
@@ -123,7 +124,7 @@ pub fn list_holds(document: &mut Document, branch: &str) -> Result<Vec<Hold>> {
 }
 
 /// Lists the old and new paths of the files that may differ between `from` and `to`.
-pub(crate) fn list_changed_paths(
+pub fn list_changed_paths(
     document: &mut Document,
     from: &[DeltaId],
     to: &[DeltaId],
