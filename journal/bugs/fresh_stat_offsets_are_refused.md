@@ -10,3 +10,4 @@
 - Proof: The redaction changes the widths of characters, but not the version. A client with offsets from its earlier text, and one with offsets from the new length, both send `read_files`, `stat_file` and `edit_file`. An offset is a number that says nothing of its source, and accepting the first client's changes other characters.
 - Safe outcome: Both writes are refused without a change, and the error names `read_file`, after which both succeed.
 - Test: the scenario, which runs both twins
+- Review: accepted by a model that did not write it: both clients send the same methods with a bare number, neither write changes the file, and one `read_file` lets both succeed.

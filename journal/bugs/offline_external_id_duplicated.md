@@ -10,3 +10,4 @@
 - Proof: The files part of a chunk of 0.2 or 0.3 has no external IDs. An offline replica with only that part has the same bytes whether the new ID is repeated or new, and it must save a new one.
 - Safe outcome: The write is saved. After the sync the two are concurrent copies, of which a list shows one if one text is a prefix of the other, and otherwise both.
 - Test: the scenario, whose case `old_writer` runs both twins, and `crates/cdg/tests/rpc/files_first.rs::an_external_id_in_pending_text_is_found_offline_among_the_ancestors`
+- Review: accepted by a model that did not write it: the offline replica has equal bytes in both histories and must save the write. Nothing is lost, and any two offline writers reach the same state, so more evidence in old chunks would not end duplicates. The scenario now also checks that two diverging texts are both listed.

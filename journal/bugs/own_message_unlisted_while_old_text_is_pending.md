@@ -10,3 +10,4 @@
 - Proof: The replica has the same bytes whether or not a pending message has that external ID and a longer text. The right page omits the message in one case and has it in the other.
 - Safe outcome: The list is `unavailable` in both cases, and exact after a sync. `get_message` needs no pending text.
 - Test: the scenario, whose two cases are the twins
+- Review: accepted by a model that did not write it: the pending text alone decides the page. Both twins run, get an error instead of a wrong page, and get the exact page after one sync.

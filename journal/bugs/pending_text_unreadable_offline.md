@@ -10,3 +10,4 @@
 - Proof: The text is not on the machine, and no node is reachable. Two threads that differ only in that text give the same store.
 - Safe outcome: The read is `unavailable`, never empty or partial. Files, edits, `blame_file` and merges work, and the read succeeds after a sync.
 - Test: `tests/scenarios/clients/pending_text_unreadable_offline.py`
+- Review: accepted by a model that did not write it: a store cannot return bytes that it lacks. The twins are any two texts, so one history suffices: it gets `unavailable`, and the whole text after one sync.

@@ -10,3 +10,4 @@
 - Proof: After `A-B` became `A-C`, the store has one copy of `A`, which both versions show. Take a user who rotated the password `B`, and one who gave the password `A` a new suffix. Their stores, disks and commands are equal. The first needs `A` to stay and the second needs it erased, so no result is right for both.
 - Safe outcome: Erasure cannot be undone, so the command keeps `A`, exits 1 and names the file. One `--path` erases it.
 - Test: `crates/cdg/tests/worktree/secrets/extent.rs::a_removed_file_loses_a_reformatted_secret_but_keeps_a_replacement`, and the scenario, whose case `word` checks both twins
+- Review: accepted by a model that did not write it: both users have the same store and run the same command, and erasure is irreversible. The scenario checks the first user's intact value with the report, and then the second user's erasure by one command.

@@ -9,3 +9,4 @@
 - Proof: A replica that has not synced receives nothing, whether or not another thread has redacted the blob, so it shows the same bytes in both cases. One that has synced must show placeholders. A delta for the redaction in every thread would make their versions differ, but would change no byte that either shows.
 - Safe outcome: Replicas with equal deltas and equal redactions are equal, the state hash covers both, and one sync ends the difference.
 - Test: `crates/cdg-client/tests/replica.rs::replicas_compare_hashes_if_they_know_the_same_redactions_of_other_threads`, and the scenario, which runs both twins
+- Review: accepted by a model that did not write it: no message reaches the offline replica in either history. The scenario reads it before and after the redaction, and one sync ends the difference.

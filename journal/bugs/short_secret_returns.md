@@ -1,6 +1,6 @@
 # A redacted text under 8 bytes stays in a later upload
 - Status: limit
-- Known issue: A redacted text under 8 bytes or over 256 KiB stays in a later upload; the redaction exits 1
+- Known issue: A redacted text under 8 bytes stays in a later upload; the redaction exits 1
 - Advice: Redact it again after all replicas have synced
 - Scripts: `short_secret_returns`
 - Finder: a model that tested the documented limits
@@ -10,3 +10,4 @@
 - Proof: A later upload of 7 equal bytes is the same delta whether it is the secret or an unrelated number or word, and erasing is irreversible. Longer texts are erased on the assumption that they do not recur by chance, which fails for short ones. Whatever lets a node recognize a text also lets anyone with its files test guesses, so for a short text the fingerprint is itself a copy. The upper bound of 256 KiB is no impossibility, but a stated size limit: redact such a text in parts.
 - Safe outcome: The command erases the present copies, exits 1 and says that later ones stay. Repeating it erases those.
 - Test: `crates/cdg/tests/rpc/redaction.rs::the_nodes_search_the_other_threads_of_the_project_within_the_role_of_the_token`, and the scenario, whose case `twins` checks both outcomes of that one upload
+- Review: accepted by a model that did not write it: for texts under 8 bytes only. The later upload is the same delta in both histories, an irreversible erasure would destroy unrelated text, and the command exits 1. The upper bound has no proof, and is [open](long_secret_returns.md).

@@ -5,4 +5,4 @@
 - Symptom: An agent's `echo >>` or `chmod` made the next stale save an ordinary edit.
 - Cause: Every change without an informed call counted as the editor's save, and dropped the file's older versions.
 - Fix: A change of mode, or one during a shell call, keeps them.
-- Test: `stale_saves::a_stale_save_keeps_a_remote_change_after_a_shell_call_changed_the_file`
+- Test: `stale_saves::a_stale_save_keeps_a_merged_change_after_other_changes_of_the_file`

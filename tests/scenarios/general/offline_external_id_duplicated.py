@@ -3,7 +3,7 @@ files-first sync. --control syncs completely.
 
 old_cluster: release 0.3 runs the nodes, and reads the result.
 old_writer: release 0.3 writes the messages, so a repeated and a new ID are twins. Both writes must
-be saved, and after the sync each ID must be listed once.
+be saved, and after the sync each ID must be listed once, except one whose two texts diverge.
 """
 
 # /// cases
@@ -37,11 +37,12 @@ def compute_results(case_name):
     with cluster.open_replica(THREAD, "reader") as replica:
         texts["new-event"] = "new"
         for external_id, text in texts.items():
-            copy = text[:100] if case_name == "old_writer" else "copy"
+            copy = text[:100] if case_name == "old_writer" and external_id != "event-50" else "copy"
             replica.call_method("append_message", role="tool", text=copy, external_id=external_id)
         replica.call_method("sync")
     select_release(cluster_release)
-    return f"{len(texts)} messages", f"{len(cluster.read_messages(THREAD, 'reader'))} messages"
+    expected_count = len(texts) + (case_name == "old_writer" and not IS_CONTROL)
+    return f"{expected_count} messages", f"{len(cluster.read_messages(THREAD, 'reader'))} messages"
 
 
 run_comparison(compute_results, sys.argv[1])

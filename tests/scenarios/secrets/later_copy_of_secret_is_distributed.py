@@ -3,6 +3,9 @@
 A teammate has an unsynced copy during `cdg redact --text --thread-only`. --control omits
 `--thread-only`.
 
+immediate: one upload has the whole copy, so no replica may receive it, even before the scan.
+--control waits for the scan.
+
 typed: a teammate types all but the last character, which every replica receives. The twins differ
 only in the next keystroke. If it completes the secret, the scan must erase it on the node and in
 every synced replica. If it is another character, the text must stay.
@@ -10,6 +13,7 @@ every synced replica. If it is another character, the text must stay.
 
 # /// cases
 # default = { duration_s = 5 }
+# immediate = { duration_s = 2, failure = 'got .*: True', intermittent = true }
 # typed = { duration_s = 8 }
 # ///
 
@@ -57,9 +61,12 @@ def compute_results():
     if "typed" in sys.argv:
         return type_twins(cluster, owner, guest)
     guest.write_file("notes.txt", f"The key is {SECRET}.\n")
-    option = "" if IS_CONTROL else "--thread-only"
+    option = "" if IS_CONTROL or "immediate" in sys.argv else "--thread-only"
     owner.run_shell(f"cdg sync; cdg redact --text {SECRET} {option}")
     sync_directories(owner, guest)
+    if "immediate" in sys.argv and not IS_CONTROL:
+        owner.run_shell("cdg sync")
+        return {"is_received": False}, {"is_received": SECRET in owner.read_file("notes.txt")}
     is_erased = wait_until(lambda: SECRET not in read_cluster_files(cluster)["notes.txt"], 30, 1)
     return {"is_erased": True}, {"is_erased": is_erased}
 

@@ -20,7 +20,7 @@ def compute_results():
     owner.run_shell(f"echo 'debug;' >> {path}")
     sync_directories(owner, guest)
     guest.send_hook("UserPromptSubmit", prompt="Delete the debug line")
-    guest.run_shell_call(f"git checkout main && sed -i s/debug/trace/ {path}")
+    guest.run_shell_call(f"git checkout main && sed -i /debug/d {path}")
     assert_hold(guest, owner, path, guest.read_file(path), owner.read_file(path), True)
     return 0, owner.read_file(path).count("debug")
 

@@ -6,7 +6,7 @@ use cdg_delta::{
     redact_blob,
 };
 use cdg_protocol::client::{MemoryStore, ReplicaStore, SyncError};
-use cdg_protocol::host::read_next_blobs;
+use cdg_protocol::host::{HostConfig, read_next_blobs};
 use cdg_protocol::store::WriteBatch;
 use cdg_protocol::wire::{
     BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobReceipt, BlobRedaction, BlobResult, ClientFrame,
@@ -612,6 +612,31 @@ fn substituted_content_is_not_served() {
         upload_content(&mut world, id, &wrong_content);
         assert!(read_stored_blob(&mut world, id) == Some(expected));
     }
+}
+
+/// An expected failure: see docs/known-issues.md. A restore changes the key of the recorded results.
+#[test]
+#[should_panic(expected = "the substituted content is served")]
+fn a_recorded_result_outlasts_a_change_of_the_cluster_secret() {
+    let (mut world, content) = (World::new(), generate_bytes(100));
+    let id = BlobId::compute(&content);
+    let range = create_byte_range(id, 0);
+    assert!(upload_content(&mut world, id, &content));
+    send_redaction(&mut world, range);
+    let results = lose_blobs(&mut world);
+
+    let mut restored = World::with_config(HostConfig {
+        shard_count: SHARD_COUNT,
+        receipt_keys: [[1; 32]; 2],
+        ..HostConfig::default()
+    });
+    send_redaction(&mut restored, range);
+    send_operations(&mut restored, results);
+    upload_content(&mut restored, id, &[7; 100]);
+    assert!(
+        read_stored_blob(&mut restored, id).is_none(),
+        "the substituted content is served"
+    );
 }
 
 #[test]

@@ -84,3 +84,31 @@ fn an_edit_of_a_file_with_no_proven_successor_is_a_conflict() {
         assert!(conflicts.contains("api/Dockerfile"), "{script}: {output:?}");
     }
 }
+
+#[test]
+fn a_file_that_is_moved_over_a_merged_file_is_held() {
+    for text in [
+        "short\n",
+        "a line that is long enough to identify its file\n",
+    ] {
+        for should_accept in [false, true] {
+            let checkout = Checkout::create_thread();
+            checkout.write_file("other", text);
+            checkout.write_file("target", "first\n");
+            (checkout.create_fork("fork")).run_shell("echo merged >> target");
+            checkout.run_cdg("merge fork");
+            checkout.rename_file("other", "target");
+            assert_eq!(checkout.run_cdg("show HEAD:target"), "first\nmerged\n");
+            assert_eq!(checkout.read_file("target"), text);
+            crate::holds::resolve_holds(&checkout, should_accept);
+            let expected = if should_accept {
+                text
+            } else {
+                "first\nmerged\n"
+            };
+            assert_eq!(checkout.run_cdg("show HEAD:target"), expected);
+            assert_eq!(checkout.read_file("target"), expected);
+            assert_eq!(checkout.root.join("other").exists(), !should_accept);
+        }
+    }
+}

@@ -9,6 +9,7 @@
 //!
 //! Only `cdg add` or `cdg restore` ends the quarantine. Characters that have left the disk can return, as
 //! from a stash or an editor's undo, so a file that equals its recorded content is merely not listed.
+//! For the same reason, a line that `cdg restore` has erased is quarantined again if it returns.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -45,13 +46,14 @@ enum Phase {
 #[serde(default)]
 pub struct Quarantine {
     phases: BTreeMap<String, Phase>,
-    /// For each path, a version in which its file has the remnants. It identifies their lines elsewhere.
+    /// For each path, a version in which its file has the remnants. It identifies their lines elsewhere,
+    /// and outlasts the phase of a discarded file.
     versions: BTreeMap<String, Frontier>,
 }
 
 impl Quarantine {
     pub fn is_empty(&self) -> bool {
-        self.phases.is_empty()
+        self.phases.is_empty() && self.versions.is_empty()
     }
 
     pub fn is_released(&self, path: &str) -> bool {
@@ -276,16 +278,18 @@ impl Recorder<'_> {
         moves: &ProvenMoves,
         is_git: bool,
     ) -> Result<Vec<FileChange>> {
+        self.end_completed_discards()?;
         let (mut files, mut originals) = (BTreeMap::new(), Vec::new());
-        for path in self.state.quarantine.list_paths() {
-            if self.state.quarantine.is_released(&path) {
-                continue;
-            }
-            if let Some(version) = self.state.quarantine.versions.get(&path).cloned() {
+        for (path, version) in self.state.quarantine.versions.clone() {
+            if !self.state.quarantine.is_released(&path) {
                 let original = self.load_file_at(&version, &path)?;
                 originals.extend(original.map(|file| file.select_remnants(|_| true)));
             }
-            if changes.iter().any(|change| change.path == path) {
+        }
+        for path in self.state.quarantine.list_paths() {
+            if !self.state.quarantine.is_released(&path)
+                && changes.iter().any(|change| change.path == path)
+            {
                 let file = self.load_recorded_file(&path)?;
                 files.insert(path, file);
             }
@@ -313,6 +317,22 @@ impl Recorder<'_> {
             });
         }
         Ok(masked_changes)
+    }
+
+    /// Ends the quarantine of each discarded file that a checkout has overwritten, and so moved to the base.
+    fn end_completed_discards(&mut self) -> Result<()> {
+        for (path, phase) in self.state.quarantine.phases.clone() {
+            if phase == Phase::Discarded && !self.state.path_bases.contains_key(&path) {
+                self.end_discard(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn end_discard(&mut self, path: &str) -> Result<()> {
+        self.update_state(|state| {
+            state.quarantine.phases.remove(path);
+        })
     }
 
     /// Returns, by their new paths, the old path of each of `files` that `changes` may move. If one is
@@ -480,7 +500,7 @@ impl Recorder<'_> {
             if self.differs_from_recorded(&path)? {
                 paths.extend(self.read_disk_content(&path)?.map(|_| path));
             } else if self.state.quarantine.phases[&path] == Phase::Discarded {
-                self.set_phase(&path, None)?;
+                self.end_discard(&path)?;
             }
         }
         Ok(paths)

@@ -164,6 +164,26 @@ fn kept_characters_that_leave_the_disk_are_quarantined_again_when_they_return() 
 }
 
 #[test]
+fn a_line_that_restore_has_erased_is_quarantined_when_it_returns_but_a_new_value_is_not() {
+    let (_cluster, author) = start_host();
+    author.write_file("keys", format_settings(OLD_SUFFIX));
+    let (redactor, text) = (redact_concurrently(&author), format_settings(NEW_SUFFIX));
+    for line in ["FIRST = 1\n", "SECOND = 2\n"] {
+        author.run_cdg("restore keys");
+        author.run_cdg("sync");
+        author.write_file("keys", format!("{line}{text}"));
+        assert_quarantined(&author, "keys");
+        assert_eq!(author.read_file("keys"), format!("{line}{text}"));
+        redactor.run_cdg("sync");
+        assert_not_stored(&redactor, KEPT);
+    }
+    author.run_cdg("restore keys");
+    let masked_key = mask_kept_text(&format!("{KEPT}.{NEW_SUFFIX}"));
+    (author.start_agent("claude")).run_edit("t1", "keys", &masked_key, "rotated");
+    assert_synced([&author, &redactor], "keys", &author.read_file("keys"));
+}
+
+#[test]
 fn a_remote_change_of_the_quarantined_line_waits() {
     let (_cluster, author) = start_host();
     author.write_file("keys", format_settings(OLD_SUFFIX));
