@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
 use super::ledger::{FileDiff, Hunk, split_lines};
+use super::recording::Recording;
 use crate::report::measure_time;
 
 #[derive(Clone)]
@@ -17,6 +18,7 @@ pub struct Checkout {
     pub program: PathBuf,
     pub endpoint: Option<cdg_testkit::Endpoint>,
     pub hook_times_ms: Vec<f64>,
+    pub recording: Recording,
 }
 
 fn read_output(command: &mut Command) -> Result<Vec<u8>> {
@@ -156,6 +158,12 @@ impl Checkout {
         Ok(())
     }
 
+    /// Its `cdg status` follows a hook's scan, so it gives cdg no further evidence.
+    pub fn end_task(&mut self) -> Result<()> {
+        self.send_hook("Stop", json!({}))?;
+        self.recording.add_status(&self.run_cdg(&["status"])?)
+    }
+
     pub fn run_call(
         &mut self,
         tool: &str,
@@ -178,6 +186,10 @@ impl Checkout {
     /// Applies `diff` with one call for each hunk. The file has `header` before its old text.
     pub fn apply_diff(&mut self, diff: &FileDiff, header: &str) -> Result<()> {
         let path = &diff.path;
+        self.recording.edit_count += match diff.new_text.is_none() || diff.is_written_whole() {
+            true => 1,
+            false => diff.hunks.len(),
+        };
         let Some(new_text) = &diff.new_text else {
             let input = json!({ "command": format!("rm {path}") });
             return self.run_call("Bash", input, |checkout| {

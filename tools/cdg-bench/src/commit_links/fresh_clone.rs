@@ -95,6 +95,7 @@ pub fn replay_commits<'a>(
         )?)
     })?;
     let mut report = measure_blames(upstream, &ledger)?;
+    report["recording"] = author.recording.create_report()?;
     if let Some(others) = others {
         report["indexing_ms"] = json!(indexing_ms);
         report["search_ms"] = others.measure_searches(upstream)?;
@@ -154,7 +155,7 @@ fn run_task(
     diffs
         .iter()
         .try_for_each(|diff| checkout.apply_diff(diff, get_header(diff)))?;
-    checkout.send_hook("Stop", json!({}))?;
+    checkout.end_task()?;
     checkout.run_cdg(&["sync"])?;
     checkout.run_git("add -A")?;
     checkout.run_git("commit --allow-empty -m task").map(drop)

@@ -5,6 +5,7 @@ mod checkout;
 mod fresh_clone;
 mod ledger;
 mod other_threads;
+mod recording;
 
 use std::collections::{BTreeMap, HashMap};
 use std::num::NonZeroUsize;
@@ -20,17 +21,19 @@ use crate::scratch::ScratchDirectory;
 use crate::target::ProgramArgument;
 use checkout::Checkout;
 use ledger::{FileDiff, Ledger, list_tokens};
+use recording::Recording;
 
 /// A teammate's line. It is removed on `main` while the task runs, so that git has to merge the file.
 const UPSTREAM_LINE: &str = "A line that a teammate removes.\n";
 const MAX_EXAMPLE_COUNT: usize = 20;
 
 /// The git commands that take a task from the branch `task` to `main`. The tasks use them in turn.
+/// `restore` leaves a file that the task has removed as an untracked one, so its `switch` needs `-f`.
 const WORKFLOWS: [&str; 7] = [
     "add -A; commit -m task; switch main; merge task",
     "stash -u; stash pop; add -A; commit -m task; switch main; merge task",
     "add -A; commit -m task; switch main; switch task; commit --amend -m amended; switch main; merge task",
-    "add -A; commit -m task; restore --source=main .; restore .; switch main; merge task",
+    "add -A; commit -m task; restore --source=main .; restore .; switch -f main; merge task",
     "add -A; commit -m task; rebase upstream; switch main; merge task",
     "add -A; commit -m task; switch main; merge upstream; merge --squash task; commit -m squashed",
     "stash -u; merge upstream; stash pop; add -A; commit -m task; switch main; merge task",
@@ -84,6 +87,7 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         program: arguments.program.find_cdg_program()?.canonicalize()?,
         endpoint: None,
         hook_times_ms: Vec::new(),
+        recording: Recording::default(),
     };
     let mut clone = checkout.create_command("git");
     clone
@@ -156,7 +160,8 @@ fn replay_commits<'a>(
             checkout.run_git(&format!("commit-tree -p HEAD -m rest {commit}^{{tree}}"))?;
         checkout.run_git(&format!("reset --hard {}", tree_commit.trim()))?;
     }
-    checkout.run_cdg(&["status"])?;
+    let status = checkout.run_cdg(&["status"])?;
+    checkout.recording.add_status(&status)?;
     let (mut score, mut blame_times_ms) = (Score::default(), Vec::new());
     for path in ledger.files.keys() {
         let (blame, time_ms) = measure_time(|| checkout.run_cdg(&["blame", &format!("./{path}")]))?;
@@ -167,6 +172,7 @@ fn replay_commits<'a>(
     }
     Ok(json!({
         "characters": score,
+        "recording": checkout.recording.create_report()?,
         "hook_ms": Distribution::from_iter(checkout.hook_times_ms.iter().copied()),
         "first_file_blame_ms": Distribution::from_iter(blame_times_ms),
         "warnings": checkout.run_cdg(&["status"])?["warnings"],
@@ -205,7 +211,7 @@ fn run_task(checkout: &mut Checkout, task: usize, diffs: &[FileDiff]) -> Result<
     diffs
         .iter()
         .try_for_each(|diff| checkout.apply_diff(diff, get_header(diff)))?;
-    checkout.send_hook("Stop", json!({}))?;
+    checkout.end_task()?;
     // The agent runs the git commands of every other task, under a prompt that wrote no text.
     if task.is_multiple_of(2) {
         return workflow
@@ -219,7 +225,7 @@ fn run_task(checkout: &mut Checkout, task: usize, diffs: &[FileDiff]) -> Result<
             checkout.run_git(command).map(drop)
         })?;
     }
-    checkout.send_hook("Stop", json!({}))
+    checkout.end_task()
 }
 
 impl Score {
