@@ -21,7 +21,9 @@ modification time. An entry with a later change time proves that the file had th
 | --- | --- |
 | Label only a file that still equals git's blob | Not built. `git restore FILE` and an edit would be held, although the index entry proves the intermediate blob. With that entry, `git restore` followed by `touch`, an edit or a rename keeps its label. |
 | Search the tips of all references | Not built: it needs one lookup for each pair of a reference and a path. One `git diff-tree` over the latest 300 commits already existed, and also finds `git checkout HEAD~ -- FILE`. |
-| Compare an object's birth time with the file's, to tell a merge from an edit that was added | Not kept. `sed`, `git add` and a formatter that changes nothing give the same order. A committed three-way merge therefore has no label. |
+| Compare an object's birth time with the file's, to tell a merge from an edit that was added | Not kept. `sed`, `git add` and a formatter that changes nothing give the same order. |
+| Leave a committed three-way merge without a label | Built first, and wrong: a guest's `git merge --squash` and `git commit` changed the owner's files, which 0.3.1 had prevented. |
+| Repeat the merge and compare blob IDs | Kept, in `git/merged_blobs.rs`. `git commit` deletes `AUTO_MERGE` and `SQUASH_MSG`, but the inputs remain in the commits that `HEAD` lacks. n changes of a path give n(n+1)/2 ranges, so only those whose blob sizes add up are merged, and at most 8. That misses a merge whose sides share a change. |
 | Trust any `AUTO_MERGE` | Rejected by reading: a stale tree lacks every file added since, so each removal would match. Only a tree that differs from the previous snapshot's counts. |
 | Take the reflog's `reset: moving to HEAD` as proof that a stash rewrote its files | Wrong. `git stash --staged` logs it for a mixed reset, and a test showed the guest leaving. An index entry without stat data now rules it out. |
 

@@ -123,11 +123,11 @@ impl Capture {
                     .unwrap_or_default(),
                 None => BTreeMap::new(),
             };
-            let mut objects =
-                repository.list_recent_objects(&stashes, &trees.new_commits, &paths)?;
+            let mut changes =
+                repository.list_recent_changes(&stashes, &trees.new_commits, &paths)?;
             for batch in Vec::from_iter(&files).chunks(SOURCE_BATCH_FILE_COUNT) {
                 let sources = Vec::from_iter(batch.iter().map(|(path, (entry, _))| {
-                    let objects = objects.remove(*path).unwrap_or_default().into_iter();
+                    let objects = changes.remove(*path).into_iter().flatten().flatten();
                     Vec::from_iter(objects.take(MAX_SOURCE_COUNT).map(|object| TreeEntry {
                         object,
                         ..(*entry).clone()

@@ -122,17 +122,17 @@ impl Repository {
         )
     }
 
-    /// Lists the objects that each of `paths` has, before or after a change, in the latest commits
+    /// Lists the old and the new object of each change of `paths` in the latest commits
     /// of all references and of `revisions`, other than `excluded_commits`, newest first.
-    pub(crate) fn list_recent_objects(
+    pub(crate) fn list_recent_changes(
         &self,
         revisions: &[&str],
         excluded_commits: &[String],
         paths: &[&str],
-    ) -> Result<HashMap<String, Vec<String>>> {
-        let mut objects = HashMap::<_, Vec<_>>::new();
+    ) -> Result<HashMap<String, Vec<[String; 2]>>> {
+        let mut changes = HashMap::<_, Vec<_>>::new();
         if paths.is_empty() {
-            return Ok(objects);
+            return Ok(changes);
         }
         let commits = self.list_recent_commits(&[&["--all"], revisions].concat())?;
         let is_included = |line: &&[u8]| {
@@ -165,15 +165,15 @@ impl Repository {
         for fields in split_fields(&output).chunks_exact(2) {
             if let [Some(description), Some(path)] = fields
                 && selected_paths.contains(path)
+                && let [_, _, old, new, _] = Vec::from_iter(description.split(' '))[..]
             {
-                let sides = description.split(' ').skip(2).take(2);
-                objects
+                changes
                     .entry((*path).to_owned())
                     .or_default()
-                    .extend(sides.map(str::to_owned));
+                    .push([old, new].map(str::to_owned));
             }
         }
-        Ok(objects)
+        Ok(changes)
     }
 
     /// Lists the latest commits of `revisions`, one on each line.

@@ -10,6 +10,7 @@ use std::time::SystemTime;
 use super::baseline::GitBlob;
 use super::history::{Movement, MovementKind};
 use super::index_entries::IndexedFile;
+use super::merged_blobs::CommittedBlob;
 use super::{GitSnapshot, PathBlobs, Repository, TreeEntry};
 use crate::error::Result;
 
@@ -86,6 +87,16 @@ struct PathEvidence<'a> {
     is_discarded: bool,
 }
 
+/// What the commits before the previous snapshot explain at one path.
+struct PathHistory {
+    /// The objects in recent commits and stashes.
+    known_objects: Vec<String>,
+    /// The objects in the commits that `HEAD` lacks, and the committed results of merging those.
+    unmerged_objects: Vec<String>,
+    /// Whether the commits that `HEAD` lacks start from the blob of the previous `HEAD`, and remove it.
+    has_unmerged_removal: bool,
+}
+
 impl PathEvidence<'_> {
     /// Lists the blobs that the path has had, and that are git's if an earlier commit has them.
     fn list_observed_blobs(&self) -> impl Iterator<Item = &GitBlob> {
@@ -95,6 +106,19 @@ impl PathEvidence<'_> {
         };
         (disk_blob.into_iter().chain(self.indexed_blob))
             .chain(self.committed_blobs.iter().flatten())
+    }
+
+    /// Returns whether new commits have removed the path, and nothing has created it again.
+    fn is_committed_removal(&self) -> bool {
+        *self.disk == DiskFile::Absent && self.committed_blobs.last() == Some(&None)
+    }
+
+    /// Lists the objects into which a command may have merged since the previous snapshot.
+    fn list_own_objects(&self) -> Vec<&str> {
+        let written_blobs = [self.certain_write, self.possible_write].map(Option::flatten);
+        let blobs = (self.previous_blobs.into_iter().chain(written_blobs))
+            .chain(self.committed_blobs.iter().map(Option::as_ref));
+        Vec::from_iter(blobs.flatten().map(|blob| blob.object.as_str()))
     }
 
     /// `is_in_history` accepts the blobs that the repository had for this path before.
@@ -134,6 +158,11 @@ fn map_blobs(entries: Vec<TreeEntry>) -> PathBlobs {
         .into_iter()
         .map(|entry| (GitBlob::from_entry(&entry), entry.path));
     blobs.map(|(blob, path)| (path, blob)).collect()
+}
+
+/// Returns whether `object` is the ID that a diff shows for an absent file.
+fn is_null_object(object: &str) -> bool {
+    object.bytes().all(|digit| digit == b'0')
 }
 
 fn find_blob<'a>(blobs: &'a PathBlobs, path: &str) -> Option<Option<&'a GitBlob>> {
@@ -271,19 +300,15 @@ impl Repository {
             };
             (path, evidence)
         }));
-        let [known_objects, unmerged_objects] =
-            self.list_earlier_objects([previous, current], writes, &evidence)?;
+        let histories = self.read_path_histories([previous, current], writes, &evidence)?;
         let blobs = PathBlobs::from_iter(evidence.iter().filter_map(|(&path, evidence)| {
-            let label = evidence.select_label(|blob| {
-                let is_committed = writes.is_committed(path, Some(blob));
-                let objects = if is_committed {
-                    &unmerged_objects
-                } else {
-                    &known_objects
-                };
-                objects
-                    .get(path)
-                    .is_some_and(|objects| objects.contains(&blob.object))
+            let history = &histories[path];
+            if history.has_unmerged_removal && evidence.is_committed_removal() {
+                return Some((path.to_owned(), None));
+            }
+            let label = evidence.select_label(|blob| match writes.is_committed(path, Some(blob)) {
+                true => history.unmerged_objects.contains(&blob.object),
+                false => history.known_objects.contains(&blob.object),
             });
             Some((path.to_owned(), label?))
         }));
@@ -318,17 +343,20 @@ impl Repository {
         })
     }
 
-    /// Lists the objects of the undecided paths in the recent commits and stashes that precede
-    /// `previous`: in all of them, and in those that `HEAD` lacks. Only the latter explain a blob that
-    /// has just been committed, as after a squash merge.
-    fn list_earlier_objects(
+    /// Returns a history for each path of `evidence`, which is empty unless it can change the label.
+    /// Only the commits that `HEAD` lacks explain a change that has just been committed, as after a
+    /// squash merge.
+    fn read_path_histories<'a>(
         &self,
         [previous, current]: [&GitSnapshot; 2],
         writes: &GitWrites,
-        evidence: &BTreeMap<&str, PathEvidence<'_>>,
-    ) -> Result<[HashMap<String, Vec<String>>; 2]> {
+        evidence: &BTreeMap<&'a str, PathEvidence<'_>>,
+    ) -> Result<HashMap<&'a str, PathHistory>> {
         let [mut uncommitted_paths, mut committed_paths] = [BTreeSet::new(), BTreeSet::new()];
         for (&path, evidence) in evidence {
+            if evidence.is_committed_removal() {
+                committed_paths.insert(path);
+            }
             if evidence.select_label(|_| false) == evidence.select_label(|_| true) {
                 continue;
             }
@@ -342,13 +370,42 @@ impl Repository {
         let stashes = Vec::from_iter(previous.stashes.iter().map(String::as_str));
         let head = current.head.as_deref();
         let unmerged = Vec::from_iter(head.into_iter().flat_map(|head| ["--not", head]));
-        let list_objects = |revisions: &[&str], paths: BTreeSet<&str>| {
-            self.list_recent_objects(revisions, &writes.new_commits, &Vec::from_iter(paths))
+        let list_changes = |revisions: &[&str], paths: BTreeSet<&str>| {
+            self.list_recent_changes(revisions, &writes.new_commits, &Vec::from_iter(paths))
         };
-        Ok([
-            list_objects(&stashes, uncommitted_paths)?,
-            list_objects(&unmerged, committed_paths)?,
-        ])
+        let known_changes = list_changes(&stashes, uncommitted_paths)?;
+        let unmerged_changes = list_changes(&unmerged, committed_paths)?;
+        let (mut histories, mut unexplained_blobs) = (HashMap::new(), Vec::new());
+        for (&path, evidence) in evidence {
+            let [known_changes, unmerged_changes] = [&known_changes, &unmerged_changes]
+                .map(|changes| changes.get(path).map_or(&[][..], Vec::as_slice));
+            let history = PathHistory {
+                known_objects: known_changes.concat(),
+                unmerged_objects: unmerged_changes.concat(),
+                has_unmerged_removal: unmerged_changes.iter().any(|[_, new]| is_null_object(new))
+                    && evidence.previous_blobs[0].is_some_and(|blob| {
+                        unmerged_changes.iter().any(|[old, _]| *old == blob.object)
+                    }),
+            };
+            for blob in evidence.committed_blobs.iter().flatten() {
+                if !unmerged_changes.is_empty() && !history.unmerged_objects.contains(&blob.object)
+                {
+                    unexplained_blobs.push(CommittedBlob {
+                        path,
+                        object: &blob.object,
+                        own_objects: evidence.list_own_objects(),
+                        unmerged_changes,
+                    });
+                }
+            }
+            histories.insert(path, history);
+        }
+        for blob in self.select_merged_blobs(unexplained_blobs)? {
+            if let Some(history) = histories.get_mut(blob.path) {
+                history.unmerged_objects.push(blob.object.to_owned());
+            }
+        }
+        Ok(histories)
     }
 }
 

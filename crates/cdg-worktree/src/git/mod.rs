@@ -8,6 +8,7 @@ mod history;
 mod index_entries;
 mod labels;
 mod lfs;
+mod merged_blobs;
 mod migration;
 mod objects;
 mod scratch;

@@ -287,13 +287,34 @@ fn a_revert_that_is_committed_before_a_scan_is_held_like_its_edit() {
 }
 
 #[test]
-fn a_new_blob_that_is_committed_before_a_scan_is_shared_like_its_edit() {
+fn a_three_way_merge_that_is_committed_before_a_scan_is_labelled_like_its_edit() {
     let cases = [
         "git merge -q --squash origin/side; git commit -qam x",
-        "git cherry-pick -n origin/side; git commit -qm x",
+        "git cherry-pick -n origin/side; git commit -qm x; git gc -q",
         "sed -i 14s/$/side/ list.txt; git commit -qam x",
+        "git cherry-pick -n origin/side~; git commit -qm x; sed -i 20d list.txt",
+        "sed -i 20d list.txt; git commit -qam x; git cherry-pick -n origin/side; git commit -qm y",
+    ];
+    check_commands(GUEST_COMMITS, &cases.map(|command| (command, Departure)));
+}
+
+#[test]
+fn a_committed_removal_is_labelled_if_an_unmerged_commit_has_it() {
+    let cases = [
         "git cherry-pick -n origin/removal; git commit -qm x",
+        "git merge -q --squash origin/removal; git commit -qm x",
         "git rm -q notes.txt; git commit -qm x",
+    ];
+    check_commands(GUEST_COMMITS, &cases.map(|command| (command, Departure)));
+}
+
+#[test]
+fn a_new_blob_that_is_committed_before_a_scan_is_shared_like_its_edit() {
+    let cases = [
+        // These have the size of a merge of `origin/side`.
+        "sed -i 14s/$/edit/ list.txt; git commit -qam x",
+        "sed -i 15s/$/side/ list.txt; git commit -qam x",
+        "git branch -qrD origin/removal; git rm -q notes.txt; git commit -qm x",
         "git checkout -q origin/topic -- notes.txt; sed -i '1i zero' notes.txt; git commit -qam x",
         "printf 'zero\\nfirst\\ntopic\\n' > saving; mv saving notes.txt; git commit -qam x",
     ];
