@@ -50,9 +50,12 @@ impl Worktree {
     /// Lists the open holds of this directory's branch. The paths in their commands are relative to
     /// `current_directory`, which is absolute.
     pub fn describe_holds(&mut self, current_directory: &Path) -> Result<Vec<HoldStatus>> {
-        let mut statuses = Vec::new();
+        let (mut statuses, own_branches) = (Vec::new(), self.list_own_held_branches()?);
         for hold in self.list_holds()? {
-            let (id, is_own) = (hold.get_id().to_owned(), self.is_own_hold(&hold)?);
+            let (id, is_own) = (
+                hold.get_id().to_owned(),
+                own_branches.contains(&hold.branch),
+            );
             let path = self.get_layout().get_root().join(&hold.paths[0]);
             let path = pathdiff::diff_paths(&path, current_directory).unwrap_or(path);
             let mut command = format!("cdg resolve {}", quote_argument(&path.to_string_lossy()));

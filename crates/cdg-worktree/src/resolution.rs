@@ -1,11 +1,15 @@
 //! The commands that list, accept and drop holds.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use cdg_client::Store;
 use cdg_graph::Frontier;
 
 use crate::error::Result;
 use crate::layout::Layout;
+use crate::record::ACCEPTED_BRANCH_PREFIX;
 use crate::record::state::RecorderState;
+use crate::state_files::generate_id;
 use crate::worktree::Worktree;
 use cdg_client::holds::{Hold, close_hold, list_holds};
 
@@ -31,34 +35,52 @@ impl Worktree {
         self.open_recorder()?.announce_directory()
     }
 
-    pub fn is_own_hold(&self, hold: &Hold) -> Result<bool> {
-        let holds = self.load_state()?.holds;
-        Ok(holds.iter().any(|own| own.branch == hold.branch))
+    /// Lists the held branches of this directory's own holds.
+    pub(crate) fn list_own_held_branches(&self) -> Result<BTreeSet<String>> {
+        let holds = self.load_state()?.holds.into_iter();
+        Ok(holds.map(|hold| hold.branch).collect())
     }
 
     /// Returns the revision `WORKTREE`: the head with this directory's open holds.
     pub fn get_worktree_version(&mut self) -> Result<Frontier> {
         let mut tips = self.get_head()?.to_vec();
-        let own_holds = self.load_state()?.holds;
+        let own_branches = self.list_own_held_branches()?;
         for hold in self.list_holds()? {
-            if own_holds.iter().any(|own| own.branch == hold.branch) {
+            if own_branches.contains(&hold.branch) {
                 tips.extend(hold.tip.iter());
             }
         }
         Ok(self.get_document().get_graph().reduce_frontier(&tips))
     }
 
-    /// Merges `hold` into the branch. The result reaches the disk at [`Self::update_files`].
-    pub fn accept_hold(&mut self, hold: &Hold) -> Result<()> {
-        self.write_at(None, |transaction| {
-            Ok(transaction.merge_branch(&hold.branch).map(drop)?)
-        })
+    /// Merges `holds` into the branch. The result reaches the disk at [`Self::update_files`].
+    pub fn accept_holds<'a>(&mut self, holds: impl IntoIterator<Item = &'a Hold>) -> Result<()> {
+        self.open_recorder()?.create_deferred_branch()?;
+        self.is_checkout_requested = true;
+        let mut groups = BTreeMap::<&str, Vec<&Hold>>::new();
+        for hold in holds {
+            groups.entry(&hold.directory).or_default().push(hold);
+        }
+        for group in groups.into_values() {
+            let mut branch = group[0].branch.clone();
+            // Each merge takes time for all earlier ones. One directory's holds have different files, so
+            // joining them first hides no conflict.
+            if group.len() > 1 {
+                branch = format!("{ACCEPTED_BRANCH_PREFIX}{}", generate_id());
+                let tips = Vec::from_iter(group.iter().flat_map(|hold| hold.tip.iter().copied()));
+                self.replica.fork_branch(None, &branch, Some(&tips), None)?;
+            }
+            (self.replica).write(|transaction| transaction.merge_branch(&branch))?;
+        }
+        Ok(self.get_store().flush()?)
     }
 
-    /// Ends `hold` without its changes. Its directory writes the branch's files at its next checkout.
-    pub fn drop_hold(&mut self, hold: &Hold) -> Result<()> {
+    /// Ends `holds` without their changes. Their directories write the branch's files at their next checkout.
+    pub fn drop_holds<'a>(&mut self, holds: impl IntoIterator<Item = &'a Hold>) -> Result<()> {
         let text = format!("Dropped by {}.", self.author);
-        close_hold(&mut self.replica, &hold.branch, &text)?;
+        for hold in holds {
+            close_hold(&mut self.replica, &hold.branch, &text)?;
+        }
         Ok(self.get_store().flush()?)
     }
 }

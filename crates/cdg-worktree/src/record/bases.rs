@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use cdg_client::Document;
-use cdg_core::HistoryFilter;
+use cdg_core::{HistoryFilter, Unit};
 use cdg_gate::{Protection, partition_hunks};
 use cdg_graph::{DeltaId, Frontier};
 
@@ -36,7 +36,12 @@ fn keeps_changes(
     let (Some(new), Some(text)) = (new, saved.as_mergeable_text()) else {
         return Ok(false);
     };
-    if new.blob.is_some() || (new.mode != saved.mode && old.is_none_or(|old| old.mode != new.mode))
+    // Every file keeps the changes of one that has just been created empty.
+    let is_other_file = old.as_ref().is_some_and(|old| old.file != new.file)
+        || (new.blob.is_none() && document.get_file_length(version, path, Unit::Scalar)? == 0);
+    if is_other_file
+        || new.blob.is_some()
+        || (new.mode != saved.mode && old.is_none_or(|old| old.mode != new.mode))
     {
         return Ok(false);
     }

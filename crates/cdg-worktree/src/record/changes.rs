@@ -186,13 +186,24 @@ impl Recorder<'_> {
         let mut version = base;
         let mut git_cause = None;
         let held = Vec::from_iter(split.holds.iter().map(|hold| &hold.updates[..]));
-        self.assign_origins(
-            &origin.create_group(&version, time_ms),
-            &mut split.published,
-            &held,
-        )?;
+        // New origins would be concurrent with a hold, and could bring back the text that it deletes.
+        let held_paths = held
+            .iter()
+            .copied()
+            .flatten()
+            .flat_map(FileUpdate::list_paths);
+        let mut held_paths = BTreeSet::from_iter(held_paths.map(str::to_owned));
+        held_paths.extend(
+            self.state
+                .holds
+                .iter()
+                .flat_map(|hold| hold.paths.iter().cloned()),
+        );
+        let group = origin.create_group(&version, time_ms);
+        self.assign_origins(&group, &mut split.published, &held, |path| {
+            !held_paths.contains(path)
+        })?;
         if !split.published.is_empty() {
-            let group = origin.create_group(&version, time_ms);
             (version, git_cause) =
                 self.publish_updates(kind, &group, changes, split.published, origin)?;
         }

@@ -50,6 +50,7 @@ pub use branches::{BranchStatus, Departure, append_first_import_message, append_
 pub use checkout::{BlockedFile, CheckoutReport};
 pub use checkout_rules::format_root_id;
 pub use files::{find_claimed_path, list_suffixed_paths, read_content, write_updates};
+pub use holds::ACCEPTED_BRANCH_PREFIX;
 pub use identity::find_start_version;
 pub use journal::BatchFilter;
 pub use overlays::Overlays;

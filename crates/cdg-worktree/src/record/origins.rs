@@ -103,22 +103,15 @@ impl Recorder<'_> {
     }
 
     /// Sets the origins of the hunks of `updates`. Adds an update for each file with text that was
-    /// pasted before `updates` cut it. The `held` updates are part of the same save, and may cut text too.
+    /// pasted before `updates` cut it, if `can_add_update` accepts its path. The `held` updates are
+    /// part of the same save, and may cut text too.
     pub(super) fn assign_origins(
         &mut self,
         group: &ChangeGroup<'_>,
         updates: &mut Vec<FileUpdate>,
         held: &[&[FileUpdate]],
+        can_add_update: impl Fn(&str) -> bool,
     ) -> Result<()> {
-        // New origins would be concurrent with a hold, and could bring back the text that it deletes.
-        let held_updates = held.iter().copied().flatten();
-        let shown_paths = self
-            .state
-            .holds
-            .iter()
-            .flat_map(|hold| hold.paths.iter().cloned());
-        let new_paths = held_updates.clone().flat_map(FileUpdate::list_paths);
-        let held_paths = FxHashSet::from_iter(shown_paths.chain(new_paths.map(str::to_owned)));
         let renames = match group.is_checkout {
             true => self.load_earlier_renames()?,
             false => Renames::new(),
@@ -129,7 +122,7 @@ impl Recorder<'_> {
                 pasted_lines.append(&mut group.index_removed_lines(finder, updates)?);
             }
             for (path, Paste { cause, .. }) in &pasted_lines {
-                if !held_paths.contains(path)
+                if can_add_update(path)
                     && updates
                         .iter()
                         .flat_map(FileUpdate::list_paths)
@@ -189,7 +182,7 @@ impl Recorder<'_> {
         self.use_origin_finder(|finder| {
             add_versions(finder, source, group.time_ms, LineEvent::Shelved, &files)
         })?;
-        self.assign_origins(&group, updates, &[])
+        self.assign_origins(&group, updates, &[], |_| true)
     }
 
     /// Indexes `updates`, which have resulted in `version`.

@@ -158,11 +158,11 @@ pub fn run_resolve(arguments: ResolveArguments) -> Result<()> {
     let is_drop_only = source.as_ref() == Some(&head);
     paths.retain(|path| hold_id.is_none() && !(is_drop_only && held_paths.contains(path)));
     worktree.check_marker_edits(&paths)?;
-    for status in &holds {
-        match source {
-            Some(_) => worktree.drop_hold(&status.hold)?,
-            None => worktree.accept_hold(&status.hold)?,
-        }
+    let selected = holds.iter().map(|status| &status.hold);
+    match source {
+        _ if holds.is_empty() => {}
+        Some(_) => worktree.drop_holds(selected)?,
+        None => worktree.accept_holds(selected)?,
     }
     if let Some(source) = &source {
         worktree.restore_conflicted_files(source, &paths)?;

@@ -88,7 +88,7 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
     check_paths_exist(&mut worktree, &source, &filter)?;
     for status in filter_holds(&mut worktree, &filter)? {
         if status.is_own {
-            worktree.drop_hold(&status.hold)?;
+            worktree.drop_holds([&status.hold])?;
         }
     }
     worktree.restore_files(&source, &filter.prefixes)?;

@@ -168,3 +168,19 @@ fn the_spooled_edits_of_a_copy_conflict_with_a_removal_that_it_downloads_first()
         "edit_remove"
     );
 }
+
+#[test]
+fn a_copy_edits_its_own_file_although_another_has_taken_that_path() {
+    let (_cluster, owner) = start_host();
+    owner.run_steps("cdg sync; cp -a . ../copy; mv tax.py moved.py; echo x > tax.py; cdg sync");
+    let copy = owner.get_sibling("copy");
+    copy.run_shell("echo '# own' >> tax.py");
+    sync_checkouts([&copy, &owner]);
+    for checkout in [&copy, &owner] {
+        assert_eq!(checkout.read_file("tax.py"), "x\n");
+        assert_eq!(
+            checkout.read_file("moved.py"),
+            format!("{TAX_SOURCE}# own\n")
+        );
+    }
+}

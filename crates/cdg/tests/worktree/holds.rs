@@ -170,6 +170,22 @@ fn accepting_wins_over_a_concurrent_drop_and_is_reported() {
 }
 
 #[test]
+fn holds_that_are_accepted_together_win_over_a_concurrent_drop_of_one() {
+    let (_cluster, guest, owner) = receive_line();
+    owner.run_steps("echo new > created; cdg sync");
+    guest.run_steps("cdg sync; rm created; sed -i /remote/d list; cdg sync");
+    let expected = guest.describe_files();
+    guest.run_cdg("resolve list --source HEAD");
+    owner.run_steps("cdg sync; cdg resolve .; cdg sync");
+    sync_checkouts([&guest, &owner]);
+    for checkout in [&guest, &owner] {
+        assert_eq!(checkout.describe_files(), expected);
+        assert_eq!(checkout.list_held_paths(), [""; 0]);
+    }
+    assert!(guest.run_cdg("status").contains("was accepted while"));
+}
+
+#[test]
 fn a_hold_that_is_accepted_while_it_is_superseded_has_its_text_once() {
     let (_cluster, guest, owner) = receive_line();
     guest.replace_text("list", "remote", "own");

@@ -17,7 +17,7 @@ use crate::error::{Error, Result};
 use crate::record::origins::ChangeGroup;
 use crate::record::provenance::RecordedDeltas;
 use crate::record::state::{ShownHold, add_tips};
-use crate::record::{FileUpdate, Recorder, list_suffixed_paths, read_content, write_updates};
+use crate::record::{FileUpdate, Recorder, find_claimed_path, list_suffixed_paths, read_content, write_updates};
 use cdg_client::holds::{
     close_hold, format_held_branch, format_open_id, is_closed, list_changed_paths,
     parse_held_branch,
@@ -114,8 +114,14 @@ impl Recorder<'_> {
         }
         // After a crash from here on, the same changes are found again.
         self.end_holds(&earlier, "Ended by a later change on disk.")?;
+        // Listing all files for each of many holds would take quadratic time.
+        let has_collisions = new_holds.len() == 1
+            || (self.replica.get_document().list_files(group.base)?.iter())
+                .any(|entry| find_claimed_path(entry).is_some());
         let holds = new_holds.into_iter();
-        let tips = Result::from_iter(holds.map(|hold| self.open_hold(group, hold, is_shown)))?;
+        let tips = Result::from_iter(
+            holds.map(|hold| self.open_hold(group, hold, is_shown, has_collisions)),
+        )?;
         self.update_state(|_| {})?;
         Ok(tips)
     }
@@ -162,6 +168,7 @@ impl Recorder<'_> {
         Ok(())
     }
 
+    /// Without `has_collisions`, no file of the base has the suffix of a path collision.
     fn open_hold(
         &mut self,
         group: &ChangeGroup<'_>,
@@ -170,13 +177,14 @@ impl Recorder<'_> {
             mut updates,
         }: PlannedHold,
         is_shown: bool,
+        has_collisions: bool,
     ) -> Result<Frontier> {
         let paths = list_paths(&updates);
-        self.assign_origins(group, &mut updates, &[])?;
-        // An update that only adds origins to another file does not belong to the hold.
-        updates.retain(|update| update.list_paths().all(|path| paths.contains(path)));
-        let suffixed_paths =
-            list_suffixed_paths(self.replica.get_document(), group.base, &updates)?;
+        self.assign_origins(group, &mut updates, &[], |_| false)?;
+        let suffixed_paths = match has_collisions {
+            true => list_suffixed_paths(self.replica.get_document(), group.base, &updates)?,
+            false => Vec::new(),
+        };
         let layout = self.capture.get_layout();
         let recorded = RecordedDeltas::new(self.replica.get_store(), layout, &self.state);
         let received_origins = self.list_received_origins(group.base, &updates)?;
@@ -298,7 +306,7 @@ impl Recorder<'_> {
                 .split_candidates(&base, candidates, Some(&facts))?
                 .holds
             {
-                self.open_hold(&group, planned, true)?;
+                self.open_hold(&group, planned, true, true)?;
             }
             self.end_holds(&[hold], &format!("Moved to branch {branch}."))?;
             self.update_state(|_| {})?;

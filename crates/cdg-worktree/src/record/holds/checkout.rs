@@ -1,11 +1,12 @@
 //! Selects the holds that a checkout shows, and ends those that the branch has made unnecessary.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use cdg_client::Document;
 use cdg_core::HistoryFilter;
 use cdg_delta::Operation;
-use cdg_graph::Frontier;
+use cdg_graph::{DeltaId, Frontier};
 use rustc_hash::FxHashSet;
 
 use super::paths::ChangedPaths;
@@ -17,6 +18,9 @@ use crate::record::{Recorder, read_content};
 use cdg_client::holds::{
     close_hold, is_closed, is_held_branch, list_changed_paths, parse_held_branch,
 };
+
+/// Starts the name of a branch that joins several holds, so that one merge accepts them.
+pub const ACCEPTED_BRANCH_PREFIX: &str = "held/accepted-";
 
 fn format_dropped_key(path: &str) -> String {
     format!("dropped/{path}")
@@ -191,19 +195,34 @@ impl Recorder<'_> {
             if document.contains_version(base, &[marker])? {
                 continue;
             }
-            if let Operation::Merge { source_branch } =
-                document.get_run_structure(marker)?.operation
-                && is_held_branch(&source_branch)
-                && is_closed(document, &source_branch)?
-            {
-                let message = format!(
-                    "the hold {source_branch} was accepted while it was dropped or changed elsewhere; the branch has its changes"
-                );
-                self.capture.get_database().add_warning(&message, 1)?;
+            for branch in list_accepted_branches(document, marker)? {
+                if is_closed(document, &branch)? {
+                    let message = format!(
+                        "the hold {branch} was accepted while it was dropped or changed elsewhere; the branch has its changes"
+                    );
+                    self.capture.get_database().add_warning(&message, 1)?;
+                }
             }
         }
         Ok(())
     }
+}
+
+/// Lists the held branches that the fork or merge `marker` takes into another branch. Several are
+/// accepted together by a fork of all their tips.
+fn list_accepted_branches(document: &mut Document, marker: DeltaId) -> Result<Vec<Arc<str>>> {
+    let (header, mut branches) = (document.get_run_structure(marker)?, Vec::new());
+    match header.operation {
+        Operation::Merge { source_branch } => branches.push(source_branch),
+        Operation::Fork if header.branch.starts_with(ACCEPTED_BRANCH_PREFIX) => {
+            for &parent in header.parents.iter() {
+                branches.push(document.get_run_structure(parent)?.branch);
+            }
+        }
+        _ => {}
+    }
+    branches.retain(|branch| is_held_branch(branch));
+    Ok(branches)
 }
 
 fn has_difference(

@@ -16,4 +16,5 @@ mod gate;
 mod paths;
 
 pub(super) use candidates::list_candidates;
+pub use checkout::ACCEPTED_BRANCH_PREFIX;
 pub(super) use gate::{Reason, ScanFacts};
