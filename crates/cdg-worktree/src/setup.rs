@@ -112,6 +112,10 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     previous.iter_mut().try_for_each(Worktree::drop_index)?;
     drop(lock);
     let changed_count = worktree.record_changes()?.len();
+    if let Some(previous) = previous.as_mut().filter(|_| is_new && changed_count > 0) {
+        let paths = previous.open_recorder()?.list_received_paths()?;
+        worktree.open_recorder()?.protect_paths(&paths)?;
+    }
     if is_new && changed_count == 0 {
         (worktree.get_layout().get_local_thread()).set_inherited(false)?;
     }

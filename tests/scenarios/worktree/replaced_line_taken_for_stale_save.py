@@ -1,7 +1,7 @@
 """Replacing a teammate's line by an unrelated one is held, as its twin is.
 
 In the twin, `stale`, an outdated buffer inserts the same line there, and the hold is dropped.
-With `next_thread`, a merged line is replaced in a new thread, which does not protect it.
+With `next_thread`, an uncommitted merged line is replaced in a new thread, and that is held too.
 --control replaces the line by an edit call, which is a proof.
 """
 
@@ -22,7 +22,7 @@ from support.directories import (
     create_shared_checkouts,
     sync_directories,
 )
-from support.holds import assert_hold
+from support.holds import accept_holds, assert_hold
 
 
 def replace_in_next_thread():
@@ -31,6 +31,7 @@ def replace_in_next_thread():
     create_fork(checkout, "fork").replace_text("app.py", "value_25 ", "merged_line\nvalue_25 ")
     checkout.run_shell("cdg merge fork; cdg init --thread shop/next")
     checkout.replace_text("app.py", "merged_line", "limit = 5")
+    accept_holds(checkout)
     return False, "merged_line" in checkout.run_shell("cdg show HEAD:app.py").stdout
 
 

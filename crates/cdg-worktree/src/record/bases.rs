@@ -79,6 +79,7 @@ impl Recorder<'_> {
             let content = self.mask_for_comparison(change)?;
             if let Some(base) =
                 self.find_later_base(&change.path, content.as_ref(), absent_changes)?
+                && !self.has_missing_move(&change.path, &base, changes)?
             {
                 self.state.path_bases.insert(change.path.clone(), base);
                 paths.push(&change.path);
@@ -88,6 +89,24 @@ impl Recorder<'_> {
         changes.retain(|change| !paths.contains(&&change.path));
         self.share_moved_bases(&changes, moves)?;
         Ok(paths)
+    }
+
+    /// Returns whether `version` has moved the file at `path` to a path at which `changes` have no file.
+    /// The disk has then removed it, and does not show that move.
+    fn has_missing_move(
+        &mut self,
+        path: &str,
+        version: &Frontier,
+        changes: &[FileChange],
+    ) -> Result<bool> {
+        let document = self.replica.get_document();
+        let Some(old) = document.find_file(self.state.get_base(path), path)? else {
+            return Ok(false);
+        };
+        Ok(document.find_entry(version, old.file)?.is_some_and(|new| {
+            let index = changes.binary_search_by_key(&&*new.path, |change| &change.path);
+            new.path != old.path && !index.is_ok_and(|index| changes[index].content.is_some())
+        }))
     }
 
     /// Gives the new path of each moved file the base of its old path, so that both are in one group.

@@ -7,9 +7,10 @@
 //! The store's metadata lists the recorded deltas by actor, and commits with them. If that list is
 //! lost, more changes are held, and none is lost.
 
-use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use cdg_client::{Batch, Document, Store, Transaction};
 use cdg_core::FileWrites;
@@ -17,8 +18,8 @@ use cdg_delta::Run;
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 
-use super::Recorder;
 use super::state::RecorderState;
+use super::{Recorder, find_first_import};
 use crate::error::Result;
 use crate::json::{decode_json, encode_json};
 use crate::layout::Layout;
@@ -59,6 +60,31 @@ impl RecordedDeltas {
         bytes.map_or(Ok(Vec::new()), |bytes| decode_json(&bytes, key))
     }
 
+    /// Makes the deltas of `actor` in the ranges `removed` received, when `batch` commits.
+    fn remove_sequences(
+        &self,
+        actor: ActorId,
+        removed: &[Range<u32>],
+        batch: &mut Batch,
+    ) -> Result<()> {
+        let old = self.load_sequences(actor)?;
+        let new = removed
+            .iter()
+            .fold(old.clone(), |sequences, Range { start, end }| {
+                let parts = (sequences.into_iter()).flat_map(|range| {
+                    [
+                        range.start..range.end.min(*start),
+                        range.start.max(*end)..range.end,
+                    ]
+                });
+                parts.filter(|range| !range.is_empty()).collect()
+            });
+        if new != old {
+            (batch.metadata).push((self.format_key(actor), Some(encode_json(&new))));
+        }
+        Ok(())
+    }
+
     /// Adds the writes of `transaction`, which `batch` must commit with. Text that originates in one
     /// of `received_origins` is left out, so that it stays protected where it was moved to.
     pub fn add_writes(
@@ -88,7 +114,66 @@ impl RecordedDeltas {
     }
 }
 
+/// The deltas that have changed each path since the thread's import, with their actors.
+type PathWrites = BTreeMap<Arc<str>, Vec<(ActorId, Range<u32>)>>;
+
 impl Recorder<'_> {
+    fn list_path_writes(&mut self) -> Result<PathWrites> {
+        let (document, base) = (self.replica.get_document(), &self.state.base);
+        let import = Vec::from_iter(find_first_import(document, base)?.map(|(delta, _)| delta));
+        let convert_delta = |delta: DeltaId| (delta.actor, delta.sequence..delta.sequence + 1);
+        let mut paths = PathWrites::new();
+        for diff in document.list_changed_files(&import, base)? {
+            if let Some(entry) = diff.new {
+                let writes = document.list_file_writes(base, entry.file)?;
+                let deltas = [writes.creation, writes.rename, writes.mode, writes.blob];
+                let deltas = deltas.into_iter().flatten().map(convert_delta);
+                paths.insert(entry.path, deltas.chain(writes.splices).collect());
+            }
+        }
+        for (path, delta) in document.list_vacated_paths(base)? {
+            paths.entry(path).or_default().push(convert_delta(delta));
+        }
+        Ok(paths)
+    }
+
+    /// Lists the paths at which the directory's base has a received change.
+    pub fn list_received_paths(&mut self) -> Result<BTreeSet<Arc<str>>> {
+        let path_writes = self.list_path_writes()?;
+        let (document, layout) = (self.replica.get_document(), self.capture.get_layout());
+        let mut provenance = Provenance::load(document, layout, &self.state, &self.state.base)?;
+        let mut paths = BTreeSet::new();
+        for (path, writes) in path_writes {
+            for (actor, sequences) in writes {
+                if provenance.has_received_delta(actor, sequences)? {
+                    paths.insert(path);
+                    break;
+                }
+            }
+        }
+        Ok(paths)
+    }
+
+    /// Makes all changes at `paths` received. A new thread records the uncommitted work of the previous
+    /// one again, and a buffer may still predate the part of it that was received.
+    pub fn protect_paths(&mut self, paths: &BTreeSet<Arc<str>>) -> Result<()> {
+        let mut removed = BTreeMap::<ActorId, Sequences>::new();
+        for (_, writes) in
+            (self.list_path_writes()?.into_iter()).filter(|(path, _)| paths.contains(path))
+        {
+            for (actor, sequences) in writes {
+                removed.entry(actor).or_default().push(sequences);
+            }
+        }
+        let (store, mut batch) = (self.replica.get_store(), Batch::default());
+        let recorded = RecordedDeltas::new(store, self.capture.get_layout(), &self.state);
+        for (actor, sequences) in removed {
+            recorded.remove_sequences(actor, &sequences, &mut batch)?;
+        }
+        store.commit(batch)?;
+        Ok(())
+    }
+
     /// Makes the deltas of `target` that the directory's base lacks received, even if it has recorded
     /// them: a switch writes them over files that an editor may have read.
     pub(super) fn receive_missing_deltas(&mut self, target: &Frontier) -> Result<()> {
@@ -101,17 +186,7 @@ impl Recorder<'_> {
             if start >= end {
                 continue;
             }
-            let old = recorded.load_sequences(actor)?;
-            let parts = (old.iter()).flat_map(|range| {
-                [
-                    range.start..range.end.min(start),
-                    range.start.max(end)..range.end,
-                ]
-            });
-            let new = Sequences::from_iter(parts.filter(|range| !range.is_empty()));
-            if new != old {
-                (batch.metadata).push((recorded.format_key(actor), Some(encode_json(&new))));
-            }
+            recorded.remove_sequences(actor, &[Range { start, end }], &mut batch)?;
         }
         self.state.start_version =
             document.intersect_versions(&self.state.start_version, &self.state.base)?;

@@ -184,3 +184,12 @@ fn a_copy_edits_its_own_file_although_another_has_taken_that_path() {
         );
     }
 }
+
+#[test]
+fn a_copy_holds_its_removal_of_a_file_that_was_moved_elsewhere() {
+    let (_cluster, owner) = start_host();
+    owner.run_steps("cdg sync; cp -a . ../copy; mv tax.py moved.py; echo x >> moved.py; cdg sync");
+    let copy = owner.get_sibling("copy");
+    copy.remove_file("tax.py");
+    assert_hold(&copy, &owner, true);
+}

@@ -244,6 +244,20 @@ fn a_merged_change_is_kept_whatever_git_has_done_around_the_save() {
 }
 
 #[test]
+fn a_stale_save_keeps_an_uncommitted_merged_change_in_later_threads() {
+    for steps in [
+        "cdg init --thread shop/second",
+        "cdg init --thread shop/second; edit 5d; cdg init --thread shop/third",
+    ] {
+        assert_held_word(
+            &format!("cdg merge fork; {steps}; save"),
+            "list",
+            "merged_line",
+        );
+    }
+}
+
+#[test]
 fn a_stale_save_keeps_a_change_that_a_switch_has_written() {
     assert_held_word("cdg switch fork; save", "list", "merged_line");
 }
@@ -307,8 +321,8 @@ fn a_save_that_keeps_the_merged_change_is_published() {
         "edit '15a before'; edit '/merged/a after'; edit /after/d",
         "edit 's/^/  /'",
         "mv list moved; cdg status; mv moved list; edit 3d",
-        "cdg init --thread shop/next; edit 's/^merged_line$/merged_line = 5/'",
-        "cdg init --thread shop/next; edit /merged_line/d; edit '15a limit = 5'",
+        "git commit -qam work; cdg init --thread shop/next; edit 's/^merged_line$/merged_line = 5/'",
+        "git commit -qam work; cdg init --thread shop/next; edit /merged_line/d; edit '15a limit = 5'",
         "edit s/^9$/own/; cdg switch fork; cdg switch main; edit s/^2$/two/",
     ] {
         let checkout = run_beside_fork(&format!("cdg merge fork; {steps}"));

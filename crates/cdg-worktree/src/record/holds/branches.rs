@@ -17,7 +17,9 @@ use crate::error::{Error, Result};
 use crate::record::origins::ChangeGroup;
 use crate::record::provenance::RecordedDeltas;
 use crate::record::state::{ShownHold, add_tips};
-use crate::record::{FileUpdate, Recorder, find_claimed_path, list_suffixed_paths, read_content, write_updates};
+use crate::record::{
+    FileUpdate, Recorder, find_claimed_path, list_suffixed_paths, read_content, write_updates,
+};
 use cdg_client::holds::{
     close_hold, format_held_branch, format_open_id, is_closed, list_changed_paths,
     parse_held_branch,
