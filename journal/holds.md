@@ -39,6 +39,17 @@ each checkout. A reader's store then had deltas that no host accepts, so the ann
 | Only equal content is evidence for a later base | A checkout that joined again with one new line doubled the lines that it had already shared | Also a version of which the gate finds nothing undone |
 | Any text with another directory's origin is protected | `git reset` of a commit that git had merged was held | Only if the base has that origin |
 | The directory's own text is never received | After a switch away and back, a buffer of the other branch deleted it | A switch receives what it writes |
+| Protection can end with the thread | An editor's buffer outlives `cdg init` | The uncommitted changes of a file with a received change stay protected |
+| One hold at a time is fast enough | See below | One listing of files and one load of the state; one merge for each directory's holds |
+
+Removing a merged directory of 10,000 files, with single runs of an optimized debug build on a machine that others kept busy (load 25 to 85 on 32 cores):
+
+| Step | First version | Now |
+| --- | --- | --- |
+| Recording the holds | 191 s | about 86 s, of which 7 s are user time |
+| Accepting all | stopped after 100 s | 1.4 s |
+
+A `cdg status` with 10,000 open holds took 76 s. With 5,000 it now takes 1.2 s. Recording still commits twice for each hold: to the store, and to the index of origins.
 
 ## Not built
 
