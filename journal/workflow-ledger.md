@@ -115,3 +115,34 @@ On 8c5af2f, 7 of the 2,000 seeds from 900000 failed.
 | 900306, 901054 | Doubled | Each passed when run alone. Not diagnosed. |
 | 901589 | Lost | A checkout was copied between a `git clean` and its next scan. The copy stayed on the shared branch, and the owner's files were removed. Probably the copy lacked the access times. It repeats. |
 | 901411; 901851 | Doubled; not linked | Both repeat. Not diagnosed. |
+
+## A ledger without exemptions
+
+With holds, the test no longer scans around a deletion, before `git clean` or after a rename, and it may change a line or a file any number of
+times. It gained editor buffers of any age, removals, proven replacements, moves of private files, three git commands that leave no label, and power
+losses. A power loss truncates a file, and runs the next command under another boot ID in a mount namespace. The simulated user accepts or drops holds at
+random, and only the lines that the hold's patch shows count as that user's decision. The new actions changed every seed, so the five seeds that
+were kept as regression tests are now scripts.
+
+A seed costs about 6 s of CPU in a development build, most of it in starting processes. The first 230 seeds on the new recorder found these bugs:
+
+| Finding | Cause |
+| --- | --- |
+| A remote edit silently undid a held removal | An edit wins over a concurrent removal, so the hold had no difference left, and ended |
+| A hold brought back text in another file | It was merged with a version that had git's change of that file |
+| A copy's edits revived a removed file without a conflict | Its second spooled edit was recorded on the version that it had downloaded |
+| A copy's edit or removal went to the wrong file after a remote rename | It downloads first, and then compared the path with the new file there |
+| A moved line lost its prompt | Its deletion was held, and so was no origin |
+
+With those fixed, 4 of the 85 seeds from 1000 failed, and none by a lost line or a leak. One was the ledger's fault: a line returns to a copy that
+dropped it if the original has recorded it too. Two bugs are open: [a copy's rename](bugs/copy_misses_rename_with_reused_path.md) (1065)
+and [a lost link](bugs/held_move_loses_prompt.md) (1035, and seed 18). In seed 1010 a hold stayed open that no directory listed as its own, after
+a killed sync and the acceptance of a held removal. It passed twice on a later commit, and is not diagnosed.
+Seed 45 resurrected a line in three of four runs before the last of those fixes, and in none of five after it; its cause was not established.
+
+The ledger itself was wrong four more times. Each report concerned a conflict or a hold that the user saw: a dropped half of a move doubles the line,
+git can create a file anew beside one that a conflict revives, a revived file has its last recorded lines, and an agent's git command does cause what it restores.
+A hook that looped forever after the move of a filtered file was seen once, and not again after the old rules for private moves were deleted.
+
+It still makes no edit within a line; the [gate's model](gate.md) does. It allows any checkout's stale save to remove committed text, and it checks a moved line
+for loss only on the disk that moved it.

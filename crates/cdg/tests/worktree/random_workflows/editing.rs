@@ -22,6 +22,16 @@ const SECRET_COMMANDS: [&str; 8] = [
     "echo SECRET >> settings.ini",
 ];
 
+/// Each moves a file that may hold the secret to a path that no rule ignores.
+const MOVE_COMMANDS: [&str; 6] = [
+    "mv .env settings.md",
+    "mv a.local notes.md",
+    "mv a.local notes.md && sed -i '1i title' notes.md",
+    "mv build output",
+    "mv keys.vault keys.md",
+    "mv untracked.key renamed.key",
+];
+
 #[derive(Clone, Copy, Debug)]
 enum SaveStyle {
     InPlace,
@@ -50,11 +60,26 @@ impl Workflow {
         lines.concat()
     }
 
-    fn choose_file(&mut self, index: usize) -> (String, String) {
+    fn choose_file(&mut self, index: usize) -> Option<(String, String)> {
         read_files(&self.checkouts[index])
             .into_iter()
             .choose(&mut self.random)
-            .unwrap()
+    }
+
+    /// Saves `text` over `old_text`. Returns the lines that this removes, and those that it adds.
+    fn save_edit(
+        &mut self,
+        index: usize,
+        path: &str,
+        [old_text, text]: [&str; 2],
+        description: &str,
+    ) -> [Vec<String>; 2] {
+        let mut old_files = read_files(&self.checkouts[index]);
+        old_files.insert(path.to_owned(), old_text.to_owned());
+        let mut files = old_files.clone();
+        files.insert(path.to_owned(), text.to_owned());
+        self.save_file(index, path, text, description);
+        self.expectations[index].accept_files(&old_files, &files)
     }
 
     fn save_file(&mut self, index: usize, path: &str, text: &str, description: &str) {
@@ -96,106 +121,186 @@ impl Workflow {
     pub(super) fn insert_line(&mut self, index: usize) {
         let (checkout, line) = (
             self.checkouts[index].clone(),
-            self.ledger.create_line("person"),
+            self.ledger.create_line("person", Some(index)),
         );
         let idle_call = checkout.start_agent("claude").with_shell(&line, "ls");
         let is_ambiguous = self.random.random_ratio(1, 4);
         if is_ambiguous {
             self.log_step(index, "a shell call spans the next save");
-            self.ledger.ambiguous_lines.insert(line.clone());
+            self.ledger.get_record(&line).has_ambiguous_cause = true;
             idle_call.send_event("PreToolUse");
         }
-        let (path, text) = self.choose_file(index);
-        self.save_insertion(index, &path, &text, &line);
+        self.save_insertion(index, &line);
         if is_ambiguous {
             idle_call.send_event("PostToolUse");
         }
     }
 
-    fn save_insertion(&mut self, index: usize, path: &str, text: &str, line: &str) {
-        let text = self.insert_at_random(text, line);
-        self.save_file(
+    fn save_insertion(&mut self, index: usize, line: &str) {
+        let new_file = || {
+            (
+                format!("new-{}.txt", &line[line.len() - 4..]),
+                String::new(),
+            )
+        };
+        let (path, old_text) = self.choose_file(index).unwrap_or_else(new_file);
+        let text = self.insert_at_random(&old_text, line);
+        let line_number = 1 + text.lines().position(|other| other == line).unwrap();
+        self.save_edit(
             index,
-            path,
-            &text,
-            &format!("insert {line} at {}", text.find(line).unwrap()),
+            &path,
+            [&old_text, &text],
+            &format!("insert {line} at {line_number}"),
         );
-        self.expectations[index].add_line(line);
     }
 
-    /// An editor saves a buffer that it read before a sync.
+    pub(super) fn open_buffer(&mut self, index: usize) {
+        if let Some((path, text)) = self.choose_file(index) {
+            self.log_step(index, format!("open {path}"));
+            self.buffers.insert((index, path), text);
+        }
+    }
+
+    /// An editor saves a buffer of any age, usually with an edit. Without one, it opens one and syncs.
     pub(super) fn save_stale_buffer(&mut self, index: usize) {
-        let ((path, text), line) = (self.choose_file(index), self.ledger.create_line("person"));
-        self.log_step(index, format!("open {path}"));
-        self.check_sync(index);
-        self.save_insertion(index, &path, &text, &line);
-        self.check_sync(index);
-    }
-
-    /// The deletion of a line that may be a remote change is a save of its own. Together with another
-    /// edit, it gives the same bytes as a stale buffer.
-    fn separate_deletion(&self, index: usize, line: &str) {
-        if !line.starts_with("base") {
-            self.checkouts[index].run_cdg("status");
+        if !self.buffers.keys().any(|key| key.0 == index) {
+            self.open_buffer(index);
+            self.check_sync(index);
+        }
+        let buffers = self.buffers.iter().filter(|(key, _)| key.0 == index);
+        let Some(((_, path), text)) = buffers.choose(&mut self.random) else {
+            return;
+        };
+        let (path, mut text, mut description) =
+            (path.clone(), text.clone(), "stale save".to_owned());
+        if self.random.random_ratio(3, 4) {
+            let line = self.ledger.create_line("person", Some(index));
+            text = self.insert_at_random(&text, &line);
+            description += &format!(" with {line}");
+        }
+        self.buffers.insert((index, path.clone()), text.clone());
+        let old_text = read_files(&self.checkouts[index])
+            .remove(&path)
+            .unwrap_or_default();
+        let own_removals = self.expectations[index].removed_lines.clone();
+        let [removed, added] = self.save_edit(index, &path, [&old_text, &text], &description);
+        self.log_line_changes(index, &removed, &added);
+        // A directory may undo its own changes, and remove committed text, by any means.
+        for line in removed {
+            let record = self.ledger.get_record(&line);
+            let is_committed = line.starts_with("base") || line.starts_with("upstream");
+            record.is_removable |= record.author == Some(index) || is_committed;
+        }
+        let is_new_file = self.expectations[index].vacated_paths.contains(&path);
+        for line in added {
+            let record = self.ledger.get_record(&line);
+            record.is_restorable |= own_removals.contains(&line);
+            record.copy_count += usize::from(is_new_file);
         }
     }
 
     fn cut_line(&mut self, index: usize) -> Option<String> {
-        let (path, text) = self.choose_file(index);
-        let line = text.split_inclusive('\n').choose(&mut self.random)?;
-        self.separate_deletion(index, line);
-        let files = read_files(&self.checkouts[index]);
-        let is_unique = files
-            .values()
-            .flat_map(|text| text.matches(line.trim_end()))
-            .count()
-            == 1;
-        (is_unique && self.ledger.changed_items.insert(line.trim_end().to_owned())).then(|| {
-            self.save_file(
-                index,
-                &path,
-                &text.replace(line, ""),
-                &format!("delete {} at {}", line.trim_end(), text.find(line).unwrap()),
-            );
-            self.expectations[index].remove_line(line.trim_end());
-            line.trim_end().to_owned()
-        })
+        let (path, text) = self.choose_file(index)?;
+        let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+        let line_index = (0..lines.len()).choose(&mut self.random)?;
+        let line = lines.remove(line_index).trim_end();
+        let description = format!("delete {line} at {}", line_index + 1);
+        self.save_edit(index, &path, [&text, &lines.concat()], &description);
+        Some(line.to_owned())
     }
 
     pub(super) fn delete_line(&mut self, index: usize) {
         if let Some(line) = self.cut_line(index) {
-            self.separate_deletion(index, &line);
-            self.ledger.deleted_lines.insert(line);
+            self.ledger.get_record(&line).is_removable = true;
         }
     }
 
     pub(super) fn move_line(&mut self, index: usize) {
         if let Some(line) = self.cut_line(index) {
-            let (path, text) = self.choose_file(index);
-            self.save_insertion(index, &path, &text, &line);
-            // A watcher could otherwise upload only the deletion.
-            self.check_sync(index);
+            let record = self.ledger.get_record(&line);
+            record.movers.insert(index);
+            record.copy_count += 1;
+            self.save_insertion(index, &line);
+        }
+    }
+
+    fn create_file_at(&mut self, index: usize, path: &str) {
+        let line = self.ledger.create_line("person", Some(index));
+        self.log_step(index, format!("create {path} with {line}"));
+        self.checkouts[index].write_file(path, format!("{line}\n"));
+        self.expectations[index].add_line(&line);
+    }
+
+    pub(super) fn create_file(&mut self, index: usize) {
+        self.create_file_at(index, &format!("new-{}.txt", self.log.len()));
+    }
+
+    pub(super) fn remove_file(&mut self, index: usize) {
+        let old_files = read_files(&self.checkouts[index]);
+        let mut files = old_files.clone();
+        let Some(path) = old_files.keys().choose(&mut self.random) else {
+            return;
+        };
+        self.log_step(index, format!("remove {path}"));
+        self.checkouts[index].run_shell(&format!("rm -f {path}"));
+        files.remove(path);
+        for line in &self.expectations[index].accept_files(&old_files, &files)[0] {
+            let record = self.ledger.get_record(line);
+            (record.is_removable, record.has_removed_file) = (true, true);
         }
     }
 
     /// Half of the renames put a new file at the old path.
     pub(super) fn rename_file(&mut self, index: usize) {
-        let ((path, _), new_path) = (
-            self.choose_file(index),
-            format!("moved-{}.txt", self.log.len()),
-        );
-        if !self.ledger.changed_items.insert(path.clone()) {
+        let Some((path, _)) = self.choose_file(index) else {
             return;
-        }
+        };
+        let new_path = format!("moved-{}.txt", self.log.len());
         self.log_step(index, format!("rename {path} to {new_path}"));
-        self.checkouts[index].rename_file(&path, &new_path);
+        // A watcher may have moved the file.
+        self.checkouts[index].run_shell(&format!("mv {path} {new_path} || true"));
         if self.random.random() {
-            let line = self.ledger.create_line("person");
-            self.log_step(index, format!("create {path} with {line}"));
-            self.checkouts[index].write_file(&path, format!("{line}\n"));
-            self.expectations[index].add_line(&line);
+            self.create_file_at(index, &path);
         }
-        self.expectations[index].has_unsynced_rename = true;
+        self.expectations[index].vacated_paths.insert(path);
+    }
+
+    /// An agent's `Edit` call replaces a line, whoever wrote it.
+    pub(super) fn replace_line_by_call(&mut self, index: usize) {
+        let checkout = self.checkouts[index].clone();
+        let Some((path, text)) = self.choose_file(index) else {
+            return;
+        };
+        let Some(old) = text.lines().choose(&mut self.random) else {
+            return;
+        };
+        let new = self.ledger.create_line("agent", Some(index));
+        self.log_step(index, format!("Edit of {old} to {new} in {path}"));
+        let agent = checkout
+            .start_agent("claude")
+            .with_field("session_id", &*new);
+        agent.submit_prompt(&format_prompt(&new));
+        let call = agent.with_edit("call", &path, old, &new);
+        call.send_event("PreToolUse");
+        let old_files = read_files(&checkout);
+        let Some(text) = old_files
+            .get(&path)
+            .filter(|text| text.matches(old).count() == 1)
+        else {
+            return call.send_event("PostToolUseFailure");
+        };
+        let mut files = old_files.clone();
+        files.insert(path.clone(), text.replace(old, &new));
+        checkout.write_file(&path, &files[&path]);
+        call.send_event("PostToolUse");
+        self.expectations[index].accept_files(&old_files, &files);
+        self.ledger.get_record(old).is_removable = true;
+    }
+
+    pub(super) fn move_private_file(&mut self, index: usize) {
+        let command = MOVE_COMMANDS.choose(&mut self.random).unwrap();
+        self.log_step(index, command);
+        self.checkouts[index].run_shell(&format!("({command}) 2> /dev/null || true"));
     }
 
     pub(super) fn write_secret(&mut self, index: usize) {
@@ -217,20 +322,25 @@ impl Workflow {
     }
 
     pub(super) fn run_agents(&mut self, index: usize) {
-        let lines = self.run_calls(index, &self.checkouts[index].clone());
+        let lines = self.run_calls(index, &self.checkouts[index].clone(), Some(index));
         lines
             .iter()
             .for_each(|line| self.expectations[index].add_line(line));
     }
 
     /// Runs the overlapping calls of up to three agents, and returns the lines that they wrote.
-    pub(super) fn run_calls(&mut self, index: usize, checkout: &Checkout) -> Vec<String> {
+    pub(super) fn run_calls(
+        &mut self,
+        index: usize,
+        checkout: &Checkout,
+        author: Option<usize>,
+    ) -> Vec<String> {
         let (files, mut calls, mut edits) = (read_files(checkout), Vec::new(), Vec::new());
         for _ in 0..self.random.random_range(1..=3) {
-            let ((path, text), line) = (
-                files.iter().choose(&mut self.random).unwrap(),
-                self.ledger.create_line("agent"),
-            );
+            let Some((path, text)) = files.iter().choose(&mut self.random) else {
+                continue;
+            };
+            let line = self.ledger.create_line("agent", author);
             let Some(anchor) = text.split_inclusive('\n').choose(&mut self.random) else {
                 continue;
             };

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use rand::prelude::*;
 
 use super::Workflow;
-use super::ledger::{is_conflict_marker, read_files};
+use super::ledger::{Files, count_lines, is_conflict_marker, read_files};
 
 const STAGE_COMMAND: &str = "git add -A -- '*.txt*'";
 /// This many of the first [`GIT_COMMANDS`] write no file.
 const READING_COMMAND_COUNT: usize = 6;
-const GIT_COMMANDS: [&str; 25] = [
+const GIT_COMMANDS: [&str; 28] = [
     "git add -A -- '*.txt*'; git commit -qm work",
     "git commit -qam work",
     "git commit -qam work --amend",
@@ -22,6 +22,9 @@ const GIT_COMMANDS: [&str; 25] = [
     "git stash -u && git stash pop",
     "git restore a.txt",
     "git checkout .",
+    "git checkout-index -af",
+    "git diff -- b.txt | git apply -R",
+    "yes | git restore -p c.txt",
     "git clean -f -- '*.txt'",
     "git reset --hard",
     "git reset --soft origin/main",
@@ -42,8 +45,11 @@ impl Workflow {
     pub(super) fn commit_upstream(&mut self, index: usize) {
         let upstream = self.upstream.clone();
         let (path, line) = (
-            self.choose_path(&upstream),
-            self.ledger.create_line("upstream"),
+            read_files(&upstream)
+                .into_keys()
+                .choose(&mut self.random)
+                .unwrap(),
+            self.ledger.create_line("upstream", None),
         );
         self.log_step(index, format!("{line} committed to {path}"));
         upstream.write_file(
@@ -58,19 +64,14 @@ impl Workflow {
             return self.check_sync(index);
         }
         let checkout = self.checkouts[index].clone();
-        let old_files = read_files(&checkout);
+        let mut old_files = read_files(&checkout);
         let command = *GIT_COMMANDS.choose(&mut self.random).unwrap();
         // Reverting or amending the first commits would remove every file.
         let is_on_own_commit = || checkout.run_git("log -1 --format=%s").starts_with("work");
         if (command.contains("revert") || command.contains("amend")) && !is_on_own_commit() {
             return;
         }
-        let may_write = !GIT_COMMANDS[..READING_COMMAND_COUNT].contains(&command);
-        self.may_git_have_written |= may_write;
-        if may_write && self.expectations[index].has_unsynced_rename {
-            // If git restored the old path before a scan, the new file would rightly be a copy.
-            checkout.run_cdg("status");
-        }
+        self.may_git_have_written |= !GIT_COMMANDS[..READING_COMMAND_COUNT].contains(&command);
         // Git may refuse the command, or stop at a conflict.
         let run_script = |script: &str| {
             drop(checkout.run_shell(&format!("export GIT_EDITOR=true; ({script}) || true")))
@@ -81,24 +82,21 @@ impl Workflow {
             agent
                 .with_shell(&self.log.len().to_string(), command)
                 .run_call(|| run_script(command));
+            let old_counts = count_lines(&old_files);
+            for (line, count) in count_lines(&read_files(&checkout)) {
+                self.ledger.get_record(&line).has_ambiguous_cause |=
+                    old_counts.get(&line) < Some(&count);
+            }
         } else {
             self.log_step(index, command);
-            let access_time = checkout
-                .root
-                .join(".git/info/exclude")
-                .metadata()
-                .and_then(|metadata| metadata.accessed());
-            if command.contains("clean") && access_time.unwrap() > std::time::UNIX_EPOCH {
-                // Between two other git commands, a partial `git clean` leaves the same state as `rm`.
-                checkout.run_cdg("status");
-            }
             run_script(command);
         }
         while !checkout.run_git("ls-files --unmerged").is_empty() {
-            self.expectations[index].accept_files(&checkout, &old_files);
+            self.accept_git_changes(index, &old_files);
             if self.random.random() {
                 self.check_sync(index);
             }
+            old_files = read_files(&checkout);
             let option = *["--abort", "--continue", "--continue"]
                 .choose(&mut self.random)
                 .unwrap();
@@ -117,6 +115,28 @@ impl Workflow {
         if read_files(&checkout).is_empty() {
             run_script("git checkout origin/main -- '*.txt'");
         }
-        self.expectations[index].accept_files(&checkout, &old_files);
+        self.accept_git_changes(index, &old_files);
+    }
+
+    fn accept_git_changes(&mut self, index: usize, old_files: &Files) {
+        let (files, expectation) = (
+            read_files(&self.checkouts[index]),
+            &mut self.expectations[index],
+        );
+        // A concurrent edit brings back a removed file, also beside one that git has created anew.
+        for (side, other_side) in [(old_files, &files), (&files, old_files)] {
+            let texts = side
+                .iter()
+                .filter(|(path, _)| !other_side.contains_key(*path));
+            let lines = texts.flat_map(|(_, text)| text.lines().map(str::to_owned));
+            expectation.returning_lines.extend(lines);
+        }
+        let [removed_lines, added_lines] = expectation.accept_files(old_files, &files);
+        self.log_line_changes(index, &removed_lines, &added_lines);
+        // If git restores the old path of a renamed file, the new file is a copy.
+        let counts = count_lines(&files);
+        for line in added_lines.iter().filter(|line| counts[*line] > 1) {
+            self.ledger.get_record(line).copy_count += 1;
+        }
     }
 }

@@ -1,41 +1,67 @@
-//! The record of who wrote and deleted each line, and the checks against it.
+//! The record of what people, agents and git have done to each line, and the check of a disk against it.
 //!
-//! A line is its kind of author and a unique tag. Only the `.txt` files hold such lines.
+//! A line is its kind of author and a unique tag. Only the `.txt` files hold such lines. The ledger has
+//! no model of git or of merging: it accepts whatever an action writes to its own disk, and checks
+//! that cdg changes a disk only for one of these reasons:
+//!
+//! | cdg may | If |
+//! | --- | --- |
+//! | add a line | a person or an agent wrote it, and this disk never had it |
+//! | remove a line | an edit deleted or moved it, or its own directory withdrew it by a stale save |
+//! | restore a line | its deleter restored it, an edit moved or copied it, or a conflict revives its file |
+//! | do any of these | `cdg resolve` accepted or dropped a hold that listed the line |
+//!
+//! So a git command, a power loss, or a stale save of another directory's change is never a reason.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use rand::prelude::*;
-use serde_json::{Value, json};
 
-use crate::fixture::{BINARY, Checkout};
+use crate::fixture::Checkout;
 
 /// Is written only where git would not commit it in clear text.
 pub const SECRET: &str = "confidentialvalue";
 
-pub struct Ledger {
-    random: StdRng,
-    lines: BTreeSet<String>,
-    /// The lines that an edit has deleted, in any checkout.
-    pub deleted_lines: BTreeSet<String>,
-    /// The lines and paths that have been deleted or moved. Concurrent moves rightly give two copies.
-    pub changed_items: BTreeSet<String>,
-    /// The lines that a person saved during a shell call, which may be their inferred cause.
-    pub ambiguous_lines: BTreeSet<String>,
+/// The text of each path.
+pub type Files = BTreeMap<String, String>;
+
+#[derive(Default)]
+pub struct LineRecord {
+    /// The checkout that wrote it. `None` for committed text, and for the text of a fork.
+    pub author: Option<usize>,
+    /// The checkouts that have moved it.
+    pub movers: BTreeSet<usize>,
+    pub is_removable: bool,
+    pub is_restorable: bool,
+    /// Whether an edit has removed its file.
+    pub has_removed_file: bool,
+    /// How many further copies moves, copies and accepted holds may have created.
+    pub copy_count: usize,
+    /// Whether a person or git wrote it during a shell call, which may be its inferred cause.
+    pub has_ambiguous_cause: bool,
 }
 
-/// What cdg must preserve in one checkout.
-#[derive(Clone)]
+pub struct Ledger {
+    random: StdRng,
+    lines: BTreeMap<String, LineRecord>,
+}
+
+/// What the ledger knows of one disk.
+#[derive(Clone, Default)]
 pub struct Expectation {
-    /// The count is 0 for a line that an edit here has deleted.
+    /// The count is 0 for a line that the disk once had.
     counts: BTreeMap<String, usize>,
-    /// The lines of files that git has removed here. A concurrent edit brings such a file back.
-    removed_lines: BTreeSet<String>,
-    pub has_unsynced_rename: bool,
+    /// The lines that an action in this checkout has removed from its disk.
+    pub removed_lines: BTreeSet<String>,
+    /// The paths from which an action in this checkout has removed a file.
+    pub vacated_paths: BTreeSet<String>,
+    /// The lines that cdg may write again, because their removal here was no edit.
+    pub returning_lines: BTreeSet<String>,
 }
 
 /// Repeats until two reads agree, because a watcher may be writing.
-pub fn read_files(checkout: &Checkout) -> BTreeMap<String, String> {
+pub fn read_files(checkout: &Checkout) -> Files {
     let read_once = || {
         let names = fs::read_dir(&checkout.root)
             .unwrap()
@@ -52,6 +78,14 @@ pub fn read_files(checkout: &Checkout) -> BTreeMap<String, String> {
         .unwrap()
 }
 
+pub fn count_lines(files: &Files) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    for line in files.values().flat_map(|text| text.lines()) {
+        *counts.entry(line.to_owned()).or_default() += 1;
+    }
+    counts
+}
+
 pub fn is_conflict_marker(line: &str) -> bool {
     ["<<<<<<<", "|||||||", "=======", ">>>>>>>"]
         .iter()
@@ -63,41 +97,37 @@ pub fn format_prompt(line: &str) -> String {
 }
 
 impl Expectation {
-    pub fn read(checkout: &Checkout) -> Self {
-        let mut counts = BTreeMap::new();
-        for line in read_files(checkout).values().flat_map(|text| text.lines()) {
-            *counts.entry(line.to_owned()).or_default() += 1;
-        }
+    pub fn from_files(files: &Files) -> Self {
         Self {
-            counts,
-            removed_lines: BTreeSet::new(),
-            has_unsynced_rename: false,
+            counts: count_lines(files),
+            ..Self::default()
         }
-    }
-
-    /// Accepts the files as git has left them.
-    pub fn accept_files(&mut self, checkout: &Checkout, old_files: &BTreeMap<String, String>) {
-        let old_counts = std::mem::replace(&mut self.counts, Self::read(checkout).counts);
-        // A killed checkout may have removed a moved file, which the next one writes at its new path.
-        let absent_lines = old_counts.into_iter().filter(|(line, count)| {
-            *count > 0 && !old_files.values().any(|text| text.contains(line))
-        });
-        self.removed_lines
-            .extend(absent_lines.map(|(line, _)| line));
-        let removed_files = old_files
-            .iter()
-            .filter(|(path, _)| !checkout.root.join(path).exists());
-        self.removed_lines
-            .extend(removed_files.flat_map(|(_, text)| text.lines().map(str::to_owned)));
     }
 
     pub fn add_line(&mut self, line: &str) {
         self.counts.insert(line.to_owned(), 1);
     }
 
-    pub fn remove_line(&mut self, line: &str) {
-        let count = self.counts.entry(line.to_owned()).or_default();
-        *count = count.saturating_sub(1);
+    /// Notes that an action has replaced the files `old` by `new`. Returns the lines whose count has
+    /// fallen, and those whose count has risen.
+    pub fn accept_files(&mut self, old: &Files, new: &Files) -> [Vec<String>; 2] {
+        let (old_counts, new_counts) = (count_lines(old), count_lines(new));
+        let (mut removed, mut added) = (Vec::new(), Vec::new());
+        for line in BTreeSet::from_iter(old_counts.keys().chain(new_counts.keys())) {
+            let [old_count, new_count] =
+                [&old_counts, &new_counts].map(|counts| counts.get(line).copied().unwrap_or(0));
+            if new_count < old_count {
+                removed.push(line.clone());
+            } else if new_count > old_count {
+                added.push(line.clone());
+            } else {
+                continue;
+            }
+            self.counts.insert(line.clone(), new_count);
+        }
+        self.removed_lines.extend(removed.iter().cloned());
+        (self.vacated_paths).extend(old.keys().filter(|path| !new.contains_key(*path)).cloned());
+        [removed, added]
     }
 }
 
@@ -105,135 +135,83 @@ impl Ledger {
     pub fn new(seed: u64) -> Self {
         Self {
             random: StdRng::seed_from_u64(!seed),
-            lines: BTreeSet::new(),
-            deleted_lines: BTreeSet::new(),
-            changed_items: BTreeSet::new(),
-            ambiguous_lines: BTreeSet::new(),
+            lines: BTreeMap::new(),
         }
     }
 
-    pub fn create_line(&mut self, author: &str) -> String {
+    pub fn create_line(&mut self, kind: &str, author: Option<usize>) -> String {
         // Lines share no word, so that replacing one by another is no edit within a line.
         let line = format!(
-            "{author}_{:08x} {:016x}",
+            "{kind}_{:08x} {:016x}",
             self.random.random::<u32>(),
             self.random.random::<u64>()
         );
-        self.lines.insert(line.clone());
+        let record = LineRecord {
+            author,
+            ..LineRecord::default()
+        };
+        self.lines.insert(line.clone(), record);
         line
     }
 
-    /// Only edits travel: cdg may add or delete a line that a person or an agent has added or deleted.
-    pub fn check_files(&self, checkout: &Checkout, expectation: &mut Expectation) {
-        let actual = Expectation::read(checkout).counts;
-        for (line, &count) in &actual {
-            assert!(
-                self.lines.contains(line) || is_conflict_marker(line),
-                "garbled: {line:?}"
-            );
-            let count = count - usize::from(expectation.removed_lines.contains(line));
-            match expectation.counts.get(line) {
-                _ if count == 0 => {}
-                Some(0) => panic!("deletion lost: {line}"),
-                Some(&expected_count) => assert!(count <= expected_count, "doubled: {line}"),
-                None if !line.starts_with("upstream") && !is_conflict_marker(line) => {
-                    assert!(count == 1, "doubled: {line}")
-                }
-                None => panic!("carried by another checkout's git: {line}"),
+    #[track_caller]
+    pub fn get_record(&mut self, line: &str) -> &mut LineRecord {
+        assert!(
+            self.lines.contains_key(line) || is_conflict_marker(line),
+            "garbled: {line:?}"
+        );
+        self.lines.entry(line.to_owned()).or_default()
+    }
+
+    /// Checks what cdg has done to the disk of checkout `index`, which now has `files`.
+    pub fn check_files(
+        &mut self,
+        index: usize,
+        files: &Files,
+        conflicted_paths: &[&str],
+        expectation: &mut Expectation,
+    ) {
+        let actual = count_lines(files);
+        // A conflict that revives a file may be resolved before the other checkouts see it.
+        // The file returns as it was last recorded, so with any lines that were deleted since.
+        for &path in conflicted_paths {
+            let is_revived = expectation.vacated_paths.contains(path);
+            for line in files.get(path).into_iter().flat_map(|text| text.lines()) {
+                let record = self.get_record(line);
+                record.is_restorable |= is_revived || record.has_removed_file;
             }
         }
-        for (line, &count) in &expectation.counts {
+        for (line, &count) in &actual {
+            let (record, known_count) = (self.get_record(line), expectation.counts.get(line));
+            let is_returning = expectation.returning_lines.contains(line);
+            let max_count = 1 + record.copy_count + usize::from(is_returning);
             assert!(
-                count == 0 || actual.contains_key(line) || self.deleted_lines.contains(line),
+                count <= max_count.max(known_count.copied().unwrap_or(0)),
+                "doubled: {line}"
+            );
+            if record.is_restorable || record.copy_count > 0 || is_returning {
+                continue;
+            }
+            match known_count {
+                Some(0) => panic!("resurrected: {line}"),
+                Some(_) => {}
+                None => assert!(
+                    !line.starts_with("upstream") && !is_conflict_marker(line),
+                    "carried by another checkout's git: {line}"
+                ),
+            }
+        }
+        for (line, count) in &mut expectation.counts {
+            let record = self.get_record(line);
+            assert!(
+                *count == 0
+                    || actual.contains_key(line)
+                    || record.is_removable
+                    || record.movers.iter().any(|&mover| mover != index),
                 "lost: {line}"
             );
+            *count = 0;
         }
         expectation.counts.extend(actual);
-        expectation.has_unsynced_rename = false;
     }
-
-    /// Checks that the thread holds the files on disk, and that each line leads to its own prompt.
-    pub fn check_history(&self, checkout: &Checkout) {
-        for (path, text) in read_files(checkout) {
-            let blame = checkout.get_blame(&path);
-            let list_items = |key: &str| blame[key].as_array().unwrap().iter();
-            let find_message = |id: &Value| {
-                list_items("messages")
-                    .chain(list_items("ancestors"))
-                    .find(|message| message["message"] == *id)
-            };
-            let recorded_lines = Vec::from_iter(
-                list_items("lines").map(|line| line["text"].as_str().unwrap().trim_end()),
-            );
-            assert_eq!(
-                recorded_lines,
-                Vec::from_iter(text.lines()),
-                "not recorded: {path}"
-            );
-            for (entry, line) in list_items("lines").zip(recorded_lines) {
-                let cause = find_message(&entry["message"]).unwrap();
-                let prompt =
-                    find_message(&cause["parent"]).and_then(|prompt| prompt["text"].as_str());
-                if line.starts_with("agent") {
-                    assert!(
-                        prompt == Some(&format_prompt(line)),
-                        "not linked to its prompt: {line}: {cause}"
-                    );
-                } else if cause["role"] == "tool" {
-                    assert!(
-                        self.ambiguous_lines.contains(line) && entry["certainty"] == "inferred",
-                        "wrongly linked: {line}: {cause}"
-                    );
-                }
-            }
-        }
-    }
-}
-
-/// Checks that nothing is left to upload or write, and that the checkouts of one branch are equal.
-pub fn check_convergence(checkouts: &[Checkout]) {
-    let mut files_by_branch = BTreeMap::new();
-    for checkout in checkouts {
-        let (status, mut files) = (checkout.run_json("status"), read_files(checkout));
-        let lists = ["blocked_files", "outdated_paths", "pending_paths"];
-        assert!(
-            status["unacknowledged_count"] == 0 && lists.iter().all(|key| status[key] == json!([])),
-            "not synced: {status}"
-        );
-        files
-            .values_mut()
-            .for_each(|text| text.retain(|character| character != '\r'));
-        // A branch that a directory has not created yet has no files to compare.
-        let branch = status["branch"].as_str().unwrap().to_owned();
-        if checkout
-            .open_replica()
-            .get_document()
-            .get_head(&branch)
-            .is_ok()
-        {
-            let expected = files_by_branch
-                .entry(branch)
-                .or_insert_with(|| files.clone());
-            assert_eq!(files, *expected, "diverged");
-        }
-    }
-}
-
-/// Searches every message, version and blob of the thread.
-pub fn check_secrets(checkout: &Checkout) {
-    let store = checkout.run_json("status")["store"].take();
-    let output = checkout
-        .create_command(
-            BINARY,
-            &format!(
-                "redact --text {SECRET} --dry-run --thread-only --store {}",
-                store.as_str().unwrap()
-            ),
-        )
-        .output()
-        .unwrap();
-    assert!(
-        String::from_utf8_lossy(&output.stderr).contains("nothing matches"),
-        "leaked: {output:?}"
-    );
 }

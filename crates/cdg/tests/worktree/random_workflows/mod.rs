@@ -1,26 +1,32 @@
-//! Several git checkouts of one thread do random work, and a ledger checks that no line is lost,
-//! doubled, garbled, leaked or linked to a wrong message.
+//! Several git checkouts of one thread do random work, and a ledger checks that no line is silently
+//! lost, resurrected, doubled, garbled, leaked or linked to a wrong message.
+//!
+//! No action waits for a scan or avoids a case that cdg cannot tell from another.
 //!
 //! `CDG_FIRST_SEED`, `CDG_SEED_COUNT` and `CDG_THREAD_COUNT` select other seeds. A seed fixes the
 //! actions, but not the timing of watchers and kills. `CDG_KEEP_FAILURES` keeps the checkouts of failed seeds.
 
 mod editing;
+mod faults;
+mod final_checks;
 mod git_commands;
+mod holds;
 mod ledger;
+mod reductions;
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::process::Stdio;
 use std::sync::Mutex;
-use std::time::Duration;
 
 use cdg_testkit::{Cluster, Endpoint, LinkState, Network};
 use rand::prelude::*;
 
-use crate::fixture::{BINARY, Checkout, Watcher};
+use crate::fixture::{BINARY, Checkout, Watcher, skip_without};
 use ledger::{Expectation, Ledger, SECRET, read_files};
 
 const STEP_COUNT: usize = 40;
-const MAX_CHECKOUT_COUNT: usize = 4;
+/// Ending a hold can start another, as when a dropped rename frees no path.
+const MAX_RESOLUTION_ROUND_COUNT: usize = 4;
 /// Each checkout has each of these with a probability of 1 in 4.
 const GIT_SETTINGS: [&str; 6] = [
     "core.autocrlf=true",
@@ -34,13 +40,20 @@ const GIT_SETTINGS: [&str; 6] = [
 type Action = fn(&mut Workflow, usize);
 
 /// Each action with its weight.
-const ACTIONS: [(Action, u32); 15] = [
+const ACTIONS: [(Action, u32); 22] = [
     (Workflow::run_agents, 12),
     (Workflow::insert_line, 10),
     (Workflow::delete_line, 4),
     (Workflow::move_line, 3),
     (Workflow::rename_file, 3),
-    (Workflow::save_stale_buffer, 3),
+    (Workflow::create_file, 1),
+    (Workflow::remove_file, 1),
+    (Workflow::replace_line_by_call, 3),
+    (Workflow::open_buffer, 4),
+    (Workflow::save_stale_buffer, 6),
+    (Workflow::resolve_hold, 6),
+    (Workflow::lose_power, 2),
+    (Workflow::move_private_file, 2),
     (Workflow::write_secret, 4),
     (Workflow::edit_in_fork, 2),
     (Workflow::commit_upstream, 4),
@@ -62,6 +75,10 @@ struct Workflow {
     checkouts: Vec<Checkout>,
     /// One for each checkout.
     expectations: Vec<Expectation>,
+    /// The text of each editor buffer, by the index of its checkout and its path.
+    buffers: BTreeMap<(usize, String), String>,
+    /// Whether this machine lets the test simulate a restart.
+    can_restart: bool,
     /// Git's first write separates the checkouts, so some seeds postpone it.
     is_git_enabled: bool,
     may_git_have_written: bool,
@@ -69,7 +86,7 @@ struct Workflow {
 }
 
 impl Workflow {
-    fn start(endpoint: &Endpoint, seed: u64) -> Self {
+    fn start(endpoint: &Endpoint, seed: u64, can_restart: bool) -> Self {
         let (mut random, mut ledger) = (StdRng::seed_from_u64(seed), Ledger::new(seed));
         let (network, mut upstream) = (
             Network::start(endpoint).unwrap(),
@@ -79,7 +96,7 @@ impl Workflow {
         for path in ["a.txt", "b.txt", "c.txt"] {
             upstream.write_file(
                 path,
-                String::from_iter((0..12).map(|_| ledger.create_line("base") + "\n")),
+                String::from_iter((0..12).map(|_| ledger.create_line("base", None) + "\n")),
             );
         }
         upstream.write_file(".gitignore", "*.local\nbuild/\n");
@@ -103,7 +120,11 @@ impl Workflow {
             checkout
         }));
         Self {
-            expectations: checkouts.iter().map(Expectation::read).collect(),
+            expectations: (checkouts.iter())
+                .map(|checkout| Expectation::from_files(&read_files(checkout)))
+                .collect(),
+            buffers: BTreeMap::new(),
+            can_restart,
             random,
             ledger,
             watcher: None,
@@ -127,19 +148,30 @@ impl Workflow {
             action(self, index);
         }
         self.watcher = None;
-        let indexes = 0..self.checkouts.len();
-        indexes
-            .clone()
-            .chain(indexes.clone())
-            .for_each(|index| self.check_sync(index));
+        self.resolve_all_holds();
         self.log_step(0, "convergence check");
-        ledger::check_convergence(&self.checkouts);
-        for index in indexes {
+        final_checks::check_convergence(&self.checkouts);
+        for index in 0..self.checkouts.len() {
             self.log_step(index, "final check");
-            self.ledger.check_history(&self.checkouts[index]);
+            final_checks::check_history(&mut self.ledger, &self.checkouts[index]);
         }
-        ledger::check_secrets(&self.checkouts[0]);
+        final_checks::check_secrets(&self.checkouts[0]);
         self.check_main_branch();
+    }
+
+    fn resolve_all_holds(&mut self) {
+        let indexes = 0..self.checkouts.len();
+        indexes.clone().for_each(|index| self.check_sync(index));
+        for _ in 0..MAX_RESOLUTION_ROUND_COUNT {
+            let mut has_holds = false;
+            for index in indexes.clone() {
+                has_holds |= self.resolve_own_holds(index);
+                self.check_sync(index);
+            }
+            if !has_holds {
+                return;
+            }
+        }
     }
 
     /// Checks that all checkouts and a new clone are equal on `main`.
@@ -149,16 +181,32 @@ impl Workflow {
         self.upstream
             .run_cdg(&format!("clone {} ../reader", thread.as_str().unwrap()));
         self.checkouts.push(self.upstream.get_sibling("reader"));
-        for command in ["switch main", "sync", "sync"] {
+        // A checkout that left `main` may have left a hold there.
+        for command in [
+            "switch main",
+            "sync",
+            "resolve . --source HEAD",
+            "sync",
+            "sync",
+        ] {
             self.checkouts
                 .iter()
                 .for_each(|checkout| drop(checkout.run_cdg(command)));
         }
-        ledger::check_convergence(&self.checkouts);
+        final_checks::check_convergence(&self.checkouts);
     }
 
     fn log_step(&mut self, index: usize, description: impl std::fmt::Display) {
         self.log.push(format!("{index}: {description}"));
+    }
+
+    fn log_line_changes(&mut self, index: usize, removed: &[String], added: &[String]) {
+        if !removed.is_empty() || !added.is_empty() {
+            self.log_step(
+                index,
+                format!("  which removes {removed:?} and adds {added:?}"),
+            );
+        }
     }
 
     fn check_sync(&mut self, index: usize) {
@@ -169,51 +217,31 @@ impl Workflow {
             self.may_git_have_written || result["branch"] == "main",
             "left the branch without a git command: {result}"
         );
-        self.check_files(index);
-    }
-
-    fn check_files(&mut self, index: usize) {
-        self.ledger
-            .check_files(&self.checkouts[index], &mut self.expectations[index]);
-    }
-
-    fn kill_sync(&mut self, index: usize) {
-        self.log_step(index, "killed sync");
-        let mut command = self.checkouts[index].create_command(BINARY, "sync");
-        let mut process = command
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .spawn()
-            .unwrap();
-        std::thread::sleep(Duration::from_millis(self.random.random_range(0..120)));
-        process.kill().unwrap();
-        process.wait().unwrap();
-    }
-
-    /// The cut lasts until the next complete sync.
-    fn cut_network(&mut self, index: usize) {
-        self.log_step(index, "network cut");
-        self.network.set_state(LinkState::Refusing);
-        self.checkouts[index].run_cdg("status");
-    }
-
-    fn toggle_watcher(&mut self, index: usize) {
-        if let Some((watched_index, _)) = self.watcher.take() {
-            return self.log_step(watched_index, "watcher killed");
-        }
-        self.log_step(index, "watcher started");
-        self.watcher = Some((index, self.checkouts[index].start_watcher()));
-    }
-
-    fn copy_checkout(&mut self, index: usize) {
-        let name = self.checkouts.len().to_string();
-        if self.checkouts.len() < MAX_CHECKOUT_COUNT && self.watcher.is_none() {
-            self.log_step(index, format!("copied to {name}"));
-            self.checkouts[index].run_shell(&format!("cp -a . ../{name}"));
-            self.checkouts
-                .push(self.checkouts[index].get_sibling(&name));
-            self.expectations.push(self.expectations[index].clone());
-        }
+        let holds = result["holds"].as_array().unwrap().iter();
+        let holds = Vec::from_iter(holds.map(|hold| format!("{} {}", hold["id"], hold["paths"])));
+        let (branch, checkout) = (&result["branch"], &result["checkout"]);
+        self.log_step(
+            index,
+            format!(
+                "  on {branch}, updated {}, conflicts in {}, holds [{}]",
+                checkout["updated_paths"],
+                checkout["conflicted_paths"],
+                holds.join(", ")
+            ),
+        );
+        let conflicted_paths = result["checkout"]["conflicted_paths"]
+            .as_array()
+            .unwrap()
+            .iter();
+        let conflicted_paths = Vec::from_iter(conflicted_paths.map(|path| path.as_str().unwrap()));
+        let files = read_files(&self.checkouts[index]);
+        (self.ledger).check_files(
+            index,
+            &files,
+            &conflicted_paths,
+            &mut self.expectations[index],
+        );
+        self.add_listed_files(index, &result);
     }
 
     /// An agent edits a fork while a person edits its parent, which then merges it.
@@ -221,7 +249,7 @@ impl Workflow {
         let name = format!("fork-{}", self.log.len());
         self.log_step(index, format!("create {name}"));
         let fork = self.checkouts[index].create_fork(&name);
-        let lines = self.run_calls(index, &fork);
+        let lines = self.run_calls(index, &fork, None);
         self.insert_line(index);
         self.log_step(index, format!("merge {name}"));
         let output = self.checkouts[index]
@@ -235,20 +263,12 @@ impl Workflow {
         lines
             .iter()
             .for_each(|line| self.expectations[index].add_line(line));
-        self.check_files(index);
-    }
-
-    fn choose_path(&mut self, checkout: &Checkout) -> String {
-        read_files(checkout)
-            .into_keys()
-            .choose(&mut self.random)
-            .unwrap()
     }
 }
 
 /// Returns the steps up to the failure, if there is one.
-fn run_seed(endpoint: &Endpoint, seed: u64) -> Result<(), String> {
-    let mut workflow = Workflow::start(endpoint, seed);
+fn run_seed(endpoint: &Endpoint, seed: u64, can_restart: bool) -> Result<(), String> {
+    let mut workflow = Workflow::start(endpoint, seed, can_restart);
     catch_unwind(AssertUnwindSafe(|| workflow.run_steps())).map_err(|panic| {
         let reason = panic.downcast_ref::<String>().cloned().unwrap_or_default();
         if std::env::var_os("CDG_KEEP_FAILURES").is_some() {
@@ -262,19 +282,24 @@ fn run_seed(endpoint: &Endpoint, seed: u64) -> Result<(), String> {
     })
 }
 
+fn can_restart() -> bool {
+    !skip_without("unshare --map-root-user --mount true")
+}
+
 fn read_number(variable: &str, default: u64) -> u64 {
     std::env::var(variable).map_or(default, |value| value.parse().unwrap())
 }
 
 #[test]
-fn no_line_is_lost_doubled_garbled_leaked_or_wrongly_linked() {
+fn no_line_is_lost_resurrected_doubled_leaked_or_wrongly_linked() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
     let (endpoint, first_seed) = (cluster.get_endpoint(), read_number("CDG_FIRST_SEED", 0));
-    let seeds = Mutex::new(first_seed..first_seed + read_number("CDG_SEED_COUNT", 4));
+    let seeds = Mutex::new(first_seed..first_seed + read_number("CDG_SEED_COUNT", 8));
+    let can_restart = can_restart();
     let failed_seeds = Mutex::new(Vec::new());
     let run_seeds = || {
         for seed in std::iter::from_fn(|| seeds.lock().unwrap().next()) {
-            match run_seed(&endpoint, seed) {
+            match run_seed(&endpoint, seed, can_restart) {
                 Ok(()) => println!("seed {seed} passed"),
                 Err(steps) => {
                     println!("seed {seed} failed: {steps}");
@@ -289,37 +314,10 @@ fn no_line_is_lost_doubled_garbled_leaked_or_wrongly_linked() {
     assert_eq!(failed_seeds.into_inner().unwrap(), [0u64; 0]);
 }
 
-/// `git checkout .` restores a staged file after a remote rename of it.
+/// An open bug: `journal/bugs/held_move_loses_prompt.md`.
 #[test]
-fn a_staged_file_that_git_restores_after_a_remote_rename_keeps_its_prompts() {
+#[should_panic(expected = "not linked to its prompt")]
+fn a_moved_line_whose_deletion_is_held_keeps_its_prompt() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
-    run_seed(&cluster.get_endpoint(), 901851).unwrap_or_else(|steps| panic!("{steps}"));
-}
-
-/// `git switch` carries a received edit to a git branch that the checkout has left before.
-#[test]
-#[ignore = "it predates holds"]
-fn a_remote_edit_that_git_carries_to_another_branch_keeps_its_prompt() {
-    let cluster = Cluster::start(BINARY, 1).unwrap();
-    run_seed(&cluster.get_endpoint(), 1500792).unwrap_or_else(|steps| panic!("{steps}"));
-}
-
-#[test]
-fn a_checked_out_file_that_is_committed_and_renamed_reaches_no_other_checkout() {
-    let cluster = Cluster::start(BINARY, 1).unwrap();
-    run_seed(&cluster.get_endpoint(), 1700252).unwrap_or_else(|steps| panic!("{steps}"));
-}
-
-#[test]
-#[ignore = "it predates holds"]
-fn a_copy_with_a_pending_rename_does_not_receive_the_owners_git_change() {
-    let cluster = Cluster::start(BINARY, 1).unwrap();
-    run_seed(&cluster.get_endpoint(), 1201850).unwrap_or_else(|steps| panic!("{steps}"));
-}
-
-#[test]
-#[ignore = "it predates holds"]
-fn a_line_that_moves_back_to_its_committed_path_is_no_partial_restore() {
-    let cluster = Cluster::start(BINARY, 1).unwrap();
-    run_seed(&cluster.get_endpoint(), 6091).unwrap_or_else(|steps| panic!("{steps}"));
+    run_seed(&cluster.get_endpoint(), 18, can_restart()).unwrap_or_else(|steps| panic!("{steps}"));
 }

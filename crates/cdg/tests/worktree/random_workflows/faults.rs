@@ -1,0 +1,98 @@
+//! Kills, network cuts, copies and power losses.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use cdg_testkit::LinkState;
+use rand::prelude::*;
+
+use super::Workflow;
+use super::ledger::read_files;
+use crate::fixture::BINARY;
+
+const MAX_CHECKOUT_COUNT: usize = 4;
+
+/// Returns a shell command that runs `command` with another boot ID, which it stores at `../boot_id`.
+fn format_restart_command(command: &str) -> String {
+    format!(
+        "cat /proc/sys/kernel/random/uuid > ../boot_id; unshare --map-root-user --mount sh -ec \
+         'mount --bind ../boot_id /proc/sys/kernel/random/boot_id; {command}'"
+    )
+}
+
+impl Workflow {
+    pub(super) fn kill_sync(&mut self, index: usize) {
+        self.log_step(index, "killed sync");
+        let mut command = self.checkouts[index].create_command(BINARY, "sync");
+        let mut process = command
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap();
+        std::thread::sleep(Duration::from_millis(self.random.random_range(0..120)));
+        process.kill().unwrap();
+        process.wait().unwrap();
+    }
+
+    /// The cut lasts until the next complete sync.
+    pub(super) fn cut_network(&mut self, index: usize) {
+        self.log_step(index, "network cut");
+        self.network.set_state(LinkState::Refusing);
+        self.checkouts[index].run_cdg("status");
+    }
+
+    pub(super) fn toggle_watcher(&mut self, index: usize) {
+        if let Some((watched_index, _)) = self.watcher.take() {
+            return self.log_step(watched_index, "watcher killed");
+        }
+        self.log_step(index, "watcher started");
+        self.watcher = Some((index, self.checkouts[index].start_watcher()));
+    }
+
+    fn stop_watcher(&mut self, index: usize) {
+        self.watcher
+            .take_if(|(watched_index, _)| *watched_index == index);
+    }
+
+    pub(super) fn copy_checkout(&mut self, index: usize) {
+        let name = self.checkouts.len().to_string();
+        if self.checkouts.len() < MAX_CHECKOUT_COUNT {
+            self.stop_watcher(index);
+            self.log_step(index, format!("copied to {name}"));
+            self.checkouts[index].run_shell(&format!("cp -a . ../{name}"));
+            (self.checkouts).push(self.checkouts[index].get_sibling(&name));
+            self.expectations.push(self.expectations[index].clone());
+        }
+    }
+
+    /// The power fails while a file is being rewritten. Half of the time, a person appends to what is
+    /// left before the first scan.
+    pub(super) fn lose_power(&mut self, index: usize) {
+        self.stop_watcher(index);
+        let (checkout, files) = (
+            self.checkouts[index].clone(),
+            read_files(&self.checkouts[index]),
+        );
+        let Some((path, text)) = files
+            .iter()
+            .choose(&mut self.random)
+            .filter(|_| self.can_restart)
+        else {
+            return;
+        };
+        let line_count = *[0, 0, 5].choose(&mut self.random).unwrap();
+        let mut remainder = String::from_iter(text.split_inclusive('\n').take(line_count));
+        if self.random.random() {
+            let line = self.ledger.create_line("person", Some(index));
+            remainder = self.insert_at_random(&remainder, &line);
+        }
+        self.log_step(index, format!("power loss leaves {remainder:?} in {path}"));
+        checkout.write_file(path, remainder);
+        let expectation = &mut self.expectations[index];
+        let [removed_lines, _] = expectation.accept_files(&files, &read_files(&checkout));
+        expectation.returning_lines.extend(removed_lines);
+        self.buffers
+            .retain(|(other_index, _), _| *other_index != index);
+        checkout.run_shell(&format_restart_command(&format!("{BINARY} status")));
+    }
+}

@@ -1,0 +1,70 @@
+//! Failures of random workflows, reduced to their necessary steps.
+
+use crate::fixture::Checkout;
+use crate::owners::{create_origin, create_pair, sync_all};
+
+const PROMPT: &str = "Add the discount";
+
+/// Makes an agent insert the first line of `tax.py`.
+fn insert_agent_line(checkout: &Checkout) {
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt(PROMPT);
+    agent.run_edit(
+        "t1",
+        "tax.py",
+        "RATE = 9",
+        "DISCOUNT = compute_discount(customer)\nRATE = 9",
+    );
+}
+
+#[track_caller]
+fn assert_agent_line(checkout: &Checkout) {
+    assert_eq!(
+        checkout.list_causes("tax.py:1:1"),
+        ["tool: Edit", &format!("user: {PROMPT}")]
+    );
+}
+
+#[test]
+fn a_staged_file_that_git_restores_after_a_remote_rename_keeps_its_prompts() {
+    let (_cluster, origin) = create_origin();
+    for index in 0..2 {
+        let checkouts = create_pair(&origin, &index.to_string());
+        insert_agent_line(&checkouts[index]);
+        checkouts[index].run_git("add -u");
+        sync_all(&checkouts);
+        checkouts[1 - index].rename_file("tax.py", "moved.py");
+        sync_all(&checkouts);
+        checkouts[index].run_git("checkout .");
+        sync_all(&checkouts);
+        assert_agent_line(&checkouts[index]);
+    }
+}
+
+#[test]
+fn a_remote_edit_that_git_carries_to_another_branch_keeps_its_prompt() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "carry");
+    let [owner, guest] = &checkouts;
+    guest.run_steps(
+        "git switch -qc side; echo side > side.txt; cdg sync; rm side.txt; cdg sync
+         git switch -q main; cdg sync",
+    );
+    insert_agent_line(owner);
+    sync_all(&checkouts);
+    guest.run_steps("grep -q DISCOUNT tax.py; git switch -q side");
+    assert_agent_line(guest);
+}
+
+#[test]
+fn a_line_that_moves_back_to_its_committed_path_is_no_partial_restore() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "move");
+    let [owner, guest] = &checkouts;
+    owner.run_shell("mv tax.py moved.py; echo 'import moved' > tax.py");
+    sync_all(&checkouts);
+    guest.run_shell("tail -n 1 moved.py >> tax.py; sed -i '$d' moved.py");
+    sync_all(&checkouts);
+    assert_eq!(guest.get_branch(), "main");
+    assert!(guest.read_file("tax.py").ends_with("/ 100\n"));
+}
