@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use super::ledger::{FileDiff, Hunk, split_lines};
 use super::recording::Recording;
 use crate::report::measure_time;
+use crate::scratch::ScratchDirectory;
 
 #[derive(Clone)]
 pub struct Checkout {
@@ -145,6 +146,7 @@ impl Checkout {
             let mut child = command
                 .args(["hook", "claude"])
                 .stdin(Stdio::piped())
+                .stdout(Stdio::null())
                 .spawn()?;
             child
                 .stdin
@@ -162,6 +164,22 @@ impl Checkout {
     pub fn end_task(&mut self) -> Result<()> {
         self.send_hook("Stop", json!({}))?;
         self.recording.add_status(&self.run_cdg(&["status"])?)
+    }
+
+    /// Calls `run` in a new fork on `branch`, and then merges that branch.
+    pub fn run_in_fork(
+        &mut self,
+        branch: &str,
+        run: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let scratch = ScratchDirectory::new()?;
+        let fork_root = scratch.join("fork");
+        self.run_cdg(&["fork", &fork_root.to_string_lossy(), "-b", branch])?;
+        let root = std::mem::replace(&mut self.root, fork_root);
+        let result = run(self);
+        self.root = root;
+        result?;
+        self.run_cdg(&["merge", branch]).map(drop)
     }
 
     pub fn run_call(

@@ -55,8 +55,11 @@ pub struct Arguments {
     /// Run `cdg watch` beside the agent
     #[arg(long)]
     watch: bool,
+    /// Run the first task of each thread in a fork, and merge it with `cdg merge`
+    #[arg(long)]
+    forks: bool,
     /// Blame in a clone without cdg, which has squashed each task. Every task has a decoy thread
-    #[arg(long, conflicts_with_all = ["watch", "tasks_per_thread"])]
+    #[arg(long, conflicts_with_all = ["watch", "forks", "tasks_per_thread"])]
     fresh_clone: bool,
     /// Add this many small threads to the project before the blames, and also time `cdg search`
     #[arg(long, requires = "fresh_clone")]
@@ -115,11 +118,7 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     let mut command = checkout.create_command(&checkout.program);
     command.arg("watch").stdout(Stdio::null());
     let watcher = arguments.watch.then(|| command.spawn()).transpose()?;
-    let result = replay_commits(
-        &mut checkout,
-        commits.lines(),
-        arguments.tasks_per_thread.get(),
-    );
+    let result = replay_commits(&mut checkout, commits.lines(), arguments);
     if let Some(mut watcher) = watcher {
         watcher.kill()?;
         watcher.wait()?;
@@ -140,8 +139,9 @@ fn check_report(report: Value) -> Result<()> {
 fn replay_commits<'a>(
     checkout: &mut Checkout,
     commits: impl Iterator<Item = &'a str>,
-    tasks_per_thread: usize,
+    arguments: &Arguments,
 ) -> Result<Value> {
+    let tasks_per_thread = arguments.tasks_per_thread.get();
     let mut ledger = Ledger::default();
     for (task, commit) in commits.enumerate() {
         checkout.run_cdg(&[
@@ -151,7 +151,9 @@ fn replay_commits<'a>(
         ])?;
         let (diffs, other_paths) = checkout.read_commit(commit)?;
         if diffs.iter().any(|diff| !diff.hunks.is_empty()) {
-            run_task(checkout, task, &diffs).with_context(|| format!("cannot replay {commit}"))?;
+            let uses_fork = arguments.forks && task.is_multiple_of(tasks_per_thread);
+            run_task(checkout, task, &diffs, uses_fork)
+                .with_context(|| format!("cannot replay {commit}"))?;
         }
         ledger.apply_task(task, &diffs);
         ledger.files.retain(|path, _| !other_paths.contains(path));
@@ -179,7 +181,12 @@ fn replay_commits<'a>(
     }))
 }
 
-fn run_task(checkout: &mut Checkout, task: usize, diffs: &[FileDiff]) -> Result<()> {
+fn run_task(
+    checkout: &mut Checkout,
+    task: usize,
+    diffs: &[FileDiff],
+    uses_fork: bool,
+) -> Result<()> {
     let workflow = WORKFLOWS[task % WORKFLOWS.len()];
     let get_header = |diff: &FileDiff| {
         let is_mergeable = diff.hunks.first().is_some_and(|hunk| hunk.old.start > 3);
@@ -204,14 +211,20 @@ fn run_task(checkout: &mut Checkout, task: usize, diffs: &[FileDiff]) -> Result<
         checkout.run_git(&format!("branch -f upstream {}", upstream.trim()))?;
     }
     checkout.run_git("switch -C task")?;
-    checkout.send_hook(
-        "UserPromptSubmit",
-        json!({ "prompt": format!("Task {task}") }),
-    )?;
-    diffs
-        .iter()
-        .try_for_each(|diff| checkout.apply_diff(diff, get_header(diff)))?;
-    checkout.end_task()?;
+    let apply_diffs = |checkout: &mut Checkout| {
+        checkout.send_hook(
+            "UserPromptSubmit",
+            json!({ "prompt": format!("Task {task}") }),
+        )?;
+        diffs
+            .iter()
+            .try_for_each(|diff| checkout.apply_diff(diff, get_header(diff)))?;
+        checkout.end_task()
+    };
+    match uses_fork {
+        true => checkout.run_in_fork(&format!("fork-{task}"), apply_diffs)?,
+        false => apply_diffs(checkout)?,
+    }
     // The agent runs the git commands of every other task, under a prompt that wrote no text.
     if task.is_multiple_of(2) {
         return workflow
