@@ -122,10 +122,11 @@ def check_holds_reach_the_model(workspace: Workspace) -> None:
     assert workspace.run_cdg("status")["holds"] == []
 
     command = f"sed -i /THIRD/d tax.py; {workspace.programs.cdg} status > /dev/null"
-    for run_agent in [
+    agent_runs: list[Callable[[], object]] = [
         lambda: workspace.run_claude(create_shell_reply("A command.", command)),
         lambda: workspace.run_codex(Reply("Nothing.")),
-    ]:
+    ]
+    for run_agent in agent_runs:
         workspace.model.requests.clear()
         run_agent()
         assert any("cdg resolve tax.py" in request for request in workspace.model.requests)

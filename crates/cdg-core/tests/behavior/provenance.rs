@@ -76,6 +76,8 @@ fn prompt_lists_the_deletions_renames_and_binaries_of_its_descendants() {
         writes.create_binary_file("c", vec![0xff].into(), FileMode::Regular)?;
         writes.set_message_parent(call, prompt, Certainty::Exact)?;
         writes.set_cause(None, false)?;
+        // A call that is its own candidate counts as the cause once its input completes it.
+        writes.extend_message(call, " input")?;
         writes.remove_file("b")?;
         Ok((prompt, call))
     });
