@@ -127,7 +127,7 @@ pub struct Finding {
     pub commit_rank: usize,
     /// Empty if the character was not recorded. With several, all fit equally well.
     pub links: Vec<CharacterLink>,
-    /// The latest commit that deleted part of the character's line, if that has not written the character.
+    /// The latest deletion of a part of the character's line, with its commit.
     pub line_deletion: Option<Box<Finding>>,
 }
 
@@ -417,7 +417,9 @@ impl HistoryTracer {
         let (shortened_lines, mut unlinked) = (list_shortened_lines(&old_text, &text), Vec::new());
         for &((line, column), index) in &change.positions {
             let (LineLinks { columns, deletion }, finding) = (&links[&line], &mut findings[index]);
-            if finding.line_deletion.is_none() && shortened_lines.contains(&line) {
+            // Git's diff lacks the deletion if one commit has both the line and the edit that shortened it.
+            let is_shortened = shortened_lines.contains(&line) || !deletion.is_empty();
+            if finding.line_deletion.is_none() && is_shortened {
                 finding.line_deletion = Some(Box::new(Finding {
                     commit: file.commit.clone(),
                     commit_rank: finding.commit_rank,

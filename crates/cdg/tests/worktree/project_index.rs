@@ -357,6 +357,27 @@ fn a_clone_blames_a_line_on_a_deletion_but_not_on_whitespace() {
 }
 
 #[test]
+fn a_clone_blames_a_deletion_from_a_line_that_the_same_commit_adds() {
+    let (_cluster, upstream) = start_project(1);
+    let task = run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    let agent = task.start_agent("claude");
+    agent.submit_prompt("drop the count");
+    agent.run_edit("t2", "tax.py", ", attempt_count)", ")");
+    task.commit_all();
+    task.run_cdg("sync");
+    squash_task(&upstream, &task);
+    wait_until_indexed(&upstream);
+    for (location, prompt) in [
+        ("1", "add retry"),
+        ("4:5", "add retry"),
+        ("4", "drop the count"),
+    ] {
+        assert_prompt(&upstream, &format!("tax.py:{location}"), prompt, "inferred");
+    }
+    assert_eq!(upstream.get_blame("tax.py:4")["deleted"], true);
+}
+
+#[test]
 fn a_similar_thread_that_pulls_the_commit_is_no_candidate() {
     let (_cluster, upstream) = start_project(1);
     let task = run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
