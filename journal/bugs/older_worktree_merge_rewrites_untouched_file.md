@@ -1,7 +1,7 @@
 # Merging a worktree of an older commit replaces newer lines by copies
 - Status: open
 - Kind: wrong answers
-- Known issue: If git resets a worktree to an older commit, or an edit there touches lines in which its commit differs from its parent, the merge replaces the newer lines of those files by copies, so a concurrent deletion of them becomes a conflict
+- Known issue: If git resets a worktree to an older commit, or an edit, `cdg blame` or `cdg comment` there records an overlay, a merge replaces the newer lines of those files by copies, so a concurrent deletion of them, or the same merge on another replica, becomes a conflict
 - Advice: Resolve the listed conflict
 - Scripts: `older_worktree_merge_rewrites_untouched_file`
 - Finder: a model that tested clients

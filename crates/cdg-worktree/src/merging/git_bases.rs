@@ -14,6 +14,7 @@ use crate::disk::content::FileContent;
 use crate::error::Result;
 use crate::git::Repository;
 use crate::overlays::{Overlay, find_overlays};
+use crate::record::read_content;
 use crate::worktree::Worktree;
 
 type CommitFiles = BTreeMap<String, Option<(FileMode, Bytes)>>;
@@ -32,6 +33,7 @@ impl Worktree {
         let document = self.get_document();
         let changes = document.list_unmerged_git_changes(source, target)?;
         let target_changes = document.list_unmerged_git_changes(target, source)?;
+        self.add_recorded_overlays(&mut bases, target, &target_changes)?;
         let starts = Vec::from_iter(
             (changes.iter().chain(&target_changes)).filter(|change| change.is_start),
         );
@@ -85,6 +87,37 @@ impl Worktree {
             bases.insert(change.delta, convert_files(files));
         }
         Ok(bases)
+    }
+
+    /// Adds to `bases` those of the `changes` of `target` that have recorded its own overlays. They are no
+    /// work of `target`, so the first merge of a version without them brings the start version's edits.
+    fn add_recorded_overlays(
+        &mut self,
+        bases: &mut GitBases,
+        target: &[DeltaId],
+        changes: &[GitChange],
+    ) -> Result<()> {
+        let document = self.get_document();
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let ancestry = document.list_branch_ancestry(target, &[])?;
+        for change in changes.iter().filter(|change| !change.is_start) {
+            let branch = document.get_run_structure(change.delta)?.branch;
+            let is_on_fork = |(name, marker): &(_, Option<_>)| *name == branch && marker.is_some();
+            if ancestry.iter().any(is_on_fork)
+                && document.repeats_start_record(change.delta)?
+                && document.list_later_merges(target, change.delta)?.is_empty()
+            {
+                let mut files = BTreeMap::new();
+                for path in list_paths(&change.files) {
+                    let file = read_content(document, &[change.last_delta], &path)?;
+                    files.insert(path, file);
+                }
+                bases.insert(change.delta, convert_files(files));
+            }
+        }
+        Ok(())
     }
 
     fn find_start_overlays(

@@ -321,3 +321,48 @@ fn an_edit_conflicts_if_git_has_deleted_the_commit() {
     );
     parent.run_shell("set -e; grep thirty numbers*; grep draft numbers*");
 }
+
+/// As [`create_checkouts`], after `cdg blame` has recorded the overlay of `numbers`, and the worktree has
+/// merged a later edit of the parent.
+fn create_merged_checkouts() -> [Checkout; 2] {
+    let [parent, worktree] = create_checkouts();
+    worktree.run_cdg("blame numbers:1");
+    parent.replace_text("numbers", "30", "thirty");
+    assert_eq!(worktree.run_json("merge main")["conflicts"], json!([]));
+    assert_eq!(worktree.read_file("numbers"), parent.read_file("numbers"));
+    [parent, worktree]
+}
+
+#[test]
+fn only_the_first_merge_of_the_parent_brings_the_edits_of_a_recorded_overlay() {
+    let [parent, worktree] = create_merged_checkouts();
+    let agent = worktree.start_agent("claude");
+    agent.run_edit("t5", "numbers", "draft\n", "");
+    parent.replace_text("numbers", "35", "later");
+    let expected = parent.read_file("numbers").replace("draft\n", "");
+    assert_eq!(worktree.run_json("merge main")["conflicts"], json!([]));
+    assert_eq!(worktree.read_file("numbers"), expected);
+    assert_eq!(parent.run_json("merge task")["conflicts"], json!([]));
+    assert_eq!(parent.read_file("numbers"), expected);
+}
+
+#[test]
+fn the_edits_of_a_recorded_overlay_do_not_return_after_the_parent_discards_them() {
+    let [parent, worktree] = create_merged_checkouts();
+    parent.run_git("checkout -q numbers");
+    let expected = parent.read_file("numbers").replace("10", "ten");
+    worktree.replace_text("numbers", "10", "ten");
+    assert_eq!(parent.run_json("merge task")["conflicts"], json!([]));
+    assert_eq!(parent.read_file("numbers"), expected);
+}
+
+#[test]
+fn a_merge_of_the_parent_conflicts_with_an_edit_of_an_overlay() {
+    let [parent, worktree] = create_checkouts();
+    let agent = worktree.start_agent("claude");
+    agent.run_edit("t5", "numbers", "20\n", "20\nother\n");
+    parent.replace_text("tax.py", "7", "9");
+    let paths = list_conflicted_paths(&worktree, "merge main");
+    assert_eq!(paths, json!(["numbers"]));
+    worktree.run_shell("set -e; grep other numbers; grep draft numbers");
+}

@@ -114,7 +114,11 @@ impl<S: Source> BaseFinder<'_, S> {
         if steps.is_empty() && target_writes.is_empty() {
             return Ok(base);
         }
-        steps.extend((self.list_edits(group).into_iter()).map(|(id, file)| (id, Step::Edit(file))));
+        let mut edits = self.list_edits(group);
+        for write in source_writes {
+            self.remove_overlay_restorations(&mut edits, write)?;
+        }
+        steps.extend(edits.into_iter().map(|(id, file)| (id, Step::Edit(file))));
         steps.sort_by_cached_key(|(id, _)| self.document.index.get_order_key(*id));
         if target_writes.is_empty() {
             while steps
@@ -151,6 +155,7 @@ impl<S: Source> BaseFinder<'_, S> {
                     continue;
                 }
                 Step::Git(write) => {
+                    let is_overlay = self.document.repeats_start_record(id)?;
                     history.push((write.old.clone(), base.clone(), Some(id)));
                     if history.len() == 2 && self.has_imported_files(id)? {
                         imported_count = history.len();
@@ -178,7 +183,13 @@ impl<S: Source> BaseFinder<'_, S> {
                     } else if !group.is_copy
                         && let Some(commit) = self.read_shared_commit(write)?
                     {
-                        let reverted = revert_changes([&commit, &write.old, &write.new]);
+                        let mut reverted = revert_changes([&commit, &write.old, &write.new]);
+                        if is_overlay {
+                            // What a later merge has restored is no work of the source either.
+                            for merged in self.read_later_merge_results(group, id)? {
+                                reverted = retain_merged_changes([&write.old, &reverted, &merged]);
+                            }
+                        }
                         let restores_edit = current_history.iter().any(|(version, base, _)| {
                             contains_changes([base, version, &reverted])
                                 && !contains_changes([base, version, &write.old])
@@ -187,7 +198,7 @@ impl<S: Source> BaseFinder<'_, S> {
                             base = move_base([&base, &write.old, &reverted]);
                         }
                     }
-                    if self.document.repeats_start_record(id)? {
+                    if is_overlay {
                         // The disk never had the earlier versions, so git cannot return to them.
                         (history, imported_count) = (Vec::new(), 0);
                     }

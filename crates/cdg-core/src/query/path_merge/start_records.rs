@@ -2,7 +2,7 @@
 
 use cdg_graph::DeltaId;
 
-use crate::{Document, Result, Source};
+use crate::{Document, HistoryFilter, Result, Source};
 
 impl<S: Source> Document<S> {
     /// Returns whether the git change of the record `delta` only defines where its branch starts.
@@ -21,5 +21,27 @@ impl<S: Source> Document<S> {
             }
         }
         Ok(false)
+    }
+
+    /// Lists the markers of `version` that have merged a version without `delta` into the branch of `delta`,
+    /// or into a fork of it from which `version` descends.
+    pub fn list_later_merges(
+        &mut self,
+        version: &[DeltaId],
+        delta: DeltaId,
+    ) -> Result<Vec<DeltaId>> {
+        let (ancestry, mut merges) = (self.list_branch_ancestry(version, &[delta])?, Vec::new());
+        for marker in self.list_history(version, HistoryFilter::ForksAndMerges)? {
+            if !self.index.graph.is_ancestor(delta, marker) {
+                continue;
+            }
+            let (header, graph) = (self.get_run_structure(marker)?, &self.index.graph);
+            if ancestry.iter().any(|(name, _)| *name == header.branch)
+                && (header.parents.iter()).any(|&parent| !graph.is_ancestor(delta, parent))
+            {
+                merges.push(marker);
+            }
+        }
+        Ok(merges)
     }
 }

@@ -1,6 +1,6 @@
 //! Finds which of git's writes have reached the files of a side, and can have brought it a change.
 
-use cdg_delta::{Operation, RunHeader};
+use cdg_delta::{FileId, Operation, RunHeader};
 use cdg_graph::DeltaId;
 
 use super::bases::{BaseFinder, GitWrite, MAX_COMPARED_VERSION_COUNT};
@@ -65,6 +65,42 @@ impl<S: Source> BaseFinder<'_, S> {
         };
         let result = self.document.find_merge_result(marker.id)?;
         self.read_group(group, &result).map(Some)
+    }
+
+    /// Returns the file after each of the source's [`crate::Document::list_later_merges`] of `delta`.
+    pub(super) fn read_later_merge_results(
+        &mut self,
+        group: &FileGroup,
+        delta: DeltaId,
+    ) -> Result<Vec<Option<FileVersion>>> {
+        let markers = self.document.list_later_merges(self.source, delta)?;
+        let files = markers.into_iter().map(|marker| {
+            let result = self.document.find_merge_result(marker)?;
+            self.read_group(group, &result)
+        });
+        files.collect()
+    }
+
+    /// If the source's `write` has recorded an overlay, removes from `edits` the writes of its later merges.
+    /// The versions between those have parts of the overlay, and were never on disk.
+    pub(super) fn remove_overlay_restorations(
+        &mut self,
+        edits: &mut Vec<(DeltaId, FileId)>,
+        write: &GitWrite,
+    ) -> Result<()> {
+        let delta = self.source_changes[write.change_index].delta;
+        if !self.document.repeats_start_record(delta)? {
+            return Ok(());
+        }
+        for marker in self.document.list_later_merges(self.source, delta)? {
+            let result = self.document.find_merge_result(marker)?;
+            let graph = &self.document.index.graph;
+            edits.retain(|&(id, _)| {
+                !(graph.is_ancestor(marker, id)
+                    && result.iter().any(|&tip| graph.is_ancestor(id, tip)))
+            });
+        }
+        Ok(())
     }
 
     /// Returns whether `delta` is on the branch of `version`, or on one from which that was forked.
