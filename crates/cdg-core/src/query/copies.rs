@@ -61,6 +61,12 @@ struct Part {
     deleters: SmallVec<[DeltaId; 2]>,
 }
 
+impl Part {
+    fn get_end_offset(&self) -> u32 {
+        self.offset + self.indexes.len() as u32 * u32::from(self.deleters.is_empty())
+    }
+}
+
 /// Replicas divide a text into different fragments, but the parts of each character are equal.
 fn list_parts<'a>(fragment: &'a Fragment<'_>) -> impl Iterator<Item = Part> + 'a {
     let is_uniform =
@@ -280,7 +286,8 @@ impl<S: Source> Document<S> {
 }
 
 /// Finds where a merge has deleted one of two insertions at one position as a duplicate, while a writer who saw both
-/// deleted the other. Returns the visible text between them, with those two deletions.
+/// deleted the other, or a user who saw only the duplicate deleted that. Returns
+/// the visible text between them, with those two deletions.
 pub(super) fn list_crossed_deletions(
     index: &Index,
     (file, weave): (&FileRecord, &mut Weave),
@@ -288,12 +295,7 @@ pub(super) fn list_crossed_deletions(
 ) -> Result<Vec<(Range<u32>, [DeltaId; 2])>> {
     let (graph, mut parts, mut crossings) = (&index.graph, Vec::new(), Vec::new());
     weave.visit_fragments(graph, clock, |fragment| {
-        // The first character of typed text is its oldest, and stands for the visible others.
-        parts.extend(list_parts(&fragment).take(if fragment.deleters.is_empty() {
-            1
-        } else {
-            usize::MAX
-        }));
+        parts.extend(list_parts(&fragment));
     })?;
     let mut merge_writes = FxHashMap::default();
     let mut is_by_merge = |id| {
@@ -307,8 +309,9 @@ pub(super) fn list_crossed_deletions(
             .any(|&id| id.actor == deletion.actor || graph.is_ancestor(id, deletion))
     };
     for (position, duplicate) in parts.iter().enumerate() {
-        let is_duplicate =
-            !duplicate.deleters.is_empty() && duplicate.deleters.iter().all(|&id| is_by_merge(id));
+        let (deletions, user_deletions): (Vec<_>, Vec<_>) =
+            duplicate.deleters.iter().partition(|&&id| is_by_merge(id));
+        let is_duplicate = !deletions.is_empty();
         let Some(insertion) = duplicate.insertion.filter(|_| is_duplicate) else {
             continue;
         };
@@ -329,22 +332,29 @@ pub(super) fn list_crossed_deletions(
             else {
                 continue;
             };
-            for &deletion in duplicate
-                .deleters
+            let range =
+                duplicate.offset.min(other.offset)..duplicate.offset.max(other.get_end_offset());
+            for &deletion in deletions
                 .iter()
                 .filter(|&&id| graph.is_ancestor(other_insertion, id))
             {
-                for &other_deletion in &other.deleters {
-                    if graph.is_ancestor(insertion, other_deletion)
-                        && are_concurrent(graph, [deletion, other_deletion])
+                let other_deletions = other.deleters.iter().filter(|&&id| {
+                    user_deletions.is_empty()
+                        && graph.is_ancestor(insertion, id)
                         && !has_deletion_of(other, deletion)
-                        && !has_deletion_of(duplicate, other_deletion)
-                    {
-                        let range =
-                            duplicate.offset.min(other.offset)..duplicate.offset.max(other.offset);
-                        crossings.push((range, [deletion, other_deletion]));
-                    }
-                }
+                        && !has_deletion_of(duplicate, id)
+                });
+                let missed_deletions = (user_deletions.iter()).filter(|&&id| {
+                    other.deleters.is_empty() && !graph.is_ancestor(other_insertion, id)
+                });
+                let pairs = other_deletions
+                    .chain(missed_deletions)
+                    .map(|&id| [deletion, id]);
+                crossings.extend(
+                    pairs
+                        .filter(|&pair| are_concurrent(graph, pair))
+                        .map(|pair| (range.clone(), pair)),
+                );
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Selects which of two equal files at one path a merge keeps.
 //!
 //! A removal names one file ID, so a merge keeps the file that the users of the branch have. Concurrent
-//! merges may then keep different files. One that keeps the higher ID therefore repeats that file's mode,
+//! merges may then keep different files. Each therefore repeats the mode of its file,
 //! and this change keeps the file despite a concurrent merge's removal.
 
 use std::collections::BTreeSet;
@@ -137,18 +137,11 @@ impl<S: Source> Document<S> {
         Ok(writes)
     }
 
-    /// Changes each file that `writes` keep instead of a lower one, or that already has a removal, so that
-    /// concurrent removals cannot hide both. The tree must be at the union of the sides.
+    /// Changes each file that `writes` keep instead of another, so that concurrent removals cannot hide both.
+    /// The tree must be at the union of the sides.
     pub(super) fn protect_kept_files(&self, writes: &mut Vec<FileWrites>) {
-        let has_removal = |file| {
-            (self.index.files.find_record(file)).is_some_and(|record| !record.removals.is_empty())
-        };
-        let kept_files =
-            (writes.iter().filter(|writes| !writes.operations.is_empty())).filter_map(|writes| {
-                writes
-                    .replacement
-                    .filter(|&kept| kept > writes.file || has_removal(kept))
-            });
+        let removals = writes.iter().filter(|writes| !writes.operations.is_empty());
+        let kept_files = removals.filter_map(|writes| writes.replacement);
         let kept_files = BTreeSet::from_iter(kept_files);
         let indexes = FxHashMap::from_iter(
             writes

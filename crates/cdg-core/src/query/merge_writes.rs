@@ -152,8 +152,7 @@ impl Index {
             });
             let is_resolved = |change: DeltaId| {
                 let mut resolutions = record.resolutions.list_past_writes(&self.graph, side);
-                change.sequence == 0
-                    && change.actor < MIN_USER_ACTOR
+                change.actor < MIN_USER_ACTOR
                     && resolutions.any(|&(id, ())| self.graph.is_ancestor(change, id))
             };
             (self.list_file_changes(record, side))

@@ -271,3 +271,18 @@ fn the_result_of_a_merge_has_its_own_writes_but_no_later_edit() {
         });
     }
 }
+
+#[test]
+fn a_deletion_that_misses_the_copy_which_a_merge_kept_is_a_conflict() {
+    check_with_branches("start\nend\n", &["fork"], |branches| {
+        for branch in ["main", "fork"] {
+            branches.insert_before(branch, "end", "debug\n");
+        }
+        let version = branches.select("main").get_head();
+        branches.merge_into("main", "fork");
+        let fixture = branches.select("main");
+        fixture.edit_at(&version, (6, 6, ""));
+        let is_deleted = fixture.read_text("a") == "start\nend\n";
+        assert!(is_deleted || !fixture.list_conflicts().is_empty());
+    });
+}

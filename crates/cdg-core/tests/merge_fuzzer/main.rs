@@ -64,3 +64,14 @@ fn merges_keep_every_edit_outside_their_conflicts() {
     assert!(reports.is_empty(), "\n{}", reports.join("\n"));
     assert!(total.conflict_count as f64 <= MAX_CONFLICT_RATE * total.clean_input_count as f64);
 }
+
+/// An open bug, described in `journal/bugs/rare_merge_histories_lose_edits.md`.
+#[test]
+#[should_panic(expected = "violate the ledger")]
+fn the_known_rare_histories_keep_every_edit() {
+    let mut seeds = vec![
+        1001079, 1019699, 1039308, 1049116, 1076356, 1083029, 1092782,
+    ];
+    seeds.retain(|&seed| run_history(&History::generate(seed)).is_err());
+    assert!(seeds.is_empty(), "the seeds {seeds:?} violate the ledger");
+}

@@ -196,6 +196,13 @@ impl Observation {
             match self.count_word(word) {
                 count if count < min_count => Some(Deviation::Dropped(word.into())),
                 count if count <= max_count => None,
+                // Users have made several files, and a merge has restored the word in each.
+                count
+                    if (2..=self.count_files(&word[..1])).contains(&count)
+                        && ledger.is_hidden(word, version) =>
+                {
+                    None
+                }
                 _ if max_count == 0 => Some(Deviation::Revived(word.into())),
                 _ => Some(Deviation::Doubled(word.into())),
             }

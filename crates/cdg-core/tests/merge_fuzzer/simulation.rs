@@ -584,8 +584,17 @@ impl Simulation {
         {
             self.ledger.add_word_event(word, WordEvent::Separate);
         }
-        // Each side may have deleted only the insertion that the other shows. Both still have the word.
+        // Each side may have undone only the change that the other shows. Both then still have its result.
         for deviation in self.list_deviations(head, &result) {
+            if let Deviation::Overridden(register, value) = &deviation
+                && sides.iter().all(|side| {
+                    let mut registers = side.files.iter().flat_map(File::list_registers);
+                    !side.is_in_conflict(&deviation)
+                        && registers.any(|other| (&other.0, &other.1) == (register, value))
+                })
+            {
+                self.ledger.add_register_write(register, Some(value));
+            }
             if let Deviation::Revived(word) = &deviation
                 && sides
                     .iter()

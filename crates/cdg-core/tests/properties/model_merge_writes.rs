@@ -165,11 +165,9 @@ impl Version<'_> {
                     pairs.push((offset..offset + 1, [insertion, other_insertion]));
                 }
             }
-            if character
-                .deleters
-                .iter()
-                .any(|&id| !self.is_merge_splice(file, id))
-            {
+            let (deletions, user_deletions): (Vec<_>, Vec<_>) =
+                (character.deleters.iter()).partition(|&&id| self.is_merge_splice(file, id));
+            if deletions.is_empty() {
                 continue;
             }
             for (other_index, other) in file.characters.iter().enumerate() {
@@ -186,18 +184,25 @@ impl Version<'_> {
                 else {
                     continue;
                 };
-                for &deletion in &character.deleters {
-                    for &other_deletion in &other.deleters {
-                        if self.model.is_ancestor(other_insertion, deletion)
-                            && self.model.is_ancestor(insertion, other_deletion)
+                let other_offset = get_offset(other_index);
+                let range = offset.min(other_offset)..offset.max(get_offset(other_index + 1));
+                for &deletion in deletions
+                    .iter()
+                    .filter(|&&id| self.model.is_ancestor(other_insertion, id))
+                {
+                    for &id in &other.deleters {
+                        if user_deletions.is_empty()
+                            && self.model.is_ancestor(insertion, id)
                             && !has_deletion_of(other, deletion)
-                            && !has_deletion_of(character, other_deletion)
+                            && !has_deletion_of(character, id)
                         {
-                            let other_offset = get_offset(other_index);
-                            pairs.push((
-                                offset.min(other_offset)..offset.max(other_offset),
-                                [deletion, other_deletion],
-                            ));
+                            pairs.push((range.clone(), [deletion, id]));
+                        }
+                    }
+                    for &id in &user_deletions {
+                        if other.deleters.is_empty() && !self.model.is_ancestor(other_insertion, id)
+                        {
+                            pairs.push((range.clone(), [deletion, id]));
                         }
                     }
                 }

@@ -124,8 +124,7 @@ pub fn list_suffixed_paths(
 
 /// Returns the path that `entry` claims, if a collision has given it a suffix.
 pub fn find_claimed_path(entry: &cdg_core::FileEntry) -> Option<&str> {
-    let (path, id) = entry.path.rsplit_once('~')?;
-    (id == entry.file.to_string()).then_some(path)
+    entry.claimed_path.as_deref()
 }
 
 /// Writes `updates`. Returns the paths that the thread refused, for example for a size limit.

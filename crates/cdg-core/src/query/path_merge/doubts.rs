@@ -203,9 +203,8 @@ impl<S: Source> Document<S> {
             .filter(|_| files.len() > 1 && !claimants.is_empty())
         {
             self.check_out(&[tip])?;
-            let exists = |&file: &FileId| self.tree.compute_state(file, &self.index).is_some();
             let is_shown = |&file: &FileId| self.tree.find_claim(file).is_some();
-            doubts.is_existence_doubtful |= files.iter().any(exists) && !files.iter().any(is_shown);
+            doubts.is_existence_doubtful |= !files.iter().any(is_shown);
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use cdg_delta::{ConflictRecord, FileId, FileMode, Operation, Origin};
 use cdg_graph::{Clock, Frontier};
+use rustc_hash::FxHashSet;
 
 use super::PathMerge;
 use super::doubts::select_open_conflicts;
@@ -82,7 +83,12 @@ impl PathMerge {
             let side = chunk.select_side()?;
             lines.extend(chunk.sides[side].clone().map(|line| (side, line)));
         }
-        let bounds = LineBounds::new([&base, &sides[0], &sides[1]], &chunks, &self.doubts.lines);
+        // Different files cannot show whether a merge has doubled a line of which each side deleted a copy.
+        let [first, second] = sides
+            .each_ref()
+            .map(|lines| FxHashSet::from_iter(lines.iter().copied()));
+        let bounds = LineBounds::new([&base, &sides[0], &sides[1]], &chunks, &self.doubts.lines)
+            .require_lines(&first & &second);
         (bounds.permits_result(lines.iter().map(|&(side, line)| sides[side][line])))
             .then_some(lines)
     }
@@ -147,6 +153,9 @@ impl<S: Source> WritePlanner<'_, S> {
         if target != source
             && ((lines.is_none() && (content_side.is_none() || merge.has_three_texts()))
                 || merge.is_undecided()
+                || [(target, 0), (source, 1)]
+                    .into_iter()
+                    .any(|(file, side)| self.is_kept_deliberately(file, side))
                 || merge.doubts.has_conflict == [true; 2])
         {
             return self.keep_both_files(merge, [target, source]);
@@ -218,11 +227,9 @@ impl<S: Source> WritePlanner<'_, S> {
         file: FileId,
         side: usize,
     ) -> Result<Option<FileCheck>> {
-        let mut clocks = [self.sides.target, self.sides.source];
-        clocks.rotate_left(side);
         let is_undecided = merge.is_undecided()
             || merge.doubts.is_existence_doubtful
-            || self.document.index.is_kept_deliberately(file, clocks);
+            || self.is_kept_deliberately(file, side);
         if merge.base == merge.sides[side] && !is_undecided {
             self.remove_file(file, None);
             return Ok(None);
@@ -305,6 +312,13 @@ impl<S: Source> WritePlanner<'_, S> {
                 && id.actor >= MIN_USER_ACTOR
                 && !index.is_git_write(id)
         })
+    }
+
+    /// Returns whether `side` has kept `file` against a removal that the other side has.
+    fn is_kept_deliberately(&self, file: FileId, side: usize) -> bool {
+        let mut clocks = [self.sides.target, self.sides.source];
+        clocks.rotate_left(side);
+        self.document.index.is_kept_deliberately(file, clocks)
     }
 
     fn is_visible(&self, file: FileId) -> bool {
