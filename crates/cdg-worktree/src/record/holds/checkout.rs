@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cdg_client::Document;
-use cdg_core::HistoryFilter;
+use cdg_core::{ConflictKind, HistoryFilter, Unit};
 use cdg_delta::Operation;
 use cdg_graph::{DeltaId, Frontier};
 use rustc_hash::FxHashSet;
@@ -119,6 +119,8 @@ impl Recorder<'_> {
     }
 
     /// Returns `hold` as it applies to `target`, or ends it if its difference has vanished.
+    ///
+    /// A hold that `target` overrides is merged. That changes no file, and lists the conflict.
     fn update_hold(&mut self, hold: &ShownHold, target: &Frontier) -> Result<Option<ShownHold>> {
         let mut next = hold.clone();
         if !(hold.is_copied && self.has_gained_changes(hold, target)?) {
@@ -130,6 +132,14 @@ impl Recorder<'_> {
             next.paths = list_changed_paths(document, target, &version)?;
             if has_difference(document, [target, &version], &next.paths)? {
                 return Ok(Some(next));
+            }
+            if is_overridden(document, target, &version)? {
+                // A directory that has left the branch may not write to it.
+                if self.state.branches.is_deferred() {
+                    return Ok(Some(next));
+                }
+                (self.replica).write(|transaction| transaction.merge_branch(&next.branch))?;
+                return Ok(None);
             }
         }
         close_hold(
@@ -223,6 +233,17 @@ fn list_accepted_branches(document: &mut Document, marker: DeltaId) -> Result<Ve
     }
     branches.retain(|branch| is_held_branch(branch));
     Ok(branches)
+}
+
+/// Returns whether a rename or binary content that `version` adds to `target` conflicts with it.
+fn is_overridden(document: &mut Document, target: &Frontier, version: &Frontier) -> Result<bool> {
+    for conflict in document.list_conflicts(version, None, None, Unit::Scalar)? {
+        let has_winner = matches!(conflict.kind, ConflictKind::Binary | ConflictKind::Rename);
+        if has_winner && !document.contains_version(target, &conflict.deltas)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn has_difference(
