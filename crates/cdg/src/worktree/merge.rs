@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use cdg_core::Unit;
-use cdg_worktree::{Layout, UnrecordedFile, Worktree};
+use cdg_worktree::{Layout, UnrecordedFile, Worktree, list_holds};
 use serde_json::json;
 
 use super::conflicts::{describe_conflicts, print_conflicts, write_markers};
@@ -43,6 +43,7 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
     let mut source_files = Vec::new();
     let (branch, mut unmerged_branches) =
         record_source_branch(&mut worktree, arguments.branch, &mut source_files)?;
+    warn_of_source_holds(&mut worktree, &branch)?;
     let target = worktree.get_head()?;
     let source = worktree.get_document().get_head(&branch)?;
     let git_bases = worktree.read_git_bases(&target, &source)?;
@@ -119,6 +120,19 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
     } else {
         ExitCode::FAILURE
     })
+}
+
+/// Names each open hold of `branch`, because the merge lacks its changes.
+fn warn_of_source_holds(worktree: &mut Worktree, branch: &str) -> Result<()> {
+    for hold in list_holds(worktree.get_document(), branch)? {
+        let warning = format!(
+            "warning: the merge omits the held change of {}; accept it with `cdg resolve` \
+             in a directory on {branch}, and merge again",
+            hold.paths.join(", ")
+        );
+        eprintln!("{}", escape_controls(&warning));
+    }
+    Ok(())
 }
 
 fn print_dry_run(
