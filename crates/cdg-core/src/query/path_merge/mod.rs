@@ -227,7 +227,13 @@ impl<S: Source> Document<S> {
             .map(|((group, writes), (sides, base))| {
                 let side_writes = [&writes.0[..], &writes.1];
                 let squashed_base = squashed_record.and_then(|record| {
-                    finder.read_squashed_base(record, &group, [&sides.0, &sides.1], side_writes)
+                    finder.read_squashed_base(
+                        record,
+                        &group,
+                        &base,
+                        [&sides.0, &sides.1],
+                        side_writes,
+                    )
                 });
                 let base = match squashed_base {
                     None => finder.find_base(&group, base, &sides.0, side_writes)?,

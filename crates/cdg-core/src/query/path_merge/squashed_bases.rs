@@ -4,7 +4,7 @@ use cdg_delta::FileId;
 use cdg_graph::DeltaId;
 
 use super::bases::{BaseFinder, GitWrite};
-use super::file_version::{Content, FileVersion};
+use super::file_version::{Content, FileVersion, contains_changes};
 use super::git_changes::GitBases;
 use super::groups::FileGroup;
 use crate::{Document, Result, Source};
@@ -30,12 +30,13 @@ impl<S: Source> Document<S> {
 }
 
 impl<S: Source> BaseFinder<'_, S> {
-    /// Returns the base of `group` that `record` gives, unless git's recorded writes decide it: one of
-    /// the target, or one of the source after `record`.
+    /// Returns the base of `group` that `record` gives, unless git's recorded writes decide it: one of the
+    /// source after `record`, or one of the target that has dropped a commit or seen all changes from `base`.
     pub(super) fn read_squashed_base(
         &self,
         record: DeltaId,
         group: &FileGroup,
+        base: &Option<FileVersion>,
         sides: [&Option<FileVersion>; 2],
         [target_writes, source_writes]: [&[GitWrite]; 2],
     ) -> Option<FileVersion> {
@@ -43,17 +44,25 @@ impl<S: Source> BaseFinder<'_, S> {
             let delta = self.source_changes[write.change_index].delta;
             self.document.index.graph.is_ancestor(delta, record)
         };
-        if !target_writes.is_empty() || !source_writes.iter().all(precedes_record) {
+        if !source_writes.iter().all(precedes_record) {
             return None;
         }
         let mut paths = [Some(&group.path), group.get_path(1)].into_iter().flatten();
         let files = &self.git_bases[&record];
         let (path, (mode, bytes)) =
             paths.find_map(|path| Some((path, files.get(&**path)?.as_ref()?)))?;
-        Some(FileVersion {
+        let squashed = Some(FileVersion {
             path: path.clone(),
             mode: *mode,
             content: Content::from_git(bytes, sides.into_iter().flatten()),
-        })
+        });
+        let is_decisive = |write: &GitWrite| {
+            (self.git_bases).contains_key(&self.target_changes[write.change_index].delta)
+                || [&write.old, &write.new]
+                    .into_iter()
+                    .any(|version| contains_changes([base, &squashed, version]))
+        };
+        let is_decided = target_writes.iter().any(is_decisive);
+        squashed.filter(|_| !is_decided)
     }
 }
