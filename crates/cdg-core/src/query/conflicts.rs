@@ -203,7 +203,7 @@ impl ConflictFinder<'_> {
             for &(removal, ()) in removed.removals.list_past_writes(graph, self.clock) {
                 let pair = [replacement, removal];
                 if are_concurrent(graph, pair)
-                    && self.index.find_replacement(removal).is_none()
+                    && self.index.find_replacement(removal, self.clock).is_none()
                     && !self.has_later_change(record, &pair)
                     && !has_common_descendant(graph, &pair, &self.list_resolutions(record.id))
                 {

@@ -125,9 +125,9 @@ impl Index {
         records.map(|(id, _)| *id)
     }
 
-    /// Returns the file by which a merge has replaced that of `removal`. The record follows directly.
-    pub(super) fn find_replacement(&self, removal: DeltaId) -> Option<FileId> {
-        let next = removal.advance_by(1);
+    /// Returns the file by which a merge in `clock` has replaced that of `removal`. The record follows directly.
+    pub(super) fn find_replacement(&self, removal: DeltaId, clock: Clock) -> Option<FileId> {
+        let next = Some(removal.advance_by(1)).filter(|&id| self.graph.includes(clock, id))?;
         let file = &self.files[self.runs.find_record(next)?.file?];
         let mut records = file.conflict_records.iter();
         (records.any(|(id, record)| *id == next && decode_replacement(record) == Some(removal)))
@@ -148,7 +148,8 @@ impl Index {
         self.files.find_record(file).is_some_and(|record| {
             let mut removals = record.removals.list_past_writes(&self.graph, other_side);
             let is_replaced = removals.any(|&(id, ())| {
-                !self.graph.includes(side, id) && self.find_replacement(id).is_some_and(is_shown)
+                !self.graph.includes(side, id)
+                    && self.find_replacement(id, other_side).is_some_and(is_shown)
             });
             let is_resolved = |change: DeltaId| {
                 let mut resolutions = record.resolutions.list_past_writes(&self.graph, side);
@@ -168,7 +169,8 @@ impl Index {
             let record = self.files.find_record(file).into_iter();
             let removals =
                 record.flat_map(|record| record.removals.list_past_writes(&self.graph, clock));
-            let later_files = removals.filter_map(|&(removal, ())| self.find_replacement(removal));
+            let later_files =
+                removals.filter_map(|&(removal, ())| self.find_replacement(removal, clock));
             let earlier_files = self
                 .list_replacements(file, clock)
                 .into_iter()

@@ -178,9 +178,10 @@ impl Version<'_> {
                 .chain(directory_write)
                 .collect();
             let mut resolutions = claimants.iter().flat_map(|file| {
-                self.list_file_deltas(file.id, |operation| {
+                let ids = self.list_file_deltas(file.id, |operation| {
                     matches!(operation, Operation::Resolve { .. })
-                })
+                });
+                self.model.list_maximal(&ids).to_vec()
             });
             let has_seen_collision = |id| {
                 let files = self.model.open_version(&[id]).list_files();
