@@ -11,6 +11,8 @@ const WRITING_PROGRAMS: [&str; 4] = ["cp", "sed", "sort", "tee"];
 const NEUTRAL_PROGRAMS: [&str; 7] = ["chmod", "cut", "mkdir", "rg", "rmdir", "touch", "tr"];
 /// The programs that can remove a file, but write no argument to one in the working directory.
 const REMOVING_PROGRAMS: [&str; 3] = ["git", "mv", "rm"];
+/// With one of these arguments, `git` writes another argument to a file of the working directory.
+const WRITING_GIT_ARGUMENTS: [&str; 2] = ["config", "--output"];
 
 #[derive(Default)]
 struct Script<'a> {
@@ -18,6 +20,8 @@ struct Script<'a> {
     programs: Vec<&'a str>,
     /// The files to which output is redirected.
     targets: Vec<&'a str>,
+    /// Whether `git` has one of [`WRITING_GIT_ARGUMENTS`].
+    has_writing_git: bool,
 }
 
 fn has_substitution(text: &str) -> bool {
@@ -46,12 +50,14 @@ fn split_word(text: &str) -> Option<(&str, &str)> {
 }
 
 /// Returns what follows the here-document at the start of `text`, which `delimiter` ends.
-fn skip_here_document<'a>(text: &'a str, delimiter: &str) -> Option<&'a str> {
+/// Only the `operator` `<<-` lets tabs precede the delimiter.
+fn skip_here_document<'a>(text: &'a str, operator: &str, delimiter: &str) -> Option<&'a str> {
     let name = delimiter.replace(['\'', '"', '\\'], "");
     let mut rest = text;
     for line in text.split_inclusive('\n') {
         rest = &rest[line.len()..];
-        if line.trim() == name {
+        let content = line.trim_start_matches(|character| character == '\t' && operator == "<<-");
+        if content.trim_end_matches('\n') == name {
             break;
         }
         // Only an unquoted delimiter lets the shell expand the text.
@@ -76,8 +82,8 @@ fn parse_script(command: &str) -> Option<Script<'_>> {
             '#' => rest = rest.trim_start_matches(|other| other != '\n'),
             '\n' => {
                 (rest, is_command_start) = (&rest[1..], true);
-                for delimiter in delimiters.drain(..) {
-                    rest = skip_here_document(rest, delimiter)?;
+                for (operator, delimiter) in delimiters.drain(..) {
+                    rest = skip_here_document(rest, operator, delimiter)?;
                 }
             }
             ';' | '&' | '|' | '(' | ')' => (rest, is_command_start) = (&rest[1..], true),
@@ -90,7 +96,7 @@ fn parse_script(command: &str) -> Option<Script<'_>> {
                 if operator.contains('>') && !is_descriptor && target != "/dev/null" {
                     script.targets.push(target);
                 }
-                delimiters.extend(matches!(operator, "<<" | "<<-").then_some(target));
+                delimiters.extend(matches!(operator, "<<" | "<<-").then_some((operator, target)));
             }
             _ => {
                 let word;
@@ -101,6 +107,9 @@ fn parse_script(command: &str) -> Option<Script<'_>> {
                 }
                 if std::mem::take(&mut is_command_start) {
                     script.programs.push(word);
+                } else if script.programs.last() == Some(&"git") {
+                    let name = word.split_once('=').map_or(word, |(name, _)| name);
+                    script.has_writing_git |= WRITING_GIT_ARGUMENTS.contains(&name);
                 }
             }
         }
@@ -115,7 +124,9 @@ impl Script<'_> {
 
 /// Lists the names of the programs and of the redirected files of `command`, as far as they are known.
 pub fn list_command_names(command: &str) -> Vec<&str> {
-    let Script { programs, targets } = parse_script(command).unwrap_or_default();
+    let Script {
+        programs, targets, ..
+    } = parse_script(command).unwrap_or_default();
     let programs = programs.into_iter().filter(|word| !word.contains('='));
     programs.chain(targets).collect()
 }
@@ -131,6 +142,7 @@ pub fn leaves_written_files(command: &str) -> bool {
     parse_script(command).is_some_and(|script| {
         script.runs_only(&[&READING_PROGRAMS, &NEUTRAL_PROGRAMS, &WRITING_PROGRAMS])
             || (script.targets.is_empty()
+                && !script.has_writing_git
                 && script.runs_only(&[&READING_PROGRAMS, &NEUTRAL_PROGRAMS, &REMOVING_PROGRAMS]))
     })
 }
@@ -152,6 +164,14 @@ mod tests {
             ("git mv a b && rm -r c", (false, true)),
             ("cat > a <<END\n$(rm a)\nEND", (false, false)),
             ("cat <<END\ntext\nEND\nmake", (false, false)),
+            ("cat <<END\n END\n\tEND\nEND \nmake\nEND", (true, true)),
+            ("cat <<-END\n\tEND\nmake", (false, false)),
+            ("git config -f a b.c d; rm a", (false, false)),
+            (
+                "git log --format=a --output=b; git clean -fX",
+                (false, false),
+            ),
+            ("git commit -m 'Move the config'; rm config", (false, true)),
             ("echo a > b; rm b", (false, false)),
             ("echo a | tee b; git clean -fX", (false, false)),
             ("echo a | sort -o b; rm b", (false, false)),

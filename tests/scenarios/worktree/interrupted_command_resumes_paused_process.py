@@ -1,0 +1,58 @@
+"""A paused process stays paused when the command that waits for its lock is interrupted.
+
+The paused `cdg status` holds a lock while its git waits for a file. The second command gets SIGINT
+while it lets the first one run. --control sends no signal.
+"""
+
+# /// cases
+# default = { duration_s = 4, failure = 'got False' }
+# ///
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+from support.case import IS_CONTROL, ROOT, run_comparison, wait_until
+from support.directories import create_repository
+from support.local_cluster import start_process
+
+GIT_WRAPPER = f"""#!/bin/sh
+if grep -qs 'FLOCK.*WRITE' /proc/$PPID/fdinfo/*; then
+    touch {ROOT}/locked
+    until [ -e {ROOT}/released ]; do sleep 0.01; done
+fi
+exec {shutil.which("git")} "$@"
+"""
+
+
+def is_stopped(process):
+    return "State:\tT" in Path(f"/proc/{process.pid}/status").read_text()
+
+
+def compute_results():
+    checkout = create_repository("shop")
+    checkout.run_shell(
+        "cdg init --thread shop/task; echo 1 > new.txt; git add -A; git commit -qm new"
+    )
+    wrapper = ROOT / "wrappers/git"
+    wrapper.parent.mkdir()
+    wrapper.write_text(GIT_WRAPPER)
+    wrapper.chmod(0o755)
+    variables = {"PATH": f"{wrapper.parent}:{os.environ['PATH']}"}
+    holder = start_process(["status"], variables, cwd=checkout.root)
+    assert wait_until((ROOT / "locked").exists), "git did not run under a lock"
+    holder.send_signal(signal.SIGSTOP)
+    assert wait_until(lambda: is_stopped(holder))
+    command = start_process(["diff"], cwd=checkout.root)
+    assert wait_until(lambda: not is_stopped(holder), interval_s=0.001)
+    if IS_CONTROL:
+        (ROOT / "released").touch()
+        command.wait()
+        return True, wait_until(lambda: holder.poll() is not None or is_stopped(holder))
+    command.send_signal(signal.SIGINT)
+    command.wait()
+    return True, wait_until(lambda: is_stopped(holder), timeout_s=2)
+
+
+run_comparison(compute_results)
