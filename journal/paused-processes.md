@@ -28,7 +28,7 @@ Hooks resume nobody: they save their event and return. A watcher reads `/proc/lo
 ## Cost and limits
 
 A paused process makes a little progress that its user did not ask for: it finishes its step, and its other threads run meanwhile, so
-deltas that are already saved may be uploaded. If the waiting process is killed during a slice, the holder keeps running. Another user's process, one
+deltas that are already saved may be uploaded. If the waiting process ends during a slice, a shell that it has started stops the holder. Another user's process, one
 under a debugger or in a frozen container, and any process on macOS are not resumed.
 
 ## Measured

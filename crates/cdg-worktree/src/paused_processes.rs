@@ -9,7 +9,9 @@
 use std::collections::HashSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -203,6 +205,19 @@ pub fn note_wait() {
     HAS_WAITED.store(true, Ordering::Relaxed);
 }
 
+/// Starts a process that stops the processes of `pauses` when this one ends, which closes its input.
+fn start_stop_guard(pauses: &[Pause]) -> std::io::Result<Child> {
+    Command::new("/bin/sh")
+        .args(["-c", r#"read -r line; kill -s STOP "$@""#, "sh"])
+        .args(pauses.iter().map(|pause| pause.process_id.to_string()))
+        .stdin(Stdio::piped())
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        // Ctrl-C signals the whole foreground process group.
+        .process_group(0)
+        .spawn()
+}
+
 /// Runs until the sender of `end` is dropped.
 fn resume_paused_holders(checks: PauseChecks, end: &Receiver<()>) {
     let sleep_unless_ended =
@@ -239,9 +254,14 @@ fn resume_paused_holders(checks: PauseChecks, end: &Receiver<()>) {
         });
         if !pauses.is_empty() {
             resumed_ids.extend(pauses.iter().map(|pause| pause.process_id));
+            // Without the guard, only a signal that ends this process leaves the holders running.
+            let guard = start_stop_guard(&pauses);
             send_signal(&pauses, Signal::CONT);
             sleep_unless_ended(TIME_SLICE);
             send_signal(&pauses, Signal::STOP);
+            if let Ok(mut guard) = guard {
+                guard.kill().and_then(|()| guard.wait()).ok();
+            }
             slice_time = Some(Instant::now());
         }
     }

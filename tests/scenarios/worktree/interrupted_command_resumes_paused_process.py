@@ -1,16 +1,18 @@
 """A paused process stays paused when the command that waits for its lock is interrupted.
 
-The paused `cdg status` holds a lock while its git waits for a file. The second command gets SIGINT
-while it lets the first one run. --control sends no signal.
+The paused `cdg status` holds a lock while its git waits for a file. The second command gets the
+signal in the argument while it lets the first one run. --control sends no signal.
 """
 
 # /// cases
-# default = { duration_s = 4, failure = 'got False' }
+# SIGTERM = { duration_s = 4 }
+# SIGKILL = { duration_s = 4 }
 # ///
 
 import os
 import shutil
 import signal
+import sys
 from pathlib import Path
 
 from support.case import IS_CONTROL, ROOT, run_comparison, wait_until
@@ -44,15 +46,15 @@ def compute_results():
     assert wait_until((ROOT / "locked").exists), "git did not run under a lock"
     holder.send_signal(signal.SIGSTOP)
     assert wait_until(lambda: is_stopped(holder))
-    command = start_process(["diff"], cwd=checkout.root)
+    command = start_process(["diff"], cwd=checkout.root, process_group=0)
     assert wait_until(lambda: not is_stopped(holder), interval_s=0.001)
     if IS_CONTROL:
         (ROOT / "released").touch()
-        command.wait()
+        command.wait(60)
         return True, wait_until(lambda: holder.poll() is not None or is_stopped(holder))
-    command.send_signal(signal.SIGINT)
-    command.wait()
-    return True, wait_until(lambda: is_stopped(holder), timeout_s=2)
+    os.killpg(command.pid, signal.Signals[sys.argv[1]])
+    command.wait(60)
+    return True, wait_until(lambda: is_stopped(holder), timeout_s=10)
 
 
 run_comparison(compute_results)
