@@ -1,0 +1,113 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their measurements, and what failed. A file describes its own time,
+so a later one may replace its design. [bugs/](bugs) has one file for each bug, fixed or open.
+
+## Engine
+
+- [Ancestry: chain labels or interval sets](ancestry-index.md)
+- [One bulk merge for any graph](bulk-layers.md)
+- [Chunk codec and size](codec.md)
+- [Queries whose cost follows their answer](command-costs.md)
+- [Defining and finding conflicts](conflict-detection.md)
+- [What a document keeps in memory](document-caches.md)
+- [Chunks of format 2](format-2-chunks.md)
+- [Keystroke times in the files part](keystroke-times.md)
+- [Conflicts by line, and the three-way check](line-conflicts.md)
+- [The merge engine](merge-engine.md)
+- [Offsets in UTF-8 and UTF-16](offset-units.md)
+- [Reading forks without merging them](overlay.md)
+- [The index under the memory budget](paged-index.md)
+- [Text outside the pieces, and one memory budget](paged-text.md)
+- [Reading a snapshot without loading it](reading-snapshots.md)
+- [The cost of each short run](short-runs.md)
+- [When snapshots are written](snapshot-scheduling.md)
+- [Snapshots: one weave for each file](snapshots.md)
+- [Histories that took quadratic time](superlinear-cases.md)
+
+## Local store
+
+- [Local store: payloads, locking and fsync](local-store.md)
+- [The local store as an append-only log](log-store.md)
+- [Checking the migration from format 1](migration.md)
+- [Opening a store without reading its history](opening-a-store.md)
+- [Flipped bits in a client store](store-integrity.md)
+
+## Sync and the storm
+
+- [The full agent storm](agent-storm.md)
+- [Blobs in pieces, spread over shards](blob-pieces.md)
+- [A log of delta ranges, read and rewritten by jobs](delta-ranges.md)
+- [Which versions replicas compare](divergence-detection.md)
+- [Storm fan-out: who merges](fan-out.md)
+- [Fleet traffic: CPU for each upload, failover and scale-out](fleet.md)
+- [Any node as an entry point](forwarding.md)
+- [The cost of a live upload](live-upload-cost.md)
+- [Recovery on slow disks](overload.md)
+- [Probes instead of timeouts](probes.md)
+- [Round trips and slow links](slow-links.md)
+- [Storm downloads: who sends, and how much at once](storm-downloads.md)
+- [What a storm's merge costs one replica](storm-merge-cost.md)
+- [Storm pacing: other threads' latency](storm-pacing.md)
+- [The upload phase of the `mixed` storm](storm-uploads.md)
+- [Cursors, negotiation and failure detection](sync-protocol.md)
+
+## Cluster
+
+- [Tokens and peer authentication](access-control.md)
+- [Online backup without a snapshot](backup.md)
+- [Slow and dead nodes](degraded-nodes.md)
+- [Election timing and the Raft library](elections.md)
+- [Identity of processes, histories and clusters](identity.md)
+- [Node memory during large uploads](node-memory.md)
+- [Node storage: a log and a small log-structured store](node-storage.md)
+- [Placing replicas and leaders](placement.md)
+- [Recovery from old and empty disks](recovery.md)
+- [Text and restorers after a restore](restored-text.md)
+- [Sockets and threads around one node thread](server-transport.md)
+- [Shard transfer and log retention](shard-transfer.md)
+
+## Working directories
+
+- [Admission: which new files are recorded](admission.md)
+- [One commit imported by several checkouts](concurrent-imports.md)
+- [Turning a saved file into splices](diffing-saved-files.md)
+- [One edit that two directories record](duplicate-edits.md)
+- [The merge base of `cdg export git`](export-merge-base.md)
+- [Deciding which hunks to hold](gate.md)
+- [Labelling git's changes by blob ID](git-labels.md)
+- [Recording holds](holds.md)
+- [Keeping git's changes in their own checkout](owners-and-guests.md)
+- [A paused process must fail no other command](paused-processes.md)
+- [State for a repository, and asking git what a file is](repository-state.md)
+- [Where the branch of a git worktree starts](worktree-start-version.md)
+- [Writing remote changes to a directory in use](writing-remote-changes.md)
+
+## Causes, blame and search
+
+- [What blame needs as evidence](blame-evidence.md)
+- [Causes need proof, and inputs need a completed call](causes-and-proofs.md)
+- [Causes from evidence](causes-from-evidence.md)
+- [Recording keystrokes from an editor](editor-evidence.md)
+- [Capturing edits from agent hooks](hook-capture.md)
+- [Finding the origin of restored and moved text](origins.md)
+- [The project index](project-index.md)
+- [The web viewer](web-viewer.md)
+
+## Redaction
+
+- [Erasing a shared blob](blob-erasure.md)
+- [Quarantine instead of guessing which text is secret](quarantine.md)
+- [Delivering a redaction before its placeholders](redaction-order.md)
+- [Searching a project on the nodes](redaction-scan.md)
+- [Finding what to redact](redaction-search.md)
+- [Blobs that cannot be verified](unverified-blobs.md)
+
+## Tests and measurements
+
+- [Checking the promises from outside](audit.md)
+- [Baseline](baseline.md)
+- [How the benchmarks get and check their answers](benchmark-method.md)
+- [What the fixes after 0.3 cost](cost-of-fixes.md)
+- [Simulator: what it found, and whether its checks work](simulator.md)
+- [Checking working directories against a ledger](workflow-ledger.md)
