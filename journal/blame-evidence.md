@@ -12,7 +12,7 @@ to evidence that was too strict: a commit's date, and a reviewer's change of one
 | --- | --- |
 | Replace whole lines | Not built: unchanged characters would get a new cause, and concurrent edits of one line would double it. |
 | Keep a token only if its old and new line are each other's best match, or one is a split or join of the other | Fixes `N = 30` to `N = 60`, `P = 30`. It still failed with the two new lines swapped, because a minimal diff prefers the two tokens `= 30` to `N`. |
-| Also match first the words that start one line on each side (**chosen**) | Fixes both. A block whose matches all lie in such line pairs keeps its earlier diff. |
+| Also match first the words that start one line on each side (**chosen**) | Fixes both. With one word it still failed behind `const` or `self`, so up to three count. A block whose matches all lie in such line pairs keeps its earlier diff. |
 
 ## Moves
 

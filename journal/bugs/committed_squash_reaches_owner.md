@@ -1,6 +1,6 @@
 # A guest's squash merge that is committed before a scan changes the owner's files
 - Status: open
-- Kind: other
+- Kind: wrong answers
 - Known issue: If a guest commits `git merge --squash` or `git cherry-pick -n` before any scan, the merged lines of a file reach the owner when the guest also edited that file, one side renamed it, both sides share a change in it, or the merged git branch is already deleted
 - Advice: Run `cdg status` before `git commit`
 - Scripts: `committed_squash_reaches_owner`

@@ -47,30 +47,51 @@ impl TokenLines {
     }
 }
 
-/// Lists each word that starts exactly one line of `tokens`, with its index.
-fn index_line_starts<'a>(tokens: &[&'a str]) -> FxHashMap<&'a str, Option<usize>> {
-    let (mut starts, mut is_line_start) = (FxHashMap::default(), true);
-    for (index, &token) in tokens.iter().enumerate() {
-        if is_line_start && is_word(token) {
-            starts
-                .entry(token)
-                .and_modify(|repeated| *repeated = None)
-                .or_insert(Some(index));
+/// Maps the first `N` words of each line to their indexes, or to `None` if several lines start so.
+fn index_line_starts<'a, const N: usize>(
+    tokens: &[&'a str],
+) -> FxHashMap<[&'a str; N], Option<[usize; N]>> {
+    let (mut starts, mut offset) = (FxHashMap::default(), 0);
+    for line in tokens.split_inclusive(|token| token.contains('\n')) {
+        let range = offset..offset + line.len();
+        offset = range.end;
+        let mut indexes = range
+            .skip_while(|&index| tokens[index].trim_start().is_empty())
+            .peekable();
+        if indexes.peek().is_some_and(|&index| is_word(tokens[index])) {
+            let words = indexes.filter(|&index| is_word(tokens[index])).take(N);
+            if let Ok(indexes) = <[usize; N]>::try_from(Vec::from_iter(words)) {
+                let entry = starts.entry(indexes.map(|index| tokens[index]));
+                entry
+                    .and_modify(|repeated| *repeated = None)
+                    .or_insert(Some(indexes));
+            }
         }
-        is_line_start = token.contains('\n') || (is_line_start && token.trim_start().is_empty());
     }
     starts
 }
 
+fn match_first_words<const N: usize>(old: &[&str], new: &[&str]) -> Vec<(usize, usize)> {
+    let new_starts = index_line_starts::<N>(new);
+    let starts = index_line_starts::<N>(old).into_iter();
+    let pairs = starts.filter_map(|(words, indexes)| indexes.zip(*new_starts.get(&words)?));
+    pairs
+        .flat_map(|(old, new)| old.into_iter().zip(new))
+        .collect()
+}
+
 /// Returns the ascending token indexes of the words that start one line on each side, such as the name
-/// in an assignment. There are none if those lines have changed their order.
+/// in an assignment, or a keyword and that name. There are none if those lines have changed their order.
 pub(super) fn match_line_starts(old: &[&str], new: &[&str]) -> Vec<(usize, usize)> {
-    let new_starts = index_line_starts(new);
-    let starts = index_line_starts(old).into_iter();
-    let mut matches =
-        Vec::from_iter(starts.filter_map(|(word, index)| index.zip(*new_starts.get(word)?)));
+    let mut matches = [
+        match_first_words::<1>(old, new),
+        match_first_words::<2>(old, new),
+        match_first_words::<3>(old, new),
+    ]
+    .concat();
     matches.sort_unstable();
-    if !matches.is_sorted_by_key(|(_, new_index)| new_index) {
+    matches.dedup();
+    if !matches.is_sorted_by(|left, right| left.0 < right.0 && left.1 < right.1) {
         matches.clear();
     }
     matches

@@ -1,10 +1,10 @@
 """One edit changes a line's value, and inserts before it a line with the same first word and the
-old value. Blame names the earlier prompt, as exact, for the new line's value.
+old value. Blame must name that edit's prompt for the new line's value.
 The control inserts the new line after the changed one.
 """
 
 # /// cases
-# default = { duration_s = 1, failure = 'got .*FIRST' }
+# default = { duration_s = 1 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

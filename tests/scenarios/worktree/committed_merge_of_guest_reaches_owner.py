@@ -5,8 +5,8 @@ removes a committed file. --control scans before the commit.
 """
 
 # /// cases
-# removal = { duration_s = 3, failure = 'got False$' }
-# squash = { duration_s = 3, failure = 'got False$' }
+# removal = { duration_s = 3 }
+# squash = { duration_s = 3 }
 # ///
 
 import sys
