@@ -140,9 +140,15 @@ and [a lost link](bugs/held_move_loses_prompt.md) (1035, and seed 18). In seed 1
 a killed sync and the acceptance of a held removal. It passed twice on a later commit, and is not diagnosed.
 Seed 45 resurrected a line in three of four runs before the last of those fixes, and in none of five after it; its cause was not established.
 
-Of the next 148 seeds, from 2000, six failed. Seed 2021 is [a silent loss](bugs/copy_publishes_held_truncation.md). Seeds 2024 and 2041 lost a link, and 2032
-and 2109 doubled a line after a rename; none of these is diagnosed. In 2077 a fork's edit was merged into a file whose removal was held, which the ledger
-probably mistakes for a loss.
+Of the next 229 seeds, from 2000, 13 failed:
+
+| Seeds | Check | Finding |
+| --- | --- | --- |
+| 2021 | Lost | [A silent loss](bugs/copy_publishes_held_truncation.md), which is open |
+| 2077, 2187, 2208 | Lost | The ledger's fault. A fork's edit was merged into a file whose removal was held, and it expected the line on disk. |
+| 2172 | Resurrected | In a copy. Not diagnosed. |
+| 2032, 2109, 2196, 2227 | Doubled | Not diagnosed. The first two follow a rename. |
+| 2024, 2041, 2155, 2199 | Not linked | Not diagnosed |
 
 The ledger itself was wrong four more times. Each report concerned a conflict or a hold that the user saw: a dropped half of a move doubles the line,
 git can create a file anew beside one that a conflict revives, a revived file has its last recorded lines, and an agent's git command does cause what it restores.

@@ -260,9 +260,12 @@ impl Workflow {
             output.status.success() || String::from_utf8_lossy(&output.stdout).contains("CONFLICT"),
             "{output:?}"
         );
-        lines
+        // A held removal keeps its file off the disk. Its patch then shows the merged line.
+        let holds = self.checkouts[index].run_json("conflicts")["holds"].to_string();
+        let shown_lines = lines
             .iter()
-            .for_each(|line| self.expectations[index].add_line(line));
+            .filter(|line| !holds.contains(&format!("-{line}")));
+        shown_lines.for_each(|line| self.expectations[index].add_line(line));
     }
 }
 
