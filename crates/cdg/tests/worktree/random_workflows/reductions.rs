@@ -1,6 +1,9 @@
-//! Failures of random workflows, reduced to their necessary steps.
+//! Failures of random workflows, reduced to their necessary steps, or else as seeds.
 
-use crate::fixture::Checkout;
+use cdg_testkit::Cluster;
+
+use super::{can_restart, run_seed};
+use crate::fixture::{BINARY, Checkout};
 use crate::owners::{create_origin, create_pair, sync_all};
 
 const PROMPT: &str = "Add the discount";
@@ -67,4 +70,31 @@ fn a_line_that_moves_back_to_its_committed_path_is_no_partial_restore() {
     sync_all(&checkouts);
     assert_eq!(guest.get_branch(), "main");
     assert!(guest.read_file("tax.py").ends_with("/ 100\n"));
+}
+
+fn check_seed(seed: u64) {
+    let cluster = Cluster::start(BINARY, 1).unwrap();
+    run_seed(&cluster.get_endpoint(), seed, can_restart())
+        .unwrap_or_else(|steps| panic!("{steps}"));
+}
+
+/// An open bug: `journal/bugs/workflow_resurrects_line.md`.
+#[test]
+#[should_panic(expected = "resurrected: ")]
+fn a_deleted_line_stays_deleted_beside_a_copied_checkout() {
+    check_seed(2172);
+}
+
+/// An open bug: `journal/bugs/workflow_doubles_line.md`.
+#[test]
+#[should_panic(expected = "doubled: ")]
+fn a_line_is_not_doubled() {
+    check_seed(2032);
+}
+
+/// An open bug: `journal/bugs/workflow_loses_prompt.md`.
+#[test]
+#[should_panic(expected = "not linked to its prompt")]
+fn an_agents_line_keeps_its_prompt() {
+    check_seed(2024);
 }
