@@ -42,7 +42,7 @@ pub use query::{
     SearchedBlobs, StateHash, TextBounds, TextFragment, Timeline,
 };
 pub use source::Source;
-pub use tree::FileEntry;
+pub use tree::{FileEntry, MAX_NAME_BYTES};
 
 /// Starts the name of each branch on which a working directory holds changes back from another
 /// branch. Such a branch ends with a message, or when it is merged.

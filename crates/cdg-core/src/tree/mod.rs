@@ -18,6 +18,7 @@ pub(crate) use self::paths::list_parent_directories;
 use crate::cache::Loader;
 use crate::index::{ImportRecord, Index};
 use crate::{Error, Result, Source};
+pub use paths::MAX_NAME_BYTES;
 
 /// Estimates how many runs lie between two versions.
 const TYPICAL_RUN_LENGTH: u32 = 64;

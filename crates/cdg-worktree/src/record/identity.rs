@@ -185,8 +185,10 @@ impl Recorder<'_> {
             self.state.is_source_name_shared = true;
             self.state.directory_id = Some(generate_id());
             self.state.start_version = Frontier::default();
-            // The holds belong to the original. Their changes are found again.
-            self.state.holds.clear();
+            // The holds belong to the original. Their changes are found again, possibly in a spool
+            // entry that predates the copy, and must be held again.
+            let holds = std::mem::take(&mut self.state.holds);
+            (self.state.inherited_hold_paths).extend(holds.into_iter().flat_map(|hold| hold.paths));
             // A store that was only replaced has no original directory.
             let identity = identify_directory(self.capture.get_layout().get_thread_directory())?;
             let creation_time = identity
@@ -336,12 +338,15 @@ impl Recorder<'_> {
 
     /// Call this after a complete scan. Once that is recorded, a copy's changes are ordinary edits.
     pub fn finish_copy(&mut self) -> Result<()> {
-        if (self.state.copied_version.is_some() || self.state.copy_time_ms.is_some())
+        if (self.state.copied_version.is_some()
+            || self.state.copy_time_ms.is_some()
+            || !self.state.inherited_hold_paths.is_empty())
             && self.capture.get_database().list_spooled_paths()?.is_empty()
         {
             self.update_state(|state| {
                 (state.copied_version, state.copy_time_ms) = (None, None);
                 state.is_base_lost = false;
+                state.inherited_hold_paths.clear();
             })?;
         }
         Ok(())

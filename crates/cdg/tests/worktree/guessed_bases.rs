@@ -193,3 +193,26 @@ fn a_copy_holds_its_removal_of_a_file_that_was_moved_elsewhere() {
     copy.remove_file("tax.py");
     assert_hold(&copy, &owner, true);
 }
+
+#[test]
+fn a_copy_holds_its_originals_held_deletion_in_an_inherited_spool_entry() {
+    let source = Checkout::create_repository();
+    source.write_file("list", format_lines("a b c d e f"));
+    source.commit_all();
+    source.init_thread();
+    source.run_shell("cp -a . ../original; sed -i '5,$d' ../original/list");
+    let original = source.get_sibling("original");
+    assert_eq!(original.list_held_paths(), ["list"]);
+    (original.start_agent("claude")).run_shell("t1", "sed -i '1a new' list");
+    // An entry in the same clock tick as the copy would count as the copy's own scan.
+    original.run_shell("sleep 0.05; cp -a . ../copy");
+    let copy = source.get_sibling("copy");
+    // The copy lists the hold of its original beside its own.
+    assert_eq!(copy.list_held_paths(), ["list", "list"]);
+    assert_eq!(
+        copy.run_cdg("show HEAD:list"),
+        format_lines("a new b c d e f")
+    );
+    resolve_holds(&copy, false);
+    assert_eq!(copy.read_file("list"), format_lines("a new b c d e f"));
+}

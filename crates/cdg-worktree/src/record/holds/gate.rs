@@ -10,7 +10,7 @@ use cdg_gate::{
 use cdg_graph::{DeltaId, Frontier};
 
 use super::candidates::{Candidate, is_binary, list_file_changes};
-use super::paths::{PathMap, remove_collision_suffix};
+use super::paths::{PathMap, compute_collision_key, remove_collision_suffix};
 use crate::diff::{Replacement, read_segments};
 use crate::disk::content::FileContent;
 use crate::error::Result;
@@ -222,13 +222,16 @@ impl Recorder<'_> {
             (entry.as_ref()).map(|entry| document.list_file_writes(context.base, entry.file));
         let writes = writes.transpose()?.unwrap_or_default();
         let has_received_splice = provenance.has_received_splice(&writes)?;
+        // A copy's disk still has the deletions that its original holds, whichever scan reports them.
+        let is_after_restart = facts.is_after_restart
+            || (update.list_paths()).any(|path| self.state.inherited_hold_paths.contains(path));
         let mut protection = FileProtection {
             has_received_content: has_received_splice
                 || provenance.is_received(writes.creation)?
                 || provenance.is_received(writes.blob)?,
             has_received_path: provenance.is_received(writes.rename)?,
             has_received_mode: provenance.is_received(writes.mode)?,
-            is_after_restart: facts.is_after_restart,
+            is_after_restart,
             ..FileProtection::default()
         };
         let vacating_deltas = get_claimed_path(update).map(|path| &context.vacating_deltas[path]);
@@ -257,7 +260,7 @@ impl Recorder<'_> {
         let baselines = Vec::from_iter(baselines.filter_map(FileContent::as_mergeable_text));
         let has_hunks = update.new.is_some() && !is_binary(update);
         let is_unprotected = !has_received_splice
-            && !facts.is_after_restart
+            && !is_after_restart
             && baselines.is_empty()
             && candidate.earlier_hold.is_none();
         if let Some(entry) = entry.filter(|_| has_hunks && !is_unprotected) {
@@ -271,7 +274,7 @@ impl Recorder<'_> {
                 segments: &segments,
                 held_text: candidate.earlier_hold.as_ref().map(|hold| &*hold.text),
                 baselines: &baselines,
-                is_after_restart: facts.is_after_restart,
+                is_after_restart,
             };
             let partition = partition_hunks(new, &protection, &candidate.proofs);
             if let Some(reason) = partition.find_hold_reason() {
@@ -311,12 +314,12 @@ fn hold_dependent_paths(candidates: &[Candidate], decisions: &mut [Decision]) ->
     });
     let claims = PathMap::from_iter(claims);
     // A hold that ends a collision renames the other files in it, which would compete with their holds.
-    let mut collisions = BTreeMap::<&str, Vec<usize>>::new();
+    let mut collisions = BTreeMap::<_, Vec<usize>>::new();
     for (index, Candidate { update, .. }) in candidates.iter().enumerate() {
         let path = update.old.as_ref().map_or("", |(path, _)| path);
         if remove_collision_suffix(path) != path {
             collisions
-                .entry(remove_collision_suffix(path))
+                .entry(compute_collision_key(path))
                 .or_default()
                 .push(index);
         }
@@ -344,7 +347,7 @@ fn hold_dependent_paths(candidates: &[Candidate], decisions: &mut [Decision]) ->
             join_groups(&mut groups, [index, other]);
         }
         for &other in collisions
-            .list_conflicts(remove_collision_suffix(path))
+            .list_conflicts(&compute_collision_key(path))
             .into_iter()
             .flatten()
         {

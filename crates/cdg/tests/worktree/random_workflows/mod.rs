@@ -325,9 +325,7 @@ fn a_moved_line_whose_deletion_is_held_keeps_its_prompt() {
     run_seed(&cluster.get_endpoint(), 18, can_restart()).unwrap_or_else(|steps| panic!("{steps}"));
 }
 
-/// An open bug: `journal/bugs/copy_publishes_held_truncation.md`.
 #[test]
-#[should_panic(expected = "lost: base_")]
 fn a_copy_does_not_publish_a_truncation_that_its_original_holds() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
     run_seed(&cluster.get_endpoint(), 2021, can_restart())
