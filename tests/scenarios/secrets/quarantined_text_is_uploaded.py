@@ -3,13 +3,15 @@
 The author replaces the suffix of a key that a teammate redacts meanwhile, which quarantines `keys`.
 
 `edit`: an agent's Edit call quotes the quarantined line. --control quotes another line.
+`grep`: an agent's shell call searches the file for the erased text. --control searches for `B`.
 `read`: an agent's shell call prints the file, which is not recorded. --control prints app.py.
 `next_thread`: the line is copied to another file in the next thread. --control stays in the thread.
 `restored`: an editor saves its outdated buffer after `cdg restore`. --control omits the restore.
 """
 
 # /// cases
-# edit = { duration_s = 3, failure = 'got .*a message' }
+# edit = { duration_s = 3 }
+# grep = { duration_s = 3 }
 # next_thread = { duration_s = 3, failure = 'got .*app.py' }
 # read = { duration_s = 3 }
 # restored = { duration_s = 3 }
@@ -44,6 +46,8 @@ def compute_results(variant):
     if variant == "edit":
         line = "B = 2\n" if IS_CONTROL else LINE
         author.run_edit_call("keys", line, line + "C = 3\n")
+    elif variant == "grep":
+        author.run_shell_call(f"cd . && grep {'B' if IS_CONTROL else SECRET} ./keys")
     elif variant == "read":
         path = "app.py" if IS_CONTROL else "keys"
         call = {"tool_name": "Bash", "tool_use_id": "t1", "tool_input": {"command": f"cat {path}"}}

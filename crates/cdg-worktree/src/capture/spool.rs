@@ -112,7 +112,8 @@ impl Database {
     /// The file of the event `id` must exist.
     pub fn append_event(&self, id: EventId, event: &HookEvent, text: &str) -> Result<()> {
         // The file predates the inspection, whose evidence may be gone when the database is lost.
-        if matches!(&event.kind, EventKind::ToolEnd(call) if call.unrecorded_path.is_some()) {
+        if matches!(&event.kind, EventKind::ToolEnd(call) if call.unrecorded_path.is_some() || call.names_private_file)
+        {
             self.event_files.write_event(id, event, text)?;
         }
         let time_ms = self.event_files.touch_event(id)?;

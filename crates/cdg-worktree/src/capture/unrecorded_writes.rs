@@ -70,8 +70,8 @@ impl Capture {
         Ok(())
     }
 
-    /// Sets `unrecorded_path`, `has_unsearched_files` and `may_hide_private_file` of `call` from the
-    /// changes since `start_time_ms`.
+    /// Sets `unrecorded_path`, `has_unsearched_files`, `names_private_file` and `may_hide_private_file`
+    /// of `call` from the changes since `start_time_ms`.
     pub fn inspect_call(&self, call: &mut ToolCall, start_time_ms: u64, input: &str) -> Result<()> {
         let (root, names) = (self.layout.get_root(), list_arguments(input, ".-"));
         call.has_unsearched_files = !self.visit_ignored_changes(
@@ -95,7 +95,7 @@ impl Capture {
             call.unrecorded_path = self.find_scanned_removal(start_time_ms)?;
         }
         if call.unrecorded_path.is_none() {
-            call.unrecorded_path = self.find_named_file(&call.directory, input)?;
+            call.names_private_file |= self.find_named_file(&call.directory, input)?.is_some();
         }
         call.may_hide_private_file |=
             !call.leaves_written_files && self.has_directory_change(start_time_ms)?;
@@ -124,6 +124,19 @@ impl Capture {
             }
         }
         Ok(None)
+    }
+
+    /// Returns whether `call` writes one of the thread's `paths`, or its `input` names one.
+    pub fn names_any_path(&self, call: &ToolCall, input: &str, paths: &[String]) -> bool {
+        if paths.is_empty() {
+            return false;
+        }
+        let arguments = list_path_candidates(input);
+        let bases = list_directories(self.layout.get_root().join(&call.directory), input);
+        let named_paths = (bases.iter())
+            .flat_map(|base| arguments.iter().map(|argument| base.join(argument)))
+            .filter_map(|path| self.layout.get_thread_path(&path).ok());
+        (call.paths.iter().cloned().chain(named_paths)).any(|path| paths.contains(&path))
     }
 
     /// Returns an ignored or filtered file that an inspected `call` may have written.

@@ -131,6 +131,7 @@ impl Delivery<'_> {
         {
             call.unrecorded_path = call.unrecorded_path.take().or(other.unrecorded_path);
             call.may_hide_private_file |= other.may_hide_private_file;
+            call.names_private_file |= other.names_private_file;
             call.proxy_roots.extend(proxy_roots);
         }
         Ok(())

@@ -116,6 +116,9 @@ pub struct ToolCall {
     /// The call may have written a private file and removed it again, where nothing observed it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_hide_private_file: bool,
+    /// The input names a private file, which any of its parameters may quote.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub names_private_file: bool,
     /// How many lines of the call's text, after the tool's name, hold a shell's command.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub command_line_count: Option<usize>,

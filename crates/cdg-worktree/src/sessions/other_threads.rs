@@ -121,6 +121,7 @@ impl SessionWriter<'_, '_> {
                 sessions: &mut Sessions::default(),
                 capture: self.capture,
                 user: self.user,
+                quarantined_paths: &[],
             };
             writer.extend_message(message, input)
         })?;

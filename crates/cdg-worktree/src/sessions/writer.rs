@@ -11,4 +11,6 @@ pub struct SessionWriter<'a, 'document> {
     pub sessions: &'a mut Sessions,
     pub capture: &'a Capture,
     pub user: &'a str,
+    /// The files with redacted text on disk. A call that names one loses its input.
+    pub quarantined_paths: &'a [String],
 }

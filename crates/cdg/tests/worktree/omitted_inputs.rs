@@ -199,6 +199,21 @@ fn naming_a_private_file_omits_the_input() {
 }
 
 #[test]
+fn naming_a_private_file_keeps_the_public_words_of_each_parameter() {
+    let checkout = create_checkout();
+    checkout.write_file(".env", format!("KEY={SECRET}\n"));
+    let command = format!(". ./.env && grep {SECRET} .env");
+    let input = json!({ "command": command, "description": format!("check {SECRET}") });
+    let agent = checkout.start_agent("claude");
+    (agent.with_call("t1", "Bash", input)).run_call(|| {
+        assert!(!checkout.run_cdg("log").contains(SECRET));
+    });
+    let log = checkout.run_cdg("log");
+    let expected = "command: . ./.env && grep [omitted] .env\n    description: check [omitted]";
+    assert!(log.contains(expected) && !log.contains(SECRET), "{log}");
+}
+
+#[test]
 fn common_spellings_of_credentials_are_masked() {
     let checkout = Checkout::create_thread();
     let templates = [

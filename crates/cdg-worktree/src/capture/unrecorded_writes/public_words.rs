@@ -1,8 +1,8 @@
 //! Reduces the input of a call to the words that are no secret.
 //!
 //! It applies if the call may have written part of its input to a private file and removed that again,
-//! and nothing shows whether it has. A word stays only on evidence that it is public, so missing
-//! evidence costs a word and never reveals one.
+//! and nothing shows whether it has, or if it names a private file, which it may quote. A word stays
+//! only on evidence that it is public, so missing evidence costs a word and never reveals one.
 
 use std::collections::HashSet;
 use std::fs;
@@ -19,7 +19,9 @@ use crate::hooks::shell_commands::list_command_names;
 use crate::hooks::shell_paths::{list_directories, list_path_candidates};
 
 const PLACEHOLDER: &str = "[omitted]";
-const NOTE: &str = "\nInput omitted in part: the call may have written and removed a private file.";
+const REMOVAL_NOTE: &str =
+    "\nInput omitted in part: the call may have written and removed a private file.";
+const NAMING_NOTE: &str = "\nInput omitted in part: the call names a private file.";
 /// The words of this many bytes of recorded files are compared.
 const MAX_SAMPLE_BYTES: usize = 4 << 20;
 const MAX_FILE_SAMPLE_BYTES: u64 = 256 << 10;
@@ -105,7 +107,8 @@ impl Capture {
     }
 
     /// Returns the `text` of `call` with only the public words of what its program has received: those of
-    /// recorded files, the names of programs and files, and short options.
+    /// recorded files, the names of programs and files, and short options. If `call` names a private file,
+    /// its other parameters, such as the description, are reduced too.
     pub fn omit_unpublished_words(&self, call: &ToolCall, text: &str) -> Result<String> {
         let mut lines = Vec::from_iter(text.split('\n').map(str::to_owned));
         let end = (call.command_line_count).map_or(lines.len(), |count| lines.len().min(count + 1));
@@ -117,6 +120,10 @@ impl Capture {
         let public_words = HashSet::<_>::from_iter(
             (public_texts.chain([COMMON_WORDS, &sample])).flat_map(list_words),
         );
+        let (end, note) = match call.names_private_file {
+            true => (lines.len(), NAMING_NOTE),
+            false => (end, REMOVAL_NOTE),
+        };
         for line in &mut lines[1..end] {
             *line = omit_arguments(line, |start, word| {
                 public_words.contains(word) || is_short_option(line, start, word)
@@ -126,7 +133,7 @@ impl Capture {
         Ok(if reduced == text {
             reduced
         } else {
-            reduced + NOTE
+            reduced + note
         })
     }
 }

@@ -190,6 +190,7 @@ impl Recorder<'_> {
             write(&mut SessionWriter {
                 transaction,
                 sessions: &mut state.sessions,
+                quarantined_paths: &state.quarantine.list_paths(),
                 capture,
                 user,
             })
