@@ -154,7 +154,6 @@ impl RuleSource {
             } => {
                 let mut text = DEFAULT_RULES.to_owned();
                 for file in files {
-                    // The access time of `info/exclude` is evidence of `git clean`.
                     match std::fs::read(file) {
                         Ok(bytes) => text.push_str(
                             String::from_utf8_lossy(&bytes).trim_start_matches('\u{feff}'),

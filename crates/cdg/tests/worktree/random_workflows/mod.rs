@@ -316,18 +316,3 @@ fn no_line_is_lost_resurrected_doubled_leaked_or_wrongly_linked() {
     });
     assert_eq!(failed_seeds.into_inner().unwrap(), [0u64; 0]);
 }
-
-/// An open bug: `journal/bugs/held_move_loses_prompt.md`.
-#[test]
-#[should_panic(expected = "not linked to its prompt")]
-fn a_moved_line_whose_deletion_is_held_keeps_its_prompt() {
-    let cluster = Cluster::start(BINARY, 1).unwrap();
-    run_seed(&cluster.get_endpoint(), 18, can_restart()).unwrap_or_else(|steps| panic!("{steps}"));
-}
-
-#[test]
-fn a_copy_does_not_publish_a_truncation_that_its_original_holds() {
-    let cluster = Cluster::start(BINARY, 1).unwrap();
-    run_seed(&cluster.get_endpoint(), 2021, can_restart())
-        .unwrap_or_else(|steps| panic!("{steps}"));
-}

@@ -72,29 +72,46 @@ fn a_line_that_moves_back_to_its_committed_path_is_no_partial_restore() {
     assert!(guest.read_file("tax.py").ends_with("/ 100\n"));
 }
 
-fn check_seed(seed: u64) {
+/// Returns `None` on a machine without user namespaces, where a seed has other steps.
+fn run_pinned_seed(seed: u64) -> Option<Result<(), String>> {
     let cluster = Cluster::start(BINARY, 1).unwrap();
-    run_seed(&cluster.get_endpoint(), seed, can_restart())
-        .unwrap_or_else(|steps| panic!("{steps}"));
+    can_restart().then(|| run_seed(&cluster.get_endpoint(), seed, true))
 }
 
-/// An open bug: `journal/bugs/workflow_resurrects_line.md`.
+/// The expected failure of an open bug, whose file in `journal/bugs` is `bug`.
+#[track_caller]
+fn expect_failure(bug: &str, seed: u64, expected_reason: &str) {
+    if let Some(result) = run_pinned_seed(seed) {
+        let Err(steps) = result else {
+            panic!("seed {seed} passes; is {bug} fixed?");
+        };
+        assert!(steps.starts_with(expected_reason), "{steps}");
+    }
+}
+
 #[test]
-#[should_panic(expected = "resurrected: ")]
+fn a_copy_does_not_publish_a_truncation_that_its_original_holds() {
+    if let Some(Err(steps)) = run_pinned_seed(2021) {
+        panic!("{steps}");
+    }
+}
+
+#[test]
+fn a_moved_line_whose_deletion_is_held_keeps_its_prompt() {
+    expect_failure("held_move_loses_prompt", 18, "not linked to its prompt");
+}
+
+#[test]
 fn a_deleted_line_stays_deleted_beside_a_copied_checkout() {
-    check_seed(2172);
+    expect_failure("workflow_resurrects_line", 2172, "resurrected: ");
 }
 
-/// An open bug: `journal/bugs/workflow_doubles_line.md`.
 #[test]
-#[should_panic(expected = "doubled: ")]
 fn a_line_is_not_doubled() {
-    check_seed(2032);
+    expect_failure("workflow_doubles_line", 2032, "doubled: ");
 }
 
-/// An open bug: `journal/bugs/workflow_loses_prompt.md`.
 #[test]
-#[should_panic(expected = "not linked to its prompt")]
 fn an_agents_line_keeps_its_prompt() {
-    check_seed(2024);
+    expect_failure("workflow_loses_prompt", 2024, "not linked to its prompt");
 }
