@@ -400,6 +400,12 @@ impl Subject {
                 json!({"limit": limit}),
                 json!({"items": conflicts}),
             ),
+            // No benchmark history has a working directory that holds a change.
+            (
+                "list_holds",
+                json!({"branch": "main", "limit": limit}),
+                json!({"count": 0}),
+            ),
             (
                 "get_history_step",
                 json!({"head": head}),
