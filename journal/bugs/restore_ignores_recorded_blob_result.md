@@ -3,6 +3,7 @@
 - Kind: security
 - Known issue: After a restore that lacks a redacted blob, a writer can substitute its content although a node had verified it and stores have kept the result
 - Advice: Back up after a redaction
+- Expected failure: `blobs::a_recorded_result_outlasts_a_change_of_the_cluster_secret`
 - Scripts: none
 - Finder: a model that reviewed the limits and the replaced tests
 - Symptom: A host with another cluster secret received the recorded results of a blob, and then served a writer's forged copy. This was reproduced in the protocol's test harness, not with real nodes.

@@ -3,6 +3,7 @@
 - Kind: security
 - Known issue: A later upload that has a redacted secret whole, as after a paste, can reach other replicas before the scan erases it
 - Advice: Rotate the secret
+- Expected failure: `later_copy_of_secret_is_distributed`
 - Scripts: `later_copy_of_secret_is_distributed`
 - Finder: a model that reviewed the limits and the replaced tests
 - Symptom: A teammate uploaded a file with the secret after the redaction, and the next sync of another checkout wrote it to disk.
