@@ -16,7 +16,7 @@ For both, no disk changes, the guest is told that it has left the branch, and an
 
 import sys
 
-from support.case import IS_CONTROL, run_comparison
+from support.case import IS_CONTROL, require_trigger, run_comparison
 from support.directories import create_shared_checkouts, sync_directories
 from support.holds import assert_departure, assert_hold
 
@@ -46,6 +46,10 @@ def compute_results(variant):
         texts = [directory.read_file("app.py") for directory in (guest, owner)]
         assert_hold(guest, owner, "app.py", *texts, True)
     else:
+        # Git compares whole seconds, so it may not notice a file that is replaced within one.
+        mtime = divmod((guest.root / "app.py").stat().st_mtime_ns, 10**9)
+        entry = guest.run_shell("git ls-files --debug app.py").stdout
+        require_trigger("mtime: {}:{}\n".format(*mtime) in entry, "git did not refresh its index")
         assert_departure(guest, owner, "app.py")
         guest.run_edit_call("app.py", "debug\n", "")
     sync_directories(guest, owner)
