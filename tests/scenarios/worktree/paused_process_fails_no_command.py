@@ -87,9 +87,11 @@ def pause_with_lock(process, checkout, lock_kind, lines):
                 file.write(f"{lines[-1]}\n")
             edit_time = time.monotonic() + 0.2
         time.sleep(random.uniform(0, 0.004))
-        send_signal(process, signal.SIGSTOP)
+        # The parent stops first: if its child stopped between vfork and exec, it never would.
+        os.kill(process.pid, signal.SIGSTOP)
         status = os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         if status.si_code == os.CLD_STOPPED:
+            send_signal(process, signal.SIGSTOP)
             if any(lock_kind in name for name in list_locked_paths(process.pid)):
                 return process
             send_signal(process, signal.SIGCONT)
