@@ -1,6 +1,5 @@
 //! The commands that work directly on a local store: `rpc`, `verify` and `redact`.
 
-mod download;
 mod redact;
 mod rpc;
 mod verify;

@@ -3,11 +3,11 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
+use cdg_api::download_only_store::DownloadOnlyStore;
 use cdg_client::sync::{ServerConfig, SyncDriver, SyncTimeout};
 use cdg_client::{Store, VerifyReport, verify_store};
 
 use super::StoreArgument;
-use super::download::DownloadOnlyStore;
 use crate::worktree::output::escape_controls;
 
 const SYNC_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(10));

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
+use cdg_api::blame::CheckoutIndex;
 use cdg_client::Store;
 use cdg_client::sync::{ServerConfig, SyncDriver};
 use cdg_core::ErrorKind;
@@ -12,8 +13,6 @@ use cdg_web::{
 };
 use cdg_worktree::{Layout, start_sync_driver};
 use parking_lot::{Mutex, MutexGuard};
-
-use crate::worktree::CheckoutIndex;
 
 const MAX_OPEN_THREAD_COUNT: usize = 8;
 
@@ -185,7 +184,7 @@ fn create_origin_sources(layout: &Layout) -> OriginSources {
     let layout = layout.clone();
     OriginSources {
         import_tracer: Some(create_import_tracer(layout.clone())),
-        index: CheckoutIndex::find_current().map(|index| Box::new(index) as _),
+        index: CheckoutIndex::find(".".as_ref()).map(|index| Box::new(index) as _),
         has_thread: Some(Box::new(move |thread| {
             layout.find_store_directory(thread).is_some()
         })),

@@ -1,384 +1,98 @@
-//! `cdg blame`: from a character, a line or a file to the messages that caused it.
+//! `cdg blame`.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
-use std::ops::ControlFlow;
-use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use cdg_client::sync::ServerConfig;
-use cdg_client::{Authorship, Document, find_newest_character};
-use cdg_core::{BlameSpan, Unit};
-use cdg_delta::Certainty;
-use cdg_graph::{DeltaId, Frontier};
-use cdg_index::Coverage;
-use cdg_web::Link;
-use cdg_worktree::{OtherThreads, PendingInputs, TracedSpan, Worktree, read_with_transcripts};
-use serde::Serialize;
-use serde_json::json;
-
-use super::arguments::{BlameArguments, Line, Location, list_lines};
-use super::git_blame::{
-    DELETION_NOTE, ImportTracer, IndexedMessages, is_from_git, list_message_chain, run_clone_blame,
+use anyhow::Result;
+use cdg_api::blame::{
+    Blame, BlameOptions, CharacterBlame, CommittedCharacterBlame, CommittedFileBlame, FileBlame,
+    GitCheckout, LinkView, blame_in_clone, blame_in_thread, find_prompt,
 };
-use super::git_history::GitCheckout;
-use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
-use super::output::{Printer, Style, escape_controls, format_time, truncate_text};
+use cdg_api::locations::Location;
+use cdg_api::messages::{MessageView, truncate_text};
+use cdg_client::sync::ServerConfig;
+use cdg_delta::Certainty;
+use cdg_worktree::Worktree;
 
-/// Why a delta was written. Only the first three fields are known if its thread is not on this disk.
-#[derive(Serialize)]
-struct CauseView {
-    thread: Arc<str>,
-    #[serde(flatten)]
-    authorship: Authorship,
-    certainty: Certainty,
-    time: Option<u64>,
-    messages: Vec<MessageView>,
-    candidates: Vec<CandidateView>,
-}
+use super::arguments::LinkArguments;
+use super::messages::{MAX_PREVIEW_LINE_LENGTH, print_message};
+use super::output::{FormatArguments, Printer, Style, escape_controls, format_time, print_warning};
 
-/// A call that may have made a change whose cause is unknown.
-#[derive(Serialize)]
-struct CandidateView {
-    #[serde(flatten)]
-    call: MessageView,
-    /// The first message that led to `call`.
-    prompt: Option<MessageView>,
-}
+const DELETION_NOTE: &str = "The last change of this line deleted text here.";
 
-#[derive(Serialize)]
-struct CharacterBlame<'a> {
-    /// The delta that inserted the character in this thread, or that shortened its line.
-    delta: DeltaId,
-    /// Whether the last change of the line only deleted text.
-    deleted: bool,
-    #[serde(flatten)]
-    origin: CauseView,
-    inferred: bool,
-    /// The cause of `delta`, if that moved, restored or imported the character.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    moved_by: Option<CauseView>,
-    path: &'a str,
-    line: usize,
-    column: u64,
-    offset: u64,
-    version: &'a Frontier,
-    link: String,
-    /// What the project index lacked, if it was asked for text from git and knew no cause.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    coverage: Option<Coverage>,
-}
-
-#[derive(Serialize)]
-struct LineBlame<'a> {
-    #[serde(flatten)]
-    line: Line<'a>,
-    delta: DeltaId,
-    deleted: bool,
-    message: DeltaId,
-    certainty: Certainty,
-    thread: &'a str,
-}
-
-/// A range of a file at one version.
-struct TracedText {
-    thread: Arc<str>,
-    imports: Vec<DeltaId>,
-    insertions: Vec<BlameSpan>,
-    origins: Vec<TracedSpan>,
-    /// One span of length 0 for each whole line whose last change only deleted text.
-    deletions: Vec<TracedSpan>,
-}
-
-/// The last change of a character or a line.
-struct LastChange<'a> {
-    offset: u64,
-    span: &'a TracedSpan,
-    /// `None` if the change is a deletion.
-    insertion: Option<&'a BlameSpan>,
-}
-
-impl LastChange<'_> {
-    fn get_delta(&self) -> DeltaId {
-        (self.insertion).map_or(self.span.origin.character.delta, |insertion| {
-            insertion.delta
-        })
-    }
-}
-
-/// Reads the directory's thread, and the others in which text originates.
-struct Threads {
-    worktree: super::CommandWorktree,
-    others: OtherThreads,
-    /// Messages of threads that are not on this disk.
-    indexed_messages: IndexedMessages,
-    inputs: Arc<PendingInputs>,
+#[derive(clap::Args)]
+pub struct BlameArguments {
+    /// Lines and columns count from 1. A line without a column means its last change, apart from whitespace
+    #[arg(value_name = "FILE[:LINE[:COLUMN]]")]
+    location: String,
+    /// Blame this version instead of the file on disk
+    #[arg(short, long)]
+    revision: Option<String>,
+    /// The project whose threads wrote the committed text [default: that of the thread, of `cdg enable`, or the name of the remote]
+    #[arg(long, env = "CDG_PROJECT")]
+    project: Option<String>,
+    #[command(flatten)]
+    links: LinkArguments,
+    #[command(flatten)]
+    format: FormatArguments,
 }
 
 pub fn run_blame(arguments: BlameArguments) -> Result<()> {
+    let options = BlameOptions {
+        revision: arguments.revision.as_deref(),
+        project: arguments.project.as_deref(),
+        web_url: &arguments.links.web_url,
+        has_spans: arguments.format.json,
+        warn: &print_warning,
+    };
+    let print_blame = |blame: Blame| {
+        arguments
+            .format
+            .print_result(&blame, |printer| match &blame {
+                Blame::Character(blame) => print_character_blame(printer, blame),
+                Blame::File(blame) => print_file_blame(printer, blame),
+                Blame::CommittedCharacter(blame) => print_committed_character(printer, blame),
+                Blame::CommittedFile(blame) => print_committed_file(printer, blame),
+            })
+    };
     let worktree = super::open_worktree_for_reading(Worktree::record_changes);
     if let Err(cdg_worktree::Error::NotInitialized(_)) = worktree
-        && let Ok(checkout) = GitCheckout::find_current()
+        && let Ok(checkout) = GitCheckout::find(".".as_ref())
         && let Some(config) = ServerConfig::find(None)?
     {
-        return run_clone_blame(&arguments, checkout, config);
+        let location = Location::parse_in_checkout(&checkout.root, &arguments.location)?;
+        return print_blame(blame_in_clone(checkout, config, &location, &options)?);
     }
     let mut worktree = worktree?;
-    let mut location = Location::parse(&worktree, &arguments.location)?;
-    let (version, text) = location.read_text(&mut worktree, arguments.revision.as_deref())?;
-    let mut threads = Threads {
-        inputs: worktree.list_pending_inputs()?.into(),
-        indexed_messages: IndexedMessages::new(),
-        others: OtherThreads::new(worktree.get_layout()),
-        worktree,
-    };
-    let path = location.path.as_str();
-    let Some(line) = location.find_line(&text)? else {
-        return print_file_blame(&mut threads, &version, path, &text, &arguments);
-    };
-    let (offset, length) = location.get_range(&line);
-    let selection = String::from_iter(text.chars().skip(offset as usize).take(length as usize));
-    let mut traced = TracedText::load(&mut threads.worktree, &version, path, offset, Some(length))?;
-    if location.column.is_none() {
-        traced.load_deletions(&mut threads.worktree, &version, path, offset, &selection)?;
-    }
-    let change = traced.find_last_change(threads.worktree.get_document(), offset, &selection)?;
-    let LastChange { offset, span, .. } = change;
-    let is_remote = threads.open_document(span.get_thread())?.is_none();
-    let worktree = &mut threads.worktree;
-    let mut coverage = None;
-    if is_from_git(span) {
-        let print_character =
-            |tracer: ImportTracer<'_>| tracer.print_character(&arguments, &location, &line);
-        match ImportTracer::run_optional(
-            &arguments,
-            worktree,
-            &version,
-            path,
-            &text,
-            print_character,
-        ) {
-            Some(ControlFlow::Break(())) => return Ok(()),
-            Some(ControlFlow::Continue(searched)) => coverage = Some(searched),
-            None => {}
-        }
-    } else if is_remote {
-        threads.indexed_messages =
-            ImportTracer::run_optional(&arguments, worktree, &version, path, &text, |tracer| {
-                tracer.fetch_messages([span])
-            })
-            .unwrap_or_default();
-    }
-    let link = Link {
-        thread: Some(&traced.thread),
-        version: &version,
-        path: Some(path),
-        offset: Some(offset),
-        ..Link::default()
-    };
-    let move_insertion =
-        (change.insertion).filter(|insertion| insertion.delta != span.origin.character.delta);
-    let moved_by = move_insertion.map(|insertion| {
-        load_cause(
-            threads.worktree.get_document(),
-            &threads.inputs,
-            insertion.delta,
-            insertion.message,
-        )
-    });
-    let blame = CharacterBlame {
-        link: link.format_url(&arguments.links.web_url),
-        delta: change.get_delta(),
-        deleted: change.insertion.is_none(),
-        origin: threads.load_origin(span)?,
-        inferred: span.origin.certainty == Certainty::Inferred,
-        moved_by: moved_by.transpose()?,
-        path,
-        line: line.number,
-        column: offset - line.offset + 1,
-        offset,
-        version: &version,
-        coverage,
-    };
-    arguments.format.print_result(&blame, |printer| {
-        print_character_blame(printer, &blame, line.text)
-    })?;
-    Ok(())
+    let location = Location::parse(&worktree, &arguments.location)?;
+    print_blame(blame_in_thread(&mut worktree, location, &options)?)
 }
 
-impl TracedText {
-    fn load(
-        worktree: &mut Worktree,
-        version: &Frontier,
-        path: &str,
-        offset: u64,
-        length: Option<u64>,
-    ) -> Result<Self> {
-        let document = worktree.get_document();
-        Ok(Self {
-            imports: document
-                .list_imports(version)?
-                .into_iter()
-                .map(|(delta, _)| delta)
-                .collect(),
-            insertions: document.blame_file(version, path, offset, length, Unit::Scalar)?,
-            origins: worktree.trace_text(version, path, offset, length)?,
-            deletions: Vec::new(),
-            thread: worktree.get_layout().get_thread().into(),
-        })
+fn get_certainty_name(certainty: Certainty) -> &'static str {
+    match certainty {
+        Certainty::Exact => "exact",
+        Certainty::Inferred => "inferred",
+        Certainty::Unknown => "unknown",
     }
-
-    /// `lines` is the text of whole lines from `offset` on.
-    fn load_deletions(
-        &mut self,
-        worktree: &mut Worktree,
-        version: &Frontier,
-        path: &str,
-        offset: u64,
-        lines: &str,
-    ) -> Result<()> {
-        let layout = worktree.get_layout().clone();
-        self.deletions =
-            layout.trace_line_deletions(worktree.get_document(), version, path, offset, lines)?;
-        Ok(())
-    }
-
-    /// `text` starts at `offset`, and is a character or a line.
-    fn find_last_change(
-        &self,
-        document: &Document,
-        offset: u64,
-        text: &str,
-    ) -> Result<LastChange<'_>> {
-        let index = self.deletions.partition_point(|span| span.offset < offset);
-        if let Some(span) = self.deletions.get(index)
-            && span.offset < offset + text.chars().count() as u64
-        {
-            return Ok(LastChange {
-                offset: span.offset,
-                span,
-                insertion: None,
-            });
-        }
-        let (offset, span) =
-            find_newest_character(document, &self.imports, &self.origins, offset, text)
-                .with_context(|| format!("the file has no character at offset {offset}"))?;
-        let index = (self.insertions).partition_point(|span| span.offset + span.length <= offset);
-        Ok(LastChange {
-            offset,
-            span,
-            insertion: Some(&self.insertions[index]),
-        })
-    }
-}
-
-impl Threads {
-    fn open_document(&mut self, thread: &str) -> Result<Option<&mut Document>> {
-        if self.worktree.get_layout().get_thread() == thread {
-            return Ok(Some(self.worktree.get_document()));
-        }
-        Ok(self
-            .others
-            .open_replica(thread)?
-            .map(|replica| replica.get_document()))
-    }
-
-    /// Returns one of `spans` for each message, in an order in which loading them decodes few chunks.
-    fn select_message_spans<'a>(
-        &mut self,
-        spans: impl Iterator<Item = &'a TracedSpan>,
-    ) -> Vec<&'a TracedSpan> {
-        let spans: HashMap<_, _> = spans.map(|span| (span.origin.message, span)).collect();
-        let mut messages = Vec::from_iter(spans.keys().copied());
-        self.worktree.get_document().sort_for_reading(&mut messages);
-        messages.iter().map(|message| spans[message]).collect()
-    }
-
-    fn list_indexed_messages(&self, span: &TracedSpan) -> Vec<MessageView> {
-        list_message_chain(
-            &self.indexed_messages,
-            span.get_thread(),
-            span.origin.message,
-        )
-        .into_iter()
-        .cloned()
-        .collect()
-    }
-
-    fn load_origin(&mut self, span: &TracedSpan) -> Result<CauseView> {
-        let (origin, certainty) = (&span.origin, span.origin.certainty);
-        let inputs = self.inputs.clone();
-        Ok(match self.open_document(span.get_thread())? {
-            Some(document) => CauseView {
-                certainty,
-                ..load_cause(document, &inputs, origin.character.delta, origin.message)?
-            },
-            None => CauseView {
-                thread: span.get_thread().clone(),
-                authorship: origin.author.clone().into(),
-                certainty,
-                time: None,
-                messages: self.list_indexed_messages(span),
-                candidates: Vec::new(),
-            },
-        })
-    }
-}
-
-fn load_cause(
-    document: &mut Document,
-    inputs: &PendingInputs,
-    delta: DeltaId,
-    message: DeltaId,
-) -> Result<CauseView> {
-    let header = read_with_transcripts(document, |document| document.get_run_header(delta))?;
-    let mut candidates = Vec::new();
-    for candidate in document.list_candidate_causes(delta).to_vec() {
-        let mut chain = MessageView::read_chain(document, inputs, candidate)?.into_iter();
-        let (call, prompt) = (chain.next(), chain.next_back());
-        candidates.extend(call.map(|call| CandidateView { call, prompt }));
-    }
-    let mut authorship = Authorship::read(document.get_source(), delta, header.author)?;
-    let mut messages = MessageView::read_chain(document, inputs, message)?;
-    if document.has_incomplete_cause(delta) {
-        (authorship.author, messages) = (cdg_delta::UNKNOWN_AUTHOR.into(), Vec::new());
-    }
-    Ok(CauseView {
-        thread: document.get_source().get_thread().into(),
-        authorship,
-        certainty: document.get_cause(delta)?.1,
-        time: Some(header.time_ms),
-        messages,
-        candidates,
-    })
 }
 
 /// Returns a suffix, which is empty for an exact cause.
 pub fn format_certainty(certainty: Certainty) -> String {
-    describe_certainty(certainty)
-        .map_or_else(String::new, |certainty| format!(" ({certainty} cause)"))
-}
-
-fn describe_certainty(certainty: Certainty) -> Option<&'static str> {
     match certainty {
-        Certainty::Exact => None,
-        Certainty::Inferred => Some("inferred"),
-        Certainty::Unknown => Some("unknown"),
+        Certainty::Exact => String::new(),
+        _ => format!(" ({} cause)", get_certainty_name(certainty)),
     }
 }
 
-fn print_character_blame(
-    printer: &mut Printer,
-    blame: &CharacterBlame<'_>,
-    line: &str,
-) -> io::Result<()> {
+fn print_character_blame(printer: &mut Printer, blame: &CharacterBlame) -> io::Result<()> {
     printer.print_styled(
         Style::Bold,
         format!("{}:{}:{}", blame.path, blame.line, blame.column),
     )?;
     let index = blame.column as usize - 1;
     let skipped_count = index.saturating_sub(MAX_PREVIEW_LINE_LENGTH / 2);
-    let excerpt: String = line
+    let excerpt: String = blame
+        .line_text
         .chars()
         .skip(skipped_count)
         .take(MAX_PREVIEW_LINE_LENGTH)
@@ -398,8 +112,8 @@ fn print_character_blame(
     if let Some(time) = origin.time {
         printer.print_line(format!("Date:   {}", format_time(time)))?;
     }
-    if let Some(certainty) = describe_certainty(origin.certainty) {
-        printer.print_line(format!("Cause:  {certainty}"))?;
+    if origin.certainty != Certainty::Exact {
+        printer.print_line(format!("Cause:  {}", get_certainty_name(origin.certainty)))?;
     }
     printer.print_line(format!("Link:   {}", blame.link))?;
     if origin.messages.is_empty() && origin.candidates.is_empty() {
@@ -409,7 +123,7 @@ fn print_character_blame(
     }
     for message in &origin.messages {
         printer.print_line("")?;
-        message.print_block(printer, false)?;
+        print_message(printer, message, false)?;
     }
     let moves = blame
         .moved_by
@@ -433,135 +147,116 @@ fn print_character_blame(
 }
 
 /// Prints each line with the number of the message behind its last change, then the messages.
-fn print_file_blame(
-    threads: &mut Threads,
-    version: &Frontier,
-    path: &str,
-    text: &str,
-    arguments: &BlameArguments,
-) -> Result<()> {
-    let format = arguments.format;
-    let mut traced = TracedText::load(&mut threads.worktree, version, path, 0, None)?;
-    traced.load_deletions(&mut threads.worktree, version, path, 0, text)?;
-    let complete_spans =
-        |tracer: ImportTracer<'_>| tracer.complete_spans(&mut traced.origins, &traced.thread);
-    threads.indexed_messages = ImportTracer::run_optional(
-        arguments,
-        &mut threads.worktree,
-        version,
-        path,
-        text,
-        complete_spans,
-    )
-    .unwrap_or_default();
-    let (mut lines, mut numbered_spans, mut numbers) = (Vec::new(), Vec::new(), HashMap::new());
-    for line in list_lines(text) {
-        let document = threads.worktree.get_document();
-        // A line break stands for an empty line.
-        let selection = if line.text.is_empty() {
-            "\n"
-        } else {
-            line.text
-        };
-        let change = traced.find_last_change(document, line.offset, selection)?;
-        let span = change.span;
-        numbers.entry(span.origin.message).or_insert_with(|| {
-            numbered_spans.push(span);
-            numbered_spans.len()
+fn print_file_blame(printer: &mut Printer, blame: &FileBlame) -> io::Result<()> {
+    let (mut causes, mut numbers) = (Vec::new(), HashMap::new());
+    let labels = Vec::from_iter(blame.lines.iter().map(|line| {
+        let cause = &blame.causes[&line.message];
+        let number = numbers.entry(line.message).or_insert_with(|| {
+            causes.push(cause);
+            causes.len()
         });
-        lines.push(LineBlame {
-            line,
-            delta: change.get_delta(),
-            deleted: change.insertion.is_none(),
-            message: span.origin.message,
-            certainty: span.origin.certainty,
-            thread: span.get_thread(),
-        });
-    }
-    if format.json {
-        let mut result = describe_spans(threads, &traced, &numbers)?;
-        (result["path"], result["version"], result["lines"]) =
-            (json!(path), json!(version), json!(lines));
-        return format.print_result(&result, |_| Ok(()));
-    }
-    let mut causes = BTreeMap::new();
-    for span in threads.select_message_spans(numbered_spans.into_iter()) {
-        causes.insert(numbers[&span.origin.message], threads.load_origin(span)?);
-    }
-    let causes = Vec::from_iter(causes.into_values());
-    let labels = Vec::from_iter(lines.iter().map(|line| {
-        let number = numbers[&line.message];
-        let label = format!("[{number}] {}", causes[number - 1].authorship);
+        let label = format!("[{number}] {}", cause.authorship);
         format!(
             "{}{}",
             truncate_text(&label, 40),
             format_certainty(line.certainty)
         )
     }));
-    format.print_result(&(), |printer| {
-        let label_width = labels
-            .iter()
-            .map(|label| label.chars().count())
-            .max()
-            .unwrap_or(0);
-        let number_width = lines.len().to_string().len();
-        for (LineBlame { line, .. }, label) in lines.iter().zip(&labels) {
-            printer.print_line(format!(
-                "{label:label_width$} {:number_width$}) {}",
-                line.number, line.text
-            ))?;
-        }
-        printer.print_line("")?;
-        causes.iter().zip(1..).try_for_each(|(cause, number)| {
-            let summary = cause.messages.first().map(MessageView::format_summary);
-            let summary =
-                summary.unwrap_or_else(|| format!("A message in thread {}", cause.thread));
-            printer.print_styled(Style::Yellow, format!("[{number}] {summary}"))
-        })
+    let label_width = (labels.iter().map(|label| label.chars().count()).max()).unwrap_or(0);
+    let number_width = labels.len().to_string().len();
+    for (line, label) in blame.lines.iter().zip(&labels) {
+        printer.print_line(format!(
+            "{label:label_width$} {:number_width$}) {}",
+            line.line, line.text
+        ))?;
+    }
+    printer.print_line("")?;
+    causes.iter().zip(1..).try_for_each(|(cause, number)| {
+        let summary = cause.messages.first().map(MessageView::format_summary);
+        let summary = summary.unwrap_or_else(|| format!("A message in thread {}", cause.thread));
+        printer.print_styled(Style::Yellow, format!("[{number}] {summary}"))
     })
 }
 
-/// Returns `spans`, the `messages` that have `numbers`, and as `ancestors` all others behind `spans`.
-fn describe_spans(
-    threads: &mut Threads,
-    traced: &TracedText,
-    numbers: &HashMap<DeltaId, usize>,
-) -> Result<serde_json::Value> {
-    let inputs = threads.inputs.clone();
-    let (mut views, mut descriptions) = (HashMap::new(), Vec::new());
-    for span @ TracedSpan { origin, .. } in
-        threads.select_message_spans(traced.origins.iter().chain(&traced.deletions))
-    {
-        if !views.contains_key(&origin.message)
-            && let Some(document) = threads.open_document(span.get_thread())?
-        {
-            let chain = MessageView::read_chain(document, &inputs, origin.message)?;
-            views.extend(chain.into_iter().map(|view| (view.message, view)));
-        }
-        if !views.contains_key(&origin.message) {
-            views.extend(
-                threads
-                    .list_indexed_messages(span)
-                    .into_iter()
-                    .map(|view| (view.message, view)),
-            );
-        }
+fn format_prompt(thread: &str, prompt: Option<&MessageView>) -> String {
+    format!(
+        "{thread} {}",
+        prompt.map(MessageView::format_summary).unwrap_or_default()
+    )
+}
+
+fn print_committed_character(
+    printer: &mut Printer,
+    blame: &CommittedCharacterBlame,
+) -> io::Result<()> {
+    printer.print_styled(
+        Style::Bold,
+        format!("{}:{}:{}", blame.path, blame.line, blame.column),
+    )?;
+    printer.print_line(format!(
+        "    {}",
+        truncate_text(&blame.line_text, MAX_PREVIEW_LINE_LENGTH)
+    ))?;
+    if blame.deleted {
+        printer.print_line(DELETION_NOTE)?;
     }
-    for TracedSpan {
-        offset,
-        length,
-        origin,
-        ..
-    } in &traced.origins
-    {
-        descriptions.push(json!({
-            "offset": offset, "length": length,
-            "thread": origin.thread, "message": origin.message, "certainty": origin.certainty,
+    printer.print_line(format!(
+        "Commit: {}",
+        blame.commit.as_deref().unwrap_or("not committed")
+    ))?;
+    if let Some(link) = &blame.link {
+        return print_link(printer, link);
+    }
+    printer.print_line(match blame.candidates[..] {
+        [] => "Cause:  not recorded",
+        _ => "Cause:  unknown; these candidates fit equally well:",
+    })?;
+    blame.candidates.iter().try_for_each(|link| {
+        let prompt = find_prompt(link.messages.iter());
+        printer.print_line(format!("    {}", format_prompt(&link.cause.thread, prompt)))?;
+        printer.print_line(format!("        {}", link.link))
+    })
+}
+
+fn print_link(printer: &mut Printer, link: &LinkView) -> io::Result<()> {
+    printer.print_line(format!("Delta:  {}", link.delta))?;
+    printer.print_line(format!("Thread: {}", link.cause.thread))?;
+    printer.print_line(format!("Author: {}", link.cause.get_authorship()))?;
+    printer.print_line(format!("Date:   {}", format_time(link.time)))?;
+    printer.print_line(format!(
+        "Cause:  {}",
+        get_certainty_name(link.cause.certainty)
+    ))?;
+    printer.print_line(format!("Link:   {}", link.link))?;
+    link.messages.iter().try_for_each(|message| {
+        printer.print_line("")?;
+        print_message(printer, message, false)
+    })
+}
+
+fn print_committed_file(printer: &mut Printer, blame: &CommittedFileBlame) -> io::Result<()> {
+    let mut numbers = HashMap::new();
+    for line in &blame.lines {
+        let mut label = String::from_iter(line.causes.iter().map(|cause| {
+            let prompt = blame.prompts.get(&(cause.thread.clone(), cause.message));
+            let number = numbers.len() + 1;
+            format!(
+                "[{}] ",
+                numbers
+                    .entry(format_prompt(&cause.thread, prompt))
+                    .or_insert(number)
+            )
         }));
+        label += match &line.causes[..] {
+            [] => "not recorded",
+            [cause] => get_certainty_name(cause.certainty),
+            _ => "candidates",
+        };
+        printer.print_line(format!("{label:20} {:4}) {}", line.line, line.text))?;
     }
-    let mut views = Vec::from_iter(views.into_values());
-    views.sort_by_key(|view| (numbers.get(&view.message), view.message));
-    let messages =
-        views.split_off(views.partition_point(|view| !numbers.contains_key(&view.message)));
-    Ok(json!({ "spans": descriptions, "messages": messages, "ancestors": views }))
+    printer.print_line("")?;
+    let summaries = BTreeMap::from_iter(numbers.iter().map(|(summary, number)| (number, summary)));
+    (summaries.iter()).try_for_each(|(number, summary)| {
+        printer.print_styled(Style::Yellow, format!("[{number}] {summary}"))
+    })
 }

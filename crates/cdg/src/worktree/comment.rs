@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use cdg_api::locations::{Location, list_lines, locate_offset};
 use cdg_client::Authorship;
 use cdg_core::Unit;
 use cdg_graph::{DeltaId, Frontier};
@@ -10,7 +11,6 @@ use cdg_worktree::{Worktree, is_within_path};
 use serde::Serialize;
 use serde_json::json;
 
-use super::arguments::{Location, list_lines, locate_offset};
 use super::output::{FormatArguments, Style};
 
 #[derive(clap::Args)]

@@ -5,6 +5,10 @@ use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use cdg_api::locations::{list_lines, locate_offset};
+use cdg_api::messages::MessageView;
+use cdg_api::messages::truncate_text;
+use cdg_api::revisions::{PathFilter, resolve_revision};
 use cdg_client::{Authorship, Uploaded};
 use cdg_core::{Conflict, ConflictKind, ConflictSide, Unit};
 use cdg_graph::{DeltaId, Frontier};
@@ -12,12 +16,11 @@ use cdg_worktree::Worktree;
 use serde::Serialize;
 use serde_json::json;
 
-use super::arguments::{PathFilter, list_lines, locate_offset, resolve_revision};
 use super::holds::{
     HoldView, add_patches, filter_holds, print_hold, print_hold_view, select_holds,
 };
-use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
-use super::output::{FormatArguments, Printer, Style, truncate_text};
+use super::messages::MAX_PREVIEW_LINE_LENGTH;
+use super::output::{FormatArguments, Printer, Style};
 use super::sync::print_checkout_problems;
 
 const MAX_PRINTED_LINE_COUNT: usize = 8;

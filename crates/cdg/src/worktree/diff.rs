@@ -4,14 +4,15 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
+use cdg_api::patch::PatchBuilder;
+use cdg_api::revisions::{PathFilter, resolve_revision, split_revisions};
 use cdg_graph::Frontier;
 use cdg_worktree::{Worktree, is_within_path};
 use serde_json::json;
 
-use super::arguments::{PathFilter, resolve_revision, split_revisions};
 use super::holds::filter_holds;
 use super::output::{FormatArguments, format_count};
-use super::patch::PatchBuilder;
+use super::patch_output::print_patch;
 use super::sync::print_checkout;
 
 #[derive(clap::Args)]
@@ -62,7 +63,7 @@ pub fn run_diff(arguments: DiffArguments) -> Result<()> {
             if !arguments.stat {
                 return patches
                     .iter()
-                    .try_for_each(|patch| patch.print_patch(printer));
+                    .try_for_each(|patch| print_patch(printer, patch));
             }
             for patch in &patches {
                 let source = patch

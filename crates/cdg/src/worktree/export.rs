@@ -3,6 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use cdg_api::blame::fetch_role_chains;
+use cdg_api::messages::truncate_text;
+use cdg_api::revisions::resolve_revision;
 use cdg_delta::{Operation, Role};
 use cdg_graph::Frontier;
 use cdg_web::Link;
@@ -11,10 +14,9 @@ use cdg_worktree::{
 };
 use serde_json::json;
 
-use super::arguments::{LinkArguments, resolve_revision};
-use super::git_blame::fetch_role_chains;
+use super::arguments::LinkArguments;
 use super::holds::warn_of_omitted_holds;
-use super::output::{FormatArguments, truncate_text};
+use super::output::FormatArguments;
 
 const MAX_SUBJECT_LENGTH: usize = 69;
 
@@ -107,7 +109,7 @@ pub fn run_export(command: ExportCommand) -> Result<()> {
                 &version,
                 arguments.commit.as_deref(),
                 &format_url,
-                &fetch_role_chains,
+                &|keys| fetch_role_chains(keys, &super::output::print_warning),
             )?;
             FormatArguments { json: true }.print_result(&record, |_| Ok(()))
         }

@@ -3,13 +3,14 @@
 use std::io;
 
 use anyhow::{Context, Result, ensure};
+use cdg_api::patch::{FilePatch, PatchBuilder};
+use cdg_api::revisions::PathFilter;
 use cdg_graph::Frontier;
 use cdg_worktree::{HoldStatus, Worktree};
 use serde::Serialize;
 
-use super::arguments::PathFilter;
 use super::output::{Printer, Style, escape_controls};
-use super::patch::{FilePatch, PatchBuilder};
+use super::patch_output::print_excerpt;
 
 /// A hold with its changes.
 #[derive(Serialize)]
@@ -88,5 +89,5 @@ pub fn print_hold(printer: &mut Printer, status: &HoldStatus) -> io::Result<()> 
 
 pub fn print_hold_view(printer: &mut Printer, view: &HoldView) -> io::Result<()> {
     print_hold(printer, &view.status)?;
-    (view.files.iter()).try_for_each(|patch| patch.print_excerpt(printer))
+    (view.files.iter()).try_for_each(|patch| print_excerpt(printer, patch))
 }

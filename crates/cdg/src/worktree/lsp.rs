@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use cdg_api::messages::truncate_text;
 use cdg_worktree::EditorBuffer;
 use lsp_server::{Connection, ErrorCode, Message, Notification, Request, Response};
 use lsp_types::{Position, TextDocumentContentChangeEvent};
@@ -13,7 +14,6 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::lsp_diagnostics::Diagnostics;
-use super::output::truncate_text;
 
 const HOVER_METHOD: &str = "textDocument/hover";
 const WILL_SAVE_METHOD: &str = "textDocument/willSaveWaitUntil";

@@ -1,145 +1,46 @@
-//! Shows messages and their authors.
+//! Prints messages.
 
 use std::io;
 
-use anyhow::Result;
-use cdg_client::{Authorship, Document};
-use cdg_core::Message;
-use cdg_delta::Role;
-use cdg_graph::DeltaId;
-use cdg_index::MessageRecord;
-use cdg_worktree::{PendingInputs, Worktree, read_with_transcripts};
-use serde::Serialize;
+use cdg_api::messages::{MessageView, get_role_name, truncate_text};
 
-use super::output::{Printer, Style, format_count, format_time, truncate_text};
+use super::output::{Printer, Style, format_count, format_time};
 
-const MAX_SUMMARY_LENGTH: usize = 100;
 const MAX_PREVIEW_LINE_COUNT: usize = 12;
 pub const MAX_PREVIEW_LINE_LENGTH: usize = 240;
 
-#[derive(Clone, Serialize)]
-pub struct MessageView {
-    pub message: DeltaId,
-    pub role: Role,
-    pub text: String,
-    pub parent: Option<DeltaId>,
-    #[serde(flatten)]
-    pub authorship: Authorship,
-    time: u64,
-}
-
-impl From<MessageRecord> for MessageView {
-    fn from(record: MessageRecord) -> Self {
-        Self {
-            message: record.message,
-            role: record.role,
-            parent: record.parent,
-            authorship: record.get_authorship(),
-            time: record.time,
-            text: record.text + if record.truncated { " [truncated]" } else { "" },
-        }
+pub fn print_message(
+    printer: &mut Printer,
+    view: &MessageView,
+    is_complete: bool,
+) -> io::Result<()> {
+    let MessageView {
+        message,
+        role,
+        authorship,
+        ..
+    } = view;
+    let role = get_role_name(*role);
+    printer.print_styled(
+        Style::Yellow,
+        format!("{role} {message}  {authorship}  {}", format_time(view.time)),
+    )?;
+    let (line_count, line_length) = match is_complete {
+        true => (usize::MAX, usize::MAX),
+        false => (MAX_PREVIEW_LINE_COUNT, MAX_PREVIEW_LINE_LENGTH),
+    };
+    let mut lines = view.text.lines();
+    for line in lines.by_ref().take(line_count) {
+        printer.print_line(format!("    {}", truncate_text(line, line_length)))?;
     }
-}
-
-impl MessageView {
-    pub fn load(document: &mut Document, inputs: &PendingInputs, message: DeltaId) -> Result<Self> {
-        let message = read_with_transcripts(document, |document| document.get_message(message))?;
-        Self::new(document, inputs, message)
-    }
-
-    /// Loads `message`, and then its parents up to the prompt.
-    pub fn load_chain(worktree: &mut Worktree, message: DeltaId) -> Result<Vec<Self>> {
-        let inputs = worktree.list_pending_inputs()?;
-        Self::read_chain(worktree.get_document(), &inputs, message)
-    }
-
-    pub fn read_chain(
-        document: &mut Document,
-        inputs: &PendingInputs,
-        message: DeltaId,
-    ) -> Result<Vec<Self>> {
-        let chain =
-            read_with_transcripts(document, |document| document.list_message_chain(message))?;
-        chain
-            .into_iter()
-            .map(|message| Self::new(document, inputs, message))
-            .collect()
-    }
-
-    fn new(document: &Document, inputs: &PendingInputs, mut message: Message) -> Result<Self> {
-        message
-            .text
-            .extend(inputs.get(&message.message).map(String::as_str));
-        let Message {
-            message,
-            role,
-            text,
-            parent,
-            author,
-            time,
-        } = message;
-        let authorship = Authorship::read_message(document, message, author)?;
-        Ok(Self {
-            message,
-            role,
-            text,
-            parent,
-            authorship,
-            time,
-        })
-    }
-
-    /// Formats the ID, role, author and the start of the text on one line.
-    pub fn format_summary(&self) -> String {
-        let start = truncate_text(&self.text, MAX_SUMMARY_LENGTH);
-        let words: Vec<&str> = start.split_whitespace().collect();
-        format!(
-            "{} {} {}: {}",
-            self.message,
-            get_role_name(self.role),
-            self.authorship,
-            words.join(" ")
-        )
-    }
-
-    pub fn print_block(&self, printer: &mut Printer, is_complete: bool) -> io::Result<()> {
-        let Self {
-            message,
-            role,
-            authorship,
-            ..
-        } = self;
-        let role = get_role_name(*role);
-        printer.print_styled(
-            Style::Yellow,
-            format!("{role} {message}  {authorship}  {}", format_time(self.time)),
-        )?;
-        let (line_count, line_length) = match is_complete {
-            true => (usize::MAX, usize::MAX),
-            false => (MAX_PREVIEW_LINE_COUNT, MAX_PREVIEW_LINE_LENGTH),
-        };
-        let mut lines = self.text.lines();
-        for line in lines.by_ref().take(line_count) {
-            printer.print_line(format!("    {}", truncate_text(line, line_length)))?;
-        }
-        match lines.count() {
-            0 => Ok(()),
-            count => printer.print_styled(
-                Style::Dim,
-                format!(
-                    "    ... {}: cdg show {message}",
-                    format_count(count, "more line")
-                ),
+    match lines.count() {
+        0 => Ok(()),
+        count => printer.print_styled(
+            Style::Dim,
+            format!(
+                "    ... {}: cdg show {message}",
+                format_count(count, "more line")
             ),
-        }
-    }
-}
-
-fn get_role_name(role: Role) -> &'static str {
-    match role {
-        Role::User => "user",
-        Role::Assistant => "assistant",
-        Role::Tool => "tool",
-        Role::System => "system",
+        ),
     }
 }

@@ -8,8 +8,6 @@ mod comment;
 mod conflicts;
 mod diff;
 mod export;
-mod git_blame;
-mod git_history;
 mod holds;
 mod hook;
 mod log;
@@ -18,7 +16,7 @@ mod lsp_diagnostics;
 mod merge;
 mod messages;
 pub(crate) mod output;
-mod patch;
+mod patch_output;
 mod setup;
 mod show;
 mod status;
@@ -34,7 +32,6 @@ use std::process::ExitCode;
 use cdg_worktree::{Layout, PauseChecks, Worktree, run_resuming_holders};
 
 use self::command_worktree::CommandWorktree;
-pub use self::git_blame::CheckoutIndex;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -60,7 +57,7 @@ pub enum Command {
     /// Show the thread, unsynced deltas, conflicts, held changes and capture warnings
     Status(status::StatusArguments),
     /// Trace a character, or each line of a file, to the message that caused it
-    Blame(arguments::BlameArguments),
+    Blame(blame::BlameArguments),
     /// List messages, newest first, with the files that each changed
     Log(log::LogArguments),
     /// Show a message with its edits, or a file at a version

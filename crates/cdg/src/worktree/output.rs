@@ -89,6 +89,10 @@ pub fn format_json(value: &impl Serialize) -> serde_json::Result<String> {
     Ok(replace_controls(&json, |character| format!("\\u{:04x}", character as u32)).into_owned())
 }
 
+pub fn print_warning(warning: &str) {
+    eprintln!("warning: {}", escape_controls(warning));
+}
+
 pub fn escape_controls(text: &str) -> Cow<'_, str> {
     replace_controls(text, |character| character.escape_default().to_string())
 }
@@ -117,14 +121,6 @@ fn replace_controls(text: &str, format_escape: fn(char) -> String) -> Cow<'_, st
 pub fn format_count(count: impl ToString, noun: &str) -> String {
     let count = count.to_string();
     format!("{count} {noun}{}", if count == "1" { "" } else { "s" })
-}
-
-/// Cuts `text` after `limit` characters.
-pub fn truncate_text(text: &str, limit: usize) -> Cow<'_, str> {
-    match text.char_indices().nth(limit) {
-        Some((offset, _)) => format!("{}...", &text[..offset]).into(),
-        None => text.into(),
-    }
 }
 
 /// Formats a Unix time in the local time zone.

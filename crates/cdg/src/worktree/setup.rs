@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use cdg_api::revisions::{PathFilter, resolve_revision};
 use cdg_client::sync::Until;
 use cdg_core::MAIN_BRANCH;
 use cdg_worktree::{CheckoutReport, Worktree, clone_thread, fork_worktree, init_worktree};
 use serde_json::json;
 
-use super::arguments::{PathFilter, resolve_revision};
 use super::holds::warn_of_omitted_holds;
 use super::output::{FormatArguments, escape_controls, format_count};
 use super::sync::{TransferArguments, format_rename_notice, print_checkout};

@@ -3,18 +3,19 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use cdg_client::Document;
+use cdg_api::history::list_edits;
+use cdg_api::messages::MessageView;
+use cdg_api::revisions::resolve_revision;
 use cdg_delta::Certainty;
-use cdg_graph::{DeltaId, Frontier};
+use cdg_graph::Frontier;
 use cdg_web::Link;
 use cdg_worktree::Worktree;
-use serde::Serialize;
 use serde_json::json;
 
-use super::arguments::{LinkArguments, PathFilter, resolve_revision};
-use super::messages::MessageView;
+use super::arguments::LinkArguments;
+use super::messages::print_message;
 use super::output::{FormatArguments, Style};
-use super::patch::{FilePatch, PatchBuilder};
+use super::patch_output::print_patch;
 
 #[derive(clap::Args)]
 pub struct ShowArguments {
@@ -25,16 +26,6 @@ pub struct ShowArguments {
     links: LinkArguments,
     #[command(flatten)]
     format: FormatArguments,
-}
-
-/// Consecutive deltas with one cause.
-#[derive(Serialize)]
-struct Edit {
-    message: DeltaId,
-    certainty: Certainty,
-    from: Frontier,
-    to: Frontier,
-    files: Vec<FilePatch>,
 }
 
 pub fn run_show(arguments: ShowArguments) -> Result<()> {
@@ -67,7 +58,7 @@ pub fn run_show(arguments: ShowArguments) -> Result<()> {
     arguments.format.print_result(
         &json!({ "messages": messages, "edits": edits, "link": link }),
         |printer| {
-            messages[0].print_block(printer, true)?;
+            print_message(printer, &messages[0], true)?;
             printer.print_line("")?;
             for parent in &messages[1..] {
                 printer.print_line(format!("Parent: {}", parent.format_summary()))?;
@@ -90,34 +81,11 @@ pub fn run_show(arguments: ShowArguments) -> Result<()> {
                 }
                 edit.files
                     .iter()
-                    .try_for_each(|patch| patch.print_patch(printer))?;
+                    .try_for_each(|patch| print_patch(printer, patch))?;
             }
             Ok(())
         },
     )
-}
-
-/// Lists the edits, on any branch, of `message` and of the messages that it led to.
-fn list_edits(document: &mut Document, message: DeltaId) -> Result<Vec<Edit>> {
-    let (all_deltas, filter) = (
-        document.get_graph().get_frontier(),
-        PathFilter {
-            prefixes: Vec::new(),
-        },
-    );
-    let (mut edits, mut builder) = (Vec::new(), PatchBuilder::default());
-    for edit in document.list_message_edit_versions(&all_deltas, message)? {
-        let files = builder.build_patches(document, &edit.from, &edit.to, &filter)?;
-        edits.push(Edit {
-            message: edit.message,
-            certainty: edit.certainty,
-            from: edit.from,
-            to: edit.to,
-            files,
-        });
-    }
-    edits.retain(|edit| !edit.files.is_empty());
-    Ok(edits)
 }
 
 /// As in git, `path` is relative to the root unless it starts with `./` or `../`.

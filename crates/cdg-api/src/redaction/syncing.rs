@@ -9,8 +9,8 @@ use cdg_client::sync::{Cause, ServerConfig, SyncDriver, SyncError, SyncTimeout};
 use cdg_protocol::client::ReplicaStore;
 use cdg_worktree::{Error, LocalThread, start_sync_driver};
 
-use super::Redactor;
-use crate::replica::download::DownloadOnlyStore;
+use super::redactor::Redactor;
+use crate::download_only_store::DownloadOnlyStore;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -60,7 +60,7 @@ impl Redactor<'_> {
         let name = (store.get_thread().parse())
             .map_err(|error| SyncError::Invalid(Cause::Reported(format!("{error}"))))?;
         SyncDriver::start(server.clone(), name, DownloadOnlyStore(store.clone()))?
-            .sync(SyncTimeout::Silence(self.get_timeout()))?;
+            .sync(SyncTimeout::Silence(self.request.timeout))?;
         Ok(())
     }
 
@@ -85,7 +85,7 @@ impl Redactor<'_> {
 
     /// Downloads `threads` until the first timeout. It uploads nothing.
     pub(super) fn download_threads(&self, threads: &mut [StoredThread]) {
-        let Some(server) = &self.server else {
+        let Some(server) = &self.request.server else {
             return;
         };
         let mut is_unavailable = false;
@@ -93,7 +93,7 @@ impl Redactor<'_> {
             let is_claimed = (thread.local_thread.as_ref()).is_none_or(LocalThread::is_claimed);
             if is_unavailable {
                 thread.download = DownloadStatus::Skipped;
-            } else if is_claimed || !self.arguments.dry_run {
+            } else if is_claimed || !self.request.is_dry_run {
                 let result =
                     self.run_with_claim(thread, server, |store| self.download_store(store, server));
                 thread.download =
@@ -108,7 +108,7 @@ impl Redactor<'_> {
         let is_skipped = matches!(thread.download, DownloadStatus::Skipped)
             && !has_unacknowledged_redactions(&thread.store);
         let Some(server) =
-            (self.server.as_ref()).filter(|_| !is_skipped && !thread.is_unavailable())
+            (self.request.server.as_ref()).filter(|_| !is_skipped && !thread.is_unavailable())
         else {
             return false;
         };
@@ -132,7 +132,7 @@ impl Redactor<'_> {
     /// Does not wait for the saves that a host with low disk space refuses after the redactions.
     fn wait_for_sync(&self, driver: &SyncDriver, store: &Store) -> Result<(), SyncError> {
         let (sender, receiver) = mpsc::channel();
-        let timeout = SyncTimeout::Silence(self.get_timeout());
+        let timeout = SyncTimeout::Silence(self.request.timeout);
         driver.start_sync(timeout, move |result| drop(sender.send(result)));
         loop {
             match (
@@ -157,7 +157,7 @@ impl Redactor<'_> {
 
     /// Reports what the cluster may still hold of `thread`.
     pub(super) fn report_sync_failure(&mut self, thread: &StoredThread) {
-        let is_pending = !self.arguments.dry_run && has_unacknowledged_redactions(&thread.store);
+        let is_pending = !self.request.is_dry_run && has_unacknowledged_redactions(&thread.store);
         let reason = match &thread.download {
             DownloadStatus::Unneeded => return,
             DownloadStatus::Complete if !is_pending => return,

@@ -4,7 +4,7 @@
 //! that fit that commit. A character that the commit did not change continues in its parent.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
@@ -33,8 +33,8 @@ pub struct GitCheckout {
 }
 
 impl GitCheckout {
-    pub fn find_current() -> Result<Self> {
-        let (root, _) = cdg_worktree::find_checkout(".".as_ref())?;
+    pub fn find(directory: &Path) -> Result<Self> {
+        let (root, _) = cdg_worktree::find_checkout(directory)?;
         Ok(Self { root })
     }
 

@@ -7,9 +7,39 @@ use cdg_delta::REDACTION_PLACEHOLDER;
 use cdg_graph::{DeltaId, Frontier};
 use cdg_worktree::{Layout, Worktree};
 
-use super::Arguments;
+/// A range of a file, counted in bytes if the file is binary.
+pub struct FileRange {
+    path: String,
+    offset: u64,
+    length: Option<u64>,
+    version: Vec<DeltaId>,
+    branch: Option<String>,
+    /// The tips of the open holds of a file that is erased as a whole.
+    held_versions: Vec<Frontier>,
+    has_worktree: bool,
+}
 
-impl Arguments {
+impl FileRange {
+    /// `length` defaults to the rest of the file, an empty `version` to the head of `branch`, and
+    /// `branch` to that of the working directory, or else to main.
+    pub fn new(
+        path: String,
+        offset: u64,
+        length: Option<u64>,
+        version: Vec<DeltaId>,
+        branch: Option<String>,
+    ) -> Self {
+        Self {
+            path,
+            offset,
+            length,
+            version,
+            branch,
+            held_versions: Vec::new(),
+            has_worktree: false,
+        }
+    }
+
     fn get_branch(&self) -> &str {
         self.branch.as_deref().unwrap_or(MAIN_BRANCH)
     }
@@ -17,9 +47,11 @@ impl Arguments {
     /// Sets `version` to the one in which the user has counted `offset`. A download may move the
     /// head, so this must precede it.
     pub(super) fn resolve_version(&mut self, store: &Store, layout: Option<&Layout>) -> Result<()> {
-        let Some(path) = (self.target.path.clone()).filter(|_| self.version.is_empty()) else {
+        self.has_worktree = layout.is_some();
+        if !self.version.is_empty() {
             return Ok(());
-        };
+        }
+        let path = self.path.clone();
         let is_whole_file = self.offset == 0 && self.length.is_none();
         if let Some(layout) = layout.filter(|_| self.branch.is_none()) {
             let mut worktree = Worktree::open(layout.clone())?;
@@ -85,18 +117,15 @@ impl Arguments {
         Ok(())
     }
 
-    pub(super) fn locate_file_range(
-        &self,
-        document: &mut Document,
-        path: &str,
-    ) -> Result<Occurrences> {
+    pub(super) fn locate_occurrences(&self, document: &mut Document) -> Result<Occurrences> {
+        let path = &self.path;
         let version = &match self.version.is_empty() {
             true => document.get_head(self.get_branch())?.to_vec(),
             false => self.version.clone(),
         };
         if self.held_versions.is_empty() {
             // A program that names a store gets exactly its range.
-            return self.locate_range_at(document, version, path, self.store.store.is_none());
+            return self.locate_range_at(document, version, path, self.has_worktree);
         }
         // A hold is another state of this file, so what it shares with the branch is erased too.
         let mut found = Occurrences::default();

@@ -17,7 +17,8 @@ use cdg_server::redaction::{
 };
 use cdg_worktree::Layout;
 
-use super::Redactor;
+use super::redactor::Redactor;
+use super::request::Target;
 use super::syncing::{DownloadStatus, StoredThread};
 
 fn describe_fingerprint_error(error: anyhow::Error) -> String {
@@ -45,13 +46,13 @@ impl Redactor<'_> {
     }
 
     fn connect_client(&self) -> Result<RequestClient> {
-        let server =
-            (self.server.clone()).context("no server is set; pass --server, or --thread-only")?;
-        Ok(RequestClient::new(server, self.get_timeout())?)
+        let server = (self.request.server.clone())
+            .context("no server is set; pass --server, or --thread-only")?;
+        Ok(RequestClient::new(server, self.request.timeout)?)
     }
 
-    /// Prints the threads on this disk, and then the others, newest first.
-    pub(super) fn print_threads(&self, project: &str, stored_threads: &[StoredThread]) {
+    /// Names the threads on this disk, and then the others, newest first.
+    pub(super) fn announce_threads(&self, project: &str, stored_threads: &[StoredThread]) {
         let list_threads =
             || -> Result<_> { Ok(self.connect_client()?.list_threads(project, usize::MAX)?) };
         // The search reports an unreachable cluster.
@@ -69,15 +70,17 @@ impl Redactor<'_> {
             thread.name.get_project() == project && !names.contains(&thread.name.as_str())
         });
         names.extend(remote_threads.iter().map(|thread| thread.name.as_str()));
-        eprintln!("Threads to search:");
-        names.iter().for_each(|name| eprintln!("  {name:?}"));
+        (self.notify)("Threads to search:");
+        names
+            .iter()
+            .for_each(|name| (self.notify)(&format!("  {name:?}")));
     }
 
     /// Asks the nodes which imported characters a replacement has reused in the project of `store`.
     /// Erasing them in the shared blob would change that replacement.
     pub(super) fn find_remote_replacements(&mut self, store: &Store) -> Result<()> {
-        let is_project_search = self.server.is_some() && !self.arguments.thread_only;
-        let Some(text) = (self.arguments.target.text.as_ref()).filter(|_| is_project_search) else {
+        let is_project_search = self.request.server.is_some() && !self.request.is_thread_only;
+        let Some(text) = (self.request.get_text()).filter(|_| is_project_search) else {
             return Ok(());
         };
         let name: ThreadName = store.get_thread().parse()?;
@@ -115,12 +118,12 @@ impl Redactor<'_> {
                 .flat_map(|thread| thread.store.get_thread().parse()),
         );
         let (mut report, mut fingerprint_result) = (std::mem::take(&mut self.report), None);
-        let set_fingerprint = || match self.arguments.dry_run || self.server.is_none() {
+        let set_fingerprint = || match self.request.is_dry_run || self.request.server.is_none() {
             true => Ok(()),
             false => self.add_fingerprint(project, None, text),
         };
         // A local redaction that was not uploaded, as in a deleted thread, covers no blob.
-        let local_ranges = self.blob_ranges.iter().filter(|_| self.arguments.dry_run);
+        let local_ranges = self.blob_ranges.iter().filter(|_| self.request.is_dry_run);
         let mut covered_blobs = BTreeSet::from_iter(local_ranges.map(|range| range.blob));
         let mut are_threads_searched = true;
         let receive_report = |thread: ThreadReport| {
@@ -132,7 +135,7 @@ impl Redactor<'_> {
         let result = self.connect_client().and_then(|mut client| {
             Ok(search_project(
                 &mut client,
-                &Search::new(project, text, self.arguments.dry_run),
+                &Search::new(project, text, self.request.is_dry_run),
                 &searched_threads,
                 self.blob_ranges.clone(),
                 || fingerprint_result = Some(set_fingerprint()),
@@ -165,17 +168,17 @@ impl Redactor<'_> {
         project: &str,
         covered_blobs: &BTreeSet<BlobId>,
     ) -> Result<()> {
-        let (mut client, timeout) = (self.connect_client()?, self.get_timeout());
+        let (mut client, timeout) = (self.connect_client()?, self.request.timeout);
         let (mut matches, compressed_count) =
             match search_blobs(&mut client, project, text, timeout) {
                 Err(SyncError::Invalid(_)) => {
-                    eprintln!(
-                        "Nodes up to release 0.3 do not search the blobs that no thread names"
+                    (self.notify)(
+                        "Nodes up to release 0.3 do not search the blobs that no thread names",
                     );
                     return Ok(());
                 }
-                Err(SyncError::Unauthorized(_)) if self.arguments.dry_run => {
-                    eprintln!("Only the role write can search the blobs that no thread names");
+                Err(SyncError::Unauthorized(_)) if self.request.is_dry_run => {
+                    (self.notify)("Only the role write can search the blobs that no thread names");
                     return Ok(());
                 }
                 result => result?,
@@ -195,7 +198,7 @@ impl Redactor<'_> {
                 "{compressed_count} blobs that no thread names are compressed, and their content was not searched"
             ));
         }
-        if !self.arguments.dry_run {
+        if !self.request.is_dry_run {
             erase_blob_matches(&mut client, project, &matches, timeout)?;
         }
         matches.iter().for_each(|found| self.report.add_blob(found));
@@ -221,23 +224,25 @@ impl Redactor<'_> {
             Some(thread) => client.add_thread_fingerprint(thread, text)?,
             None => client.set_fingerprint(project, text, true)?,
         }
-        eprintln!("For 90 days the cluster erases the text in later uploads; --allow ends that");
+        (self.notify)(
+            "For 90 days the cluster erases the text in later uploads; --allow ends that",
+        );
         Ok(())
     }
 
     /// Extends `--thread-only` or `--message` to the later uploads of `thread`. A failed sync is already
     /// reported.
     pub(super) fn add_thread_fingerprint(&mut self, thread: &StoredThread) -> Result<()> {
-        let text = match self.arguments.target.message {
-            Some(message) => {
+        let text = match self.request.target {
+            Target::Message(message) => {
                 let mut replica = Replica::from_store(thread.store.clone(), "")?;
                 let header = replica.get_document().get_run_header(message)?;
                 (header.get_external_id()).map(FingerprintSet::format_message_text)
             }
-            None => self.arguments.target.text.clone(),
+            _ => self.request.get_text().cloned(),
         };
         if let (Some(text), DownloadStatus::Complete) = (&text, &thread.download)
-            && !self.arguments.dry_run
+            && !self.request.is_dry_run
         {
             let name: ThreadName = thread.store.get_thread().parse()?;
             let result = self.add_fingerprint(name.get_project(), Some(&name), text);
@@ -251,7 +256,7 @@ impl Redactor<'_> {
         if FINGERPRINT_TEXT_BYTES.contains(&text.len()) {
             (self.connect_client()?).set_fingerprint(project, text, false)?;
         }
-        eprintln!("Later uploads may contain the text");
+        (self.notify)("Later uploads may contain the text");
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! The result of `cdg redact`.
+//! The result of a redaction.
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};

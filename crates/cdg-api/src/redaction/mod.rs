@@ -1,159 +1,63 @@
-//! `cdg redact`.
+//! Erases text, a range, a message or a blob in the threads on this disk and on the cluster.
 
 mod file_range;
 mod project;
+mod redactor;
 mod report;
+mod request;
 mod syncing;
 
-use std::collections::BTreeSet;
-use std::io::Write;
-use std::process::ExitCode;
-use std::time::Duration;
-
 use anyhow::{Context, Result, ensure};
-use cdg_client::sync::ServerConfig;
 use cdg_client::{Replica, Store, get_default_author};
 use cdg_core::Occurrences;
-use cdg_delta::{BlobId, BlobRange};
-use cdg_graph::{DeltaId, Frontier};
 use cdg_protocol::ThreadName;
 use cdg_server::redaction::ThreadReport;
 use cdg_worktree::{Layout, QUARANTINE_ADVICE, Worktree};
 
-use self::report::Report;
+pub use self::file_range::FileRange;
+use self::redactor::Redactor;
+pub use self::report::{MatchedThread, Report};
+pub use self::request::{Request, Target};
 use self::syncing::StoredThread;
-use super::StoreArgument;
-use crate::worktree::output::{escape_controls, format_json};
+use crate::NoticeHandler;
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    #[command(flatten)]
-    target: Target,
-    /// With --path: the first character to erase, counting from 0
-    #[arg(long, requires = "path", default_value_t = 0)]
-    offset: u64,
-    /// With --path: the number of characters [default: up to the end of the file]
-    #[arg(long, requires = "path")]
-    length: Option<u64>,
-    /// With --path: the version, as comma-separated delta IDs [default: the head of --branch]
-    #[arg(long, requires = "path", value_delimiter = ',', value_name = "DELTAS")]
-    version: Vec<DeltaId>,
-    /// The tips of the open holds of a file that is erased as a whole.
-    #[arg(skip)]
-    held_versions: Vec<Frontier>,
-    /// With --path: the branch whose file is read; the redaction takes effect on all branches
-    /// [default: that of the working directory, or main with --store]
-    #[arg(long)]
-    branch: Option<String>,
-    #[command(flatten)]
-    store: StoreArgument,
-    /// Comma-separated host:port of any nodes. Without it, the next sync spreads the redaction
-    #[arg(long, env = "CDG_SERVER")]
-    server: Option<String>,
-    /// How long to wait while nothing arrives from the cluster
-    #[arg(long, default_value_t = 30_000)]
-    timeout_ms: u64,
-    /// With --text: search only this thread, not all threads of its project
-    #[arg(long, requires = "text")]
-    thread_only: bool,
-    /// With --text: erase nothing, and stop the cluster from erasing TEXT in later uploads
-    #[arg(long, requires = "text", conflicts_with_all = ["thread_only", "dry_run", "json"])]
-    allow: bool,
-    /// Report what would be erased, and erase nothing
-    #[arg(long)]
-    dry_run: bool,
-    /// Print the result as JSON
-    #[arg(long)]
-    json: bool,
+/// Erases the target of `request` in `store`, which belongs to the working directory `layout`, if any.
+/// What could not be searched or erased is in [`Report::failures`].
+pub fn redact_target(
+    store: Store,
+    layout: Option<Layout>,
+    request: Request,
+    notify: NoticeHandler<'_>,
+) -> Result<Report> {
+    let mut redactor = Redactor::new(request, notify);
+    redactor.redact_project(store, layout)?;
+    Ok(redactor.report)
 }
 
-#[derive(clap::Args)]
-#[group(required = true, multiple = false)]
-struct Target {
-    /// Erase TEXT from the whole project; "-" reads it from stdin, to keep it out of shell history
-    #[arg(long, allow_hyphen_values = true)]
-    text: Option<String>,
-    /// Erase a range of this file, counted in bytes if it is binary
-    #[arg(long)]
-    path: Option<String>,
-    /// Erase the text of this message
-    #[arg(long, value_name = "ID")]
-    message: Option<DeltaId>,
-    /// Erase this blob
-    #[arg(long, value_name = "ID")]
-    blob: Option<BlobId>,
-}
-
-struct Redactor<'a> {
-    arguments: &'a mut Arguments,
-    server: Option<ServerConfig>,
-    /// The ranges that the local threads had in blobs, which the cluster's threads may share.
-    blob_ranges: BTreeSet<BlobRange>,
-    /// See [`Occurrences::reused_blob_ranges`].
-    reused_blob_ranges: Vec<BlobRange>,
-    report: Report,
-}
-
-pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
-    if arguments.target.text.as_deref() == Some("-") {
-        let text = std::io::read_to_string(std::io::stdin()).context("failed to read stdin")?;
-        arguments.target.text = Some(text.trim_end_matches(['\r', '\n']).to_owned());
-    }
-    let mut redactor = Redactor {
-        server: ServerConfig::find(arguments.server.as_deref())?,
-        arguments: &mut arguments,
-        blob_ranges: BTreeSet::new(),
-        reused_blob_ranges: Vec::new(),
-        report: Report::default(),
-    };
-    if let (true, Some(text)) = (redactor.arguments.allow, &redactor.arguments.target.text) {
-        let thread: ThreadName = redactor
-            .arguments
-            .store
-            .open_store()?
-            .0
-            .get_thread()
-            .parse()?;
-        redactor.remove_fingerprints(thread.get_project(), text)?;
-        return Ok(ExitCode::SUCCESS);
-    }
-    redactor.report.acknowledged = redactor.server.is_some() && !redactor.arguments.dry_run;
-    redactor.redact_project()?;
-
-    let (report, output) = (redactor.report, &mut std::io::stdout().lock());
-    if arguments.json {
-        writeln!(output, "{}", format_json(&report)?)?;
-    } else {
-        report.write_text(output, arguments.dry_run)?;
-    }
-    for failure in &report.failures {
-        eprintln!("incomplete: {}", escape_controls(failure));
-    }
-    ensure!(
-        report.has_stored_matches() || report.running_call_count > 0,
-        "nothing matches in the {} searched threads",
-        report.searched_thread_count
-    );
-    Ok(if report.failures.is_empty() {
-        ExitCode::SUCCESS
-    } else {
-        ExitCode::FAILURE
-    })
+/// Stops the cluster from erasing the text of `request` in the later uploads of `project`.
+pub fn allow_text(project: &str, request: Request, notify: NoticeHandler<'_>) -> Result<()> {
+    let redactor = Redactor::new(request, notify);
+    let text = redactor
+        .request
+        .get_text()
+        .context("only text can be allowed")?;
+    redactor.remove_fingerprints(project, text)
 }
 
 impl Redactor<'_> {
-    fn redact_project(&mut self) -> Result<()> {
-        let (store, layout) = self.arguments.store.open_store()?;
+    fn redact_project(&mut self, store: Store, layout: Option<Layout>) -> Result<()> {
         if let Some(layout) = &layout {
             self.visit_worktrees(layout, |worktree| {
                 Ok(worktree.record_changes().map(|_| Vec::new())?)
             })?;
             self.redact_running_calls(layout)?;
         }
-        self.arguments.resolve_version(&store, layout.as_ref())?;
+        if let Target::Range(range) = &mut self.request.target {
+            range.resolve_version(&store, layout.as_ref())?;
+        }
         let name: ThreadName = store.get_thread().parse()?;
         let project_text =
-            (self.arguments.target.text.clone()).filter(|_| !self.arguments.thread_only);
+            (self.request.get_text().cloned()).filter(|_| !self.request.is_thread_only);
         let local_thread = layout
             .as_ref()
             .map(|layout| layout.get_local_thread().clone());
@@ -163,10 +67,10 @@ impl Redactor<'_> {
         }
         self.download_threads(&mut threads);
         if project_text.is_some() {
-            self.print_threads(name.get_project(), &threads);
+            self.announce_threads(name.get_project(), &threads);
         }
         let threads = self.redact_stored_threads(threads)?;
-        if let Some(layout) = layout.filter(|_| !self.arguments.dry_run)
+        if let Some(layout) = layout.filter(|_| !self.request.is_dry_run)
             && let Err(error) = self.update_worktrees(&layout)
         {
             (self.report.failures).push(format!("the files were not updated: {error:#}"));
@@ -179,18 +83,13 @@ impl Redactor<'_> {
         Ok(())
     }
 
-    fn report_error<T>(&mut self, thread: &str, result: Result<T>) -> Option<T> {
-        let failures = &mut self.report.failures;
-        (result.map_err(|error| failures.push(format!("thread {thread:?}: {error:#}")))).ok()
-    }
-
     /// Searches all `threads`, which share blobs, then erases in all, and only then uploads. The
     /// first is the current thread. Returns those in which no step has failed.
     fn redact_stored_threads(&mut self, threads: Vec<StoredThread>) -> Result<Vec<StoredThread>> {
         let mut matches = Vec::new();
         for (index, thread) in threads.into_iter().enumerate() {
             let found = match self.locate_target(&thread.store) {
-                Err(error) if self.arguments.target.text.is_none() => return Err(error),
+                Err(error) if self.request.get_text().is_none() => return Err(error),
                 result => self.report_error(thread.store.get_thread(), result),
             };
             matches.extend(found.map(|found| (thread, index == 0, found)));
@@ -224,9 +123,7 @@ impl Redactor<'_> {
 
     /// Syncs `thread`, and redacts the text in what that downloads.
     fn upload_redactions(&mut self, thread: &mut StoredThread, is_current: bool) -> Result<()> {
-        if !self.arguments.dry_run
-            && self.sync_thread(thread)
-            && self.arguments.target.text.is_some()
+        if !self.request.is_dry_run && self.sync_thread(thread) && self.request.get_text().is_some()
         {
             let found = self.locate_target(&thread.store)?;
             self.erase_occurrences(thread, is_current, found)?;
@@ -257,17 +154,16 @@ impl Redactor<'_> {
 
     /// The input of a running call is in a spool, and not yet or not only in the store.
     fn redact_running_calls(&mut self, layout: &Layout) -> Result<()> {
-        let Target { text, message, .. } = &self.arguments.target;
-        let text = match message {
-            Some(message) => Worktree::open(layout.clone())?
+        let text = match &self.request.target {
+            Target::Message(message) => Worktree::open(layout.clone())?
                 .list_pending_inputs()?
                 .remove(message)
                 .map(|input| input.trim_start().to_owned()),
-            None => text.clone(),
+            _ => self.request.get_text().cloned(),
         };
         if let Some(text) = text.filter(|text| !text.is_empty()) {
             self.report.running_call_count =
-                layout.redact_spooled_events(&text, self.arguments.dry_run)?;
+                layout.redact_spooled_events(&text, self.request.is_dry_run)?;
         }
         Ok(())
     }
@@ -300,10 +196,6 @@ impl Redactor<'_> {
         Ok(())
     }
 
-    fn get_timeout(&self) -> Duration {
-        Duration::from_millis(self.arguments.timeout_ms)
-    }
-
     fn erase_occurrences(
         &mut self,
         thread: &mut StoredThread,
@@ -316,7 +208,7 @@ impl Redactor<'_> {
             .exclude_blob_ranges(&self.reused_blob_ranges);
         self.blob_ranges.extend(&found.redaction.blob_ranges);
         let report = ThreadReport::new(store.get_thread(), &found);
-        if !self.arguments.dry_run && !found.redaction.is_empty() {
+        if !self.request.is_dry_run && !found.redaction.is_empty() {
             let mut replica = Replica::from_store(store.clone(), &get_default_author())?;
             let version =
                 replica.write(|transaction| transaction.redact(found.redaction.clone()))?;
@@ -326,7 +218,7 @@ impl Redactor<'_> {
             thread.has_blob_redaction |= report.blob_count > 0;
         }
         self.report.add_thread(report);
-        if !self.arguments.dry_run {
+        if !self.request.is_dry_run {
             store.finish_erasure()?;
         }
         Ok(())
@@ -334,34 +226,27 @@ impl Redactor<'_> {
 
     fn locate_target(&mut self, store: &Store) -> Result<Occurrences> {
         let mut replica = Replica::from_store(store.clone(), &get_default_author())?;
-        let Target {
-            text,
-            path,
-            message,
-            blob,
-        } = &self.arguments.target;
         let mut found = Occurrences::default();
-        if let Some(text) = text {
-            found = replica.get_document().search_text(text)?;
-        } else if let Some(path) = path {
-            found = self
-                .arguments
-                .locate_file_range(replica.get_document(), path)?;
-            let describe_thread = |thread| {
-                format!("the text was moved from thread {thread:?}; --text erases it there too")
-            };
-            self.report
-                .failures
-                .extend(found.origin_threads.iter().map(describe_thread));
-        } else if let &Some(message) = message {
-            found.redaction = replica.get_document().locate_message(message)?;
-            found.messages.insert(message);
-        } else if let &Some(blob) = blob {
-            ensure!(
-                replica.get_store().has_blob(blob)?,
-                "blob {blob} is not in this store"
-            );
-            found.redaction.blobs.push(blob);
+        match &self.request.target {
+            Target::Text(text) => found = replica.get_document().search_text(text)?,
+            Target::Range(range) => {
+                found = range.locate_occurrences(replica.get_document())?;
+                let describe_thread = |thread| {
+                    format!("the text was moved from thread {thread:?}; --text erases it there too")
+                };
+                (self.report.failures).extend(found.origin_threads.iter().map(describe_thread));
+            }
+            &Target::Message(message) => {
+                found.redaction = replica.get_document().locate_message(message)?;
+                found.messages.insert(message);
+            }
+            &Target::Blob(blob) => {
+                ensure!(
+                    replica.get_store().has_blob(blob)?,
+                    "blob {blob} is not in this store"
+                );
+                found.redaction.blobs.push(blob);
+            }
         }
         self.reused_blob_ranges
             .append(&mut found.reused_blob_ranges);

@@ -1,7 +1,6 @@
 //! Formats the difference between two versions as a unified diff that `git apply` accepts.
 
 use std::collections::HashMap;
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,13 +14,10 @@ use cdg_worktree::encode_mode;
 use ropey::Rope;
 use serde::Serialize;
 
-use super::arguments::PathFilter;
-use super::messages::MAX_PREVIEW_LINE_LENGTH;
-use super::output::{Printer, Style, truncate_text};
+use crate::revisions::PathFilter;
 
 const SHA1_DIGIT_COUNT: usize = 40;
 const CONTEXT_LINE_COUNT: usize = 3;
-const MAX_EXCERPT_LINE_COUNT: usize = 40;
 /// The unchanged lines on each side of the splices, within which the diff may move a hunk.
 const MARGIN_LINE_COUNT: usize = 100;
 
@@ -33,7 +29,7 @@ pub struct FilePatch {
     pub status: &'static str,
     pub added_line_count: usize,
     pub removed_line_count: usize,
-    patch: String,
+    pub patch: String,
 }
 
 /// Keeps the texts of the files that it has read, so that a later patch costs only its changes.
@@ -319,36 +315,6 @@ impl FilePatch {
                 self.patch += "\n\\ No newline at end of file\n";
             }
         }
-    }
-
-    /// Prints the start of the patch, indented, and with long lines cut.
-    pub fn print_excerpt(&self, printer: &mut Printer) -> io::Result<()> {
-        let mut lines = self.list_styled_lines();
-        for (style, line) in lines.by_ref().take(MAX_EXCERPT_LINE_COUNT) {
-            let text = truncate_text(line.trim_end_matches(['\r', '\n']), MAX_PREVIEW_LINE_LENGTH);
-            printer.print_styled(style, format!("    | {text}"))?;
-        }
-        (lines.next()).map_or(Ok(()), |_| printer.print_line("    | ..."))
-    }
-
-    pub fn print_patch(&self, printer: &mut Printer) -> io::Result<()> {
-        (self.list_styled_lines())
-            .try_for_each(|(style, line)| printer.print_content(style, line.as_bytes()))
-    }
-
-    fn list_styled_lines(&self) -> impl Iterator<Item = (Style, &str)> {
-        let mut is_in_header = true;
-        self.patch.split_inclusive('\n').map(move |line| {
-            is_in_header &= !line.starts_with('@');
-            let style = match line.as_bytes()[0] {
-                _ if is_in_header => Style::Bold,
-                b'@' => Style::Cyan,
-                b'-' => Style::Red,
-                b'+' => Style::Green,
-                _ => Style::Plain,
-            };
-            (style, line)
-        })
     }
 }
 

@@ -1,43 +1,46 @@
-//! `cdg blame` for committed text: in a git clone without a thread, and behind a thread's import.
+//! Blame of committed text: in a git clone without a thread, and behind a thread's import.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::io;
 use std::ops::{ControlFlow, Range};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use cdg_client::Document;
 use cdg_client::sync::ServerConfig;
 use cdg_delta::{Certainty, Role};
 use cdg_graph::DeltaId;
-use cdg_index::{Answer, CharacterLink, Coverage, IMPORT_AUTHOR, Query};
+use cdg_index::{Answer, Cause, CharacterLink, Coverage, IMPORT_AUTHOR, Query};
 use cdg_protocol::ThreadName;
 use cdg_server::admin::AdminClient;
 use cdg_web::{GitTextLinks, IndexResult, Link, ProjectIndex};
 use cdg_worktree::{TracedSpan, Worktree, find_last_commit, find_project};
-use serde_json::{Value, json};
 
-use super::arguments::{BlameArguments, Line, Location, list_lines};
 use super::git_history::{
     Finding, GitCheckout, GitFile, HistoryTracer, list_positions, map_to_old_text,
 };
-use super::messages::{MAX_PREVIEW_LINE_LENGTH, MessageView};
-use super::output::{Printer, Style, escape_controls, format_time, truncate_text};
+use super::options::BlameOptions;
+use super::results::{
+    Blame, CommittedCharacterBlame, CommittedFileBlame, CommittedLineBlame, CommittedSpanBlame,
+    LinkView, find_prompt,
+};
+use crate::NoticeHandler;
+use crate::locations::{Line, Location, list_lines};
+use crate::messages::MessageView;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// In a thread, blame has an answer without the cluster.
 const OPTIONAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_QUERY_MESSAGE_COUNT: usize = 64;
-pub const DELETION_NOTE: &str = "The last change of this line deleted text here.";
 
 type MessageKey = (Arc<str>, DeltaId);
 pub type IndexedMessages = BTreeMap<MessageKey, MessageView>;
 
 /// The findings for consecutive characters of a file.
 struct GitBlame<'a> {
-    arguments: &'a BlameArguments,
+    web_url: &'a str,
     path: &'a str,
     start_offset: u64,
     findings: Vec<Finding>,
@@ -45,36 +48,25 @@ struct GitBlame<'a> {
     coverage: Coverage,
 }
 
-pub fn run_clone_blame(
-    arguments: &BlameArguments,
+/// Traces a character, a line or a file of `checkout`, which needs no thread.
+pub fn blame_in_clone(
     checkout: GitCheckout,
     config: ServerConfig,
-) -> Result<()> {
-    let location = Location::parse_with(&arguments.location, |path| {
-        let directory = std::path::absolute(path)?.with_file_name("");
-        let absolute_path = directory
-            .canonicalize()
-            .unwrap_or(directory)
-            .join(path.file_name().unwrap_or_default());
-        let relative_path = absolute_path.strip_prefix(&checkout.root);
-        Ok(relative_path
-            .with_context(|| format!("{path:?} is outside the git checkout"))?
-            .to_string_lossy()
-            .into_owned())
-    })?;
-    let commit = arguments
+    location: &Location,
+    options: &BlameOptions<'_>,
+) -> Result<Blame> {
+    let commit = options
         .revision
-        .as_ref()
         .map(|revision| checkout.resolve_commit(revision));
     let file = GitFile {
         commit: commit.transpose()?,
         path: location.path.clone(),
     };
     let text = checkout.read_file(&file)?;
-    let project = arguments
-        .project
-        .clone()
-        .map_or_else(|| find_project(&checkout.root), Ok)?;
+    let project = options.project.map_or_else(
+        || find_project(&checkout.root),
+        |project| Ok(project.to_owned()),
+    )?;
     let mut tracer = HistoryTracer::new(
         checkout,
         AdminClient::new(config, REQUEST_TIMEOUT)?,
@@ -96,29 +88,29 @@ pub fn run_clone_blame(
         findings[0].line_deletion = None;
     }
     if tracer.is_project_empty {
-        eprintln!(
-            "warning: project {:?} has no indexed threads; --project names another",
+        (options.warn)(&format!(
+            "project {:?} has no indexed threads; --project names another",
             tracer.project
-        );
+        ));
     }
-    let blame = GitBlame::load(tracer, arguments, &location.path, offset, findings)?;
-    match line {
-        Some(line) => blame.print_character(&line),
-        None => blame.print_file(&text),
-    }
+    let blame = GitBlame::load(tracer, options, &location.path, offset, findings)?;
+    Ok(match line {
+        Some(line) => Blame::CommittedCharacter(Box::new(blame.describe_character(&line))),
+        None => Blame::CommittedFile(blame.describe_file(&text)),
+    })
 }
 
-/// The current git checkout, and the project index of the configured cluster.
+/// A git checkout, and the project index of the configured cluster.
 pub struct CheckoutIndex {
     config: ServerConfig,
     checkout: GitCheckout,
 }
 
 impl CheckoutIndex {
-    pub fn find_current() -> Option<Self> {
+    pub fn find(directory: &Path) -> Option<Self> {
         Some(Self {
             config: ServerConfig::find(None).ok()??,
-            checkout: GitCheckout::find_current().ok()?,
+            checkout: GitCheckout::find(directory).ok()?,
         })
     }
 
@@ -250,29 +242,28 @@ impl<'a> ImportTracer<'a> {
 
     /// Returns `None` without a cluster or a git checkout, and after a warning if `run` fails.
     pub fn run_optional<T>(
-        arguments: &BlameArguments,
+        options: &BlameOptions<'_>,
         worktree: &mut Worktree,
         version: &[DeltaId],
         path: &str,
         text: &'a str,
         run: impl FnOnce(Self) -> Result<T>,
     ) -> Option<T> {
-        let (index, project) = (CheckoutIndex::find_current()?, arguments.project.as_deref());
+        let index = CheckoutIndex::find(worktree.get_layout().get_root())?;
         let tracer = Self::open(
             &index,
-            project,
+            options.project,
             worktree.get_document(),
             version,
             path,
             text,
         );
-        let print_warning = |error: &anyhow::Error| {
-            eprintln!(
-                "warning: cannot trace the text to other threads: {}",
-                escape_controls(&format!("{error:#}"))
-            )
+        let report_error = |error: &anyhow::Error| {
+            (options.warn)(&format!(
+                "cannot trace the text to other threads: {error:#}"
+            ));
         };
-        tracer.and_then(run).inspect_err(print_warning).ok()
+        tracer.and_then(run).inspect_err(report_error).ok()
     }
 
     /// Returns a finding for each of the `offsets` in the thread's text.
@@ -303,14 +294,14 @@ impl<'a> ImportTracer<'a> {
         Ok(findings)
     }
 
-    /// If no thread is known to have written the text at `location`, prints no result, and continues
-    /// with the coverage of the search.
-    pub fn print_character(
+    /// If no thread is known to have written the text at `location`, continues with the coverage
+    /// of the search.
+    pub fn blame_character(
         mut self,
-        arguments: &BlameArguments,
+        options: &BlameOptions<'_>,
         location: &Location,
         line: &Line<'_>,
-    ) -> Result<ControlFlow<(), Coverage>> {
+    ) -> Result<ControlFlow<CommittedCharacterBlame, Coverage>> {
         let (offset, length) = location.get_range(line);
         let findings = self.trace_range(offset..offset + length)?;
         if findings
@@ -319,12 +310,11 @@ impl<'a> ImportTracer<'a> {
             .next()
             .is_none()
         {
-            print_coverage_warning(&self.tracer.coverage);
+            report_coverage(&self.tracer.coverage, options.warn);
             return Ok(ControlFlow::Continue(self.tracer.coverage));
         }
-        GitBlame::load(self.tracer, arguments, &location.path, offset, findings)?
-            .print_character(line)?;
-        Ok(ControlFlow::Break(()))
+        let blame = GitBlame::load(self.tracer, options, &location.path, offset, findings)?;
+        Ok(ControlFlow::Break(blame.describe_character(line)))
     }
 
     /// Gives the `spans` from git the origins that the index knows. Returns the messages behind the
@@ -333,6 +323,7 @@ impl<'a> ImportTracer<'a> {
         mut self,
         spans: &mut Vec<TracedSpan>,
         own_thread: &str,
+        warn: NoticeHandler<'_>,
     ) -> Result<IndexedMessages> {
         let list_offsets = |span: &TracedSpan| span.offset..span.offset + span.length;
         let mut findings = self
@@ -378,17 +369,18 @@ impl<'a> ImportTracer<'a> {
         let remote_spans = spans
             .iter()
             .filter(|span| **span.get_thread() != *own_thread);
-        self.fetch_messages(remote_spans)
+        self.fetch_messages(remote_spans, warn)
     }
 
     pub fn fetch_messages<'b>(
         mut self,
         spans: impl IntoIterator<Item = &'b TracedSpan>,
+        warn: NoticeHandler<'_>,
     ) -> Result<IndexedMessages> {
         let keys = spans
             .into_iter()
             .map(|span| (span.get_thread().clone(), span.origin.message));
-        fetch_messages(&mut self.tracer, keys.collect())
+        fetch_messages(&mut self.tracer, keys.collect(), warn)
     }
 }
 
@@ -396,28 +388,29 @@ pub fn is_from_git(span: &TracedSpan) -> bool {
     *span.origin.author == *IMPORT_AUTHOR
 }
 
-/// Also prints a warning if any answer to `tracer` may have been incomplete.
+/// Also warns if any answer to `tracer` may have been incomplete.
 fn fetch_messages(
     tracer: &mut HistoryTracer,
     keys: BTreeSet<MessageKey>,
+    warn: NoticeHandler<'_>,
 ) -> Result<IndexedMessages> {
     let messages = query_messages(&keys, |query| tracer.run_query(query))?;
-    print_coverage_warning(&tracer.coverage);
+    report_coverage(&tracer.coverage, warn);
     Ok(messages)
 }
 
 /// Returns the IDs and roles of each message and its ancestors. Warns of those that the index lacks.
-pub fn fetch_role_chains(keys: BTreeSet<MessageKey>) -> BTreeMap<MessageKey, Vec<(DeltaId, Role)>> {
+pub fn fetch_role_chains(
+    keys: BTreeSet<MessageKey>,
+    warn: NoticeHandler<'_>,
+) -> BTreeMap<MessageKey, Vec<(DeltaId, Role)>> {
     let fetch = || {
         let mut client = AdminClient::new(ServerConfig::from_environment(None)?, REQUEST_TIMEOUT)?;
         query_messages(&keys, |query| Ok(client.query_index(query)?))
     };
     let (messages, reason) = match fetch() {
         Ok(messages) => (messages, "the project index lacks them".to_owned()),
-        Err(error) => (
-            IndexedMessages::new(),
-            escape_controls(&format!("{error:#}")).into_owned(),
-        ),
+        Err(error) => (IndexedMessages::new(), format!("{error:#}")),
     };
     let chains = BTreeMap::from_iter(keys.into_iter().map(|(thread, message)| {
         let chain = list_message_chain(&messages, &thread, message).into_iter();
@@ -426,9 +419,9 @@ pub fn fetch_role_chains(keys: BTreeSet<MessageKey>) -> BTreeMap<MessageKey, Vec
     }));
     let count = chains.values().filter(|chain| chain.is_empty()).count();
     if count > 0 {
-        eprintln!(
-            "warning: {count} messages of other threads have the contributor \"unknown\": {reason}"
-        );
+        warn(&format!(
+            "{count} messages of other threads have the contributor \"unknown\": {reason}"
+        ));
     }
     chains
 }
@@ -448,9 +441,9 @@ fn query_messages(
     Ok(messages)
 }
 
-fn print_coverage_warning(coverage: &Coverage) {
+fn report_coverage(coverage: &Coverage, warn: NoticeHandler<'_>) {
     if let Some(warning) = coverage.format_warning() {
-        eprintln!("warning: {warning}");
+        warn(&warning);
     }
 }
 
@@ -474,7 +467,7 @@ fn get_message_key(link: &CharacterLink) -> MessageKey {
 impl<'a> GitBlame<'a> {
     fn load(
         mut tracer: HistoryTracer,
-        arguments: &'a BlameArguments,
+        options: &BlameOptions<'a>,
         path: &'a str,
         start_offset: u64,
         findings: Vec<Finding>,
@@ -485,9 +478,9 @@ impl<'a> GitBlame<'a> {
                 .flat_map(Finding::list_links)
                 .map(get_message_key),
         );
-        let messages = fetch_messages(&mut tracer, keys)?;
+        let messages = fetch_messages(&mut tracer, keys, options.warn)?;
         Ok(Self {
-            arguments,
+            web_url: options.web_url,
             path,
             start_offset,
             findings,
@@ -521,172 +514,88 @@ impl<'a> GitBlame<'a> {
             offset: Some(link.offset),
             ..Link::default()
         };
-        link.format_url(&self.arguments.links.web_url)
+        link.format_url(self.web_url)
     }
 
-    fn format_summary(&self, link: &CharacterLink) -> String {
-        let messages = self.list_messages(link);
-        let prompt = messages
-            .iter()
-            .find(|message| message.role == Role::User)
-            .or(messages.last());
-        format!(
-            "{} {}",
-            link.cause.thread,
-            prompt
-                .map(|message| message.format_summary())
-                .unwrap_or_default()
-        )
-    }
-
-    fn describe_link(&self, link: &CharacterLink) -> Value {
-        let mut value = json!(link.cause);
-        (value["delta"], value["time"]) = (json!(link.delta), json!(link.time_ms));
-        (value["messages"], value["link"]) = (
-            json!(self.list_messages(link)),
-            json!(self.format_url(link)),
-        );
-        value
-    }
-
-    fn print_character(&self, line: &Line<'_>) -> Result<()> {
-        let (
-            offset,
-            LastFinding {
-                finding,
-                is_deletion,
-                ..
-            },
-        ) = self.find_last_change(line);
-        let (link, candidates) = match &finding.links[..] {
-            [link] => (Some(link), &[][..]),
-            links => (None, links),
-        };
-        let column = offset - line.offset + 1;
-        let mut value = json!({
-            "delta": null, "thread": null, "author": null, "certainty": Certainty::Unknown, "messages": [],
-            "recorded": !finding.links.is_empty(), "deleted": is_deletion,
-            "inferred": link.is_some_and(|link| link.cause.certainty == Certainty::Inferred),
-            "candidates": Vec::from_iter(candidates.iter().map(|link| self.describe_link(link))),
-            "path": self.path, "line": line.number, "column": column, "offset": offset,
-            "commit": finding.commit, "coverage": self.coverage,
-        });
-        if let Some(Value::Object(fields)) = link.map(|link| self.describe_link(link)) {
-            fields
-                .into_iter()
-                .for_each(|(name, field)| value[name] = field);
+    fn describe_link(&self, link: &CharacterLink) -> LinkView {
+        LinkView {
+            cause: link.cause.clone(),
+            delta: link.delta,
+            time: link.time_ms,
+            messages: self.list_messages(link).into_iter().cloned().collect(),
+            link: self.format_url(link),
         }
-        self.arguments.format.print_result(&value, |printer| {
-            printer.print_styled(
-                Style::Bold,
-                format!("{}:{}:{column}", self.path, line.number),
-            )?;
-            printer.print_line(format!(
-                "    {}",
-                truncate_text(line.text, MAX_PREVIEW_LINE_LENGTH)
-            ))?;
-            if is_deletion {
-                printer.print_line(DELETION_NOTE)?;
-            }
-            printer.print_line(format!(
-                "Commit: {}",
-                finding.commit.as_deref().unwrap_or("not committed")
-            ))?;
-            if let Some(link) = link {
-                return self.print_link(printer, link);
-            }
-            printer.print_line(match candidates {
-                [] => "Cause:  not recorded",
-                _ => "Cause:  unknown; these candidates fit equally well:",
-            })?;
-            candidates.iter().try_for_each(|link| {
-                printer.print_line(format!("    {}", self.format_summary(link)))?;
-                printer.print_line(format!("        {}", self.format_url(link)))
-            })
-        })
     }
 
-    fn print_link(&self, printer: &mut Printer, link: &CharacterLink) -> io::Result<()> {
-        printer.print_line(format!("Delta:  {}", link.delta))?;
-        printer.print_line(format!("Thread: {}", link.cause.thread))?;
-        printer.print_line(format!("Author: {}", link.cause.get_authorship()))?;
-        printer.print_line(format!("Date:   {}", format_time(link.time_ms)))?;
-        printer.print_line(format!(
-            "Cause:  {}",
-            format!("{:?}", link.cause.certainty).to_lowercase()
-        ))?;
-        printer.print_line(format!("Link:   {}", self.format_url(link)))?;
-        self.list_messages(link)
-            .into_iter()
-            .try_for_each(|message| {
-                printer.print_line("")?;
-                message.print_block(printer, false)
-            })
-    }
-
-    fn print_file(&self, text: &str) -> Result<()> {
-        let describe_finding = |finding: &Finding| match &finding.links[..] {
-            [link] => json!(link.cause),
-            links => {
-                json!({"message": null, "certainty": Certainty::Unknown, "candidates": Vec::from_iter(links.iter().map(|link| &link.cause))})
-            }
-        };
-        let (mut spans, mut offset) = (Vec::new(), 0);
-        for findings in self.findings.chunk_by(|left, right| {
-            left.links
+    fn describe_character(self, line: &Line<'_>) -> CommittedCharacterBlame {
+        let (offset, last) = self.find_last_change(line);
+        let mut candidates = Vec::from_iter(
+            last.finding
+                .links
                 .iter()
-                .map(|link| &link.cause)
-                .eq(right.links.iter().map(|link| &link.cause))
-        }) {
-            let mut span = describe_finding(&findings[0]);
-            (span["offset"], span["length"]) = (json!(offset), json!(findings.len()));
+                .map(|link| self.describe_link(link)),
+        );
+        let link = (candidates.len() == 1).then(|| candidates.remove(0));
+        CommittedCharacterBlame {
+            recorded: !last.finding.links.is_empty(),
+            deleted: last.is_deletion,
+            inferred: link
+                .as_ref()
+                .is_some_and(|link| link.cause.certainty == Certainty::Inferred),
+            link,
+            candidates,
+            path: self.path.to_owned(),
+            line: line.number,
+            line_text: line.text.to_owned(),
+            column: offset - line.offset + 1,
+            offset,
+            commit: last.finding.commit.clone(),
+            coverage: self.coverage,
+        }
+    }
+
+    fn describe_file(self, text: &str) -> CommittedFileBlame {
+        fn list_causes(finding: &Finding) -> impl Iterator<Item = &Cause> {
+            finding.links.iter().map(|link| &link.cause)
+        }
+        let (mut spans, mut offset) = (Vec::new(), 0);
+        for findings in self
+            .findings
+            .chunk_by(|left, right| list_causes(left).eq(list_causes(right)))
+        {
+            spans.push(CommittedSpanBlame {
+                causes: list_causes(&findings[0]).cloned().collect(),
+                offset,
+                length: findings.len(),
+            });
             offset += findings.len();
-            spans.push(span);
         }
-        let (mut lines, mut rows, mut summaries) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let (mut lines, mut prompts) = (Vec::new(), BTreeMap::new());
         for line in list_lines(text) {
-            let (
-                _,
-                LastFinding {
-                    finding,
-                    is_deletion,
-                    ..
-                },
-            ) = self.find_last_change(&line);
-            let mut value = describe_finding(finding);
-            value["deleted"] = json!(is_deletion);
-            (value["line"], value["text"], value["commit"]) =
-                (json!(line.number), json!(line.text), json!(finding.commit));
-            lines.push(value);
-            let numbers = String::from_iter(finding.links.iter().map(|link| {
-                let number = summaries.len() + 1;
-                format!(
-                    "[{}] ",
-                    summaries.entry(self.format_summary(link)).or_insert(number)
-                )
-            }));
-            let note = match &finding.links[..] {
-                [] => "not recorded".to_owned(),
-                [link] => format!("{:?}", link.cause.certainty).to_lowercase(),
-                _ => "candidates".to_owned(),
-            };
-            rows.push(format!(
-                "{:20} {:4}) {}",
-                numbers + &note,
-                line.number,
-                line.text
-            ));
+            let (_, last) = self.find_last_change(&line);
+            for link in &last.finding.links {
+                if let Some(prompt) = find_prompt(self.list_messages(link).into_iter()) {
+                    prompts
+                        .entry(get_message_key(link))
+                        .or_insert_with(|| prompt.clone());
+                }
+            }
+            lines.push(CommittedLineBlame {
+                causes: list_causes(last.finding).cloned().collect(),
+                deleted: last.is_deletion,
+                line: line.number,
+                text: line.text.to_owned(),
+                commit: last.finding.commit.clone(),
+            });
         }
-        let messages = Vec::from_iter(self.messages.values());
-        let value = json!({"path": self.path, "lines": lines, "spans": spans, "messages": messages, "ancestors": [], "coverage": self.coverage});
-        self.arguments.format.print_result(&value, |printer| {
-            rows.iter().try_for_each(|row| printer.print_line(row))?;
-            printer.print_line("")?;
-            let summaries =
-                BTreeMap::from_iter(summaries.iter().map(|(summary, number)| (number, summary)));
-            summaries.iter().try_for_each(|(number, summary)| {
-                printer.print_styled(Style::Yellow, format!("[{number}] {summary}"))
-            })
-        })
+        CommittedFileBlame {
+            path: self.path.to_owned(),
+            lines,
+            spans,
+            messages: self.messages.into_values().collect(),
+            ancestors: Vec::new(),
+            coverage: self.coverage,
+            prompts,
+        }
     }
 }
