@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use cdg_core::{CharacterSpan, LineDeletion, Source};
-use cdg_delta::{CharacterId, FileId, Origin};
+use cdg_delta::{Certainty, CharacterId, FileId, Origin};
 use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
 
@@ -237,6 +237,7 @@ pub fn trace_line_deletions(
                               file,
                               offset,
                               delta,
+                              is_inferred,
                           }| {
         let (_, author) = authors.range(delta..).next().expect("the run was loaded");
         let (message, certainty, _) = document.get_cause(delta)?;
@@ -246,7 +247,10 @@ pub fn trace_line_deletions(
             character: CharacterId { delta, offset: 0 },
             message,
             author: author.clone(),
-            certainty,
+            certainty: match is_inferred {
+                true => certainty.max(Certainty::Inferred),
+                false => certainty,
+            },
         };
         Ok(TracedSpan {
             offset,

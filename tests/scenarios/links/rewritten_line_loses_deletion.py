@@ -1,5 +1,5 @@
-"""A prompt deletes part of a line. After the line is written again, `cdg blame FILE:LINE` names the
-prompt that first wrote it, as exact.
+"""A prompt deletes part of a line. After the line is written again, `cdg blame FILE:LINE` still names
+that prompt.
 
 move: another prompt moves the line's function.
 merge: a merge copies the line, because `cdg blame` has recorded its overlay in a worktree.
@@ -7,8 +7,8 @@ The control omits the move, or the worktree's `cdg blame`.
 """
 
 # /// cases
-# merge = { duration_s = 2, failure = 'got .*WRITE' }
-# move = { duration_s = 2, failure = 'got .*WRITE' }
+# merge = { duration_s = 2 }
+# move = { duration_s = 2 }
 # ///
 
 import sys

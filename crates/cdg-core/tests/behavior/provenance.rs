@@ -144,3 +144,27 @@ fn a_character_far_into_a_file_has_its_index_in_its_splice() {
         .map(|span| (span.character.delta, span.character.offset, span.length));
     assert_eq!(Vec::from_iter(spans), [(splice, 4, 2)]);
 }
+
+#[test]
+fn a_moved_line_keeps_the_deletion_that_joined_it() {
+    let mut fixture = Fixture::with_text("gone\nf(a,\n  b,\n  c)\nend\n");
+    let deletion = fixture.edit_head((8, 10, "")).advance_by(1);
+    fixture.edit_head((0, 5, ""));
+    copy_text(&mut fixture, 0, (9, 0, "f(a"));
+    copy_text(&mut fixture, 3, (12, 0, ")\n"));
+    copy_text(&mut fixture, 5, (14, 0, "end\n"));
+    fixture.edit_head((0, 9, ""));
+    let head = fixture.get_head();
+    assert_eq!(
+        fixture.document.read_file(&head, "a").unwrap(),
+        "f(a)\nend\n"
+    );
+    let deletions = fixture
+        .document
+        .list_line_deletions(&head, "a", 0, None)
+        .unwrap();
+    assert_eq!(
+        Vec::from_iter(deletions.iter().map(|found| (found.offset, found.delta))),
+        [(3, deletion)]
+    );
+}

@@ -47,8 +47,15 @@ impl Layout {
     }
 }
 
-/// By the hash of a line that occurs once in a file: its deletion, whose offset is a column.
-type DeletionsByLine = FxHashMap<u64, Option<TracedSpan>>;
+#[derive(Clone)]
+struct SourceLine {
+    range: Range<u64>,
+    /// Its offset is a column.
+    deletion: Option<TracedSpan>,
+}
+
+/// The lines of a file by their hash; `None` for a repeated line.
+type DeletionsByLine = FxHashMap<u64, Option<SourceLine>>;
 
 impl OriginFinder<'_> {
     /// Returns each deletion with the range of its line, which git has written.
@@ -88,9 +95,18 @@ impl OriginFinder<'_> {
                 if let Entry::Vacant(entry) = sources.entry(id) {
                     entry.insert(self.read_deletions(&source)?);
                 }
-                if let Some(Some(mut deletion)) = sources[&id].get(&hash).cloned()
-                    && self.is_from_git(version, path, &range, line)?
-                {
+                let Some(Some(source_line)) = sources[&id].get(&hash).cloned() else {
+                    break;
+                };
+                let Some(mut deletion) = source_line.deletion else {
+                    // That version may only have moved the line, too.
+                    let document = self.open_document(&source.thread)?.expect("it was read");
+                    match is_from_git(document, &source.version, path, &source_line.range, line)? {
+                        true => continue,
+                        false => break,
+                    }
+                };
+                if is_from_git(self.document, version, path, &range, line)? {
                     deletion.offset = (range.start + deletion.offset).min(range.end - 1);
                     // Only the line's text connects the two versions.
                     deletion.origin.certainty = deletion.origin.certainty.max(Certainty::Inferred);
@@ -100,33 +116,6 @@ impl OriginFinder<'_> {
             }
         }
         Ok(deletions)
-    }
-
-    /// Returns whether git wrote all of `line`, which is at `range`, apart from whitespace.
-    fn is_from_git(
-        &mut self,
-        version: &[DeltaId],
-        path: &str,
-        range: &Range<u64>,
-        line: &str,
-    ) -> Result<bool> {
-        let (length, mut characters) = (Some(range.end - range.start), line.chars());
-        for span in self
-            .document
-            .list_characters(version, path, range.start, length)?
-        {
-            let text = characters.by_ref().take(span.length as usize);
-            if text.filter(|character| !character.is_whitespace()).count() > 0
-                && *self
-                    .document
-                    .get_run_structure(span.character.delta)?
-                    .author
-                    != *IMPORT_AUTHOR
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     fn read_deletions(&mut self, source: &FileVersion) -> Result<DeletionsByLine> {
@@ -150,8 +139,40 @@ impl OriginFinder<'_> {
             let entry = by_line.entry(hash_line(line));
             entry
                 .and_modify(|repeated| *repeated = None)
-                .or_insert(deletion);
+                .or_insert(Some(SourceLine {
+                    range: start..offset,
+                    deletion,
+                }));
         }
         Ok(by_line)
     }
+}
+
+/// Returns whether git wrote all of `line`, which is at `range`, apart from whitespace. A later
+/// move does not change that.
+fn is_from_git(
+    document: &mut Document,
+    version: &[DeltaId],
+    path: &str,
+    range: &Range<u64>,
+    line: &str,
+) -> Result<bool> {
+    let (length, mut characters) = (Some(range.end - range.start), line.chars());
+    for span in document.list_characters(version, path, range.start, length)? {
+        let text = characters.by_ref().take(span.length as usize);
+        if text.filter(|character| !character.is_whitespace()).count() == 0 {
+            continue;
+        }
+        let header = document.get_run_structure(span.character.delta)?;
+        let origin = header
+            .attribution
+            .as_ref()
+            .and_then(|found| found.origin.as_ref());
+        if *header.author != *IMPORT_AUTHOR
+            && !origin.is_some_and(|origin| origin.thread.is_some() || super::is_from_git(origin))
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

@@ -101,3 +101,127 @@ fn an_equal_token_in_another_line_belongs_to_the_edit() {
         assert_eq!(causes[1], format!("user: {prompt}"), "{location}");
     }
 }
+
+const OTHER_LINES: &str =
+    "import os\nimport sys\nimport json\nimport math\nimport time\nimport enum\n";
+
+fn format_function(expression: &str) -> String {
+    format!("def can_delete_invoice(account):\n    return {expression}\n")
+}
+
+#[test]
+fn a_moved_line_keeps_its_deletion() {
+    let short = format_function("check(account.is_active)");
+    for deleted in [" and account.is_admin", " and ü"] {
+        let long = format_function(&format!("check(account.is_active{deleted})"));
+        let move_down = |prompt, text: &str| {
+            (
+                prompt,
+                format!("{text}{OTHER_LINES}"),
+                format!("{OTHER_LINES}{text}"),
+            )
+        };
+        let move_up = |prompt, text: &str| {
+            (
+                prompt,
+                format!("{OTHER_LINES}{text}"),
+                format!("{text}{OTHER_LINES}"),
+            )
+        };
+        let add = ("Add", "pass\n".to_owned(), format!("{long}{OTHER_LINES}"));
+        let loosen = ("Loosen", deleted.to_owned(), String::new());
+        for (edits, line) in [
+            (
+                vec![add.clone(), loosen.clone(), move_down("Move", &short)],
+                8,
+            ),
+            (
+                vec![
+                    add.clone(),
+                    move_down("Move", &long),
+                    loosen.clone(),
+                    move_up("Return", &short),
+                ],
+                2,
+            ),
+        ] {
+            let edits = Vec::from_iter(
+                edits
+                    .iter()
+                    .map(|(prompt, old, new)| (*prompt, &**old, &**new)),
+            );
+            let checkout = run_prompts(&edits);
+            assert_line(&checkout, line, "Loosen", true);
+            assert_line(&checkout, line - 1, "Add", false);
+        }
+    }
+}
+
+#[test]
+fn a_copied_line_keeps_only_the_deletions_before_the_copy() {
+    let checkout = run_prompts(&[
+        (
+            "Add",
+            "pass\n",
+            &format_function("account.is_active and account.is_admin and account.is_owner"),
+        ),
+        ("Loosen", " and account.is_admin", ""),
+    ]);
+    let agent = checkout.start_agent("claude");
+    agent.submit_prompt("Split");
+    agent.run_shell("Split", "cat auth.py >> tax.py; echo pass > auth.py");
+    agent.submit_prompt("Undo");
+    agent.run_shell("Undo", "tail -2 tax.py > auth.py");
+    agent.submit_prompt("Later");
+    agent.run_edit("Later", "tax.py", " and account.is_owner", "");
+    assert_line(&checkout, 2, "Loosen", true);
+}
+
+#[test]
+fn a_line_that_is_moved_in_the_next_thread_keeps_its_deletion() {
+    let long = format_function("account.is_active and account.is_admin");
+    let checkout = run_prompts(&[
+        ("Add", "pass\n", &format!("{long}{OTHER_LINES}")),
+        ("Loosen", " and account.is_admin", ""),
+    ]);
+    checkout.commit_all();
+    checkout.run_cdg("init --thread shop/next");
+    checkout.write_file(
+        "auth.py",
+        OTHER_LINES.to_owned() + &format_function("account.is_active"),
+    );
+    assert_line(&checkout, 8, "Loosen", true);
+}
+
+#[test]
+fn a_squashed_line_keeps_the_deletion_of_its_worktree() {
+    for is_added_in_worktree in [false, true] {
+        let long = format_function("account.is_active and account.is_admin");
+        let parent = run_prompts(&[(
+            "Add",
+            "pass\n",
+            if is_added_in_worktree {
+                "import os\n"
+            } else {
+                &long
+            },
+        )]);
+        parent.run_shell("echo .claude >> .git/info/exclude");
+        parent.commit_all();
+        parent.run_cdg("status");
+        parent.run_git("worktree add -q -b sub .claude/worktrees/task");
+        let mut worktree = parent.clone();
+        worktree.root.push(".claude/worktrees/task");
+        let agent = worktree.start_agent("claude");
+        if is_added_in_worktree {
+            agent.submit_prompt("Write");
+            agent.run_edit("Write", "auth.py", "import os\n", &long);
+        }
+        agent.submit_prompt("Loosen");
+        agent.run_edit("Shorten", "auth.py", " and account.is_admin", "");
+        agent.run_shell("Commit", "git commit -qam sub");
+        parent.run_git("merge -q --squash sub");
+        assert_line(&parent, 2, "Loosen", true);
+        assert_eq!(parent.get_blame("auth.py:2")["certainty"], "inferred");
+    }
+}

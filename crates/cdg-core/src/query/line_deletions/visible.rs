@@ -1,6 +1,4 @@
-//! Finds the lines whose last change only deleted text, and which therefore has no visible character.
-//!
-//! Whitespace never counts, neither as inserted nor as deleted text.
+//! Finds the last deletion among the characters of a visible line.
 
 use std::cmp::Reverse;
 use std::mem::take;
@@ -10,28 +8,31 @@ use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId};
 use cdg_text::{Deleter, Span, Weave};
 
+use crate::Result;
 use crate::index::Index;
-use crate::{Document, Result, Source};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LineDeletion {
+    /// The file that `delta` changed.
     pub file: FileId,
     /// The scalar offset of the first character after the deleted text, or else of the line's last
     /// one that is not whitespace.
     pub offset: u64,
     pub delta: DeltaId,
+    /// Whether `delta` is on another branch, so that only its result connects it to the line.
+    pub is_inferred: bool,
 }
 
-struct DeletedText {
-    offset: u32,
+pub(super) struct DeletedText {
+    pub offset: u32,
     /// `None` for imported text.
-    insertion: Option<DeltaId>,
-    deletion: DeltaId,
+    pub insertion: Option<DeltaId>,
+    pub deletion: DeltaId,
 }
 
 /// The characters of a visible line, and the deleted ones between them.
 #[derive(Default)]
-struct Line {
+pub(super) struct Line {
     insertions: Vec<DeltaId>,
     last_offset: Option<u32>,
     /// Whether a visible character follows the last deleted line break.
@@ -41,8 +42,27 @@ struct Line {
     undecided: Vec<DeletedText>,
 }
 
+/// Returns the message that first wrote the text of `insertion`.
+fn get_first_writer(index: &Index, insertion: DeltaId) -> DeltaId {
+    let origin = index
+        .get_attribution(insertion)
+        .and_then(|found| found.origin.as_ref());
+    origin.map_or_else(|| index.get_cause(insertion), |origin| origin.message)
+}
+
+/// Returns whether a merge or git wrote `delta`, which both repeat an edit that was made elsewhere.
+pub(super) fn is_repeated_edit(index: &Index, clock: Clock, file: FileId, delta: DeltaId) -> bool {
+    let record = index.files.find_record(file);
+    record.is_some_and(|record| {
+        record
+            .list_writing_merges(&index.graph, clock, delta)
+            .next()
+            .is_some()
+    }) || index.is_git_write(delta)
+}
+
 impl Line {
-    fn add_visible_character(&mut self, offset: u32, insertion: Option<DeltaId>) {
+    pub fn add_visible_character(&mut self, offset: u32, insertion: Option<DeltaId>) {
         self.deleted.append(&mut self.undecided);
         (self.last_offset, self.has_adjacent_text) = (Some(offset), true);
         if self.insertions.last() != insertion.as_ref() {
@@ -50,7 +70,7 @@ impl Line {
         }
     }
 
-    fn add_deleted_character(&mut self, text: DeletedText) {
+    pub fn add_deleted_character(&mut self, text: DeletedText) {
         let list = match self.has_adjacent_text {
             true => &mut self.deleted,
             false => &mut self.undecided,
@@ -68,7 +88,7 @@ impl Line {
         }
     }
 
-    fn find_last_deletion(
+    pub fn find_last_deletion(
         mut self,
         index: &Index,
         clock: Clock,
@@ -86,20 +106,12 @@ impl Line {
             .max_by_key(|id| get_order(*id));
         self.deleted
             .sort_by_cached_key(|text| Reverse(get_order(text.deletion)));
-        let record = index.files.find_record(file);
         let is_edit = |text: &&DeletedText| {
             let cause = index.get_cause(text.deletion);
-            let is_by_merge = record.is_some_and(|record| {
-                (record
-                    .list_writing_merges(graph, clock, text.deletion)
-                    .next())
-                .is_some()
-            });
             // A message that has also written the text, or its replacement, is named by its insertions.
             let mut insertions = text.insertion.into_iter().chain(last_insertion);
-            insertions.all(|insertion| index.get_cause(insertion) != cause)
-                && !is_by_merge
-                && !index.is_git_write(text.deletion)
+            insertions.all(|insertion| get_first_writer(index, insertion) != cause)
+                && !is_repeated_edit(index, clock, file, text.deletion)
         };
         let text = (self.deleted.iter())
             .take_while(|text| Some(get_order(text.deletion)) > last_insertion.map(get_order))
@@ -115,11 +127,12 @@ impl Line {
             file,
             offset: text.offset.min(self.last_offset?).into(),
             delta: text.deletion,
+            is_inferred: false,
         })
     }
 }
 
-fn scan_lines(
+pub(super) fn scan_lines(
     index: &Index,
     weave: &mut Weave,
     clock: Clock,
@@ -168,24 +181,4 @@ fn scan_lines(
     }
     deletions.extend(line.find_last_deletion(index, clock, file));
     Ok(deletions)
-}
-
-impl<S: Source> Document<S> {
-    /// Lists, in ascending order, the last change of each line for which that is a deletion. The range
-    /// counts scalars, and consists of whole lines. Without `length`, it runs to the end.
-    pub fn list_line_deletions(
-        &mut self,
-        version: &[DeltaId],
-        path: &str,
-        offset: u64,
-        length: Option<u64>,
-    ) -> Result<Vec<LineDeletion>> {
-        let (clock, state) = self.open_text_file(version, path)?;
-        self.map_weave(&state, &[clock], |index, weave, offsets| {
-            let offsets = offsets.get_map(weave, &index.graph, clock, crate::Unit::Scalar)?;
-            let length = length.unwrap_or(offsets.get_unit_count().saturating_sub(offset));
-            let range = offsets.convert_to_scalars(offset, length)?;
-            scan_lines(index, weave, clock, state.entry.file, range)
-        })
-    }
 }
