@@ -3,7 +3,7 @@
 use bytes::BytesMut;
 use cdg_delta::RunHeader;
 use cdg_graph::ActorId;
-use cdg_protocol::wire::{
+use cdg_wire::{
     BlobKind, BlobOperation, BlobReceipt, ClientEncoder, ClientFrame, OpenRequest, Request,
     RunDigest, ServerDecoder, StateHashReport, Upload,
 };

@@ -3,7 +3,7 @@
 
 use cdg_core::{Document, MemorySource, Options, Result, StateHash, Unit};
 use cdg_delta::{Run, StreamDecoder, StreamEncoder};
-use cdg_protocol::RunSummary;
+use cdg_wire::RunSummary;
 
 use crate::sample::create_sample;
 

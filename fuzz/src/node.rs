@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cdg_node::{MAX_ADVANCE_INTERVAL, Node, NodeConfig, NodeId, NodeOutput, create_node};
-use cdg_protocol::Identity;
-use cdg_protocol::wire::{ClientFrame, ServerFrame};
 use cdg_storage::SimulatedDisk;
+use cdg_wire::{ClientFrame, Identity, ServerFrame};
 
 const STEPS_PER_FRAME: usize = 3;
 

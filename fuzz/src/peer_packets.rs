@@ -1,7 +1,7 @@
 //! The packets that one node of three receives. An empty packet stands for a step of its clock.
 
+use cdg_host::store::WriteBatch;
 use cdg_node::{NodeOutput, ShardRequest};
-use cdg_protocol::store::WriteBatch;
 
 use crate::node::SimulatedNode;
 use crate::{join_parts, split_parts};

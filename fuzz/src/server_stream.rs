@@ -1,7 +1,7 @@
 //! The bytes that a node sends to a client.
 
 use bytes::BytesMut;
-use cdg_protocol::wire::{ClientDecoder, ServerEncoder, ServerFrame};
+use cdg_wire::{ClientDecoder, ServerEncoder, ServerFrame};
 
 use crate::client_stream::{list_download_frames, list_upload_frames};
 use crate::node::SimulatedNode;

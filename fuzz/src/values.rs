@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use cdg_delta::{Chunk, decode_manifest_part};
-use cdg_protocol::client::SyncState;
-use cdg_protocol::store::WriteBatch;
+use cdg_host::store::WriteBatch;
+use cdg_sync::SyncState;
 
 use crate::history::create_document;
 use crate::sample::create_sample;

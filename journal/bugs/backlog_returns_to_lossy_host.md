@@ -5,5 +5,5 @@
 - Symptom: On a route to the host that drops large packets, a sync of 20,000 deltas never finished.
 - Cause: The host's handshake succeeded, and each new session forgot that the last one had stalled there.
 - Fix: After two sessions have stalled on one node, a relayed session does not move there for five minutes.
-- Test: `crates/cdg-protocol/src/client/stalls.rs::host_is_avoided_for_five_minutes_after_its_second_stall`
+- Test: `crates/cdg-sync/src/stalls.rs::host_is_avoided_for_five_minutes_after_its_second_stall`
 - Scenario: keep

@@ -5,4 +5,4 @@
 - Symptom: Other processes on the store could not sync through healthy nodes.
 - Cause: Each connection attempt took the lease, and a renewal needed no progress.
 - Fix: Only an open session takes it, and it stops renewing after 3 s without progress.
-- Test: `crates/cdg-protocol/tests/protocol/files_first.rs::a_session_without_progress_does_not_renew_the_download_lease`
+- Test: `crates/cdg-host/tests/protocol/files_first.rs::a_session_without_progress_does_not_renew_the_download_lease`

@@ -5,4 +5,4 @@
 - Symptom: A teammate's change arrived in only 2 of 15 syncs.
 - Cause: A session sends a small blob before it knows its role, and the refusal failed the whole sync.
 - Fix: The responses of such a session are discarded with it, and the next session only downloads.
-- Test: `crates/cdg-protocol/tests/protocol/interruptions.rs::reader_with_a_new_blob_still_downloads`
+- Test: `crates/cdg-host/tests/protocol/interruptions.rs::reader_with_a_new_blob_still_downloads`

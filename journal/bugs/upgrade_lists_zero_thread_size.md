@@ -5,4 +5,4 @@
 - Symptom: `cdg threads` showed 0 B, and the creation as the last activity, for each migrated thread.
 - Cause: The migration never rewrote the catalog record.
 - Fix: Each step records the size and the time of the latest delta. A thread that 0.2 or 0.3 migrated gets its size when it is next opened, and its last activity with its next upload.
-- Test: `crates/cdg-protocol/tests/protocol/migration.rs::migration_waits_for_disk_space_and_records_the_size`
+- Test: `crates/cdg-host/tests/protocol/migration.rs::migration_waits_for_disk_space_and_records_the_size`

@@ -4,10 +4,8 @@ use bytes::Bytes;
 use cdg_client::Store;
 use cdg_delta::{BlobId, BlobRange, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::client::{
-    Payload, PendingTranscript, Progress, ReplicaStore, StoreError, SyncState,
-};
-use cdg_protocol::{ClusterId, DeltaRange, UploaderRecord};
+use cdg_sync::{Payload, PendingTranscript, Progress, ReplicaStore, StoreError, SyncState};
+use cdg_wire::{ClusterId, DeltaRange, UploaderRecord};
 
 type Result<T> = std::result::Result<T, StoreError>;
 

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use cdg_protocol::ThreadName;
-use cdg_protocol::host::ThreadRevision;
+use cdg_host::ThreadRevision;
+use cdg_wire::ThreadName;
 
 use crate::Result;
 use crate::extraction::{ThreadContent, extract_thread};
@@ -86,7 +86,7 @@ mod tests {
     use cdg_core::{MAIN_BRANCH, MemorySource, Writer};
     use cdg_delta::{BlobId, Chunk, Role, Run};
     use cdg_graph::ActorId;
-    use cdg_protocol::host::LogEntry;
+    use cdg_host::LogEntry;
 
     use super::*;
 

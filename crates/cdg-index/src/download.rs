@@ -8,16 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cdg_client::SpaceCheck;
 use cdg_client::sync::{ServerConfig, SyncDriver, SyncTimeout};
-use cdg_client::{Replica, Store};
+use cdg_client::{Replica, SpaceCheck, Store};
 use cdg_core::Options;
 use cdg_delta::{BlobId, BlobRange, FileId, Run, RunHeader, decode_manifest_part};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::client::{
-    Payload, PendingTranscript, Progress, ReplicaStore, StoreError, SyncState,
-};
-use cdg_protocol::{ClusterId, DeltaRange, UploaderRecord};
+use cdg_sync::{Payload, PendingTranscript, Progress, ReplicaStore, StoreError, SyncState};
+use cdg_wire::{ClusterId, DeltaRange, UploaderRecord};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 

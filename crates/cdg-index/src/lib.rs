@@ -43,7 +43,7 @@ pub enum Error {
     #[error(transparent)]
     Document(#[from] cdg_core::Error),
     #[error(transparent)]
-    ThreadName(#[from] cdg_protocol::ThreadNameError),
+    ThreadName(#[from] cdg_wire::ThreadNameError),
     #[error(transparent)]
     Chunk(#[from] cdg_delta::DecodeError),
     #[error("the node cannot read the thread's log at offset {offset}")]

@@ -3,8 +3,8 @@
 
 use std::io::{self, Write};
 
-use cdg_protocol::ShardId;
-use cdg_protocol::host::{LogEntry, ThreadRevision};
+use cdg_host::{LogEntry, ThreadRevision};
+use cdg_wire::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Answer, Query, Result, Scope};

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cdg_graph::DeltaId;
-use cdg_protocol::{Identity, ShardId};
+use cdg_wire::{Identity, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{FileRecord, MessageRecord, Result, ThreadRecord, VersionCommits};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cdg_client::Authorship;
 use cdg_delta::{Certainty, Role};
 use cdg_graph::DeltaId;
-use cdg_protocol::host::ThreadRevision;
+use cdg_host::ThreadRevision;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

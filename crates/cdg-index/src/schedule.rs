@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
-use cdg_protocol::host::ThreadRevision;
-use cdg_protocol::{AccessRole, ShardId, ThreadName, get_thread_shard};
+use cdg_host::ThreadRevision;
+use cdg_wire::{AccessRole, ShardId, ThreadName, get_thread_shard};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{Backlog, Scope};

@@ -11,8 +11,8 @@ use cdg_client::ThreadSource;
 use cdg_core::{BlockSource, ErrorKind, Options, Snapshot, Source, SourceError};
 use cdg_delta::{BlobId, Chunk};
 use cdg_graph::DeltaId;
-use cdg_protocol::ThreadName;
-use cdg_protocol::host::LogEntry;
+use cdg_host::LogEntry;
+use cdg_wire::ThreadName;
 use rustc_hash::FxHashMap;
 
 use crate::{Error, Result};

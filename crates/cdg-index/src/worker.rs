@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_delta::BlobId;
-use cdg_protocol::host::{LogEntry, ThreadRevision};
-use cdg_protocol::{ThreadName, get_thread_shard};
+use cdg_host::{LogEntry, ThreadRevision};
+use cdg_wire::{ThreadName, get_thread_shard};
 use parking_lot::Mutex;
 
 use crate::document_cache::DocumentCache;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_protocol::store::WriteBatch;
+use cdg_host::store::WriteBatch;
 use cdg_replication::{ShardId, create_initial_checkpoint, list_initial_shards};
 use cdg_storage::{Disk, Storage};
 

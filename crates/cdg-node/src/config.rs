@@ -1,6 +1,6 @@
 //! The settings of one node.
 
-use cdg_protocol::host::HostConfig;
+use cdg_host::HostConfig;
 use cdg_storage::StorageConfig;
 
 #[derive(Clone)]

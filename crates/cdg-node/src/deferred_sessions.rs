@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cdg_protocol::host::ConnectionId;
-use cdg_protocol::wire::ClientFrame;
+use cdg_host::ConnectionId;
 use cdg_replication::ShardId;
+use cdg_wire::ClientFrame;
 
 /// The server holds most sessions until their shard has a leader. These are the ones that it has
 /// passed on with an outdated route, as after a pause.

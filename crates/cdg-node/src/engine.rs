@@ -11,15 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cdg_protocol::host::{ConnectionId, DiskHeadroom, Host, HostOutput};
-
-use cdg_protocol::timeline::get_recovery_mask;
-use cdg_protocol::wire::ClientFrame;
-use cdg_protocol::{ClusterIdentity, Refusal, get_thread_shard};
+use cdg_host::{ConnectionId, DiskHeadroom, Host, HostOutput};
 use cdg_replication::{
     Condition, MAX_PAYLOAD_BYTES, Output, Replication, ShardId, TICK_INTERVAL_MS,
 };
 use cdg_storage::{Damage, Disk, SpaceLevel, Storage, StorageEvent};
+use cdg_wire::timeline::get_recovery_mask;
+use cdg_wire::{ClientFrame, ClusterIdentity, Refusal, get_thread_shard};
 
 use crate::deferred_sessions::DeferredSessions;
 use crate::host_jobs::HostWorkers;

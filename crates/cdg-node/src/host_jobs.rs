@@ -1,6 +1,6 @@
 //! Runs the host's jobs on snapshots of their shards.
 
-use cdg_protocol::host::{Host, HostJob, HostJobResult, WORKER_COUNT};
+use cdg_host::{Host, HostJob, HostJobResult, WORKER_COUNT};
 use cdg_replication::ShardId;
 use cdg_storage::{ShardSnapshot, StorageError};
 

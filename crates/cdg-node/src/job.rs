@@ -1,6 +1,6 @@
 //! Work that would block the node's thread, as values that the driver runs on threads of its choice.
 
-use cdg_protocol::host::WORKER_COUNT;
+use cdg_host::WORKER_COUNT;
 use cdg_storage::StorageError;
 
 use crate::Page;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use cdg_protocol::host::ConnectionId;
-use cdg_protocol::store::{WriteBatch, WriteOperation};
+use cdg_host::ConnectionId;
+use cdg_host::store::{WriteBatch, WriteOperation};
 use cdg_replication::{ShardId, ShardLoad, TICK_INTERVAL_MS};
 
 /// A count that loses this fraction in each tick converges to its rate per second.

@@ -1,11 +1,10 @@
 //! The requests and outputs that a node exchanges with its driver.
 
 use bytes::Bytes;
-use cdg_protocol::Refusal;
-use cdg_protocol::host::ConnectionId;
-use cdg_protocol::store::WriteBatch;
-use cdg_protocol::wire::{Request, ServerFrame};
+use cdg_host::ConnectionId;
+use cdg_host::store::WriteBatch;
 use cdg_replication::{Lane, NodeId, ShardId};
+use cdg_wire::{Refusal, Request, ServerFrame};
 
 use crate::scans::Page;
 use crate::{Job, NodeError};
@@ -24,7 +23,7 @@ pub enum NodeOutput {
         lane: Lane,
         packet: Bytes,
     },
-    /// See [`cdg_protocol::host::HostOutput::Forward`].
+    /// See [`cdg_host::HostOutput::Forward`].
     Forward {
         id: u64,
         address: String,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cdg_protocol::host::HostMetrics;
+use cdg_host::HostMetrics;
 use cdg_storage::StorageMetrics;
 
 const BUCKET_BOUNDS_US: [u64; 14] = [

@@ -11,11 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cdg_protocol::host::ConnectionId;
-use cdg_protocol::wire::{ClientFrame, Response};
-use cdg_protocol::{Identity, Refusal, ThreadName};
+use cdg_host::ConnectionId;
 use cdg_replication::{ClusterStatus, NodeId, PacketError, Replication, ShardId};
 use cdg_storage::{Disk, StorageError, quarantine_files};
+use cdg_wire::{ClientFrame, Identity, Refusal, Response, ThreadName};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -144,7 +143,7 @@ impl Node {
         }
     }
 
-    /// See [`cdg_protocol::host::Host::set_detour`].
+    /// See [`cdg_host::Host::set_detour`].
     pub fn set_detour(&mut self, address: Option<String>) {
         self.engine.host.set_detour(address);
     }
@@ -188,7 +187,7 @@ impl Node {
         }
     }
 
-    /// See [`cdg_protocol::host::Host::replace_bulk_quota`].
+    /// See [`cdg_host::Host::replace_bulk_quota`].
     pub fn replace_bulk_quota(&mut self, byte_count: usize) -> usize {
         self.engine.host.replace_bulk_quota(byte_count)
     }
@@ -289,7 +288,7 @@ impl Node {
         self.engine.host.get_metrics().downloaded_bytes
     }
 
-    /// See [`cdg_protocol::host::Host::request_migration`].
+    /// See [`cdg_host::Host::request_migration`].
     pub fn request_migration(&mut self, thread: &ThreadName) {
         if self.is_running() {
             self.engine.host.request_migration(thread);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cdg_protocol::host::{Host, ShardRoute};
+use cdg_host::{Host, ShardRoute};
 use cdg_replication::{NodeId, Replication, ShardId, ShardStatus};
 
 pub(crate) struct RouteTable {

@@ -1,7 +1,7 @@
 //! Adapts the storage to the host's write batches and read interface.
 
 use bytes::Bytes;
-use cdg_protocol::store::{WriteBatch, WriteOperation};
+use cdg_host::store::{WriteBatch, WriteOperation};
 use cdg_replication::ShardId;
 use cdg_storage::{Storage, StorageError};
 

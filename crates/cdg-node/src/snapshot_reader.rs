@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_protocol::store::{ReadError, ShardReader};
+use cdg_host::store::{ReadError, ShardReader};
 use cdg_replication::ShardId;
 use cdg_storage::{ShardSnapshot, StorageError};
 use parking_lot::Mutex;

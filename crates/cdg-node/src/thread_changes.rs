@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cdg_protocol::host::{FingerprintSet, ThreadRevision};
+use cdg_host::{FingerprintSet, ThreadRevision};
 use cdg_replication::ShardId;
 use rustc_hash::FxHashMap;
 

@@ -15,7 +15,7 @@ use std::{fmt, mem};
 use bytes::Bytes;
 use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
-use cdg_protocol::store::{WriteBatch, WriteOperation};
+use cdg_host::store::{WriteBatch, WriteOperation};
 use cdg_replication::{
     ChunkRequest, JournalAppend, JournalCursor, KeyRange, Replication, ShardId, TransferRange,
 };

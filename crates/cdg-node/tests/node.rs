@@ -5,11 +5,10 @@ mod cluster;
 use std::ops::Range;
 
 use bytes::Bytes;
+use cdg_host::store::{ShardReader, WriteBatch};
 use cdg_node::{NodeError, NodeId, ShardRequest, ShardResponse};
-use cdg_protocol::store::{ShardReader, WriteBatch};
-use cdg_protocol::wire::{ClientFrame, OpenRequest};
-use cdg_protocol::{Identity, Refusal, ThreadName, get_thread_shard};
 use cdg_storage::{Disk, SimulatedDisk, StorageError};
+use cdg_wire::{ClientFrame, Identity, OpenRequest, Refusal, ThreadName, get_thread_shard};
 use cluster::{Cluster, SHARD, SHARD_COUNT};
 
 fn create_key(index: u32) -> Bytes {

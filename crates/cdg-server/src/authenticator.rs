@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cdg_protocol::client::SyncError;
-use cdg_protocol::wire::negotiation::ClusterHash;
-use cdg_protocol::{Identity, NODE_USER, Refusal};
+use cdg_sync::SyncError;
+use cdg_wire::negotiation::ClusterHash;
+use cdg_wire::{Identity, NODE_USER, Refusal};
 use parking_lot::RwLock;
 use tokio_util::sync::CancellationToken;
 

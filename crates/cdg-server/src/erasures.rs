@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cdg_protocol::host::count_unfinished_redactions;
+use cdg_host::count_unfinished_redactions;
 
 use crate::http::HttpContext;
 use crate::redaction::count_scanned_copies;

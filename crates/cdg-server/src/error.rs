@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use cdg_node::NodeError;
-use cdg_protocol::client::SyncError;
+use cdg_sync::SyncError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {

@@ -8,11 +8,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use cdg_host::ConnectionId;
+use cdg_host::store::{ReadError, ShardReader};
 use cdg_node::{JobResult, Node, NodeId, ShardId, ShardRequest, ShardResponse};
-use cdg_protocol::host::ConnectionId;
-use cdg_protocol::store::{ReadError, ShardReader};
-use cdg_protocol::wire::ClientFrame;
-use cdg_protocol::{Identity, Refusal};
+use cdg_wire::{ClientFrame, Identity, Refusal};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 

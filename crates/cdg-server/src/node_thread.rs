@@ -6,10 +6,10 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use cdg_host::ConnectionId;
 use cdg_node::{Job, JobKind, MAX_ADVANCE_INTERVAL, Node, NodeError, NodeOutput};
-use cdg_protocol::host::ConnectionId;
-use cdg_protocol::wire::ServerFrame;
 use cdg_replication::Condition;
+use cdg_wire::ServerFrame;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;

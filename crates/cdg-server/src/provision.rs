@@ -17,8 +17,9 @@ use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
 use cdg_node::{ClusterStatus, NodeBuilder, NodeId};
-use cdg_protocol::timeline::create_timeline;
+pub use cdg_replication::DEFAULT_SHARD_COUNT;
 use cdg_replication::{MemberState, is_valid_zone};
+use cdg_wire::timeline::create_timeline;
 use serde::{Deserialize, Serialize};
 
 use crate::backup::Backup;
@@ -39,8 +40,6 @@ use crate::{
     AddressError, ClusterId, ClusterSecret, DRILL_TOKEN_PREFIX, NodeAddress, RestoreId,
     ServerError, TokenHash,
 };
-
-pub use cdg_replication::DEFAULT_SHARD_COUNT;
 
 const RECORD_FILE: &str = "cluster.toml";
 const ADMIN_TOKEN_FILE: &str = "admin.token";

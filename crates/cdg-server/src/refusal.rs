@@ -1,6 +1,6 @@
 //! The refusal that tells a client to retry.
 
-use cdg_protocol::Refusal;
+use cdg_wire::Refusal;
 
 const RETRY_DELAY_MS: u32 = 200;
 

@@ -1,6 +1,6 @@
 //! The cluster secret, token secrets and the values derived from them.
 
-use cdg_protocol::wire::ReceiptKeys;
+use cdg_wire::ReceiptKeys;
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterId;
@@ -83,7 +83,7 @@ pub struct TokenHash(#[serde(with = "hex")] pub(crate) [u8; 32]);
 impl TokenHash {
     /// Hashes the secret part of `token`, without its certificate pin.
     pub(crate) fn compute(token: &str) -> Self {
-        let (secret, _) = cdg_protocol::split_token(token);
+        let (secret, _) = cdg_wire::split_token(token);
         Self(blake3::hash(secret.as_bytes()).into())
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use cdg_client::sync::AuthorityVerifier;
-use cdg_protocol::compute_certificate_pin;
-use cdg_protocol::wire::negotiation::{PROTOCOL_NAME, RELAY_PROTOCOL_NAME};
+use cdg_wire::compute_certificate_pin;
+use cdg_wire::negotiation::{PROTOCOL_NAME, RELAY_PROTOCOL_NAME};
 use parking_lot::RwLock;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::verify_server_cert_signed_by_trust_anchor;

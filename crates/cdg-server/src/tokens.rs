@@ -11,9 +11,9 @@
 use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use cdg_host::store::{WriteBatch, WriteOperation};
 use cdg_node::ShardId;
-use cdg_protocol::Identity;
-use cdg_protocol::store::{WriteBatch, WriteOperation};
+use cdg_wire::Identity;
 use serde::{Deserialize, Serialize};
 
 use crate::TokenHash;

@@ -10,7 +10,7 @@ use cdg_client::Document;
 use cdg_core::Unit;
 use cdg_graph::DeltaId;
 use cdg_index::{Answer, CharacterLink, CommitFile, Coverage, FileRecord, IMPORT_AUTHOR, Query};
-use cdg_protocol::ThreadName;
+use cdg_wire::ThreadName;
 
 /// Returns the last delta of the import, pull or checkout that has `delta`.
 fn find_change_end(

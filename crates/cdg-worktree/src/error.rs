@@ -86,7 +86,7 @@ pub enum Error {
     #[error("the file index in the capture database is corrupt")]
     CorruptIndex(#[from] cdg_delta::DecodeError),
     #[error(transparent)]
-    ThreadName(#[from] cdg_protocol::ThreadNameError),
+    ThreadName(#[from] cdg_wire::ThreadNameError),
     #[error(transparent)]
     Replica(#[from] cdg_client::Error),
     #[error(transparent)]

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use cdg_client::Store;
 use cdg_client::sync::SyncError;
-use cdg_protocol::client::Cause;
+use cdg_sync::Cause;
 
 use crate::error::{Error, IoContext, Result};
 use crate::origins::record_rename;

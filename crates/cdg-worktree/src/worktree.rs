@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use cdg_client::sync::{ServerConfig, SyncDriver, SyncReport};
 use cdg_client::{Document, Replica, Store, TracedSpan, Transaction};
-
 use cdg_graph::{DeltaId, Frontier};
 
 use crate::admission::UnrecordedFile;
@@ -491,7 +490,7 @@ impl Worktree {
     }
 }
 
-pub(crate) fn parse_thread_name(name: &str) -> Result<cdg_protocol::ThreadName> {
+pub(crate) fn parse_thread_name(name: &str) -> Result<cdg_wire::ThreadName> {
     Ok(name.parse()?)
 }
 

@@ -153,7 +153,7 @@ impl<'a> SeededThread<'a> {
     /// Counts the bytes of a whole `sync` by a new process that has nothing to exchange.
     fn measure_handshake(&self) -> Result<Value> {
         let result = call_sync(&mut self.start_process(Self::SEEDED_STORE)?)?;
-        let (secret, _) = cdg_protocol::split_token(&self.target.endpoint.token);
+        let (secret, _) = cdg_wire::split_token(&self.target.endpoint.token);
         Ok(json!({
             "bytes_sent_without_token": get_number(&result, "bytes_sent")? - secret.len() as f64,
             "bytes_received": result["bytes_received"],

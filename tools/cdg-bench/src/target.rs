@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use cdg_client::sync::{ServerConfig, SyncDriver};
 use cdg_client::{Batch, Replica, Store};
 use cdg_delta::Chunk;
-use cdg_protocol::client::SyncReport;
+use cdg_sync::SyncReport;
 use cdg_testkit::{Cluster, ClusterOptions, Endpoint};
 use serde_json::{Value, json};
 

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cdg_host::store::WriteBatch;
 use cdg_node::{NodeId, ShardId, ShardRequest};
-use cdg_protocol::store::WriteBatch;
 use cdg_replication::Condition;
 use cdg_storage::SimulatedDisk;
 use rand::Rng;

@@ -13,9 +13,9 @@ use cdg_client::sync::ServerConfig;
 use cdg_delta::{Certainty, Role};
 use cdg_graph::DeltaId;
 use cdg_index::{Answer, Cause, CharacterLink, Coverage, IMPORT_AUTHOR, Query};
-use cdg_protocol::ThreadName;
 use cdg_server::admin::AdminClient;
 use cdg_web::{GitTextLinks, IndexResult, Link, ProjectIndex};
+use cdg_wire::ThreadName;
 use cdg_worktree::{TracedSpan, Worktree, find_last_commit, find_project};
 
 use super::git_history::{

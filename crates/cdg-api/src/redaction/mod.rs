@@ -10,8 +10,8 @@ mod syncing;
 use anyhow::{Context, Result, ensure};
 use cdg_client::{Replica, Store, get_default_author};
 use cdg_core::Occurrences;
-use cdg_protocol::ThreadName;
 use cdg_server::redaction::ThreadReport;
+use cdg_wire::ThreadName;
 use cdg_worktree::{Layout, QUARANTINE_ADVICE, Worktree};
 
 pub use self::file_range::FileRange;

@@ -4,17 +4,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use cdg_client::Replica;
-use cdg_client::Store;
 use cdg_client::sync::{RequestClient, SyncError};
+use cdg_client::{Replica, Store};
 use cdg_core::Redaction;
 use cdg_delta::BlobId;
-use cdg_protocol::ThreadName;
-use cdg_protocol::host::FingerprintSet;
-use cdg_protocol::wire::FINGERPRINT_TEXT_BYTES;
+use cdg_host::FingerprintSet;
 use cdg_server::redaction::{
     Search, ThreadReport, erase_blob_matches, search_blobs, search_project,
 };
+use cdg_wire::{FINGERPRINT_TEXT_BYTES, ThreadName};
 use cdg_worktree::Layout;
 
 use super::redactor::Redactor;

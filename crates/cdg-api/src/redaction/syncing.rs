@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use cdg_client::Store;
 use cdg_client::sync::{Cause, ServerConfig, SyncDriver, SyncError, SyncTimeout};
-use cdg_protocol::client::ReplicaStore;
+use cdg_sync::ReplicaStore;
 use cdg_worktree::{Error, LocalThread, start_sync_driver};
 
 use super::redactor::Redactor;

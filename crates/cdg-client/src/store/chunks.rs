@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cdg_delta::limits::{TARGET_CHUNK_BYTES, TARGET_TRANSCRIPT_BYTES};
 use cdg_delta::{Chunk, Run};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::client::PendingTranscript;
+use cdg_sync::PendingTranscript;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 

@@ -4,7 +4,7 @@
 //! thread therefore marks its sync state when it lacks a blob, or when the blob store has accepted a loss.
 
 use cdg_delta::BlobId;
-use cdg_protocol::client::SyncState;
+use cdg_sync::SyncState;
 
 use super::error::{Result, StoreError};
 use super::state::Edit;

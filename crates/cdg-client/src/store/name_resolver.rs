@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use cdg_protocol::client::{Cause, StoreError, SyncError};
+use cdg_sync::{Cause, StoreError, SyncError};
 use parking_lot::Mutex;
 
 use super::Store;

@@ -1,7 +1,7 @@
 //! What the store needs to know about a chunk's structure.
 
 use cdg_delta::{Chunk, DecodeError};
-use cdg_protocol::RunSummary;
+use cdg_wire::RunSummary;
 
 use super::chunks::ChunkRanges;
 

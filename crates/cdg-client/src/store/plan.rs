@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cdg_delta::{Chunk, DecodeError, Run};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::host::divide_chunk;
+use cdg_wire::slicing::divide_chunk;
 use rustc_hash::FxHashMap;
 
 use super::Store;

@@ -2,7 +2,7 @@
 
 use cdg_delta::{Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::DeltaRange;
+use cdg_wire::DeltaRange;
 use serde::{Deserialize, Serialize};
 
 /// The stored form of the deltas of `actor` with the sequence numbers `start..end`.

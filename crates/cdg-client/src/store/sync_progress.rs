@@ -10,8 +10,8 @@ use bytes::Bytes;
 use cdg_core::ErrorKind;
 use cdg_delta::{BlobId, BlobRange, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::client::{self, Payload, PendingTranscript, Progress, ReplicaStore, SyncState};
-use cdg_protocol::{ClusterId, DeltaRange, RunSummary, UploaderRecord};
+use cdg_sync::{Payload, PendingTranscript, Progress, ReplicaStore, SyncState};
+use cdg_wire::{ClusterId, DeltaRange, RunSummary, UploaderRecord};
 
 use super::chunks::report_corrupt_chunk;
 use super::commit::PreparedBatch;
@@ -40,9 +40,9 @@ pub struct NameCheckId(Vec<u8>);
 pub(super) const PARTIAL_DOWNLOAD_FILE: &str = "partial-download";
 const PARTIAL_UPLOAD_FILE: &str = "partial-upload";
 
-type Result<T> = std::result::Result<T, client::StoreError>;
+type Result<T> = std::result::Result<T, cdg_sync::StoreError>;
 
-impl From<StoreError> for client::StoreError {
+impl From<StoreError> for cdg_sync::StoreError {
     fn from(error: StoreError) -> Self {
         match error.get_kind() {
             ErrorKind::Corrupt | ErrorKind::InvalidArgument => Self::Corrupt(error.to_string()),
@@ -184,7 +184,7 @@ impl Store {
             self.get_pending_name_check()?.is_some_and(is_unchecked) || self.is_name_check_due;
         match (self.find_new_name()?, self.name_resolver.clone()) {
             (None, _) if !is_due => Ok(()),
-            (_, None) => Err(client::StoreError::UnconfirmedName),
+            (_, None) => Err(cdg_sync::StoreError::UnconfirmedName),
             (Some(new_name), _) => Err(self.create_rename_error(&new_name)),
             (None, Some(resolver)) => self.poll_name_check(resolver),
         }
@@ -318,8 +318,8 @@ impl ReplicaStore for Store {
             } else if !progress.downloads.is_empty() {
                 self.is_name_check_due = self.name_resolver.is_some();
                 return Err(match self.is_name_check_due {
-                    true => client::StoreError::Stale,
-                    false => client::StoreError::UnconfirmedName,
+                    true => cdg_sync::StoreError::Stale,
+                    false => cdg_sync::StoreError::UnconfirmedName,
                 });
             }
         }
@@ -351,7 +351,7 @@ impl ReplicaStore for Store {
             state
                 .merge(&progress.state)
                 .then_some(())
-                .ok_or(client::StoreError::Stale)
+                .ok_or(cdg_sync::StoreError::Stale)
         })
     }
 

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use bytes::{Buf, Bytes};
-use cdg_protocol::client::LinkStatus;
+use cdg_sync::LinkStatus;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 

@@ -7,8 +7,8 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use cdg_graph::DeltaId;
-use cdg_protocol::ThreadName;
-use cdg_protocol::client::{ClientConfig, ClientOutput, ReplicaStore, SyncClient};
+use cdg_sync::{ClientConfig, ClientOutput, ReplicaStore, SyncClient};
+use cdg_wire::ThreadName;
 use mio::Waker;
 use parking_lot::Mutex;
 

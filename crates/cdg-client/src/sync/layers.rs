@@ -12,7 +12,7 @@
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 
 use bytes::{Buf, Bytes, BytesMut};
-use cdg_protocol::wire::negotiation::{GREETING, GREETING_REPLY, PROTOCOL_NAME};
+use cdg_wire::negotiation::{GREETING, GREETING_REPLY, PROTOCOL_NAME};
 use rustls::{AlertDescription, ClientConnection};
 use tungstenite::handshake::MidHandshake;
 use tungstenite::http::Uri;

@@ -1,5 +1,5 @@
 //! Sync with a cluster: the sockets, TLS and background thread around
-//! [`cdg_protocol::client::SyncClient`]. It uses no async runtime, so commands start quickly.
+//! [`cdg_sync::SyncClient`]. It uses no async runtime, so commands start quickly.
 
 mod config;
 mod connection;
@@ -13,8 +13,8 @@ pub mod resolver;
 mod restore_check;
 mod tls;
 
-pub use cdg_protocol::client::{Cause, SyncError, SyncReport, SyncStatus, SyncTimeout, Until};
-pub use cdg_protocol::wire::StateHashReport;
+pub use cdg_sync::{Cause, SyncError, SyncReport, SyncStatus, SyncTimeout, Until};
+pub use cdg_wire::StateHashReport;
 pub use config::ServerConfig;
 pub use connection::{SocketEvent, read_round_trip_ms};
 pub use driver::SyncDriver;

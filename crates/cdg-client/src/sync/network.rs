@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
-use cdg_protocol::client::{LinkStatus, SocketId};
+use cdg_sync::{LinkStatus, SocketId};
 use mio::{Events, Poll, Token, Waker};
 use rustc_hash::FxHashMap;
 

@@ -5,7 +5,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cdg_protocol::timeline::TimelineOrigin;
+use cdg_wire::timeline::TimelineOrigin;
 use serde::de::DeserializeOwned;
 
 use super::{RequestClient, ServerConfig};

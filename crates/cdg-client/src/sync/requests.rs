@@ -4,9 +4,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cdg_delta::BlobId;
-use cdg_protocol::ThreadName;
-use cdg_protocol::client::{ClientOutput, RequestChannel, download_blob};
-use cdg_protocol::wire::{Request, Response, ThreadSummary};
+use cdg_sync::{ClientOutput, RequestChannel, download_blob};
+use cdg_wire::{Request, Response, ThreadName, ThreadSummary};
 
 use super::connection::SocketEvent;
 use super::network::Network;
@@ -125,7 +124,7 @@ impl RequestClient {
         names.sort();
         let shard_count = self.get_shard_count()?;
         let requests = Vec::from_iter(names.iter().map(|name| Request::ListThreads {
-            shard: cdg_protocol::get_thread_shard(name, shard_count),
+            shard: cdg_wire::get_thread_shard(name, shard_count),
             prefix: name.to_string(),
             after: String::new(),
         }));
@@ -152,7 +151,7 @@ impl RequestClient {
     }
 
     /// Makes the cluster redact `text` in the project's uploads for 90 days, or stops that. Its size
-    /// must be within [`cdg_protocol::wire::FINGERPRINT_TEXT_BYTES`].
+    /// must be within [`cdg_wire::FINGERPRINT_TEXT_BYTES`].
     pub fn set_fingerprint(
         &mut self,
         project: &str,
@@ -180,7 +179,7 @@ impl RequestClient {
     ) -> Result<(), SyncError> {
         let shard_count = self.get_shard_count()?;
         let shards = (0..shard_count).filter(|&shard| {
-            thread.is_none_or(|thread| shard == cdg_protocol::get_thread_shard(thread, shard_count))
+            thread.is_none_or(|thread| shard == cdg_wire::get_thread_shard(thread, shard_count))
         });
         let create_request = |shard, expected_revision| Request::SetFingerprint {
             shard,

@@ -8,7 +8,7 @@ use std::sync::mpsc::channel;
 use std::thread::{Builder, JoinHandle};
 use std::time::Duration;
 
-use cdg_protocol::timeline::is_other_restore;
+use cdg_wire::timeline::is_other_restore;
 use parking_lot::Mutex;
 use serde::Deserialize;
 

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cdg_protocol::wire::negotiation::{CLUSTER_HASH_REQUEST, PROTOCOL_NAME};
-use cdg_protocol::{compute_certificate_pin, split_token};
+use cdg_wire::negotiation::{CLUSTER_HASH_REQUEST, PROTOCOL_NAME};
+use cdg_wire::{compute_certificate_pin, split_token};
 use parking_lot::RwLock;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};

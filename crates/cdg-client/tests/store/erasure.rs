@@ -117,7 +117,7 @@ fn a_redacted_blob_leaves_snapshots_and_the_remains_of_a_crashed_commit() {
 
 #[test]
 fn a_redaction_erases_the_pieces_of_an_unfinished_download() {
-    use cdg_protocol::client::ReplicaStore;
+    use cdg_sync::ReplicaStore;
     let (directory, mut store) = create_store();
     store.replace_partial_download(Some(SECRET.as_bytes()));
     assert!(contains_bytes(directory.path(), SECRET.as_bytes()));

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use cdg_client::LeaseKind;
 use cdg_delta::{BlobId, BlobRange};
-use cdg_protocol::client::ReplicaStore;
+use cdg_sync::ReplicaStore;
 
 use super::*;
 

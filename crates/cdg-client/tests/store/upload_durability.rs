@@ -1,6 +1,6 @@
 //! A delta leaves the store only after its commit, with its request ID and metadata, is durable.
 
-use cdg_protocol::client::ReplicaStore;
+use cdg_sync::ReplicaStore;
 
 use super::*;
 

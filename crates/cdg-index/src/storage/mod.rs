@@ -10,7 +10,7 @@ use std::fmt::Display;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use cdg_protocol::{ShardId, ThreadName};
+use cdg_wire::{ShardId, ThreadName};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tantivy::directory::MmapDirectory;

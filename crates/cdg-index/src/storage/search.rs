@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use cdg_protocol::{ALL_PROJECTS, AccessRole};
+use cdg_wire::{ALL_PROJECTS, AccessRole};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::de::DeserializeOwned;
 use tantivy::collector::{Collector, DocSetCollector, FilterCollector, TopDocs};

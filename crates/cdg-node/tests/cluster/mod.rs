@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cdg_host::store::WriteBatch;
 use cdg_node::{
     MAX_ADVANCE_INTERVAL, Node, NodeBuilder, NodeConfig, NodeError, NodeId, NodeOutput, ShardId,
     ShardRequest, ShardResponse,
 };
-use cdg_protocol::Refusal;
-use cdg_protocol::store::WriteBatch;
 use cdg_storage::SimulatedDisk;
+use cdg_wire::Refusal;
 
 pub const SHARD: ShardId = 1;
 pub const SHARD_COUNT: u32 = 3;

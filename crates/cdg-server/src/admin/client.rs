@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_client::sync::{RequestClient, ServerConfig};
+use cdg_host::store::{WriteBatch, WriteOperation};
 use cdg_index::{Answer, Query};
 use cdg_node::{ClusterStatus, MembershipChange, NodeId, ShardId};
-use cdg_protocol::Identity;
-use cdg_protocol::client::SyncError;
-use cdg_protocol::store::{WriteBatch, WriteOperation};
 use cdg_replication::MemberState;
+use cdg_sync::SyncError;
+use cdg_wire::Identity;
 use serde::de::DeserializeOwned;
 
 use super::{AdminRequest, ScanPage, ScanRequest};

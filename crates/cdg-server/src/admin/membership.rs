@@ -5,8 +5,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use cdg_node::{ClusterStatus, MembershipChange, Node};
-use cdg_protocol::Refusal;
 use cdg_replication::MembershipError;
+use cdg_wire::Refusal;
 
 use crate::inbox::Inbox;
 use crate::refusal::create_retry_refusal;

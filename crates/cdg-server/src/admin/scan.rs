@@ -14,8 +14,8 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
+use cdg_host::store::WriteBatch;
 use cdg_node::ShardId;
-use cdg_protocol::store::WriteBatch;
 use serde::{Deserialize, Serialize};
 
 /// The size after which a scan ends its page.

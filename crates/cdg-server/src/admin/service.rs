@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cdg_host::store::WriteBatch;
 use cdg_node::{NodeId, ShardRequest, ShardResponse};
-use cdg_protocol::store::WriteBatch;
-use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
-
+use cdg_wire::{ALL_PROJECTS, AccessRole, Identity, Refusal};
 use serde::Serialize;
 
 use super::client::INVALID_REQUEST_PREFIX;

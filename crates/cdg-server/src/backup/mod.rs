@@ -24,8 +24,8 @@ mod writer;
 
 use std::path::Path;
 
+use cdg_host::store::WriteBatch;
 use cdg_node::ShardId;
-use cdg_protocol::store::WriteBatch;
 use repository::{Manifest, Repository};
 pub use writer::{BackupReport, create_backup};
 

@@ -1,9 +1,9 @@
 //! Decides whether a backup directory belongs to a cluster, before anything is written or pruned.
 
+use cdg_host::store::WriteBatch;
+use cdg_host::{build_catalog_key, parse_thread_name};
 use cdg_node::ShardId;
-use cdg_protocol::host::{build_catalog_key, parse_thread_name};
-use cdg_protocol::store::WriteBatch;
-use cdg_protocol::timeline::is_superseded;
+use cdg_wire::timeline::is_superseded;
 
 use super::page::list_entries;
 use super::repository::{BackupSource, Manifest, Repository};

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cdg_delta::DecodeError;
-use cdg_protocol::store::{WriteBatch, WriteOperation};
+use cdg_host::store::{WriteBatch, WriteOperation};
 
 use crate::admin::PageDigest;
 

@@ -3,9 +3,9 @@
 use std::collections::{BTreeSet, HashSet};
 
 use bytes::Bytes;
+use cdg_host::store::{ReadError, ShardReader, WriteBatch, WriteOperation};
+use cdg_host::{append_late_redactions, find_redacted_thread};
 use cdg_node::ShardId;
-use cdg_protocol::host::{append_late_redactions, find_redacted_thread};
-use cdg_protocol::store::{ReadError, ShardReader, WriteBatch, WriteOperation};
 
 use super::page::{apply_changes, list_entries};
 use super::repository::{PageReference, Repository};

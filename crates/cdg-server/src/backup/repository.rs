@@ -6,8 +6,8 @@ use std::io::{Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use cdg_host::store::WriteBatch;
 use cdg_node::ShardId;
-use cdg_protocol::store::WriteBatch;
 use serde::{Deserialize, Serialize};
 
 use super::page::{HEADER_BYTES, apply_changes, decode_base, decode_batch, encode_changes};

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use cdg_protocol::client::SyncError;
-use cdg_protocol::wire::MAX_PIECE_BYTES;
+use cdg_sync::SyncError;
+use cdg_wire::MAX_PIECE_BYTES;
 use tokio::sync::oneshot;
 
 use crate::ServerError;

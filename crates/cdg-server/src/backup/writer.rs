@@ -1,17 +1,16 @@
 //! Copies the changed pages of a running cluster into a new generation.
 
 use std::borrow::Cow;
-
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use cdg_host::store::{WriteBatch, WriteOperation};
+use cdg_host::{ERASURE_VERSION_KEY, is_blob_erasure_key};
 use cdg_node::{ClusterStatus, ShardId};
-use cdg_protocol::client::SyncError;
-use cdg_protocol::host::{ERASURE_VERSION_KEY, is_blob_erasure_key};
-use cdg_protocol::store::{WriteBatch, WriteOperation};
-use cdg_protocol::timeline::TimelineOrigin;
+use cdg_sync::SyncError;
+use cdg_wire::timeline::TimelineOrigin;
 use serde::Serialize;
 
 use super::ownership::{check_damaged_owner, check_owner};

@@ -42,7 +42,7 @@ impl AdmissionWindow {
 
 #[cfg(test)]
 mod tests {
-    use cdg_protocol::wire::{Response, ServerFrame};
+    use cdg_wire::{Response, ServerFrame};
     use tokio::time::Instant;
 
     use super::*;

@@ -4,15 +4,15 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-
 use std::time::Duration;
 
-use cdg_protocol::host::ConnectionId;
-use cdg_protocol::wire::negotiation::{
+use cdg_host::ConnectionId;
+use cdg_wire::negotiation::{
     CLUSTER_HASH_REQUEST, GREETING, GREETING_REPLY, RELAY_PROTOCOL_NAME, RESTART_MARKER,
 };
-use cdg_protocol::wire::{BlobResult, Response, ServerEncoder, ServerFrame};
-use cdg_protocol::{ALL_PROJECTS, AccessRole, Identity, Refusal};
+use cdg_wire::{
+    ALL_PROJECTS, AccessRole, BlobResult, Identity, Refusal, Response, ServerEncoder, ServerFrame,
+};
 use rustls::server::Acceptor;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest, WriteHalf};
 use tokio::net::TcpStream;

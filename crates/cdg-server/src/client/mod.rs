@@ -20,7 +20,6 @@ use std::time::{Duration, Instant};
 
 pub(crate) use outbox::Outbox;
 use parking_lot::Mutex;
-
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 pub(crate) use websocket::upgrade_connection;
@@ -175,7 +174,7 @@ impl ClientContext {
         }
     }
 
-    fn create_full_refusal(&self) -> cdg_protocol::Refusal {
+    fn create_full_refusal(&self) -> cdg_wire::Refusal {
         let limit = self.limits.max_connections;
         create_retry_refusal(format!("the node has reached max_connections ({limit})"))
     }

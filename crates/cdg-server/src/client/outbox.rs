@@ -3,8 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use cdg_protocol::Refusal;
-use cdg_protocol::wire::{Response, ServerFrame};
+use cdg_wire::{Refusal, Response, ServerFrame};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};

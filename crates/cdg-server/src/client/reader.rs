@@ -8,9 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, BytesMut};
-use cdg_protocol::Refusal;
-use cdg_protocol::wire::negotiation::RESTART_MARKER;
-use cdg_protocol::wire::{ClientFrame, ServerDecoder, get_frame_bytes};
+use cdg_wire::negotiation::RESTART_MARKER;
+use cdg_wire::{ClientFrame, Refusal, ServerDecoder, get_frame_bytes};
 use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;

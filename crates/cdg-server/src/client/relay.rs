@@ -3,8 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use cdg_protocol::Refusal;
-use cdg_protocol::wire::{ClientDecoder, get_frame_bytes};
+use cdg_wire::{ClientDecoder, Refusal, get_frame_bytes};
 use futures_util::StreamExt;
 use tokio::io::{AsyncWriteExt, WriteHalf};
 use tokio::task::JoinHandle;
@@ -132,7 +131,7 @@ async fn pass_frames(
 
 #[cfg(test)]
 mod tests {
-    use cdg_protocol::wire::{ServerEncoder, ServerFrame};
+    use cdg_wire::{ServerEncoder, ServerFrame};
 
     use super::*;
     use crate::client::outbox::Outgoing;

@@ -1,6 +1,6 @@
 //! A connection's requests, and the memory budget for them and their responses.
 
-use cdg_protocol::wire::Request;
+use cdg_wire::Request;
 
 use crate::budget::ByteBudget;
 use crate::config::MIB;

@@ -5,8 +5,7 @@
 
 use std::sync::Arc;
 
-use cdg_protocol::Refusal;
-use cdg_protocol::wire::{BlobOperation, ClientFrame, Request, Response};
+use cdg_wire::{BlobOperation, ClientFrame, Refusal, Request, Response};
 use futures_util::future::BoxFuture;
 
 use super::Backend;

@@ -5,9 +5,8 @@ use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use cdg_protocol::host::ConnectionId;
-use cdg_protocol::wire::{ClientFrame, ServerFrame};
-use cdg_protocol::{Identity, Refusal, ThreadName};
+use cdg_host::ConnectionId;
+use cdg_wire::{ClientFrame, Identity, Refusal, ServerFrame, ThreadName};
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;

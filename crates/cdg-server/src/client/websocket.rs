@@ -10,7 +10,7 @@ use axum::extract::{Extension, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use cdg_protocol::wire::negotiation::PROTOCOL_NAME;
+use cdg_wire::negotiation::PROTOCOL_NAME;
 use futures_util::{SinkExt, StreamExt, stream};
 use tokio::io::AsyncBufReadExt;
 use tokio_util::io::{CopyToBytes, SinkWriter, StreamReader};

@@ -9,9 +9,8 @@ use std::time::{Duration, Instant};
 
 use axum::http;
 use bytes::Bytes;
-use cdg_protocol::Refusal;
-use cdg_protocol::wire::ClientFrame;
-use cdg_protocol::wire::negotiation::RELAY_PROTOCOL_NAME;
+use cdg_wire::negotiation::RELAY_PROTOCOL_NAME;
+use cdg_wire::{ClientFrame, Refusal};
 use h2::FlowControl;
 use h2::client::SendRequest;
 use rustc_hash::FxHashMap;

@@ -6,10 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cdg_protocol::Refusal;
-use cdg_protocol::timeline::is_superseded;
-use cdg_protocol::wire::{Response, ServerFrame};
 use cdg_replication::MemberState;
+use cdg_wire::timeline::is_superseded;
+use cdg_wire::{Refusal, Response, ServerFrame};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;

@@ -16,7 +16,7 @@ mod stream;
 mod upstream;
 
 pub(crate) use activity::REPORT_INTERVAL;
-use cdg_protocol::wire::{ClientEncoder, ClientFrame};
+use cdg_wire::{ClientEncoder, ClientFrame};
 pub(crate) use input_meter::wait_for_excess_input;
 pub(crate) use links::{Hop, Lane, Links, accept_streams};
 pub(crate) use payloads::{BlockReader, LinkConnection, PayloadSender};

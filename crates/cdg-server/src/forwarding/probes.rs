@@ -10,9 +10,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use cdg_node::{Node, NodeId};
-use cdg_protocol::Refusal;
-use cdg_protocol::wire::{Request, Response};
 use cdg_replication::{Condition, MemberState, NodeStatus};
+use cdg_wire::{Refusal, Request, Response};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 

@@ -5,8 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use cdg_protocol::Refusal;
-use cdg_protocol::wire::{ClientDecoder, ClientFrame, Request, Response, ServerFrame};
+use cdg_wire::{ClientDecoder, ClientFrame, Refusal, Request, Response, ServerFrame};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, WriteHalf};

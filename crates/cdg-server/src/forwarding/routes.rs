@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cdg_node::{MAX_ADVANCE_INTERVAL, Node, NodeId, ShardId};
-use cdg_protocol::{Refusal, ThreadName, get_thread_shard};
+use cdg_wire::{Refusal, ThreadName, get_thread_shard};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 

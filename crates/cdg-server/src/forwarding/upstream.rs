@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
-use cdg_protocol::wire::{BlobResult, ClientDecoder, ClientFrame, Request, Response, ServerFrame};
-use cdg_protocol::{Refusal, ThreadName, get_thread_shard};
+use cdg_wire::{
+    BlobResult, ClientDecoder, ClientFrame, Refusal, Request, Response, ServerFrame, ThreadName,
+    get_thread_shard,
+};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;

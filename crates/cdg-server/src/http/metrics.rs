@@ -8,8 +8,8 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use cdg_node::{ClusterStatus, LatencyHistogram, NodeMetrics};
-use cdg_protocol::{ALL_PROJECTS, AccessRole};
 use cdg_replication::{Conditions, MemberState};
+use cdg_wire::{ALL_PROJECTS, AccessRole};
 
 use super::{HttpContext, HttpResult};
 use crate::counters::Counters;

@@ -11,8 +11,7 @@ use std::time::Duration;
 
 use cdg_index::{Answer, Query, Scope};
 use cdg_node::{NodeId, ShardId, ShardRequest};
-use cdg_protocol::wire::{Request, Response};
-use cdg_protocol::{AccessRole, Identity, Refusal, get_thread_shard};
+use cdg_wire::{AccessRole, Identity, Refusal, Request, Response, get_thread_shard};
 use futures_util::future::join_all;
 use tokio::sync::{mpsc, oneshot};
 

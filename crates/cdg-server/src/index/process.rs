@@ -8,11 +8,11 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use cdg_host::{ThreadRevision, read_log_page};
 use cdg_index::{Answer, Query, Scope, WorkerInput, WorkerOutput};
 use cdg_node::ThreadChanges;
-use cdg_protocol::host::{ThreadRevision, read_log_page};
-use cdg_protocol::{ShardId, ThreadName, get_thread_shard};
 use cdg_replication::Condition;
+use cdg_wire::{ShardId, ThreadName, get_thread_shard};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{ChildStdin, ChildStdout, Command};

@@ -21,7 +21,7 @@
 use std::io;
 
 use cdg_node::NodeId;
-use cdg_protocol::timeline::is_superseded;
+use cdg_wire::timeline::is_superseded;
 use rustls::ConnectionCommon;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -203,7 +203,7 @@ async fn write_message(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use cdg_protocol::timeline::create_timeline;
+    use cdg_wire::timeline::create_timeline;
 
     use super::*;
     use crate::secret::ClusterSecret;

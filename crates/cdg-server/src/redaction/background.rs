@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use cdg_host::{FingerprintSet, ScanState};
 use cdg_node::ThreadChanges;
-use cdg_protocol::host::{FingerprintSet, ScanState};
-use cdg_protocol::{Refusal, ShardId, ThreadName, get_thread_shard};
+use cdg_wire::{Refusal, ShardId, ThreadName, get_thread_shard};
 use parking_lot::Mutex;
 
 use super::scanner::{ScanContext, Scanner, get_unix_ms};

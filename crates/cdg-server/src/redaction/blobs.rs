@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use cdg_core::BlobPatterns;
 use cdg_delta::{BlobId, BlobRange, REDACTION_PLACEHOLDER, decode_manifest_part};
-use cdg_protocol::host::{StoredBlob, read_next_blobs};
-use cdg_protocol::{AccessRole, Identity, Refusal, ShardId, ThreadName};
+use cdg_host::{StoredBlob, read_next_blobs};
+use cdg_wire::{AccessRole, Identity, Refusal, ShardId, ThreadName};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 

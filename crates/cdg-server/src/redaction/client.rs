@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use cdg_client::sync::RequestClient;
 use cdg_delta::BlobRange;
-use cdg_protocol::client::SyncError;
-use cdg_protocol::wire::{BlobOperation, BlobRedaction, BlobResult, Request, Response};
-use cdg_protocol::{ThreadName, get_thread_shard};
+use cdg_sync::SyncError;
+use cdg_wire::{
+    BlobOperation, BlobRedaction, BlobResult, Request, Response, ThreadName, get_thread_shard,
+};
 
 use super::blobs::{BlobMatch, BlobPage, BlobQuery};
 use super::wire::{

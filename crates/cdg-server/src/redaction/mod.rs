@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use cdg_node::ThreadChanges;
-use cdg_protocol::{Identity, Refusal};
+use cdg_wire::{Identity, Refusal};
 use tokio::runtime::Handle;
 
 use self::background::BackgroundScan;

@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cdg_host::ScanState;
 use cdg_node::ShardRequest;
-use cdg_protocol::host::ScanState;
-use cdg_protocol::{Refusal, ShardId, ThreadName, get_thread_shard};
+use cdg_wire::{Refusal, ShardId, ThreadName, get_thread_shard};
 use tokio::sync::oneshot;
 
 use super::wire::{ScanResult, ScanTask, SearchTask, ThreadReport};

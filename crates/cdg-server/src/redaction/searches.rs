@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cdg_delta::BlobRange;
-use cdg_protocol::host::ScanState;
-use cdg_protocol::{AccessRole, Identity, Refusal, ShardId, ThreadName};
+use cdg_host::ScanState;
+use cdg_wire::{AccessRole, Identity, Refusal, ShardId, ThreadName};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use cdg_core::Occurrences;
 use cdg_delta::BlobRange;
 use cdg_graph::DeltaId;
-use cdg_protocol::ShardId;
-use cdg_protocol::host::FingerprintSet;
+use cdg_host::FingerprintSet;
+use cdg_wire::ShardId;
 use serde::{Deserialize, Serialize};
 
 /// The most blob ranges that a search passes on. Any others are erased too, but a thread that only

@@ -17,9 +17,9 @@ use std::time::{Duration, Instant};
 
 use cdg_client::ErrorKind;
 use cdg_client::sync::{RequestClient, ServerConfig};
-use cdg_protocol::client::SyncError;
-use cdg_protocol::{AccessRole, Identity, Refusal, ThreadName};
+use cdg_sync::SyncError;
 use cdg_web::{IndexSearch, JsonResponse, Query, ThreadFilter, ThreadSource, WebError};
+use cdg_wire::{AccessRole, Identity, Refusal, ThreadName};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 

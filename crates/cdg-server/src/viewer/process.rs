@@ -6,8 +6,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use cdg_client::ErrorKind;
-use cdg_protocol::ThreadName;
 use cdg_web::{JsonResponse, Query, WebError};
+use cdg_wire::ThreadName;
 
 use super::wire::{THREAD_DELETED_EXIT_CODE, read_response};
 use crate::budget::ByteBudget;

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cdg_node::{ClusterStatus, MembershipChange, NodeId};
-use cdg_protocol::client::SyncError;
 use cdg_replication::MemberState;
 use cdg_server::NodeAddress;
 use cdg_server::admin::AdminClient;
 use cdg_server::provision::{ClusterDirectory, NodeLocation};
+use cdg_sync::SyncError;
 
 use super::connection::ConnectionArguments;
 

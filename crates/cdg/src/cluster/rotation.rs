@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cdg_client::sync::ServerConfig;
-use cdg_protocol::client::SyncError;
-use cdg_protocol::split_token;
 use cdg_server::admin::AdminClient;
 use cdg_server::provision::ClusterDirectory;
+use cdg_sync::SyncError;
+use cdg_wire::split_token;
 
 use super::connection::ConnectionArguments;
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cdg_node::{ClusterStatus, NodeId};
-use cdg_protocol::{ThreadName, get_thread_shard};
 use cdg_replication::{Conditions, MemberState};
 use cdg_server::ClusterId;
 use cdg_server::admin::AdminClient;
+use cdg_wire::{ThreadName, get_thread_shard};
 use serde::Serialize;
 
 use super::connection::ConnectionArguments;

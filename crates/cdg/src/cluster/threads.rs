@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Result, ensure};
 use cdg_index::{Answer, Filter, MAX_RESULT_COUNT, Query};
-use cdg_protocol::ThreadName;
+use cdg_wire::ThreadName;
 use indicatif::HumanBytes;
 use serde_json::json;
 

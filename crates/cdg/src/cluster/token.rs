@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cdg_protocol::{AccessRole, Identity};
 use cdg_server::admin::{AdminClient, TokenConfiguration};
 use cdg_server::tokens::TokenRecord;
+use cdg_wire::{AccessRole, Identity};
 use serde_json::{Value, json};
 
 use super::connection::ConnectionArguments;

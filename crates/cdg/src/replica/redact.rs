@@ -9,7 +9,7 @@ use cdg_api::redaction::{FileRange, Request, Target, allow_text, redact_target};
 use cdg_client::sync::ServerConfig;
 use cdg_delta::BlobId;
 use cdg_graph::DeltaId;
-use cdg_protocol::ThreadName;
+use cdg_wire::ThreadName;
 
 use super::StoreArgument;
 use crate::worktree::output::{escape_controls, format_json};

@@ -278,7 +278,7 @@ fn blob_that_is_erased_after_the_logs_were_copied_brings_its_delta() {
     let manifest = std::fs::read(directory.join("generations/1.json")).unwrap();
     let manifest: Value = serde_json::from_slice(&manifest).unwrap();
     let shards = manifest["shards"].as_array().unwrap();
-    let shard = cdg_protocol::get_thread_shard(&THREAD.parse().unwrap(), shards.len() as u32);
+    let shard = cdg_wire::get_thread_shard(&THREAD.parse().unwrap(), shards.len() as u32);
     let mut pages = shards[shard as usize].as_array().unwrap().iter();
     let page = pages.find(|page| page["start_key"] == "63").unwrap();
     let digest = page["digest"].as_str().unwrap();

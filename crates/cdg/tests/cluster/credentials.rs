@@ -107,7 +107,7 @@ fn cluster_secret_is_rotated_under_load_and_the_old_one_is_refused() {
     let old_secrets = Config::load(&cluster.get_node(0).config_file)
         .unwrap()
         .get_member_secrets();
-    let (secret, _) = cdg_protocol::split_token(&endpoint.token);
+    let (secret, _) = cdg_wire::split_token(&endpoint.token);
     let old_node = endpoint.clone().with_token(
         &endpoint
             .token

@@ -3,12 +3,11 @@
 use std::os::unix::process::CommandExt;
 
 use cdg_delta::limits::{MAX_BLOB_BYTES, MAX_PARENT_COUNT, MAX_RUN_BYTES};
-use cdg_protocol::Refusal;
-use cdg_protocol::wire::{
-    BLOB_PIECE_BYTES, BlobOperation, BlobPiece, ClientFrame, MAX_FRAME_BYTES, MAX_HELLO_BYTES,
-    OpenRequest, Request, ServerFrame,
-};
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_command, wait_until};
+use cdg_wire::{
+    BLOB_PIECE_BYTES, BlobOperation, BlobPiece, ClientFrame, MAX_FRAME_BYTES, MAX_HELLO_BYTES,
+    OpenRequest, Refusal, Request, ServerFrame,
+};
 use serde_json::json;
 
 use crate::raw_connection::{

@@ -3,8 +3,8 @@
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use cdg_protocol::wire::{ClientFrame, Request, ServerFrame};
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_command, wait_until};
+use cdg_wire::{ClientFrame, Request, ServerFrame};
 
 use crate::raw_connection::{RawConnection, encode_frame};
 use crate::support::{BINARY, THREAD, create_command, start_cluster, upload_message};

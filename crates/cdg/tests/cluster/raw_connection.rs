@@ -6,9 +6,8 @@ use std::net::TcpStream;
 use bytes::BytesMut;
 use cdg_delta::{Chunk, Operation, Role, Run, RunBody, RunHeader, binary};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::Refusal;
-use cdg_protocol::wire::{ClientDecoder, ClientEncoder, ClientFrame, ServerFrame, Upload};
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT};
+use cdg_wire::{ClientDecoder, ClientEncoder, ClientFrame, Refusal, ServerFrame, Upload};
 
 /// A client that skips the checks of the client library.
 pub struct RawConnection {

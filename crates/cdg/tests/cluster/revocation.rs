@@ -5,10 +5,10 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Command;
 use std::{fs, thread};
 
-use cdg_protocol::wire::negotiation::{GREETING, GREETING_REPLY};
-use cdg_protocol::wire::{ClientFrame, ServerDecoder, ServerFrame};
 use cdg_server::config::Config;
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, reserve_ports, run_command, wait_until};
+use cdg_wire::negotiation::{GREETING, GREETING_REPLY};
+use cdg_wire::{ClientFrame, ServerDecoder, ServerFrame};
 
 use crate::backup::restore_cluster;
 use crate::credentials::replace_admin_token;

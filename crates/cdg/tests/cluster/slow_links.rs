@@ -6,10 +6,8 @@ use std::thread;
 use std::time::Duration;
 
 use cdg_delta::BlobId;
-use cdg_protocol::wire::{
-    BLOB_PIECE_BYTES, BlobOperation, ClientFrame, OpenRequest, Request, ServerFrame,
-};
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, Endpoint, run_command, wait_until};
+use cdg_wire::{BLOB_PIECE_BYTES, BlobOperation, ClientFrame, OpenRequest, Request, ServerFrame};
 use serde_json::json;
 
 use crate::forwarding::start_site_node;

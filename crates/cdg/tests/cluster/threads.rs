@@ -1,7 +1,7 @@
 //! Listing and deleting threads.
 
-use cdg_protocol::wire::{ClientFrame, OpenRequest, ServerFrame};
 use cdg_testkit::{Cluster, ClusterOptions, run_command, run_json_command};
+use cdg_wire::{ClientFrame, OpenRequest, ServerFrame};
 
 use crate::raw_connection::{RawConnection, encode_frame, encode_message_upload};
 use crate::support::{

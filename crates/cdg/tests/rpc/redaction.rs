@@ -3,11 +3,11 @@
 use cdg_client::Replica;
 use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_delta::{BlobId, FileMode, ManifestEntry};
-use cdg_protocol::wire::{
-    BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobResult, MAX_PIECE_BYTES, Request, Response,
-};
 use cdg_server::redaction::{Search, search_project};
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_json_command, wait_until};
+use cdg_wire::{
+    BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobResult, MAX_PIECE_BYTES, Request, Response,
+};
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;
@@ -299,7 +299,7 @@ fn a_write_is_refused_after_the_eviction_of_its_length_even_if_another_thread_re
                 length: 8,
             };
             let mut store = library.get_store().clone();
-            cdg_protocol::client::ReplicaStore::erase_blobs(&mut store, &[], &[range]).unwrap();
+            cdg_sync::ReplicaStore::erase_blobs(&mut store, &[], &[range]).unwrap();
         } else {
             run_redact(directory.path(), None, &["--path", PATH, "--length", "8"]);
         }
@@ -329,7 +329,7 @@ fn a_new_process_must_read_a_file_whose_blob_another_thread_has_redacted() {
         let mut library = import_text(directory.path(), text);
         let version = reader.request("read_file", json!({"path": PATH}))["version"].take();
         let mut store = library.get_store().clone();
-        cdg_protocol::client::ReplicaStore::erase_blobs(&mut store, &[], &[range]).unwrap();
+        cdg_sync::ReplicaStore::erase_blobs(&mut store, &[], &[range]).unwrap();
         if has_own_delta {
             let redaction = cdg_core::Redaction {
                 blob_ranges: vec![range],

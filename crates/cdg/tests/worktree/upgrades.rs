@@ -23,7 +23,7 @@ fn set_metadata(store: &Store, key: &str, value: Option<Vec<u8>>) {
 fn forget_cluster_id(store: Store) {
     let mut replica = Replica::from_store(store, "").unwrap();
     let lengths = [(replica.get_head().unwrap()[0].actor, 1)];
-    let state = cdg_protocol::client::SyncState::from_format_1(lengths);
+    let state = cdg_sync::SyncState::from_format_1(lengths);
     set_metadata(replica.get_store(), "sync/state", Some(state.to_bytes()));
 }
 

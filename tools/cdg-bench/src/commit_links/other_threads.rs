@@ -5,7 +5,7 @@ use cdg_client::sync::ServerConfig;
 use cdg_core::{Document, MAIN_BRANCH, MemorySource, Writer};
 use cdg_delta::{FileMode, Role, Run};
 use cdg_graph::ActorId;
-use cdg_protocol::ThreadName;
+use cdg_wire::ThreadName;
 use rayon::prelude::*;
 use serde_json::{Value, json};
 

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use cdg_client::sync::ServerConfig;
 use cdg_delta::Run;
-use cdg_protocol::ThreadName;
+use cdg_wire::ThreadName;
 use serde_json::{Value, json};
 
 use super::event_loop::EventLoop;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use cdg_client::sync::{Network, ServerConfig, SocketEvent};
-use cdg_protocol::client::{ClientConfig, ClientOutput, SocketId, SyncClient, SyncError};
+use cdg_sync::{ClientConfig, ClientOutput, SocketId, SyncClient, SyncError};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 

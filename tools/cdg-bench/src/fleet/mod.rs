@@ -15,7 +15,7 @@ use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use cdg_protocol::{ThreadName, get_thread_shard};
+use cdg_wire::{ThreadName, get_thread_shard};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use cdg_protocol::ThreadName;
+use cdg_wire::ThreadName;
 use rustc_hash::FxHashMap;
 
 use super::event_loop::EventLoop;

@@ -6,7 +6,7 @@ use anyhow::Result;
 use cdg_core::MAIN_BRANCH;
 use cdg_delta::{FileId, Role, Run, join_runs};
 use cdg_graph::{ActorId, Frontier};
-use cdg_protocol::ThreadName;
+use cdg_wire::ThreadName;
 use rand::Rng;
 
 use super::repository::Repository;

@@ -5,10 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use cdg_delta::{BlobId, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::client::{
-    Payload, PendingTranscript, Progress, ReplicaStore, StoreError, SyncState,
-};
-use cdg_protocol::{ClusterId, DeltaRange, UploaderRecord};
+use cdg_sync::{Payload, PendingTranscript, Progress, ReplicaStore, StoreError, SyncState};
+use cdg_wire::{ClusterId, DeltaRange, UploaderRecord};
 use rustc_hash::FxHashMap;
 
 use super::repository::Blobs;

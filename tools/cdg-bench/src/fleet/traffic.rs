@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cdg_client::sync::ServerConfig;
-use cdg_protocol::ThreadName;
+use cdg_wire::ThreadName;
 use rand::prelude::*;
 use rand_distr::weighted::WeightedAliasIndex;
 

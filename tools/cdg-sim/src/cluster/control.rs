@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cdg_host::ConnectionId;
 use cdg_node::{MembershipChange, Node, NodeBuilder, NodeError, NodeId};
-use cdg_protocol::host::ConnectionId;
 use cdg_replication::MembershipError;
 use cdg_storage::SimulatedDisk;
 use rand::Rng;
@@ -135,7 +135,7 @@ impl Cluster {
     pub fn restore_backup(&mut self, backup: &[ShardContent]) -> u64 {
         let previous_id = self.get_machine(1).config.replication.restore_id;
         let restore_id =
-            cdg_protocol::timeline::create_timeline([previous_id], 0, self.get_random().random());
+            cdg_wire::timeline::create_timeline([previous_id], 0, self.get_random().random());
         for node in 1..=self.options.node_count {
             self.replace_disk(node, SimulatedDisk::default());
             let Machine { config, disk, .. } = self.get_machine(node);

@@ -14,16 +14,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cdg_host::ConnectionId;
+use cdg_host::store::{ShardReader, WriteBatch};
 use cdg_node::{
     ClusterStatus, Node, NodeConfig, NodeError, NodeId, NodeMetrics, ShardId, ShardRequest,
     ShardResponse, create_node,
 };
-use cdg_protocol::Refusal;
-use cdg_protocol::host::ConnectionId;
-use cdg_protocol::store::{ShardReader, WriteBatch};
-use cdg_protocol::wire::negotiation::ClusterHash;
-use cdg_protocol::wire::{ServerEncoder, ServerFrame};
 use cdg_storage::SimulatedDisk;
+use cdg_wire::negotiation::ClusterHash;
+use cdg_wire::{Refusal, ServerEncoder, ServerFrame};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rustc_hash::FxHasher;

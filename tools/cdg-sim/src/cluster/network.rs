@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cdg_host::ConnectionId;
 use cdg_node::NodeId;
-use cdg_protocol::host::ConnectionId;
 use rand::Rng;
 
 use super::scheduler::{Event, Input, Scheduler, SocketEvent};

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use cdg_host::ConnectionId;
 use cdg_node::{Job, JobKind, Node, NodeError, NodeId, NodeOutput};
-use cdg_protocol::host::ConnectionId;
-use cdg_protocol::wire::{ClientFrame, ServerDecoder, ServerEncoder, ServerFrame};
-use cdg_protocol::{Identity, Refusal};
 use cdg_replication::{PacketError, TICK_INTERVAL_MS};
+use cdg_wire::{ClientFrame, Identity, Refusal, ServerDecoder, ServerEncoder, ServerFrame};
 
 use super::scheduler::{Event, ForwardOrigin, Input, Scheduler};
 use super::{Environment, Notification, SocketEvent, parse_address};

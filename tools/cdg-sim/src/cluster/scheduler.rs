@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cdg_host::ConnectionId;
 use cdg_node::{JobKind, JobResult, NodeId, ShardRequest};
-use cdg_protocol::Refusal;
-use cdg_protocol::host::ConnectionId;
-use cdg_protocol::wire::{Request, Response};
+use cdg_wire::{Refusal, Request, Response};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cdg_delta::Chunk;
-use cdg_protocol::client::Until;
-use cdg_protocol::host::read_stored_chunks;
-use cdg_protocol::store::MemoryShards;
-use cdg_protocol::{ThreadName, get_thread_shard};
+use cdg_host::read_stored_chunks;
+use cdg_host::store::MemoryShards;
+use cdg_sync::Until;
+use cdg_wire::{ThreadName, get_thread_shard};
 
 use super::{StoreHandle, Workload};
 use crate::cluster::{Cluster, ShardContent, create_batch};

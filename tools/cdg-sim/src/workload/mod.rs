@@ -10,8 +10,8 @@ mod store;
 use std::rc::Rc;
 use std::time::Duration;
 
-use cdg_protocol::client::Until;
-use cdg_protocol::get_thread_shard;
+use cdg_sync::Until;
+use cdg_wire::get_thread_shard;
 use rand::Rng;
 
 use self::audit::read_thread_log;

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use cdg_core::{Document, MemorySource, StateHash, Unit};
 use cdg_delta::{BlobId, Chunk, REDACTION_PLACEHOLDER, Run, RunBody, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::ThreadName;
-use cdg_protocol::client::MemoryStore;
+use cdg_sync::MemoryStore;
+use cdg_wire::ThreadName;
 
 use crate::Violation;
 use crate::violation::ensure;

@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use cdg_host::store::WriteBatch;
 use cdg_node::{ShardId, ShardRequest, ShardResponse};
-use cdg_protocol::Refusal;
-use cdg_protocol::store::WriteBatch;
+use cdg_wire::Refusal;
 use rand::Rng;
 
 use crate::Violation;

@@ -7,12 +7,12 @@ use std::time::Duration;
 use cdg_core::{Document, MAIN_BRANCH, MemorySource, Options, Writer};
 use cdg_delta::Chunk;
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::DeltaRange;
-use cdg_protocol::client::{
+use cdg_host::ConnectionId;
+use cdg_sync::{
     ClientConfig, ClientOutput, PendingTranscript, ReplicaStore, SocketId, SyncClient, SyncError,
     Until,
 };
-use cdg_protocol::host::ConnectionId;
+use cdg_wire::DeltaRange;
 use rand::Rng;
 
 use super::edits::create_random_commit;

@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use cdg_delta::{BlobId, BlobRange, Run, RunHeader};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::client::{
+use cdg_sync::{
     MemoryStore, Payload, PendingTranscript, Progress, ReplicaStore, StoreError, SyncState,
 };
-use cdg_protocol::{ClusterId, DeltaRange, UploaderRecord};
+use cdg_wire::{ClusterId, DeltaRange, UploaderRecord};
 
 use crate::{Check, Violation};
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use cdg_host::store::{ShardReader, WriteBatch};
 use cdg_node::{ClusterStatus, MembershipChange, NodeId, ShardRequest, ShardResponse};
-use cdg_protocol::store::{ShardReader, WriteBatch};
 use cdg_sim::cluster::{Cluster, ClusterOptions, Notification, StopMode, format_address};
 use cdg_storage::SimulatedDisk;
 

@@ -1,7 +1,7 @@
 //! Log truncation and shard transfer.
 
+use cdg_host::store::WriteBatch;
 use cdg_node::{NodeId, ShardRequest};
-use cdg_protocol::store::WriteBatch;
 use cdg_sim::cluster::{Cluster, ClusterOptions, LinkState, StopMode};
 use cdg_storage::{Disk, SimulatedDisk};
 

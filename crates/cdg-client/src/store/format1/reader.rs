@@ -20,7 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cdg_delta::{BlobId, Chunk, Run};
 use cdg_graph::{ActorId, DeltaId};
-use cdg_protocol::client::SyncState;
+use cdg_sync::SyncState;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, Row};
 

@@ -2,7 +2,7 @@
 
 use cdg_client::{ErrorKind, StoreError};
 use cdg_graph::DeltaId;
-use cdg_protocol::client::SyncError;
+use cdg_sync::SyncError;
 
 pub const PARSE_ERROR: i32 = -32700;
 pub const INVALID_REQUEST: i32 = -32600;

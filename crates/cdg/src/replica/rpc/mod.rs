@@ -29,14 +29,13 @@ use std::process::ExitCode;
 use std::sync::mpsc;
 
 use anyhow::Context;
-use cdg_client::{ErrorKind, Maintenance, Replica, Store, get_default_author};
-use cdg_protocol::ThreadName;
-use parking_lot::{FairMutex, FairMutexGuard};
-
 use background::run_background_loop;
+use cdg_client::{ErrorKind, Maintenance, Replica, Store, get_default_author};
+use cdg_wire::ThreadName;
 use error::RpcError;
 use event::Event;
 use input::{Line, LineReader, MAX_LINE_BYTES};
+use parking_lot::{FairMutex, FairMutexGuard};
 use request::parse_batch;
 use session::Session;
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use cdg_client::Replica;
 use cdg_client::sync::SyncDriver;
-use cdg_protocol::ThreadName;
+use cdg_wire::ThreadName;
 
 use super::error::Result;
 use super::event::Event;

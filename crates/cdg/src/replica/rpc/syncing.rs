@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout, Until};
 use cdg_client::{ErrorKind, Store};
-use cdg_protocol::ThreadName;
+use cdg_wire::ThreadName;
 use cdg_worktree::LocalThread;
 
 use super::error::{Result, RpcError};

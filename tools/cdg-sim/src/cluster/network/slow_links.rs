@@ -7,12 +7,12 @@ use std::time::Duration;
 use cdg_core::{Document, MAIN_BRANCH, MemorySource, Options, Writer};
 use cdg_delta::{Chunk, FileMode, Role};
 use cdg_graph::ActorId;
+use cdg_host::ConnectionId;
 use cdg_node::NodeConfig;
-use cdg_protocol::client::{
+use cdg_sync::{
     ClientConfig, ClientOutput, LinkStatus, MemoryStore, ReplicaStore, SocketId, SyncClient,
     SyncError, SyncTimeout, Until,
 };
-use cdg_protocol::host::ConnectionId;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::prelude::*;
 

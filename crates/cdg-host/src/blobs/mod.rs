@@ -1,0 +1,512 @@
+//! Blob requests. Blobs are spread over all shards by their hash, and a client sends all its operations
+//! to one node. That node splits a request into tasks: one for each shard that it leads, and one for
+//! each other leader. It answers when all have ended, with a result for each operation, so an
+//! unavailable shard fails only its own.
+
+mod erasures;
+mod expiry;
+mod format1;
+mod piece_offsets;
+mod results;
+mod storage;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use cdg_delta::BlobId;
+use cdg_wire::blobs::{collect_batch, get_blob_shard_key};
+use cdg_wire::{
+    AccessRole, BlobOperation, BlobRedaction, BlobResult, MAX_PIECE_BYTES, Refusal, Request,
+    Response, ShardId, get_project_shard,
+};
+use rustc_hash::FxHashMap;
+
+use self::erasures::Erasures;
+pub(super) use self::erasures::check_stored_erasures;
+use self::expiry::UnfinishedBlobs;
+use self::format1::Migration;
+use self::storage::BlobScope;
+pub use self::storage::{StoredBlob, is_blob_erasure_key, read_next_blobs};
+pub(super) use self::storage::{read_removal_ids, write_removal_id};
+use super::completion::Completion;
+use super::jobs::{JobClass, get_request_queue};
+use super::{ConnectionId, Host, HostOutput};
+use crate::store::{ShardReader, WriteBatch};
+
+pub fn get_blob_shard(id: &BlobId, shard_count: u32) -> ShardId {
+    get_blob_shard_key(id) % shard_count
+}
+
+#[derive(Clone, Copy)]
+enum Requester {
+    Client {
+        connection: ConnectionId,
+        id: u64,
+        may_forward: bool,
+        /// Another node uploads blobs only to migrate them.
+        is_node: bool,
+        is_administrator: bool,
+    },
+    Migration,
+    Expiry,
+    Erasure(u64),
+    /// Records result IDs. After a failure, the blob only lacks that proof.
+    Results,
+}
+
+struct PendingRequest {
+    requester: Requester,
+    results: Vec<BlobResult>,
+    task_count: usize,
+}
+
+/// How a task uses its shard, in ascending order of restriction.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Access {
+    #[default]
+    Read,
+    /// Writes that commute, so they need not see each other.
+    Shared,
+    /// A write that must see all earlier ones, and that no later one may overtake.
+    Exclusive,
+}
+
+#[derive(Default)]
+struct Task {
+    request: u64,
+    project: Arc<str>,
+    /// `None` if the task is forwarded.
+    shard: Option<ShardId>,
+    access: Access,
+    /// The position of each operation in the request.
+    indexes: Vec<usize>,
+    operations: Vec<BlobOperation>,
+    /// They wait here for the commit.
+    results: Vec<BlobResult>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Destination {
+    /// An exclusive operation has its own task, which follows the shard's other operations.
+    Local {
+        shard: ShardId,
+        exclusive_index: Option<usize>,
+    },
+    Remote(String),
+}
+
+#[derive(Default)]
+pub(super) struct BlobService {
+    requests: FxHashMap<u64, PendingRequest>,
+    tasks: BTreeMap<u64, Task>,
+    last_id: u64,
+    migration: Migration,
+    erasures: Erasures,
+    last_scan_ms: u64,
+    detour: Option<String>,
+}
+
+impl BlobService {
+    fn add_request(&mut self, requester: Requester, operation_count: usize) -> u64 {
+        self.last_id += 1;
+        let results = vec![BlobResult::Done; operation_count];
+        self.requests.insert(
+            self.last_id,
+            PendingRequest {
+                requester,
+                results,
+                task_count: 0,
+            },
+        );
+        self.last_id
+    }
+
+    fn add_task(&mut self, task: Task) -> u64 {
+        self.last_id += 1;
+        self.requests
+            .get_mut(&task.request)
+            .expect("the request is pending")
+            .task_count += 1;
+        self.tasks.insert(self.last_id, task);
+        self.last_id
+    }
+}
+
+/// What the leader of a shard keeps for its blobs. Writes pass a first-in, first-out read-write lock,
+/// which each holds from its reads to its commit.
+#[derive(Default)]
+pub(super) struct ShardBlobs {
+    waiting_writes: VecDeque<u64>,
+    running_write_count: usize,
+    is_exclusive: bool,
+    unfinished: UnfinishedBlobs,
+}
+
+fn get_access(operation: &BlobOperation, shard: ShardId, shard_count: u32) -> Access {
+    match operation {
+        BlobOperation::Finish { .. } | BlobOperation::Discard { .. } => Access::Exclusive,
+        // These could overwrite the verified piece of a concurrent upload of a whole blob.
+        BlobOperation::Put { id, piece } if piece.index.unwrap_or(0) == 0 && piece.hash != id.0 => {
+            Access::Exclusive
+        }
+        BlobOperation::Redact { redaction, .. }
+            if get_blob_shard(&redaction.blob, shard_count) == shard =>
+        {
+            Access::Exclusive
+        }
+        operation if operation.is_write() => Access::Shared,
+        _ => Access::Read,
+    }
+}
+
+fn list_shards(
+    operation: &BlobOperation,
+    project: &str,
+    shard_count: u32,
+) -> std::ops::Range<ShardId> {
+    let shard = match operation {
+        BlobOperation::Check { id, .. }
+        | BlobOperation::Put { id, .. }
+        | BlobOperation::Finish { id, .. }
+        | BlobOperation::Certify { id, .. }
+        | BlobOperation::Get { id, .. }
+        | BlobOperation::Discard { id } => get_blob_shard(id, shard_count),
+        BlobOperation::Redact { shard: None, .. } => return 0..shard_count,
+        BlobOperation::Redact {
+            shard: Some(shard_key),
+            ..
+        }
+        | BlobOperation::ListRedactions { shard_key, .. } => shard_key % shard_count,
+        BlobOperation::AwaitMigration => get_project_shard(project, shard_count),
+    };
+    shard..shard + 1
+}
+
+impl Host {
+    /// Sets the member that gets the blob operations of shards whose leader this node does not know.
+    pub fn set_detour(&mut self, address: Option<String>) {
+        self.blobs.detour = address;
+    }
+
+    pub(super) fn handle_blob_request(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+        project: Arc<str>,
+        operations: Vec<BlobOperation>,
+    ) {
+        let state = &self.connections[&connection];
+        let is_write = operations.iter().any(BlobOperation::is_write);
+        let role = if is_write {
+            AccessRole::Write
+        } else {
+            AccessRole::Read
+        };
+        let requester = Requester::Client {
+            connection,
+            id,
+            may_forward: !state.is_final,
+            is_node: state.identity.is_node(),
+            is_administrator: state.identity.has_role(&project, AccessRole::Admin),
+        };
+        match state.identity.check_role(&project, role) {
+            Ok(()) => self.start_blob_request(requester, project, operations),
+            Err(refusal) => self.answer_request(connection, id, Err(refusal)),
+        }
+    }
+
+    fn start_blob_request(
+        &mut self,
+        requester: Requester,
+        project: Arc<str>,
+        operations: Vec<BlobOperation>,
+    ) {
+        let (connection, may_forward) = match requester {
+            Requester::Client {
+                connection,
+                may_forward,
+                ..
+            } => (Some(connection), may_forward),
+            _ => (None, true),
+        };
+        let (request, shard_count) = (
+            self.blobs.add_request(requester, operations.len()),
+            self.config.shard_count,
+        );
+        let create_task = || Task {
+            request,
+            project: project.clone(),
+            ..Task::default()
+        };
+        let (mut tasks, mut unroutable) = (BTreeMap::new(), create_task());
+        for (index, mut operation) in operations.into_iter().enumerate() {
+            for shard in list_shards(&operation, &project, shard_count) {
+                let (state, access) = (
+                    &self.shards[shard as usize],
+                    get_access(&operation, shard, shard_count),
+                );
+                let destination = match state.route.leader.as_ref().or(self.blobs.detour.as_ref()) {
+                    _ if state.is_leader => Destination::Local {
+                        shard,
+                        exclusive_index: (access == Access::Exclusive).then_some(index),
+                    },
+                    Some(address) if may_forward => Destination::Remote(address.clone()),
+                    _ => {
+                        unroutable.indexes.push(index);
+                        continue;
+                    }
+                };
+                if let BlobOperation::Redact { shard: target, .. } = &mut operation {
+                    *target = Some(shard);
+                }
+                let task = tasks.entry(destination).or_insert_with(create_task);
+                task.access = task.access.max(access);
+                task.indexes.push(index);
+                task.operations.push(operation.clone());
+            }
+        }
+        // This task ends last, so that the request stays pending while the others start.
+        let last_task = self.blobs.add_task(unroutable);
+        for (destination, task) in tasks {
+            match destination {
+                Destination::Local { shard, .. } => self.start_local_task(shard, task),
+                Destination::Remote(address) => self.forward_task(&address, connection, task),
+            }
+        }
+        self.fail_blob_task(last_task, "the shard of a blob has no leader");
+    }
+
+    fn forward_task(&mut self, address: &str, connection: Option<ConnectionId>, mut task: Task) {
+        let mut remaining = task.operations.into_iter();
+        while !task.indexes.is_empty() {
+            let operations = collect_batch(MAX_PIECE_BYTES, || remaining.next());
+            let indexes = task.indexes.drain(..operations.len()).collect();
+            self.outbox.outputs.push_back(HostOutput::Forward {
+                id: self.blobs.add_task(Task {
+                    request: task.request,
+                    indexes,
+                    ..Task::default()
+                }),
+                address: address.to_owned(),
+                connection,
+                request: Request::Blobs {
+                    project: task.project.clone(),
+                    operations,
+                },
+            });
+        }
+    }
+
+    /// Reports the result of a [`HostOutput::Forward`].
+    pub fn handle_forwarded(&mut self, id: u64, result: Result<Response, Refusal>) {
+        let Some(task) = self
+            .blobs
+            .tasks
+            .get_mut(&id)
+            .filter(|task| task.shard.is_none())
+        else {
+            return;
+        };
+        match result {
+            Ok(Response::Blobs(results)) if results.len() == task.indexes.len() => {
+                task.results = results;
+                self.finish_blob_task(id);
+            }
+            Ok(_) => {
+                self.fail_blob_task(id, "the leader of a blob's shard sent an invalid response")
+            }
+            Err(refusal) => self.fail_blob_task(id, &refusal.to_string()),
+        }
+    }
+
+    fn start_local_task(&mut self, shard: ShardId, task: Task) {
+        // A deposed leader could serve redacted content, or deny a blob. For the other operations it
+        // can at worst ask for a blob again, and its writes do not commit.
+        let needs_quorum = (task.operations.iter()).any(|operation| {
+            !operation.is_write() && !matches!(operation, BlobOperation::Check { .. })
+        });
+        let id = self.blobs.add_task(Task {
+            shard: Some(shard),
+            ..task
+        });
+        if needs_quorum {
+            self.queue_blob_read(shard, id);
+        } else {
+            self.schedule_blob_task(shard, id);
+        }
+    }
+
+    pub(super) fn schedule_blob_task(&mut self, shard: ShardId, id: u64) {
+        if self.blobs.tasks[&id].access == Access::Read {
+            return self.run_blob_task(shard, id);
+        }
+        self.shards[shard as usize]
+            .blobs
+            .waiting_writes
+            .push_back(id);
+        self.start_waiting_writes(shard);
+    }
+
+    /// Makes a running task start again, after the earlier ones.
+    fn requeue_blob_task(&mut self, shard: ShardId, id: u64) {
+        let lock = &mut self.shards[shard as usize].blobs;
+        let index = lock.waiting_writes.partition_point(|&other| other < id);
+        lock.waiting_writes.insert(index, id);
+        lock.running_write_count -= 1;
+        self.start_waiting_writes(shard);
+    }
+
+    fn start_waiting_writes(&mut self, shard: ShardId) {
+        while let lock = &mut self.shards[shard as usize].blobs
+            && let Some(&id) = lock.waiting_writes.front()
+            && let is_exclusive = self.blobs.tasks[&id].access == Access::Exclusive
+            && (lock.running_write_count == 0 || !(is_exclusive || lock.is_exclusive))
+        {
+            lock.waiting_writes.pop_front();
+            (lock.running_write_count, lock.is_exclusive) =
+                (lock.running_write_count + 1, is_exclusive);
+            self.run_blob_task(shard, id);
+        }
+    }
+
+    fn run_blob_task(&mut self, shard: ShardId, id: u64) {
+        let task = self.blobs.tasks.get_mut(&id).expect("the task is pending");
+        let (operations, project) = (task.operations.clone(), task.project.clone());
+        let requester = self.blobs.requests[&task.request].requester;
+        let queue = match requester {
+            Requester::Client { connection, .. } => Some(get_request_queue(connection)),
+            _ => None,
+        };
+        let class = if task.access == Access::Read {
+            JobClass::Read
+        } else {
+            JobClass::Decode
+        };
+        let is_upload = operations
+            .iter()
+            .any(|operation| matches!(operation, BlobOperation::Put { .. }));
+        let scope = self.get_cluster().map(|cluster| BlobScope {
+            shard,
+            shard_count: self.config.shard_count,
+            project,
+            receipt_keys: self.config.receipt_keys,
+            timeline: cluster.timeline,
+            is_administrator: matches!(
+                requester,
+                Requester::Client {
+                    is_administrator: true,
+                    ..
+                }
+            ),
+        });
+        let run = move |reader: &mut dyn ShardReader| {
+            Ok::<_, Refusal>(scope?.execute_operations(reader, operations)?)
+        };
+        self.spawn_job(shard, queue, class, run, move |host, outcome| {
+            let admission = match (requester, &outcome) {
+                _ if !is_upload => Ok(()),
+                // Its step was admitted as a whole.
+                (Requester::Migration, _) => Ok(()),
+                (Requester::Client { is_node: true, .. }, Ok(outcome)) => {
+                    host.admit_migrated_bytes(shard, outcome.batch.get_byte_count())
+                }
+                _ => host.check_bulk_capacity(shard),
+            };
+            // A loss of leadership has ended the task.
+            let Some(task) = host.blobs.tasks.get_mut(&id) else {
+                return;
+            };
+            let (project, batch, result_ids);
+            (task.results, batch, result_ids) = match admission.and(outcome) {
+                Ok(outcome) if outcome.has_dropped_piece && task.access == Access::Shared => {
+                    task.access = Access::Exclusive;
+                    return host.requeue_blob_task(shard, id);
+                }
+                Ok(outcome) => (outcome.results, outcome.batch, outcome.result_ids),
+                Err(refusal) => return host.fail_blob_task(id, &refusal.to_string()),
+            };
+            (task.operations, project) = (Vec::new(), task.project.clone());
+            if batch.operations.is_empty() {
+                host.finish_blob_task(id);
+            } else {
+                host.propose_batch(shard, batch, Completion::Blobs(id));
+            }
+            if !result_ids.is_empty() {
+                let erasures = result_ids.into_iter().map(BlobRedaction::new_erasure);
+                let operations = erasures.map(Into::into).collect();
+                host.start_blob_request(Requester::Results, project, operations);
+            }
+        });
+    }
+
+    fn propose_maintenance_batch(&mut self, shard: ShardId, batch: WriteBatch) {
+        let request = self.blobs.add_request(Requester::Migration, 0);
+        let id = self.blobs.add_task(Task {
+            request,
+            shard: Some(shard),
+            ..Task::default()
+        });
+        self.propose_batch(shard, batch, Completion::Blobs(id));
+    }
+
+    fn fail_blob_task(&mut self, id: u64, reason: &str) {
+        if let Some(task) = self.blobs.tasks.get_mut(&id) {
+            task.results = vec![BlobResult::Unavailable(reason.into()); task.indexes.len()];
+            self.finish_blob_task(id);
+        }
+    }
+
+    pub(super) fn finish_blob_task(&mut self, id: u64) {
+        let task = self.blobs.tasks.remove(&id).expect("a task ends once");
+        if let Some(shard) = task
+            .shard
+            .filter(|&shard| task.access != Access::Read && self.shards[shard as usize].is_leader)
+        {
+            self.shards[shard as usize].blobs.running_write_count -= 1;
+            self.start_waiting_writes(shard);
+        }
+        let mut request = self
+            .blobs
+            .requests
+            .remove(&task.request)
+            .expect("the request is pending");
+        // A redaction has a result from each shard, and the first failure counts.
+        for (index, result) in task.indexes.into_iter().zip(task.results) {
+            if request.results[index] == BlobResult::Done {
+                request.results[index] = result;
+            }
+        }
+        request.task_count -= 1;
+        match request.requester {
+            _ if request.task_count > 0 => drop(self.blobs.requests.insert(task.request, request)),
+            Requester::Client { connection, id, .. } => {
+                self.answer_request(connection, id, Ok(Response::Blobs(request.results)))
+            }
+            Requester::Migration => self.handle_migration_results(&request.results),
+            Requester::Expiry | Requester::Results => {}
+            Requester::Erasure(id) => self.handle_erasure_results(id, &request.results),
+        }
+    }
+
+    pub(super) fn start_blob_maintenance(&mut self, shard: ShardId) {
+        self.blobs.migration.shards.insert(shard);
+    }
+
+    pub(super) fn run_blob_maintenance(&mut self) {
+        self.continue_blob_migration();
+        self.expire_unfinished_blobs();
+        self.retry_erasures();
+    }
+
+    /// Ends the tasks of a shard that this node no longer leads.
+    pub(super) fn cancel_blob_tasks(&mut self, shard: ShardId) {
+        let tasks = self
+            .blobs
+            .tasks
+            .iter()
+            .filter(|(_, task)| task.shard == Some(shard));
+        for id in Vec::from_iter(tasks.map(|(&id, _)| id)) {
+            self.fail_blob_task(id, "the shard of a blob has a new leader");
+        }
+    }
+}

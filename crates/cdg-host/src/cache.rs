@@ -1,0 +1,258 @@
+//! The entries and blocks of large chunks that downloads share, and the reads that fetch them.
+//!
+//! Everything here has its thread's committed redactions applied. A new redaction drops the thread's
+//! part of the cache, and the results of the reads that were running.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeBounds};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cdg_wire::Refusal;
+
+use super::entry::{Content, ENTRY_OVERHEAD_BYTES, Entry, ItemNumber, is_joinable};
+use super::jobs::JobClass;
+use super::log_reader::LogReader;
+use super::{ConnectionId, Host, ThreadId};
+use crate::store::ReadError;
+
+/// One read fetches this many pieces, or entries of that size.
+pub(super) const BLOCK_PIECE_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum CacheKey {
+    /// The entry that contains this offset. In the cache, it is the entry's last offset.
+    Entry(u64),
+    /// The bytes `start..end` of a chunk that is stored in pieces.
+    Block {
+        number: ItemNumber,
+        start: usize,
+        end: usize,
+    },
+}
+
+#[derive(Clone)]
+pub(super) enum CacheValue {
+    Entry(Arc<Entry>),
+    Block(CacheKey, Bytes),
+}
+
+impl CacheValue {
+    fn get_key(&self) -> CacheKey {
+        match self {
+            Self::Entry(entry) => CacheKey::Entry(entry.end.offset - 1),
+            Self::Block(key, _) => *key,
+        }
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        match self {
+            Self::Entry(entry) => entry.get_memory_bytes(),
+            Self::Block(_, bytes) => bytes.len() + ENTRY_OVERHEAD_BYTES,
+        }
+    }
+}
+
+/// Evicts in insertion order, because the downloads of a storm advance together.
+pub(super) struct Cache {
+    /// Each with its key in `order`.
+    values: BTreeMap<(ThreadId, CacheKey), (CacheValue, u64)>,
+    order: BTreeMap<u64, (ThreadId, CacheKey)>,
+    byte_count: usize,
+    max_bytes: usize,
+}
+
+impl Cache {
+    pub fn new(max_bytes: usize) -> Self {
+        Self {
+            values: BTreeMap::new(),
+            order: BTreeMap::new(),
+            byte_count: 0,
+            max_bytes,
+        }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn get_entry(&self, thread: ThreadId, offset: u64) -> Option<&Arc<Entry>> {
+        match self
+            .values
+            .range((thread, CacheKey::Entry(offset))..)
+            .next()?
+        {
+            ((id, _), (CacheValue::Entry(entry), _))
+                if *id == thread && entry.contains_offset(offset) =>
+            {
+                Some(entry)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn get_block(&self, thread: ThreadId, key: CacheKey) -> Option<&Bytes> {
+        match self.values.get(&(thread, key))? {
+            (CacheValue::Block(_, bytes), _) => Some(bytes),
+            _ => None,
+        }
+    }
+
+    pub fn insert_value(&mut self, thread: ThreadId, value: CacheValue) {
+        let key = (thread, value.get_key());
+        self.remove_values(key..=key, |_| true);
+        let sequence = self
+            .order
+            .last_key_value()
+            .map_or(0, |(sequence, _)| sequence + 1);
+        self.byte_count += value.get_memory_bytes();
+        self.order.insert(sequence, key);
+        self.values.insert(key, (value, sequence));
+        while self.byte_count > self.max_bytes
+            && let Some((_, &oldest)) = self.order.first_key_value()
+        {
+            self.remove_values(oldest..=oldest, |_| true);
+        }
+    }
+
+    pub fn remove_thread(&mut self, thread: ThreadId) {
+        self.remove_values(
+            (thread, CacheKey::Entry(0))..(thread + 1, CacheKey::Entry(0)),
+            |_| true,
+        );
+    }
+
+    /// Removes the entries in `offsets` that are small enough to be joined.
+    pub fn remove_small_entries(&mut self, thread: ThreadId, offsets: Range<u64>) {
+        let [start, end] = [offsets.start, offsets.end.max(offsets.start)]
+            .map(|offset| (thread, CacheKey::Entry(offset)));
+        self.remove_values(
+            start..end,
+            |value| matches!(value, CacheValue::Entry(entry) if is_joinable(entry)),
+        );
+    }
+
+    fn remove_values(
+        &mut self,
+        keys: impl RangeBounds<(ThreadId, CacheKey)>,
+        is_selected: impl Fn(&CacheValue) -> bool,
+    ) {
+        for (_, (value, sequence)) in self
+            .values
+            .extract_if(keys, |_, (value, _)| is_selected(value))
+        {
+            self.byte_count -= value.get_memory_bytes();
+            self.order.remove(&sequence);
+        }
+    }
+}
+
+/// Reads the value of `key`, and the following entries up to `max_bytes`. Returns nothing if the
+/// applied log lacks it.
+fn read_values(
+    log: &mut LogReader<'_>,
+    key: CacheKey,
+    max_bytes: usize,
+) -> Result<Vec<CacheValue>, ReadError> {
+    let offset = match key {
+        CacheKey::Entry(offset) => offset,
+        CacheKey::Block { number, start, end } => {
+            let bytes = log.read_pieces(number, start..end)?;
+            return Ok(Vec::from_iter(
+                bytes.map(|bytes| CacheValue::Block(key, bytes)),
+            ));
+        }
+    };
+    let (mut values, mut decoded_bytes) = (Vec::new(), 0);
+    for mut entry in log.read_entries(offset, max_bytes)? {
+        if decoded_bytes > max_bytes {
+            break;
+        }
+        if !log.redactions.list_pending_ranges(&entry.ranges).is_empty() {
+            let chunk = log.read_chunk(&entry)?;
+            decoded_bytes += chunk.get_decoded_bytes();
+            entry.chunk = (&chunk).into();
+        } else if let Content::Inline(bytes) = &mut entry.chunk.content {
+            // A slice would retain its whole block or write batch, which the cache does not count.
+            *bytes = Bytes::copy_from_slice(bytes);
+        }
+        values.push(CacheValue::Entry(Arc::new(entry)));
+    }
+    Ok(values)
+}
+
+impl Host {
+    /// Forgets everything that was read from the thread's log.
+    pub(super) fn invalidate_cache(&mut self, id: ThreadId) {
+        self.cache.remove_thread(id);
+        let thread = &mut self.threads[id];
+        thread.cache_version += 1;
+        for connection in &thread.sessions {
+            if let Some(session) = self
+                .connections
+                .get_mut(connection)
+                .and_then(|state| state.session.as_mut())
+            {
+                session.download.read_result = Default::default();
+            }
+        }
+    }
+
+    /// Reads `key` unless that is under way, and then schedules the download of `connection`.
+    pub(super) fn request_read(&mut self, id: ThreadId, key: CacheKey, connection: ConnectionId) {
+        let thread = &mut self.threads[id];
+        let waiters = thread.reads.entry(key).or_default();
+        let is_running = !waiters.is_empty();
+        waiters.push(connection);
+        if is_running {
+            return;
+        }
+        let (version, max_bytes) = (
+            thread.cache_version,
+            BLOCK_PIECE_COUNT * self.config.piece_bytes,
+        );
+        let class = if thread.redactions.has_pending_ranges() {
+            JobClass::Decode
+        } else {
+            JobClass::Read
+        };
+        let run = move |log: &mut LogReader<'_>| read_values(log, key, max_bytes);
+        let shard = thread.shard as usize;
+        let applied_count = self.shards[shard].applied_count;
+        self.spawn_log_job(id, class, run, move |host, result| {
+            let is_current = host.threads[id].cache_version == version;
+            let result = match result {
+                Ok(_) if !is_current => Ok(Vec::new()),
+                Ok(values) if values.is_empty() && host.shards[shard].is_leader => {
+                    Err(ReadError(format!("the log lacks {key:?}")))
+                }
+                Ok(values)
+                    if values.is_empty() && host.shards[shard].applied_count == applied_count =>
+                {
+                    let waiters = host.threads[id].reads.remove(&key).unwrap_or_default();
+                    return host.shards[shard].stalled_fetches.extend(waiters);
+                }
+                result => result,
+            };
+            host.finish_cache_read(id, key, result.map_err(Refusal::from));
+        });
+    }
+
+    fn finish_cache_read(
+        &mut self,
+        id: ThreadId,
+        key: CacheKey,
+        result: Result<Vec<CacheValue>, Refusal>,
+    ) {
+        for connection in self.threads[id].reads.remove(&key).unwrap_or_default() {
+            self.continue_session(connection, |host| {
+                let value = result.as_ref().map_err(Refusal::clone)?.first();
+                host.resume_download(connection, value.cloned());
+                Ok(())
+            });
+        }
+        for value in result.into_iter().flatten() {
+            self.cache.insert_value(id, value);
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! A session's position in the streams that it downloads.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cdg_wire::{Cursor, Delivery, DownloadPosition, FetchRequest, Stream};
+
+use super::cache::CacheKey;
+use super::delegation::DownloadSource;
+use super::entry::Entry;
+
+/// Beyond this many ranges, a session's own uploads are sent back to it like any others.
+const MAX_OWN_RANGE_COUNT: usize = 1024;
+
+/// An entry that the session uploaded, and that a stream has not passed yet.
+#[derive(Clone, Copy)]
+pub(super) struct OwnRange {
+    pub(super) start_offset: u64,
+    pub(super) end: Cursor,
+    pub(super) byte_count: usize,
+}
+
+/// What the session's last reads returned. The cache may evict it before the session's next turn.
+#[derive(Default)]
+pub(super) struct ReadResult {
+    pub entry: Option<Arc<Entry>>,
+    pub block: Option<(CacheKey, Bytes)>,
+}
+
+#[derive(Default)]
+pub(super) struct DownloadState {
+    pub position: DownloadPosition,
+    pub delivery: Delivery,
+    /// The offset up to which barriers or a fetch have asked for entries.
+    pub requested_offset: u64,
+    /// The offset up to which a fetch has asked for transcripts.
+    pub(super) fetched_transcript_offset: u64,
+    pub(super) has_skipped_transcripts: bool,
+    pub is_subscribed: bool,
+    /// Whether the session is in a queue of the scheduler, or waits for a read.
+    pub is_scheduled: bool,
+    /// The queue for transcripts counts apart, so that new files need not wait for that turn.
+    pub is_in_transcript_queue: bool,
+    /// Whether a request for deltas is unanswered, and the offsets of its entries once they are known.
+    pub has_request: bool,
+    /// These are ranges because a rewrite may divide an entry before it is sent.
+    pub requested_entries: VecDeque<Range<u64>>,
+    own_ranges: VecDeque<OwnRange>,
+    pub read_result: ReadResult,
+    pub source: DownloadSource,
+}
+
+impl DownloadState {
+    pub fn start_fetch(&mut self, request: &FetchRequest) {
+        self.merge_position(&request.position);
+        self.delivery = request.delivery;
+        (self.requested_offset, self.fetched_transcript_offset) = match request.delegation.stream {
+            Stream::Transcripts => (0, request.delegation.end_offset),
+            _ => (request.delegation.end_offset, 0),
+        };
+    }
+
+    /// Skips what the client reports to have. What this node has sent beyond that is in transit.
+    pub fn merge_position(&mut self, client: &DownloadPosition) {
+        let position = &mut self.position;
+        for (stream, offset, client_offset) in [
+            (
+                Stream::Redactions,
+                &mut position.redaction_offset,
+                client.redaction_offset,
+            ),
+            (
+                Stream::Entries,
+                &mut position.entry_offset,
+                client.entry_offset,
+            ),
+            (
+                Stream::Transcripts,
+                &mut position.transcript_offset,
+                client.transcript_offset,
+            ),
+        ] {
+            if client_offset >= *offset {
+                *offset = client_offset;
+                let (item, client_item) = (
+                    &mut position.partial_items[stream as usize],
+                    client.partial_items[stream as usize],
+                );
+                if item.id != client_item.id || item.byte_count < client_item.byte_count {
+                    *item = client_item;
+                }
+            }
+        }
+    }
+
+    /// Records that the client has the entries in `offsets`, with their transcripts if `is_whole`.
+    pub fn advance_entries(&mut self, offsets: Range<u64>, is_whole: bool) {
+        self.position.entry_offset = offsets.end;
+        if is_whole && self.position.transcript_offset >= offsets.start {
+            self.position.transcript_offset = offsets.end;
+        }
+    }
+
+    /// Excludes the session's own `entry` from its download.
+    pub fn skip_own_entry(&mut self, entry: &Entry) {
+        if self.position.entry_offset == entry.start.offset {
+            self.advance_entries(entry.start.offset..entry.end.offset, true);
+        }
+        self.drop_passed_ranges();
+        if self.position.transcript_offset < entry.end.offset
+            && self.own_ranges.len() < MAX_OWN_RANGE_COUNT
+        {
+            self.own_ranges.push_back(OwnRange {
+                start_offset: entry.start.offset,
+                end: entry.end,
+                byte_count: entry.chunk.byte_count,
+            });
+        }
+    }
+
+    fn drop_passed_ranges(&mut self) {
+        let offset = self.position.transcript_offset;
+        while self
+            .own_ranges
+            .pop_front_if(|range| range.end.offset <= offset)
+            .is_some()
+        {}
+    }
+
+    pub(super) fn list_own_ranges(&self, offset: u64) -> impl Iterator<Item = &OwnRange> {
+        self.own_ranges.range(
+            self.own_ranges
+                .partition_point(|range| range.end.offset <= offset)..,
+        )
+    }
+
+    /// Returns the size of the session's own entries after `offset`.
+    pub fn count_own_bytes(&self, offset: u64) -> usize {
+        self.list_own_ranges(offset)
+            .map(|range| range.byte_count)
+            .sum()
+    }
+}

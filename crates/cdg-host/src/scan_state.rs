@@ -1,0 +1,94 @@
+//! The replicated progress of the scan for fingerprinted texts, from which a new leader resumes.
+//!
+//! ```text
+//! checkpoint = fingerprint digest, delta count (u64, little-endian), has_gaps
+//! ```
+//!
+//! A checkpoint is a cache: any other value only causes another scan of its thread.
+
+use cdg_wire::{AccessRole, Identity, ShardId, ThreadName};
+
+use super::catalog::{self, ThreadStatus};
+use super::fingerprints::FingerprintSet;
+use super::keys::ThreadKey;
+use super::revision::find_last_number;
+use crate::store::{ReadError, ShardReader, WriteBatch};
+
+/// What a shard stores about the scan of one thread.
+pub struct ScanState {
+    pub fingerprints: FingerprintSet,
+    /// Whether all of the thread's deltas have been searched for all of `fingerprints`.
+    pub is_scanned: bool,
+    /// Whether that search found something that it cannot search or erase.
+    pub has_gaps: bool,
+}
+
+fn encode_position(digest: &[u8], delta_count: u64) -> Vec<u8> {
+    [digest, &delta_count.to_le_bytes()].concat()
+}
+
+impl ScanState {
+    /// Returns `None` if `thread` does not exist.
+    pub fn read(
+        reader: &mut dyn ShardReader,
+        shard: ShardId,
+        thread: &ThreadName,
+        unix_ms: u64,
+    ) -> Result<Option<Self>, ReadError> {
+        let ThreadStatus::Present(_) = catalog::read_status(reader, shard, thread)? else {
+            return Ok(None);
+        };
+        let fingerprints = FingerprintSet::read(reader, shard, thread, unix_ms)?;
+        let delta_count = find_last_number(reader, shard, thread, ThreadKey::Entry)?;
+        let checkpoint = reader.get(shard, &ThreadKey::ScanCheckpoint.build(thread, 0))?;
+        let suffix = [fingerprints.digest, fingerprints.unexpired_digest]
+            .iter()
+            .find_map(|digest| {
+                let position = encode_position(digest, delta_count.unwrap_or(0));
+                checkpoint.as_deref()?.strip_prefix(&position[..])
+            });
+        Ok(Some(Self {
+            fingerprints,
+            is_scanned: suffix.is_some(),
+            has_gaps: suffix != Some(&[0]),
+        }))
+    }
+
+    /// Returns the write which records that a scan has covered `delta_count` deltas of `thread`.
+    pub fn build_checkpoint(
+        &self,
+        thread: &ThreadName,
+        delta_count: u64,
+        has_gaps: bool,
+    ) -> WriteBatch {
+        let (mut value, mut batch) = (
+            encode_position(&self.fingerprints.digest, delta_count),
+            WriteBatch::default(),
+        );
+        value.push(has_gaps.into());
+        batch.put(ThreadKey::ScanCheckpoint.build(thread, 0), value);
+        batch
+    }
+
+    /// Lists the threads of `project` in `shard`, each after its creation time.
+    pub fn list_threads(
+        reader: &mut dyn ShardReader,
+        shard: ShardId,
+        project: &str,
+    ) -> Result<Vec<(u64, ThreadName)>, ReadError> {
+        let identity = Identity {
+            user: "".into(),
+            roles: [(project.to_owned(), AccessRole::Read)].into(),
+        };
+        let (mut threads, mut after) = (Vec::new(), String::new());
+        loop {
+            let page;
+            (page, after) = catalog::list_threads(reader, shard, &identity, project, &after)?;
+            let page = (page.into_iter()).filter(|thread| thread.name.get_project() == project);
+            threads.extend(page.map(|thread| (thread.created_ms, thread.name)));
+            if after.is_empty() {
+                return Ok(threads);
+            }
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! What one session downloads next. A session that is behind is only a position in the log, so a slow
+//! reader costs its credit window and no more.
+//!
+//! The client applies the same rule as [`DownloadState::advance_entries`], so whole entries advance
+//! the transcript stream without a frame of their own.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cdg_wire::{Delivery, ItemContent, ItemHeader, PartialItem, Restoration, ServerFrame, Stream};
+
+use super::SessionKind;
+use super::cache::{BLOCK_PIECE_COUNT, CacheKey};
+use super::download_state::{OwnRange, ReadResult};
+use super::entry::{Content, ENTRY_OVERHEAD_BYTES, Entry};
+use super::fills::Restorations;
+use super::sessions::SessionContext;
+
+impl SessionContext<'_> {
+    /// Returns the offsets that the session lacks of [`Stream::Entries`] or [`Stream::Transcripts`].
+    pub fn get_missing_offsets(&self, stream: Stream) -> Range<u64> {
+        let download = &self.session.download;
+        let position = &download.position;
+        match (stream, self.session.kind) {
+            (Stream::Transcripts, SessionKind::Host) => {
+                position.transcript_offset..position.entry_offset
+            }
+            (Stream::Transcripts, SessionKind::Fetch) => {
+                position.transcript_offset..download.fetched_transcript_offset
+            }
+            _ if download.is_subscribed => {
+                position.entry_offset..self.thread.index.committed.offset
+            }
+            _ => position.entry_offset..download.requested_offset,
+        }
+    }
+
+    /// Returns the stream with the highest priority that this node should send, and its next offset.
+    pub fn select_stream(&self) -> Option<(Stream, u64)> {
+        let download = &self.session.download;
+        let next = match download.requested_entries.front() {
+            _ if self.session.is_opening() => return None,
+            Some(offsets) => (Stream::Requested, offsets.start),
+            None if download.delivery == Delivery::Paused => return None,
+            None => [Stream::Entries, Stream::Transcripts]
+                .into_iter()
+                .take_while(|&stream| download.source.get_delegated_stream() != Some(stream))
+                .find_map(|stream| Some((stream, self.get_missing_offsets(stream).next()?)))?,
+        };
+        let (offsets, position) = (self.thread.redactions.list_offsets(), &download.position);
+        let sent_offset = position.entry_offset.max(position.redaction_offset);
+        let redaction = offsets.get(offsets.partition_point(|&offset| offset < sent_offset));
+        Some(redaction.map_or(next, |&offset| (Stream::Redactions, offset)))
+    }
+
+    /// Advances `stream` past the session's own entry at `offset`, and returns whether there is one.
+    pub fn skip_own_range(&mut self, stream: Stream, offset: u64) -> bool {
+        let download = &mut self.session.download;
+        let range = download.list_own_ranges(offset).next().copied();
+        match (stream, range.filter(|range| range.start_offset <= offset)) {
+            (
+                Stream::Entries,
+                Some(OwnRange {
+                    start_offset, end, ..
+                }),
+            ) => {
+                download.advance_entries(start_offset..end.offset, true);
+                self.outbox
+                    .send_frame(self.connection, ServerFrame::Skip { start_offset, end });
+            }
+            (Stream::Transcripts, Some(range)) => self.skip_transcripts(range.end.offset),
+            _ => return false,
+        }
+        true
+    }
+
+    fn skip_transcripts(&mut self, end_offset: u64) {
+        self.session.download.position.transcript_offset = end_offset;
+        self.session.download.has_skipped_transcripts = true;
+    }
+
+    /// Tells the client how far the transcript stream has advanced without items.
+    pub fn report_skipped_transcripts(&mut self) {
+        let download = &mut self.session.download;
+        if std::mem::take(&mut download.has_skipped_transcripts) {
+            let frame = ServerFrame::TranscriptOffset(download.position.transcript_offset);
+            self.outbox
+                .send_payload(self.connection, self.credit, frame, 0);
+        }
+    }
+
+    /// Returns the entry at `offset`, or the key to read.
+    pub fn find_entry(&self, offset: u64) -> Result<Arc<Entry>, CacheKey> {
+        let read_entry = self.session.download.read_result.entry.as_ref();
+        (read_entry.filter(|entry| entry.contains_offset(offset)))
+            .or_else(|| self.cache.get_entry(self.session.thread, offset))
+            .cloned()
+            .ok_or(CacheKey::Entry(offset))
+    }
+
+    /// Returns a non-empty prefix of the bytes `range` of the chunk of `entry`, or the key to read.
+    /// They are part of `item`, and nothing outside it is read.
+    fn find_bytes(
+        &self,
+        entry: &Entry,
+        item: &Range<usize>,
+        range: Range<usize>,
+    ) -> Result<Bytes, CacheKey> {
+        let number = match &entry.chunk.content {
+            Content::Inline(bytes) => return Ok(bytes.slice(range)),
+            Content::Pieces(number) => *number,
+        };
+        let block_bytes = BLOCK_PIECE_COUNT * self.config.piece_bytes;
+        let start = range.start - (range.start - item.start) % block_bytes;
+        let end = item.end.min(start + block_bytes);
+        let key = CacheKey::Block { number, start, end };
+        let block = match &self.session.download.read_result.block {
+            Some((read_key, bytes)) if *read_key == key => bytes,
+            _ => self.cache.get_block(self.session.thread, key).ok_or(key)?,
+        };
+        Ok(block.slice(range.start - start..range.end.min(end) - start))
+    }
+
+    /// Returns whether the transcript of `entry` is large enough to travel by itself.
+    pub fn is_separated(&self, entry: &Entry) -> bool {
+        entry.chunk.byte_count - entry.chunk.files_bytes
+            >= self.config.min_separate_transcript_bytes
+    }
+
+    /// Sends the next frame of the item of `entry` in `stream`. Returns the size of that work, or the
+    /// key to read first.
+    pub fn send_next_frame(&mut self, stream: Stream, entry: &Entry) -> Result<usize, CacheKey> {
+        let (chunk, is_separated) = (&entry.chunk, self.is_separated(entry));
+        let is_files_first = self.session.download.delivery == Delivery::FilesFirst;
+        let range = match stream {
+            Stream::Entries if is_separated && is_files_first => 0..chunk.files_bytes,
+            Stream::Transcripts if is_separated => chunk.files_bytes..chunk.byte_count,
+            Stream::Transcripts => {
+                self.skip_transcripts(entry.end.offset);
+                return Ok(ENTRY_OVERHEAD_BYTES);
+            }
+            _ => 0..chunk.byte_count,
+        };
+        let id = entry.compute_item_id(&range);
+        let sent = self.session.download.position.partial_items[stream as usize];
+        let sent_bytes = if sent.id == id {
+            (sent.byte_count as usize).min(range.len().saturating_sub(1))
+        } else {
+            0
+        };
+        let start = range.start + sent_bytes;
+        // The two parts of a large chunk are cut alike in every stream, so a relay receives each once.
+        let part = match is_separated && chunk.byte_count > self.config.piece_bytes {
+            true if start < chunk.files_bytes => 0..chunk.files_bytes,
+            true => chunk.files_bytes..chunk.byte_count,
+            false => range.clone(),
+        };
+        let end = part
+            .end
+            .min(start + self.outbox.get_piece_bytes(self.credit));
+        let bytes = self.find_bytes(entry, &part, start..end)?;
+        let byte_count = bytes.len();
+        let (content, inline_bytes) = if byte_count == range.len() {
+            (ItemContent::Inline(bytes), byte_count)
+        } else {
+            let [start, end] = [sent_bytes, sent_bytes + byte_count].map(|count| PartialItem {
+                id,
+                byte_count: count as u32,
+            });
+            self.session.download.position.partial_items[stream as usize] = end;
+            let frame = ServerFrame::Piece {
+                stream,
+                start,
+                bytes,
+            };
+            self.outbox
+                .send_payload(self.connection, self.credit, frame, byte_count);
+            (ItemContent::Pieces(id), 0)
+        };
+        if start + byte_count == range.end {
+            let header = self.finish_item(
+                stream,
+                entry,
+                chunk.has_transcript && range.end == chunk.byte_count,
+            );
+            let frame = ServerFrame::Item { header, content };
+            self.outbox
+                .send_payload(self.connection, self.credit, frame, inline_bytes);
+            if stream == Stream::Requested {
+                self.finish_request();
+            }
+        }
+        Ok(byte_count + ENTRY_OVERHEAD_BYTES)
+    }
+
+    /// Advances `stream` past `entry`, and returns the header of that item.
+    fn finish_item(&mut self, stream: Stream, entry: &Entry, is_whole: bool) -> ItemHeader {
+        let (download, end) = (&mut self.session.download, entry.end);
+        download.position.partial_items[stream as usize] = PartialItem::default();
+        download.read_result = ReadResult::default();
+        match stream {
+            Stream::Redactions => {
+                download.position.redaction_offset = end.offset;
+                ItemHeader::Redactions {
+                    end,
+                    uploaders: entry.uploaders.clone(),
+                }
+            }
+            Stream::Requested => {
+                let requested = &mut download.requested_entries;
+                while (requested.pop_front_if(|offsets| offsets.end <= end.offset)).is_some() {}
+                if let Some(offsets) = requested.front_mut() {
+                    offsets.start = offsets.start.max(end.offset);
+                }
+                ItemHeader::Requested {
+                    end,
+                    uploaders: entry.uploaders.clone(),
+                }
+            }
+            Stream::Entries => {
+                download.advance_entries(entry.start.offset..end.offset, is_whole);
+                entry.to_item_header(!self.get_missing_offsets(stream).is_empty())
+            }
+            Stream::Transcripts => {
+                download.position.transcript_offset = end.offset;
+                ItemHeader::Transcript {
+                    first_id: entry.ranges[0].get_first_id(),
+                    end_offset: end.offset,
+                    has_more: !self.get_missing_offsets(stream).is_empty(),
+                }
+            }
+        }
+    }
+
+    /// Ends the request for deltas if all its entries are sent.
+    pub fn finish_request(&mut self) {
+        if self.session.download.requested_entries.is_empty() {
+            self.session.download.has_request = false;
+            self.outbox
+                .send_frame(self.connection, ServerFrame::ReadFinished);
+        }
+    }
+}
+
+impl SessionContext<'_> {
+    pub(crate) fn send_restorations(&mut self) {
+        let Restorations { records, hash } = &self.thread.restorations;
+        let known_hash = &mut self.session.download.position.restoration_hash;
+        if std::mem::replace(known_hash, *hash) != *hash {
+            let frame = ServerFrame::Restorations {
+                end_offset: self.thread.index.committed.offset,
+                hash: *hash,
+                records: records.values().cloned().collect(),
+            };
+            self.outbox.send_frame(self.connection, frame);
+        }
+    }
+
+    /// Sends the `records` of the entries before `end_offset` that a fill has changed.
+    pub(crate) fn send_changed_restorations(&mut self, end_offset: u64, records: Vec<Restoration>) {
+        let hash = Restoration::UNKNOWN_HASH;
+        self.session.download.position.restoration_hash = hash;
+        let frame = ServerFrame::Restorations {
+            end_offset,
+            hash,
+            records,
+        };
+        self.outbox.send_frame(self.connection, frame);
+    }
+}
