@@ -1,5 +1,5 @@
-"""A prompt deletes part of a line. After the line is written again, `cdg blame FILE:LINE` still names
-that prompt.
+"""A prompt deletes part of a line. After the line is written again, `cdg blame FILE:LINE` still
+names that prompt.
 
 move: another prompt moves the line's function.
 merge: a merge copies the line, because `cdg blame` has recorded its overlay in a worktree.

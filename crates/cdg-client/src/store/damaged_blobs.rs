@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use cdg_delta::BlobId;
 
 use super::Store;
-use super::error::{Result, StoreError};
+use super::error::{Result, is_corrupt};
 use super::items::{ItemKey, ItemTable, visit_items};
 
 /// The damaged items that a seal omits.
@@ -24,10 +24,6 @@ impl Damage {
     pub fn contains_key(&self, key: &ItemKey) -> bool {
         self.keys.contains(key)
     }
-}
-
-pub(super) fn is_corrupt<T>(result: &Result<T>) -> bool {
-    matches!(result, Err(StoreError::Corrupt { .. }))
 }
 
 impl Store {

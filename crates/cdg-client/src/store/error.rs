@@ -138,3 +138,7 @@ impl<T> IoContext<T> for io::Result<T> {
         })
     }
 }
+
+pub(super) fn is_corrupt<T>(result: &Result<T>) -> bool {
+    matches!(result, Err(StoreError::Corrupt { .. }))
+}

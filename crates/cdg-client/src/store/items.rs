@@ -15,9 +15,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Store;
-use super::damaged_blobs::is_corrupt;
 use super::data_files::{DataFileId, DataFiles, DataWriter, Extent, Payload};
-use super::error::{Result, StoreError};
+use super::error::{Result, StoreError, is_corrupt};
 
 const PAGE_BYTES: usize = 4 << 10;
 

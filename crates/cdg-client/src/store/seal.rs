@@ -11,9 +11,9 @@ use cdg_delta::BlobId;
 
 use super::Store;
 use super::chunks::{ChunkEntry, report_corrupt_chunk};
-use super::damaged_blobs::{Damage, is_corrupt};
+use super::damaged_blobs::Damage;
 use super::data_files::{DataFileId, DataWriter, Extent, Payload};
-use super::error::{Result, StoreError};
+use super::error::{Result, StoreError, is_corrupt};
 use super::items::{Item, ItemTable, TableBuilder, visit_items};
 use super::joining::{group_chunks, join_chunks};
 use super::redactions::Redactions;

@@ -6,11 +6,11 @@ use cdg_client::{ErrorKind, Replica};
 use serde_json::value::RawValue;
 
 use super::error::{Result, RpcError};
-use super::fetching::WaitingRequest;
-use super::methods::{Handler, find_handler, get_branch_parameter};
+use super::methods::{find_handler, get_branch_parameter};
 use super::output::{JsonObject, Recipient};
-use super::request::{Parameters, Request, find_request_id, parse_request};
-use super::session::Session;
+use super::parameters::Parameters;
+use super::request::{Request, find_request_id, parse_request};
+use super::session::{Handler, Session, WaitingRequest};
 use super::writes::WriteCall;
 
 impl Session {
@@ -117,7 +117,7 @@ impl Session {
         name: &str,
         operation: impl FnOnce(&mut Replica) -> Result<T>,
     ) -> Result<T> {
-        let Some(branch) = parameters.get_optional::<String>(name)? else {
+        let Some(branch) = parameters.get_branch(name)? else {
             return operation(&mut self.replica);
         };
         self.replica.read()?.get_head(&branch)?;

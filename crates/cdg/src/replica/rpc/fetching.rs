@@ -3,7 +3,7 @@
 //! A read keeps the version at which it first ran, so later requests can overtake it. A write keeps
 //! its position: no later request starts before it ends.
 
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::channel;
 use std::time::Instant;
 
 use cdg_client::{ErrorKind, TranscriptFetcher};
@@ -11,22 +11,10 @@ use cdg_graph::DeltaId;
 
 use super::error::{Result, RpcError};
 use super::event::Event;
-use super::methods::Handler;
 use super::output::Recipient;
+use super::parameters::Parameters;
 use super::reads::open_version;
-use super::request::{OwnedParameters, Parameters};
-use super::session::Session;
-use super::syncing::get_timeout;
-
-pub struct WaitingRequest {
-    recipient: Option<Recipient>,
-    method: String,
-    handler: Handler,
-    parameters: OwnedParameters,
-    fetcher: TranscriptFetcher,
-    /// Dropping it ends the wait for [`Session::waiting_write`].
-    _completion: Sender<()>,
-}
+use super::session::{Handler, Session, WaitingRequest};
 
 impl Session {
     /// Prepares a request whose first attempt has lacked pending text for a later attempt.
@@ -52,7 +40,7 @@ impl Session {
             method: method.to_owned(),
             handler,
             parameters: owned_parameters,
-            fetcher: (get_timeout(parameters)?.map(TranscriptFetcher::new)).unwrap_or_default(),
+            fetcher: (parameters.get_timeout()?.map(TranscriptFetcher::new)).unwrap_or_default(),
             _completion: completion,
         })
     }

@@ -2,11 +2,12 @@
 
 use cdg_client::{Authorship, Document, Replica, Store, Uploaded};
 use cdg_core::{Conflict, ConflictDetail, ConflictSide, Message};
-use cdg_graph::Frontier;
+use cdg_graph::{DeltaId, Frontier};
+use serde::Deserialize;
 
 use super::error::Result;
 use super::output::JsonObject;
-use super::request::Parameters;
+use super::parameters::{Parameters, PathParameter};
 use super::session::Session;
 use super::spool::Spool;
 
@@ -31,15 +32,25 @@ pub fn open_version<'a>(
     Ok((document, version))
 }
 
+#[derive(Deserialize)]
+pub struct NamePage {
+    after: Option<String>,
+    limit: Option<usize>,
+}
+
 /// Returns those of the sorted `names` that the `after` and `limit` parameters select.
 fn select_page<'a>(
     names: impl Iterator<Item = &'a str>,
     parameters: &Parameters,
 ) -> Result<Vec<&'a str>> {
-    let after: Option<String> = parameters.get_optional("after")?;
-    let limit = parameters.get_optional("limit")?.unwrap_or(usize::MAX);
+    let NamePage { after, limit } = parameters.parse()?;
     let names = names.skip_while(|&name| Some(name) <= after.as_deref());
-    Ok(names.take(limit).collect())
+    Ok(names.take(limit.unwrap_or(usize::MAX)).collect())
+}
+
+#[derive(Deserialize)]
+pub struct GetMessage {
+    message: DeltaId,
 }
 
 fn describe_message(document: &Document, message: Message) -> Result<Uploaded<Message>> {
@@ -47,8 +58,17 @@ fn describe_message(document: &Document, message: Message) -> Result<Uploaded<Me
     Ok(authorship.annotate_value(message))
 }
 
+#[derive(Deserialize)]
+pub struct DeltaPage {
+    #[serde(default)]
+    since: Frontier,
+    after: Option<DeltaId>,
+    limit: Option<usize>,
+}
+
 pub fn get_message(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let (document, id) = (replica.read()?, parameters.get_id("message")?);
+    let GetMessage { message } = parameters.parse()?;
+    let (document, id) = (replica.read()?, message);
     // Only a request that has waited for pending text has a version.
     let message = match parameters.get_version()? {
         Some(version) => document.get_message_at(&version, id)?,
@@ -58,14 +78,12 @@ pub fn get_message(replica: &mut Replica, parameters: &Parameters) -> Result<Jso
 }
 
 pub fn list_messages(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let (after, limit) = (
-        parameters.get_optional_id("after")?,
-        parameters.get_optional("limit")?,
-    );
+    let DeltaPage {
+        since,
+        after,
+        limit,
+    } = parameters.parse()?;
     let (document, version) = open_version(replica, parameters)?;
-    let since = parameters
-        .get_optional_version("since")?
-        .unwrap_or_default();
     let messages = document.list_messages_since(&version, &since, after, limit)?;
     let messages = (messages.into_iter()).map(|message| describe_message(document, message));
     Ok(JsonObject::default()
@@ -73,9 +91,16 @@ pub fn list_messages(replica: &mut Replica, parameters: &Parameters) -> Result<J
         .with("version", version))
 }
 
+#[derive(Deserialize)]
+pub struct ReadFile {
+    path: String,
+    #[serde(default)]
+    conflict_markers: bool,
+}
+
 impl Session {
     pub fn stat_file(&mut self, parameters: &Parameters) -> Result<JsonObject> {
-        let (path, unit) = (parameters.get_string("path")?, parameters.get_unit()?);
+        let (PathParameter { path }, unit) = (parameters.parse()?, parameters.get_unit()?);
         let (length, version) = self.use_branch(parameters, "branch", |replica| {
             let (document, version) = open_version(replica, parameters)?;
             Ok((document.get_file_length(&version, &path, unit)?, version))
@@ -125,16 +150,18 @@ impl Session {
     }
 
     pub fn read_file(&mut self, parameters: &Parameters) -> Result<JsonObject> {
-        let path = parameters.get_string("path")?;
-        let has_markers = parameters.get_optional("conflict_markers")? == Some(true);
+        let ReadFile {
+            path,
+            conflict_markers,
+        } = parameters.parse()?;
         let (text, version) = self.read_paths(parameters, |document, version| {
-            let text = match has_markers {
+            let text = match conflict_markers {
                 true => document.format_conflict_markers(version, &path)?.text,
                 false => document.read_file(version, &path)?,
             };
             Ok((text, vec![path.to_string()]))
         })?;
-        if !has_markers {
+        if !conflict_markers {
             self.known_lengths.record_text(&path, &version, &text);
         }
         Ok(JsonObject::default()
@@ -164,6 +191,15 @@ impl Session {
     }
 }
 
+#[derive(Deserialize)]
+pub struct BlameFile {
+    path: String,
+    #[serde(default)]
+    offset: u64,
+    length: Option<u64>,
+    limit: Option<usize>,
+}
+
 pub fn list_files(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
     let (document, version) = open_version(replica, parameters)?;
     let entries = document.list_files(&version)?;
@@ -173,12 +209,23 @@ pub fn list_files(replica: &mut Replica, parameters: &Parameters) -> Result<Json
         .with("version", version))
 }
 
+#[derive(Deserialize)]
+pub struct ListChanges {
+    message: DeltaId,
+    #[serde(default)]
+    skip: usize,
+    limit: Option<usize>,
+}
+
 pub fn blame_file(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let path = parameters.get_string("path")?;
-    let offset = parameters.get_optional("offset")?.unwrap_or(0);
-    let length = parameters.get_optional("length")?;
+    let BlameFile {
+        path,
+        offset,
+        length,
+        limit,
+    } = parameters.parse()?;
     let (document, version) = open_version(replica, parameters)?;
-    let (limit, unit) = (parameters.get_optional("limit")?, parameters.get_unit()?);
+    let unit = parameters.get_unit()?;
     let mut spans = match (length, limit) {
         (None, Some(limit)) => document.blame_page(&version, &path, offset, limit, unit)?,
         _ => document.blame_file(&version, &path, offset, length, unit)?,
@@ -187,26 +234,31 @@ pub fn blame_file(replica: &mut Replica, parameters: &Parameters) -> Result<Json
     Ok(JsonObject::default().with("spans", spans))
 }
 
+#[derive(Deserialize)]
+pub struct ListComments {
+    path: Option<String>,
+}
+
 pub fn list_changes(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let message = parameters.get_id("message")?;
+    let ListChanges {
+        message,
+        skip,
+        limit,
+    } = parameters.parse()?;
     let (document, version) = open_version(replica, parameters)?;
     let spans = document.list_changes(&version, message, parameters.get_unit()?)?;
-    let spans = (spans.iter())
-        .skip(parameters.get_optional("skip")?.unwrap_or(0))
-        .take(parameters.get_optional("limit")?.unwrap_or(usize::MAX));
+    let spans = (spans.iter()).skip(skip).take(limit.unwrap_or(usize::MAX));
     Ok(JsonObject::default().with("spans", Vec::from_iter(spans)))
 }
 
 pub fn list_comments(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let path: Option<String> = parameters.get_optional("path")?;
+    let ListComments { path } = parameters.parse()?;
     let (document, version) = open_version(replica, parameters)?;
-    let since = parameters
-        .get_optional_version("since")?
-        .unwrap_or_default();
-    let (after, limit) = (
-        parameters.get_optional_id("after")?,
-        parameters.get_optional("limit")?,
-    );
+    let DeltaPage {
+        since,
+        after,
+        limit,
+    } = parameters.parse()?;
     let comments = document.list_comment_page(
         &version,
         &since,
@@ -244,6 +296,16 @@ struct DetailResult {
     sides: Vec<Uploaded<ConflictSide>>,
 }
 
+#[derive(Deserialize)]
+pub struct ListConflicts {
+    path: Option<String>,
+    #[serde(default)]
+    skip: usize,
+    limit: Option<usize>,
+    #[serde(default)]
+    details: bool,
+}
+
 fn describe_detail(store: &Store, detail: ConflictDetail) -> Result<DetailResult> {
     let sides = detail.sides.into_iter().map(|side| {
         Ok(Authorship::read(store, side.delta, side.author.clone())?.annotate_value(side))
@@ -257,17 +319,16 @@ fn describe_detail(store: &Store, detail: ConflictDetail) -> Result<DetailResult
 }
 
 pub fn list_conflicts(replica: &mut Replica, parameters: &Parameters) -> Result<JsonObject> {
-    let path: Option<String> = parameters.get_optional("path")?;
-    let limit = parameters.get_optional("limit")?;
+    let ListConflicts {
+        path,
+        skip,
+        limit,
+        details,
+    } = parameters.parse()?;
     let (document, version) = open_version(replica, parameters)?;
-    let (skip_count, unit) = (
-        parameters.get_optional("skip")?.unwrap_or(0),
-        parameters.get_unit()?,
-    );
-    let has_details = parameters.get_optional("details")?.unwrap_or(false);
-    let conflicts =
-        document.list_conflict_page(&version, path.as_deref(), skip_count, limit, unit)?;
-    let details = has_details.then(|| document.describe_conflicts(&version, &conflicts, unit));
+    let unit = parameters.get_unit()?;
+    let conflicts = document.list_conflict_page(&version, path.as_deref(), skip, limit, unit)?;
+    let details = details.then(|| document.describe_conflicts(&version, &conflicts, unit));
     let details = details.transpose()?.into_iter().flatten();
     let details = details.map(|detail| describe_detail(document.get_source(), detail));
     let mut details = details.collect::<Result<Vec<_>>>()?.into_iter();

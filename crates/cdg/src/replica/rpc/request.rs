@@ -1,16 +1,12 @@
-//! Parses a request line, and gives typed access to its named parameters.
+//! Parses a request line.
 
-use std::collections::BTreeMap;
-
-use cdg_client::{ErrorKind, WriteRequest};
-use cdg_core::Unit;
-use cdg_graph::{DeltaId, Frontier};
+use cdg_client::ErrorKind;
 use serde::de::{IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::error::{INVALID_REQUEST, PARSE_ERROR, Result, RpcError};
-use super::spool::write_json;
+use super::parameters::Parameters;
 
 const MAX_BATCH_REQUEST_COUNT: usize = 65_536;
 
@@ -25,30 +21,6 @@ pub struct Request<'a, P = Parameters<'a>> {
     /// Whether `params` was an array with elements, or had a name that is not Unicode. No method takes those.
     #[serde(skip)]
     pub has_invalid_parameters: bool,
-}
-
-/// Named parameters whose values are parsed on demand. A `null` value counts as absent.
-#[derive(Default, Deserialize)]
-#[serde(transparent)]
-pub struct Parameters<'a>(#[serde(borrow)] BTreeMap<String, &'a RawValue>);
-
-/// Parameters that outlive their request line.
-pub struct OwnedParameters(BTreeMap<String, Box<RawValue>>);
-
-impl OwnedParameters {
-    pub fn borrow_parameters(&self) -> Parameters<'_> {
-        Parameters(
-            self.0
-                .iter()
-                .map(|(name, value)| (name.clone(), &**value))
-                .collect(),
-        )
-    }
-
-    pub fn set_version(&mut self, version: &Frontier) {
-        let value = serde_json::value::to_raw_value(version).expect("a version is serializable");
-        self.0.insert("version".into(), value);
-    }
 }
 
 fn create_refusal(code: i32, message: impl ToString) -> RpcError {
@@ -156,99 +128,4 @@ fn deserialize_id<'de, D: Deserializer<'de>>(
         ));
     }
     Ok(Some(id))
-}
-
-impl<'a> Parameters<'a> {
-    pub fn to_owned_parameters(&self) -> OwnedParameters {
-        OwnedParameters(
-            self.0
-                .iter()
-                .map(|(name, &value)| (name.clone(), value.to_owned()))
-                .collect(),
-        )
-    }
-
-    pub fn list_names(&self) -> impl Iterator<Item = &str> {
-        self.0
-            .iter()
-            .filter(|(_, value)| value.get() != "null")
-            .map(|(name, _)| name.as_str())
-    }
-
-    pub fn get_optional<T: Deserialize<'a>>(&self, name: &str) -> Result<Option<T>> {
-        let value = self.0.get(name).copied().unwrap_or(RawValue::NULL);
-        serde_json::from_str(value.get()).map_err(|error| {
-            RpcError::new(
-                ErrorKind::InvalidArgument,
-                format!("invalid parameter `{name}`: {error}"),
-            )
-        })
-    }
-
-    pub fn get_required<T: Deserialize<'a>>(&self, name: &str) -> Result<T> {
-        self.get_optional(name)?.ok_or_else(|| {
-            RpcError::new(
-                ErrorKind::InvalidArgument,
-                format!("missing parameter `{name}`"),
-            )
-        })
-    }
-
-    pub fn get_string(&self, name: &str) -> Result<String> {
-        self.get_required(name)
-    }
-
-    pub fn get_id(&self, name: &str) -> Result<DeltaId> {
-        parse_id(name, &self.get_string(name)?)
-    }
-
-    pub fn get_optional_id(&self, name: &str) -> Result<Option<DeltaId>> {
-        self.get_optional::<String>(name)?
-            .map(|text| parse_id(name, &text))
-            .transpose()
-    }
-
-    pub fn get_version(&self) -> Result<Option<Frontier>> {
-        self.get_optional_version("version")
-    }
-
-    pub fn get_optional_version(&self, name: &str) -> Result<Option<Frontier>> {
-        let ids = self.get_optional::<Vec<String>>(name)?;
-        ids.map(|ids| ids.iter().map(|id| parse_id(name, id)).collect())
-            .transpose()
-    }
-
-    /// Returns the identity of a call of `method` that has a `request_id`. It does not depend on the
-    /// JSON's formatting, or on whether `branch_parameter` names the branch.
-    pub fn get_write_request(
-        &self,
-        method: &str,
-        branch_parameter: &str,
-    ) -> Result<Option<WriteRequest>> {
-        let Some(id) = self.get_optional::<String>("request_id")? else {
-            return Ok(None);
-        };
-        let mut content = method.as_bytes().to_vec();
-        for name in self.list_names().filter(|name| *name != branch_parameter) {
-            write_json(
-                &mut content,
-                (name, self.get_required::<serde_json::Value>(name)?),
-            );
-        }
-        Ok(Some(WriteRequest::new(&id, &content)))
-    }
-
-    pub fn get_unit(&self) -> Result<Unit> {
-        Ok(self.get_optional("unit")?.unwrap_or_default())
-    }
-}
-
-/// IDs are opaque to callers, so a malformed one is simply one that names no delta.
-fn parse_id(name: &str, text: &str) -> Result<DeltaId> {
-    text.parse().map_err(|error| {
-        RpcError::new(
-            ErrorKind::NotFound,
-            format!("parameter `{name}` names no delta: {error}"),
-        )
-    })
 }

@@ -1,4 +1,4 @@
-//! The state of one `cdg rpc` process, and the methods that concern more than its replica.
+//! The state of one `cdg rpc` process.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,19 +7,37 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use cdg_client::Replica;
 use cdg_client::sync::SyncDriver;
+use cdg_client::{Replica, TranscriptFetcher};
 use cdg_wire::ThreadName;
 
 use super::error::Result;
 use super::event::Event;
-use super::fetching::WaitingRequest;
 use super::known_lengths::KnownLengths;
-use super::output::{JsonObject, Output};
-use super::reads::open_version;
-use super::request::Parameters;
+use super::output::{JsonObject, Output, Recipient};
+use super::parameters::{OwnedParameters, Parameters};
 use super::subscription::Subscription;
-use super::writes::{self};
+use super::writes::WriteCall;
+
+#[derive(Clone, Copy)]
+pub enum Handler {
+    Read(fn(&mut Replica, &Parameters) -> Result<JsonObject>),
+    /// Its response must wait for an fsync.
+    Write(fn(&mut WriteCall) -> Result<JsonObject>),
+    Session(fn(&mut Session, &Parameters) -> Result<JsonObject>),
+    /// Responds later, from the background thread.
+    Sync,
+}
+
+pub struct WaitingRequest {
+    pub recipient: Option<Recipient>,
+    pub method: String,
+    pub handler: Handler,
+    pub parameters: OwnedParameters,
+    pub fetcher: TranscriptFetcher,
+    /// Dropping it ends the wait for [`Session::waiting_write`].
+    pub _completion: Sender<()>,
+}
 
 pub struct Session {
     pub replica: Replica,
@@ -37,7 +55,7 @@ pub struct Session {
     pub may_adopt_cluster: Arc<AtomicBool>,
     pub is_live: bool,
     pub has_unflushed_write: bool,
-    subscription: Option<Subscription>,
+    pub subscription: Option<Subscription>,
     pub events: Sender<Event>,
 }
 
@@ -108,80 +126,5 @@ impl Session {
             Ok(None) => {}
             Err(error) => tracing::error!(?error, "failed to compute a notification"),
         }
-    }
-
-    pub fn create_branch(&mut self, parameters: &Parameters) -> Result<JsonObject> {
-        let should_switch = parameters.get_optional("switch")?.unwrap_or(true);
-        let result = self.run_write("create_branch", parameters, writes::create_branch)?;
-        if should_switch {
-            self.switch_branch(parameters)?;
-        }
-        Ok(result)
-    }
-
-    pub fn switch_branch(&mut self, parameters: &Parameters) -> Result<JsonObject> {
-        let version = (self.replica).switch_branch(&parameters.get_string("branch")?)?;
-        Ok(JsonObject::default().with("version", version))
-    }
-
-    pub fn subscribe(&mut self, parameters: &Parameters) -> Result<JsonObject> {
-        let events = self.events.clone();
-        let listener = self.replica.get_store().add_listener(move |commit| {
-            if commit.new_delta_count > 0 {
-                events.send(Event::StoreChanged).ok();
-            }
-        });
-        let previous = self.subscription.as_ref();
-        self.subscription = Some(Subscription::new(
-            &mut self.replica,
-            parameters,
-            previous,
-            listener,
-        )?);
-        Ok(JsonObject::default())
-    }
-
-    pub fn unsubscribe(&mut self, _: &Parameters) -> Result<JsonObject> {
-        self.subscription = None;
-        Ok(JsonObject::default())
-    }
-
-    /// Also hands the hash to the next sync, in which the host compares it with other replicas'.
-    pub fn get_state_hash(&mut self, parameters: &Parameters) -> Result<JsonObject> {
-        let version = self.use_branch(parameters, "branch", |replica| {
-            Ok(open_version(replica, parameters)?.1)
-        })?;
-        let (hash, report) = self.replica.compute_state_hash(&version)?;
-        if let Some((driver, report)) = self.driver.as_ref().zip(report) {
-            driver.report_state_hash(report);
-        }
-        Ok(JsonObject::default()
-            .with("hash", hash)
-            .with("version", version))
-    }
-
-    pub fn get_status(&mut self, parameters: &Parameters) -> Result<JsonObject> {
-        // The counts come first, so that every counted delta is visible at the reported version.
-        let counts = self.replica.get_store().get_counts()?;
-        let status = self
-            .driver
-            .as_ref()
-            .map(SyncDriver::get_status)
-            .unwrap_or_default();
-        let result = self.use_branch(parameters, "branch", |replica| {
-            Ok(JsonObject::default()
-                .with("version", replica.get_head()?)
-                .with("branch", replica.get_branch()))
-        })?;
-        Ok(result
-            .with("delta_count", counts.delta_count)
-            .with("unacknowledged_count", counts.unacknowledged_count)
-            .with("pending_transcript_bytes", counts.pending_transcript_bytes)
-            .with("connected", status.is_connected)
-            .with(
-                "sync_error",
-                status.last_error.map(|error| error.to_string()),
-            )
-            .with("hash_mismatch_count", status.hash_mismatch_count))
     }
 }

@@ -8,7 +8,7 @@ use cdg_graph::Frontier;
 
 use super::error::Result;
 use super::output::JsonObject;
-use super::request::Parameters;
+use super::parameters::{BranchParameter, Parameters};
 
 pub struct Subscription {
     /// Without it, the subscription follows the current branch.
@@ -50,6 +50,11 @@ impl From<FileDiff> for FileChange {
     }
 }
 
+#[derive(serde::Deserialize)]
+pub struct Subscribe {
+    since: Option<Frontier>,
+}
+
 impl Subscription {
     /// Starts at the `since` parameter, or else where `previous` stands, or else at the head.
     /// `listener` wakes the background thread after each commit.
@@ -59,14 +64,16 @@ impl Subscription {
         previous: Option<&Self>,
         listener: Listener,
     ) -> Result<Self> {
-        let fixed_branch: Option<String> = parameters.get_optional("branch")?;
+        let BranchParameter {
+            branch: fixed_branch,
+        } = parameters.parse()?;
+        let Subscribe { since } = parameters.parse()?;
         let branch = (fixed_branch.as_deref())
             .unwrap_or(replica.get_branch())
             .to_owned();
         let document = replica.read()?;
         let head = document.get_head(&branch)?;
-        let (version, redaction_count) = match (parameters.get_optional_version("since")?, previous)
-        {
+        let (version, redaction_count) = match (since, previous) {
             // Any redaction may have arrived after the caller read that version.
             (Some(since), _) => (since, 0),
             (None, Some(previous)) => (previous.version.clone(), previous.redaction_count),

@@ -9,11 +9,12 @@ use cdg_client::sync::{ServerConfig, SyncDriver, SyncError, SyncReport, SyncTime
 use cdg_client::{ErrorKind, Store};
 use cdg_wire::ThreadName;
 use cdg_worktree::LocalThread;
+use serde::Deserialize;
 
 use super::error::{Result, RpcError};
 use super::event::{Event, FinishedSync};
 use super::output::{JsonObject, Recipient};
-use super::request::Parameters;
+use super::parameters::Parameters;
 use super::session::Session;
 
 const DEFAULT_SYNC_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(30));
@@ -28,9 +29,17 @@ const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Less traffic than this may be only pings and handshakes.
 const MIN_PROGRESS_BYTES: u64 = 8 << 10;
 
-pub fn get_timeout(parameters: &Parameters) -> Result<Option<Duration>> {
-    let timeout_ms = parameters.get_optional("timeout_ms")?;
-    Ok(timeout_ms.map(Duration::from_millis))
+#[derive(Deserialize)]
+pub struct UntilParameter {
+    #[serde(default)]
+    until: Until,
+}
+
+#[derive(Deserialize)]
+pub struct SyncParameters {
+    wait_for_snapshots: Option<bool>,
+    #[serde(default)]
+    adopt_cluster: bool,
 }
 
 /// Makes the store of a working directory check its thread name as `cdg sync` does.
@@ -90,15 +99,18 @@ impl Session {
         recipient: &mut Option<Recipient>,
         parameters: &Parameters,
     ) -> Result<()> {
-        let timeout = get_timeout(parameters)?;
-        let until = parameters.get_optional("until")?.unwrap_or_default();
-        let wait_for_snapshots: Option<bool> = parameters.get_optional("wait_for_snapshots")?;
+        let timeout = parameters.get_timeout()?;
+        let UntilParameter { until } = parameters.parse()?;
+        let SyncParameters {
+            wait_for_snapshots,
+            adopt_cluster,
+        } = parameters.parse()?;
         let deadline = Instant::now() + timeout.unwrap_or(Duration::MAX).min(MAX_SNAPSHOT_TIMEOUT);
         let timeout = timeout.map_or(DEFAULT_SYNC_TIMEOUT, SyncTimeout::Deadline);
         let events = self.events.clone();
         let store = self.replica.get_store().clone();
         let large_delta_count = store.get_delta_count()? + LARGE_DOWNLOAD_DELTA_COUNT;
-        if parameters.get_optional("adopt_cluster")?.unwrap_or(false) {
+        if adopt_cluster {
             self.may_adopt_cluster.store(true, Ordering::Relaxed);
             self.get_driver()?.adopt_cluster();
         }
@@ -150,7 +162,7 @@ impl Session {
     }
 
     pub fn connect(&mut self, parameters: &Parameters) -> Result<JsonObject> {
-        let until = parameters.get_optional("until")?.unwrap_or_default();
+        let UntilParameter { until } = parameters.parse()?;
         self.get_driver()?.set_live_until(Some(until));
         self.is_live = true;
         Ok(JsonObject::default())

@@ -5,17 +5,19 @@ use std::cell::Cell;
 
 use cdg_client::{Replica, Transaction, WriteRequest};
 use cdg_core::Unit;
-use cdg_delta::FileMode;
+use cdg_delta::{FileMode, Role};
+use cdg_graph::DeltaId;
+use serde::Deserialize;
 
 use super::error::Result;
 use super::known_lengths::KnownLengths;
 use super::output::JsonObject;
-use super::request::Parameters;
+use super::parameters::{CauseParameter, Parameters, PathParameter};
 
 const MAX_MERGE_CONFLICT_COUNT: usize = 100;
 
 /// The text of a splice, borrowed from the request unless it has escapes.
-#[derive(serde::Deserialize)]
+#[derive(Deserialize)]
 struct SpliceText<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl AsRef<str> for SpliceText<'_> {
@@ -34,13 +36,21 @@ pub struct WriteCall<'a> {
     pub known_lengths: &'a mut KnownLengths,
 }
 
+#[derive(Deserialize)]
+pub struct AppendMessage {
+    role: Role,
+    text: String,
+    parent: Option<DeltaId>,
+    external_id: Option<String>,
+}
+
 impl WriteCall<'_> {
     /// Saves `build` with the `version` and `cause` parameters, and adds the new version to its result.
     fn save_transaction(
         &mut self,
         build: impl Fn(&mut Transaction) -> cdg_core::Result<JsonObject>,
     ) -> Result<JsonObject> {
-        let cause = self.parameters.get_optional_id("cause")?;
+        let CauseParameter { cause } = self.parameters.parse()?;
         let (request, version) = (self.request.as_ref(), self.parameters.get_version()?);
         let (result, version) =
             (self.replica).write_once(request, version.as_deref(), |transaction| {
@@ -82,13 +92,19 @@ impl WriteCall<'_> {
     }
 }
 
+#[derive(Deserialize)]
+pub struct ExtendMessage {
+    message: DeltaId,
+    text: String,
+}
+
 pub fn append_message(call: &mut WriteCall) -> Result<JsonObject> {
-    let (role, text) = (
-        call.parameters.get_required("role")?,
-        call.parameters.get_string("text")?,
-    );
-    let parent = call.parameters.get_optional_id("parent")?;
-    let external_id: Option<String> = call.parameters.get_optional("external_id")?;
+    let AppendMessage {
+        role,
+        text,
+        parent,
+        external_id,
+    } = call.parameters.parse()?;
     let can_fetch = call.can_fetch;
     call.save_transaction(|transaction| {
         let existing = match &external_id {
@@ -109,11 +125,14 @@ pub fn append_message(call: &mut WriteCall) -> Result<JsonObject> {
     })
 }
 
+#[derive(Deserialize)]
+pub struct CreateFile {
+    path: String,
+    text: String,
+}
+
 pub fn extend_message(call: &mut WriteCall) -> Result<JsonObject> {
-    let (text, message) = (
-        call.parameters.get_string("text")?,
-        call.parameters.get_id("message")?,
-    );
+    let ExtendMessage { message, text } = call.parameters.parse()?;
     call.save_transaction(|transaction| {
         transaction
             .extend_message(message, &text)
@@ -121,11 +140,14 @@ pub fn extend_message(call: &mut WriteCall) -> Result<JsonObject> {
     })
 }
 
+#[derive(Deserialize)]
+pub struct RenameFile {
+    path: String,
+    to: String,
+}
+
 pub fn create_file(call: &mut WriteCall) -> Result<JsonObject> {
-    let (path, text) = (
-        call.parameters.get_string("path")?,
-        call.parameters.get_string("text")?,
-    );
+    let CreateFile { path, text } = call.parameters.parse()?;
     let new_version = Cell::new(None);
     let result = call.save_transaction(|transaction| {
         transaction.create_file(&path, &text, FileMode::Regular)?;
@@ -139,19 +161,23 @@ pub fn create_file(call: &mut WriteCall) -> Result<JsonObject> {
 }
 
 pub fn rename_file(call: &mut WriteCall) -> Result<JsonObject> {
-    let (path, new_path) = (
-        call.parameters.get_string("path")?,
-        call.parameters.get_string("to")?,
-    );
+    let RenameFile { path, to } = call.parameters.parse()?;
     call.save_transaction(|transaction| {
         transaction
-            .rename_file(&path, &new_path)
+            .rename_file(&path, &to)
             .map(|_| JsonObject::default())
     })
 }
 
+#[derive(Deserialize)]
+pub struct EditFile<'a> {
+    path: String,
+    #[serde(borrow)]
+    splices: Vec<(u64, u64, SpliceText<'a>)>,
+}
+
 pub fn remove_file(call: &mut WriteCall) -> Result<JsonObject> {
-    let path = call.parameters.get_string("path")?;
+    let PathParameter { path } = call.parameters.parse()?;
     call.save_transaction(|transaction| {
         transaction
             .remove_file(&path)
@@ -159,12 +185,17 @@ pub fn remove_file(call: &mut WriteCall) -> Result<JsonObject> {
     })
 }
 
+#[derive(Deserialize)]
+pub struct AddComment {
+    path: String,
+    offset: u64,
+    length: u64,
+    text: String,
+}
+
 pub fn edit_file(call: &mut WriteCall) -> Result<JsonObject> {
-    let (path, unit) = (
-        call.parameters.get_string("path")?,
-        call.parameters.get_unit()?,
-    );
-    let splices: Vec<(u64, u64, SpliceText)> = call.parameters.get_required("splices")?;
+    let EditFile { path, splices } = call.parameters.parse()?;
+    let unit = call.parameters.get_unit()?;
     call.save_at_offsets(&path, unit, |transaction| {
         let length = transaction.edit_file(&path, &splices, unit)?;
         Ok((JsonObject::default().with("length", length), Some(length)))
@@ -172,14 +203,12 @@ pub fn edit_file(call: &mut WriteCall) -> Result<JsonObject> {
 }
 
 pub fn add_comment(call: &mut WriteCall) -> Result<JsonObject> {
-    let (path, text) = (
-        call.parameters.get_string("path")?,
-        call.parameters.get_string("text")?,
-    );
-    let (offset, length) = (
-        call.parameters.get_required("offset")?,
-        call.parameters.get_required("length")?,
-    );
+    let AddComment {
+        path,
+        offset,
+        length,
+        text,
+    } = call.parameters.parse()?;
     let unit = call.parameters.get_unit()?;
     call.save_at_offsets(&path, unit, |transaction| {
         let comment = transaction.add_comment(&path, offset, length, &text, unit)?;
@@ -187,8 +216,14 @@ pub fn add_comment(call: &mut WriteCall) -> Result<JsonObject> {
     })
 }
 
+#[derive(Deserialize)]
+pub struct CreateBranch {
+    branch: String,
+    source: Option<String>,
+}
+
 pub fn resolve_conflicts(call: &mut WriteCall) -> Result<JsonObject> {
-    let path = call.parameters.get_string("path")?;
+    let PathParameter { path } = call.parameters.parse()?;
     call.save_transaction(|transaction| {
         transaction
             .resolve_conflicts(&path)
@@ -196,19 +231,26 @@ pub fn resolve_conflicts(call: &mut WriteCall) -> Result<JsonObject> {
     })
 }
 
+#[derive(Deserialize)]
+pub struct MergeBranch {
+    branch: String,
+    /// The dispatcher selects this branch.
+    #[serde(rename = "into")]
+    _into: Option<String>,
+}
+
 pub fn create_branch(call: &mut WriteCall) -> Result<JsonObject> {
-    let branch = call.parameters.get_string("branch")?;
-    let cause = call.parameters.get_optional_id("cause")?;
-    let is_explicit = call.parameters.get_optional::<String>("source")?.is_some();
+    let CreateBranch { branch, source } = call.parameters.parse()?;
+    let CauseParameter { cause } = call.parameters.parse()?;
     let request = (call.request.take())
-        .map(|request| request.with_source(call.replica.get_branch(), is_explicit));
+        .map(|request| request.with_source(call.replica.get_branch(), source.is_some()));
     let (request, version) = (request.as_ref(), call.parameters.get_version()?);
     let version = (call.replica).fork_branch(request, &branch, version.as_deref(), cause)?;
     Ok(JsonObject::default().with("version", version))
 }
 
 pub fn merge_branch(call: &mut WriteCall) -> Result<JsonObject> {
-    let branch = call.parameters.get_string("branch")?;
+    let MergeBranch { branch, .. } = call.parameters.parse()?;
     let unit = call.parameters.get_unit()?;
     call.save_transaction(|transaction| {
         transaction.merge_branch(&branch)?;
