@@ -5,11 +5,13 @@
 //!
 //! `CDG_FIRST_SEED`, `CDG_SEED_COUNT` and `CDG_THREAD_COUNT` select other seeds. A seed fixes the
 //! actions, but not the timing of watchers and kills. `CDG_KEEP_FAILURES` keeps the checkouts of failed seeds.
+//! `CDG_SHRINK` minimizes each failing history, and `CDG_HISTORIES` replays printed histories instead of seeds.
 
 mod editing;
 mod faults;
 mod final_checks;
 mod git_commands;
+mod history;
 mod holds;
 mod ledger;
 mod reductions;
@@ -17,11 +19,14 @@ mod reductions;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use cdg_testkit::{Cluster, Endpoint, LinkState, Network};
 use rand::prelude::*;
+use rand_chacha::ChaCha12Rng;
 
 use crate::fixture::{BINARY, Checkout, Watcher, skip_without};
+use history::{Failure, History, Step, shrink_failure};
 use ledger::{Expectation, Ledger, SECRET, read_files};
 
 const STEP_COUNT: usize = 40;
@@ -66,7 +71,9 @@ const ACTIONS: [(Action, u32); 22] = [
 ];
 
 struct Workflow {
-    random: StdRng,
+    random: ChaCha12Rng,
+    /// The steps that have started.
+    steps: Vec<Step>,
     ledger: Ledger,
     /// With the index of its checkout.
     watcher: Option<(usize, Watcher)>,
@@ -87,7 +94,9 @@ struct Workflow {
 
 impl Workflow {
     fn start(endpoint: &Endpoint, seed: u64, can_restart: bool) -> Self {
-        let (mut random, mut ledger) = (StdRng::seed_from_u64(seed), Ledger::new(seed));
+        static RUN_COUNT: AtomicUsize = AtomicUsize::new(0);
+        let thread = format!("shop/{seed}-{}", RUN_COUNT.fetch_add(1, Ordering::Relaxed));
+        let (mut random, mut ledger) = (ChaCha12Rng::seed_from_u64(seed), Ledger::new(seed));
         let (network, mut upstream) = (
             Network::start(endpoint).unwrap(),
             Checkout::create_repository(),
@@ -112,10 +121,10 @@ impl Workflow {
                  git update-index --skip-worktree settings.ini; echo {SECRET} > untracked.key"
             ));
             if index == 0 {
-                checkout.run_cdg(&format!("init --thread shop/{seed}"));
+                checkout.run_cdg(&format!("init --thread {thread}"));
                 checkout.run_cdg("sync");
             } else {
-                checkout.run_cdg(&format!("clone shop/{seed} ."));
+                checkout.run_cdg(&format!("clone {thread} ."));
             }
             checkout
         }));
@@ -126,6 +135,7 @@ impl Workflow {
             buffers: BTreeMap::new(),
             can_restart,
             random,
+            steps: Vec::new(),
             ledger,
             watcher: None,
             network,
@@ -137,15 +147,28 @@ impl Workflow {
         }
     }
 
-    fn run_steps(&mut self) {
+    /// Without `selected_steps`, runs all steps of the seed.
+    fn run_steps(&mut self, selected_steps: Option<&[Step]>) {
         let first_git_step = self.random.random_range(0..STEP_COUNT);
-        for step in 0..STEP_COUNT {
-            self.is_git_enabled = step + STEP_COUNT / 4 >= first_git_step;
-            let index = self.random.random_range(0..self.checkouts.len());
-            let (action, _) = ACTIONS
-                .choose_weighted(&mut self.random, |(_, weight)| *weight)
-                .unwrap();
-            action(self, index);
+        for number in 0..=STEP_COUNT {
+            match selected_steps.map(|steps| steps.iter().find(|step| step.number == number)) {
+                Some(Some(step)) => self.random.set_word_pos(step.random_position),
+                Some(None) => continue,
+                None => {}
+            }
+            self.steps.push(Step {
+                number,
+                random_position: self.random.get_word_pos(),
+            });
+            // The last step only positions the generator for the resolution of the remaining holds.
+            if number < STEP_COUNT {
+                self.is_git_enabled = number + STEP_COUNT / 4 >= first_git_step;
+                let index = self.random.random_range(0..self.checkouts.len());
+                let (action, _) = ACTIONS
+                    .choose_weighted(&mut self.random, |(_, weight)| *weight)
+                    .unwrap();
+                action(self, index);
+            }
         }
         self.watcher = None;
         self.resolve_all_holds();
@@ -269,11 +292,12 @@ impl Workflow {
     }
 }
 
-/// Returns the steps up to the failure, if there is one.
-fn run_seed(endpoint: &Endpoint, seed: u64, can_restart: bool) -> Result<(), String> {
-    let mut workflow = Workflow::start(endpoint, seed, can_restart);
-    catch_unwind(AssertUnwindSafe(|| workflow.run_steps())).map_err(|panic| {
-        let reason = panic.downcast_ref::<String>().cloned().unwrap_or_default();
+fn run_history(endpoint: &Endpoint, history: &History, can_restart: bool) -> Result<(), Failure> {
+    let mut workflow = Workflow::start(endpoint, history.seed, can_restart);
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        workflow.run_steps(history.steps.as_deref())
+    }));
+    result.map_err(|panic| {
         if std::env::var_os("CDG_KEEP_FAILURES").is_some() {
             workflow.log_step(
                 0,
@@ -281,7 +305,12 @@ fn run_seed(endpoint: &Endpoint, seed: u64, can_restart: bool) -> Result<(), Str
             );
             std::mem::forget(workflow.upstream.clone());
         }
-        format!("{reason}\n  {}", workflow.log.join("\n  "))
+        Failure {
+            seed: history.seed,
+            reason: panic.downcast_ref::<String>().cloned().unwrap_or_default(),
+            steps: std::mem::take(&mut workflow.steps),
+            log: std::mem::take(&mut workflow.log),
+        }
     })
 }
 
@@ -293,26 +322,38 @@ fn read_number(variable: &str, default: u64) -> u64 {
     std::env::var(variable).map_or(default, |value| value.parse().unwrap())
 }
 
+fn list_selected_histories() -> Vec<History> {
+    if let Ok(histories) = std::env::var("CDG_HISTORIES") {
+        return Vec::from_iter(histories.split_whitespace().map(History::parse));
+    }
+    let first_seed = read_number("CDG_FIRST_SEED", 0);
+    let seeds = first_seed..first_seed + read_number("CDG_SEED_COUNT", 8);
+    Vec::from_iter(seeds.map(|seed| History { seed, steps: None }))
+}
+
 #[test]
 fn no_line_is_lost_resurrected_doubled_leaked_or_wrongly_linked() {
     let cluster = Cluster::start(BINARY, 1).unwrap();
-    let (endpoint, first_seed) = (cluster.get_endpoint(), read_number("CDG_FIRST_SEED", 0));
-    let seeds = Mutex::new(first_seed..first_seed + read_number("CDG_SEED_COUNT", 8));
-    let can_restart = can_restart();
+    let (endpoint, can_restart) = (cluster.get_endpoint(), can_restart());
+    let histories = Mutex::new(list_selected_histories().into_iter());
     let failed_seeds = Mutex::new(Vec::new());
-    let run_seeds = || {
-        for seed in std::iter::from_fn(|| seeds.lock().unwrap().next()) {
-            match run_seed(&endpoint, seed, can_restart) {
-                Ok(()) => println!("seed {seed} passed"),
-                Err(steps) => {
-                    println!("seed {seed} failed: {steps}");
-                    failed_seeds.lock().unwrap().push(seed);
-                }
+    let run = |history: &History| run_history(&endpoint, history, can_restart);
+    let run_histories = || {
+        for history in std::iter::from_fn(|| histories.lock().unwrap().next()) {
+            let Err(failure) = run(&history) else {
+                println!("seed {} passed", history.seed);
+                continue;
+            };
+            println!("seed {} failed: {failure}", history.seed);
+            failed_seeds.lock().unwrap().push(history.seed);
+            if std::env::var_os("CDG_SHRINK").is_some() {
+                let failure = shrink_failure(failure, run);
+                println!("seed {} shrinks to: {failure}", history.seed);
             }
         }
     };
     std::thread::scope(|scope| {
-        (0..read_number("CDG_THREAD_COUNT", 4)).for_each(|_| drop(scope.spawn(run_seeds)))
+        (0..read_number("CDG_THREAD_COUNT", 4)).for_each(|_| drop(scope.spawn(run_histories)))
     });
     assert_eq!(failed_seeds.into_inner().unwrap(), [0u64; 0]);
 }

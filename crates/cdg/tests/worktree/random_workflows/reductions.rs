@@ -2,7 +2,8 @@
 
 use cdg_testkit::Cluster;
 
-use super::{can_restart, run_seed};
+use super::history::History;
+use super::{can_restart, run_history};
 use crate::fixture::{BINARY, Checkout};
 use crate::owners::{create_origin, create_pair, sync_all};
 
@@ -75,7 +76,10 @@ fn a_line_that_moves_back_to_its_committed_path_is_no_partial_restore() {
 /// Returns `None` on a machine without user namespaces, where a seed has other steps.
 fn run_pinned_seed(seed: u64) -> Option<Result<(), String>> {
     let cluster = Cluster::start(BINARY, 1).unwrap();
-    can_restart().then(|| run_seed(&cluster.get_endpoint(), seed, true))
+    let history = History { seed, steps: None };
+    can_restart().then(|| {
+        run_history(&cluster.get_endpoint(), &history, true).map_err(|failure| failure.to_string())
+    })
 }
 
 /// The expected failure of an open bug, whose file in `journal/bugs` is `bug`.
