@@ -2,11 +2,12 @@
 //!
 //! ```text
 //! chunk      = files [transcript]
-//! files      = version varint(run count) structure compressed(code) [keystrokes] descriptor crc32
+//! files      = version [features] varint(run count) structure compressed(code) [keystrokes] descriptor crc32
+//! features   = varint(one bit for each optional section), in version 4
 //! structure  = compressed(header*) [groups] compressed(sizes) compressed(tags) compressed(operands)
 //! groups     = compressed(codes) compressed(counts), if there are several runs
 //! sizes      = (tag bytes, operand bytes, code bytes)*, for each header
-//! keystrokes = compressed(keystroke times), in version 3; its annex, if any, is the external ID table
+//! keystrokes = compressed(keystroke times), in version 3 or with its feature bit; its annex, if any, is the external ID table
 //! descriptor = varint(decompressed transcript bytes) [digest]
 //! transcript = transcript block, then the CRC-32 of the files part's checksum and that block
 //! ```
@@ -16,8 +17,11 @@
 //! parts is ready to work, so the two parts can travel and be stored apart. A transcript under
 //! [`MIN_SEPARATE_TRANSCRIPT_BYTES`] has no digest, and always stays with its files part.
 //!
-//! Conflicts depend on the times of keystrokes, so only a chunk of version 3, whose files part has a
-//! copy of them, is split. A files part of version 2 that is stored alone remains valid.
+//! Conflicts depend on the times of keystrokes, so only a chunk whose files part has a copy of them is
+//! split. A files part of version 2 that is stored alone remains valid.
+//!
+//! A chunk has version 4 only if one of its runs needs that format, so its first byte tells which
+//! programs decode it.
 
 use std::sync::Arc;
 
@@ -39,10 +43,14 @@ use crate::limits::{
 };
 use crate::message_group::{GroupDecoder, GroupEncoder};
 use crate::transcript::{TranscriptColumns, TranscriptDigest};
-use crate::{DecodeError, Run, RunBody, RunHeader, SeriesTable, TextRange};
+use crate::{
+    BASE_FORMAT, DecodeError, LATEST_FORMAT, Run, RunBody, RunHeader, SeriesTable, TextRange,
+};
 
 const UNSPLIT_VERSION: u8 = 2;
 const SPLITTABLE_VERSION: u8 = 3;
+/// The only feature bit of version 4. A decoder refuses a chunk with any other.
+const HAS_KEYSTROKE_TIMES: u32 = 1;
 const CHECKSUM_BYTES: usize = 4;
 const MIN_SEPARATE_TRANSCRIPT_BYTES: usize = 1024;
 /// The keystroke times are copied if they take at most this size plus this fraction of the transcript.
@@ -168,9 +176,14 @@ impl Chunk {
     fn parse(bytes: Bytes) -> Result<Self, DecodeError> {
         let get_offset = |reader: &Reader<'_>| (bytes.len() - reader.get_remaining().len()) as u32;
         let mut reader = Reader::new(&bytes);
-        let version = reader.read_u8()?;
-        if ![UNSPLIT_VERSION, SPLITTABLE_VERSION].contains(&version) {
-            return Err(DecodeError::UnsupportedVersion(version));
+        let features = match reader.read_u8()? {
+            UNSPLIT_VERSION => 0,
+            SPLITTABLE_VERSION => HAS_KEYSTROKE_TIMES,
+            LATEST_FORMAT => reader.read_u32()?,
+            version => return Err(DecodeError::UnsupportedVersion(version)),
+        };
+        if features & !HAS_KEYSTROKE_TIMES != 0 {
+            return Err(DecodeError::Invalid("chunk has an unknown feature bit"));
         }
         let run_count = reader.read_u32()?;
         let headers_start = get_offset(&reader);
@@ -183,7 +196,7 @@ impl Chunk {
             file_bytes += reader.skip_compressed()?;
         }
         let keystrokes_start = get_offset(&reader);
-        if version == SPLITTABLE_VERSION {
+        if features & HAS_KEYSTROKE_TIMES != 0 {
             file_bytes += reader.skip_compressed()?;
         }
         let descriptor_start = get_offset(&reader);
@@ -207,6 +220,11 @@ impl Chunk {
 
     pub fn as_bytes(&self) -> &Bytes {
         &self.bytes
+    }
+
+    /// Returns the earliest format whose decoders accept the chunk. It decodes nothing.
+    pub fn get_required_format(&self) -> u8 {
+        self.bytes[0].max(BASE_FORMAT)
     }
 
     pub fn get_run_count(&self) -> usize {
@@ -359,11 +377,14 @@ impl Chunk {
         };
         let max_run_count = self.get_max_run_count();
         let (codes, counts) = (read_column(max_run_count)?, read_column(5 * max_run_count)?);
-        SeriesTable::decode(
-            &headers,
-            GroupDecoder::new(&codes, &counts),
-            self.get_run_count(),
-        )
+        let groups = GroupDecoder::new(&codes, &counts);
+        let table = SeriesTable::decode(&headers, groups, self.get_run_count())?;
+        match table.get_required_format() <= self.get_required_format() {
+            true => Ok(table),
+            false => Err(DecodeError::Invalid(
+                "chunk has an operation of a later format than its version",
+            )),
+        }
     }
 
     /// Decodes the headers from the files part. They have the time 0 and no external ID.
@@ -557,11 +578,18 @@ fn encode_files_part(runs: &[Run], keystrokes: &[u8], descriptor: &[u8]) -> (Vec
     }
     let level = select_compression_level(runs);
     let mut output = Vec::with_capacity(256);
-    output.push(if keystrokes.is_empty() {
-        UNSPLIT_VERSION
-    } else {
-        SPLITTABLE_VERSION
-    });
+    let needs_latest_format = |run: &Run| run.header.operation.get_required_format() > BASE_FORMAT;
+    match (runs.iter().any(needs_latest_format), !keystrokes.is_empty()) {
+        (false, false) => output.push(UNSPLIT_VERSION),
+        (false, true) => output.push(SPLITTABLE_VERSION),
+        (true, has_times) => {
+            output.push(LATEST_FORMAT);
+            write_varint(
+                &mut output,
+                (u32::from(has_times) * HAS_KEYSTROKE_TIMES).into(),
+            );
+        }
+    }
     write_varint(&mut output, runs.len() as u64);
     write_compressed(&mut output, &headers, level);
     if runs.len() > 1 {

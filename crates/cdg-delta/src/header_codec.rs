@@ -26,7 +26,7 @@ use crate::message_group::{GroupDecoder, GroupEncoder, GroupEnd};
 use crate::run::validate_delta_count;
 use crate::{
     Attribution, BlobId, BlobRange, CharacterId, ConflictRecord, DecodeError, FileId, GitRecord,
-    Operation, Origin, Run, RunHeader, SeriesKind, SeriesTable, TextRange,
+    Operation, Origin, Revival, Run, RunHeader, SeriesKind, SeriesTable, TextRange,
 };
 
 /// Without it, the ID follows the last delta of the previous run.
@@ -321,6 +321,10 @@ impl HeaderEncoder {
             Operation::MarkConflict { record, .. } => {
                 output.push(16);
                 record.encode(output);
+            }
+            Operation::Revive { revival, .. } => {
+                output.push(17);
+                revival.encode(output);
             }
         }
     }
@@ -759,6 +763,10 @@ impl HeaderDecoder {
             (16, Some(file)) => Operation::MarkConflict {
                 file,
                 record: Arc::new(ConflictRecord::decode(reader)?),
+            },
+            (17, Some(file)) if !IS_FORMAT_1 => Operation::Revive {
+                file,
+                revival: Revival::decode(reader)?,
             },
             _ => return Err(DecodeError::Invalid("unknown operation tag")),
         })

@@ -25,6 +25,7 @@ mod manifest;
 mod message_group;
 mod path;
 mod redaction;
+mod revival;
 mod run;
 mod series;
 mod stream;
@@ -49,7 +50,8 @@ pub use path::{PathError, validate_path};
 pub use redaction::{
     REDACTION_PLACEHOLDER, convert_to_byte_ranges, list_redacted_parts, redact_blob,
 };
-pub use run::{FileMode, MAIN_BRANCH, Operation, Role, Run, RunHeader};
+pub use revival::Revival;
+pub use run::{BASE_FORMAT, FileMode, LATEST_FORMAT, MAIN_BRANCH, Operation, Role, Run, RunHeader};
 pub use series::{RunSeries, SeriesKind, SeriesTable};
 pub use stream::{StreamDecoder, StreamEncoder};
 pub use transcript::TranscriptDigest;

@@ -11,11 +11,15 @@ use crate::limits::{
 };
 use crate::{
     Attribution, BlobId, BlobRange, Certainty, ConflictRecord, DecodeError, FileId, GitRecord,
-    Origin, RunBody, TextRange, validate_path,
+    Origin, Revival, RunBody, TextRange, validate_path,
 };
 
 /// The branch that exists in every thread.
 pub const MAIN_BRANCH: &str = "main";
+/// The format that every release from 0.3 on decodes.
+pub const BASE_FORMAT: u8 = 3;
+/// The latest format that this program decodes. It adds [`Operation::Revive`].
+pub const LATEST_FORMAT: u8 = 4;
 
 /// Consecutive deltas of one actor. Each delta after the first has the previous one as its parent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,6 +54,11 @@ pub enum Operation {
     Splices {
         file: FileId,
         count: u32,
+    },
+    /// Makes deleted characters of `file` visible again, with their IDs.
+    Revive {
+        file: FileId,
+        revival: Revival,
     },
     /// Creates [`FileId::Created`]: an empty text file, or a binary file if `blob` is set.
     CreateFile {
@@ -173,6 +182,7 @@ impl Operation {
     pub fn get_file(&self) -> Option<FileId> {
         match self {
             Self::Splices { file, .. }
+            | Self::Revive { file, .. }
             | Self::RenameFile { file, .. }
             | Self::SetMode { file, .. }
             | Self::SetBlob { file, .. }
@@ -181,6 +191,14 @@ impl Operation {
             | Self::MarkConflict { file, .. }
             | Self::Resolve { file } => Some(*file),
             _ => None,
+        }
+    }
+
+    /// Returns the earliest format whose decoders accept the operation.
+    pub fn get_required_format(&self) -> u8 {
+        match self {
+            Self::Revive { .. } => LATEST_FORMAT,
+            _ => BASE_FORMAT,
         }
     }
 
@@ -367,6 +385,7 @@ impl RunHeader {
             } => 32 * (ranges.len() + blobs.len()) + 48 * blob_ranges.len(),
             Operation::Git(record) => record.get_max_encoded_bytes(),
             Operation::MarkConflict { record, .. } => record.get_max_encoded_bytes(),
+            Operation::Revive { .. } => 40,
             _ => 32,
         };
         let attribution_bytes = self

@@ -253,6 +253,13 @@ impl SeriesTable {
         self.rows.get(index).map(|row| self.get_series(row))
     }
 
+    /// Returns the earliest format whose decoders accept all rows.
+    pub fn get_required_format(&self) -> u8 {
+        let templates = self.templates.iter();
+        let formats = templates.map(|header| header.operation.get_required_format());
+        formats.fold(crate::BASE_FORMAT, u8::max)
+    }
+
     pub fn get_template_count(&self) -> usize {
         self.templates.len()
     }

@@ -121,6 +121,14 @@ fn generate_run(rng: &mut StdRng) -> Run {
                 regions: [(1, 2)].into(),
             }),
         },
+        16 => Operation::Revive {
+            file,
+            revival: Revival {
+                offset: rng.random(),
+                skip_count: rng.random_range(0..300),
+                length: rng.random(),
+            },
+        },
         _ => Operation::Splices {
             file,
             count: splices.len() as u32,
@@ -308,4 +316,56 @@ fn unsafe_paths_are_rejected() {
         assert!(validate_path(path).is_err(), "{path:?}");
     }
     assert_eq!(validate_path(".github/é f.gitignore"), Ok(()));
+}
+
+#[test]
+fn only_a_chunk_with_a_revival_requires_format_4() {
+    let mut split_count = 0;
+    for seed in 0..2000 {
+        let mut runs = generate_runs(seed, 4);
+        runs[0].header.operation = Operation::Message {
+            role: Role::User,
+            external_id: None,
+        };
+        runs[0].header.attribution = None;
+        runs[0].body = RunBody::from_text("text ".repeat(seed as usize % 2 * 1000));
+        let has_revival =
+            (runs.iter()).any(|run| matches!(run.header.operation, Operation::Revive { .. }));
+        let chunk = Chunk::encode(&runs);
+        let (files, transcript) = chunk.split_transcript();
+        for part in [&chunk, &files] {
+            assert_eq!(part.get_required_format(), if has_revival { 4 } else { 3 });
+        }
+        if let Some(transcript) = transcript.filter(|_| has_revival) {
+            split_count += 1;
+            let files = Chunk::from_bytes(files.as_bytes().clone()).unwrap();
+            assert_eq!(files.attach_transcript(&transcript), Ok(chunk));
+        }
+    }
+    assert!(split_count > 0);
+}
+
+#[test]
+fn a_chunk_cannot_understate_its_format_or_have_an_unknown_feature() {
+    let mut runs = generate_runs(1, 100);
+    runs.retain(|run| run.header.operation.get_required_format() == LATEST_FORMAT);
+    let bytes = Chunk::encode(&runs[..1]).as_bytes().clone();
+    let files_end = (4..)
+        .find(|&end| verify_checksum(&bytes[..end]).is_ok())
+        .unwrap();
+    let decode_with_prefix = |prefix: &[u8]| {
+        let mut output = [prefix, &bytes[2..files_end - 4]].concat();
+        append_checksum(&mut output, 0);
+        let checksum_start = output.len() - 4;
+        output.extend(&bytes[files_end..bytes.len() - 4]);
+        append_checksum(&mut output, checksum_start);
+        Chunk::from_bytes(output.into())?.decode_structure()
+    };
+    assert!(decode_with_prefix(&[4, 0]).is_ok());
+    for prefix in [&[2][..], &[4, 2]] {
+        assert!(matches!(
+            decode_with_prefix(prefix),
+            Err(DecodeError::Invalid(_))
+        ));
+    }
 }

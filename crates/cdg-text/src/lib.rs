@@ -1,7 +1,7 @@
 //! Text merging, history and blame for one file.
 //!
 //! A [`Weave`] holds every character that was ever inserted, on any branch, in Fugue order, with
-//! the delta that inserted it and the deltas that deleted it. That order does not depend on the
+//! the delta that inserted it and the deltas that deleted or revived it. That order does not depend on the
 //! version, so every merged version is a filter over one weave, and one snapshot serves them all.
 //!
 //! Merging follows Eg-walker: the weave selects the version at a run's parents, which gives its
@@ -37,7 +37,7 @@ mod weave;
 
 pub use content::MAX_CONTENT_LENGTH;
 pub use queue::SpliceRun;
-pub use read::{Deleter, Fragment, Span, TextChange};
+pub use read::{CancelledDeletion, Deleter, Fragment, Span, TextChange};
 pub use storage::{BlockSource, DamagedSnapshot, Snapshot};
 pub use weave::Weave;
 

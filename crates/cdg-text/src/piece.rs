@@ -310,7 +310,7 @@ impl DeletionRange {
     }
 }
 
-/// The second and later deletions of pieces, which only concurrent deltas cause.
+/// The second and later deletions of pieces, which only concurrent deltas and revivals cause.
 ///
 /// The lists are immutable, and the parts of a split piece share their tails. A list may therefore
 /// hold deletions that end before its piece.
@@ -343,6 +343,15 @@ impl DeletionLists {
             piece.later_deletions = self.push_node(piece.later_deletions, deletion);
         } else {
             piece.set_first_deletion(stamp);
+        }
+    }
+
+    /// Gives `piece` the deletions `stamps`, of which there is at least one, in a list of its own.
+    pub fn replace_deletions(&mut self, piece: &mut Piece, stamps: &[Stamp]) {
+        piece.later_deletions = 0;
+        piece.set_first_deletion(stamps[0]);
+        for &stamp in &stamps[1..] {
+            self.add_deletion(piece, stamp);
         }
     }
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use cdg_delta::split_at_scalar;
 use cdg_graph::{Clock, DeltaId, Graph};
+use smallvec::SmallVec;
 
 use crate::content::ContentReader;
 use crate::piece::{DeletionLists, Piece, Slice, Stamp};
@@ -29,6 +30,14 @@ pub struct Deleter {
     pub step: i32,
 }
 
+/// A deletion of all of a fragment, which revivals in its version have cancelled.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CancelledDeletion {
+    pub id: DeltaId,
+    /// At least one, in no particular order. Of two that are not concurrent, the later may be missing.
+    pub revivals: SmallVec<[DeltaId; 1]>,
+}
+
 /// Adjacent characters of a version, visible or deleted.
 #[derive(Clone, Copy, Debug)]
 pub struct Fragment<'a> {
@@ -37,8 +46,10 @@ pub struct Fragment<'a> {
     pub span: Span,
     /// Where [`Weave::read_content`] finds the first character.
     pub content_start: u32,
-    /// The deletions in the version, in no particular order. Empty for visible characters.
+    /// The deletions in effect, in no particular order. Empty for visible characters.
     pub deleters: &'a [Deleter],
+    /// The other deletions in the version. They are in effect in the ancestors that lack their revivals.
+    pub cancelled_deletions: &'a [CancelledDeletion],
 }
 
 /// A splice whose offset refers to the text after the preceding changes.
@@ -254,6 +265,26 @@ impl Weave {
     }
 }
 
+/// Lists those of `stamps` that the selected version has cancelled. Sets the fragment's `length` to 1 if one
+/// of them has a delta for each character.
+#[inline(never)]
+fn list_cancelled_deletions(
+    stretches: &Stretches,
+    stamps: impl Iterator<Item = Stamp>,
+    length: &mut u16,
+) -> Vec<CancelledDeletion> {
+    let deletions = stamps.filter_map(|stamp| {
+        let revivals = stretches.list_revivals(stamp.stretch);
+        revivals.first()?;
+        if stamp.step != 0 {
+            *length = 1;
+        }
+        let id = stretches.get_delta(stamp.stretch, stamp.index);
+        Some(CancelledDeletion { id, revivals })
+    });
+    deletions.collect()
+}
+
 /// Visits the fragments in `range` of `pieces`, which start at `offset`. Returns the offset after
 /// them, or any offset after `range`.
 fn visit_piece_fragments(
@@ -264,7 +295,7 @@ fn visit_piece_fragments(
     pieces: &[Piece],
     visit: &mut impl FnMut(Fragment<'_>),
 ) -> u32 {
-    let mut deleters = Vec::new();
+    let (mut deleters, mut cancelled_deletions) = (Vec::new(), Vec::new());
     for piece in pieces.iter().filter(|piece| !piece.is_sentinel()) {
         if offset < range.start {
             let end = offset + deletions.get_visible_range(piece, &stretches.counts).len() as u32;
@@ -298,6 +329,11 @@ fn visit_piece_fragments(
                     _ => {}
                 }
             }
+            if stretches.has_derived_stretches() {
+                let stamps = deletions.list_deletions(piece);
+                let stamps = stamps.map(|stamp| stamp.shift_by(start));
+                cancelled_deletions = list_cancelled_deletions(stretches, stamps, &mut length);
+            }
             if deleters.is_empty() {
                 if offset >= range.end {
                     return u32::MAX;
@@ -316,6 +352,7 @@ fn visit_piece_fragments(
                     span: get_span(stretches, slice),
                     content_start: slice.content_start,
                     deleters: &deleters,
+                    cancelled_deletions: &cancelled_deletions,
                 });
             }
             if deleters.is_empty() {

@@ -8,10 +8,10 @@
 //!                 count (crc32 piece_count right_depth left_depth actor summary)*   the piece blocks
 //!                 crc32*                                                            the pages
 //!                 crc32
-//! stretch_block = (actor sequence length)*
+//! stretch_block = (actor sequence length | actor 0 0 source revival_stretch revival_index)*
 //! ```
 //!
-//! `actor` has 8 bytes, `summary` follows its length, and the other integers are varints.
+//! The second form of a stretch is a derived one. `actor` has 8 bytes, `summary` follows its length, and the other integers are varints.
 //! [`crate::block`] and [`crate::content`] have the rest. Piece blocks and pages are read and verified
 //! on demand, so any read can find damage.
 
@@ -24,7 +24,7 @@ use crate::bulk::Layer;
 use crate::content::{Content, MAX_CONTENT_LENGTH, PAGE_LENGTH};
 use crate::queue::RunQueue;
 use crate::storage::{BlockData, Storage};
-use crate::stretches::{RESERVED_STRETCH_COUNT, Stretch, Stretches};
+use crate::stretches::{Derivation, RESERVED_STRETCH_COUNT, Stretch, Stretches};
 use crate::tree::{OrderKey, PieceTree};
 use crate::{BlockSource, DamagedSnapshot, Result, Snapshot, Weave};
 
@@ -41,19 +41,51 @@ fn read_actor(reader: &mut Reader<'_>) -> Result<ActorId> {
     Ok(ActorId(u64::from_le_bytes(reader.read_array()?)))
 }
 
-fn read_deltas(reader: &mut Reader<'_>) -> Result<(DeltaId, u32)> {
-    let (id, count) = (
-        DeltaId::new(read_actor(reader)?, reader.read_u32()?),
-        reader.read_u32()?,
-    );
+fn check_deltas(id: DeltaId, count: u32) -> Result<(DeltaId, u32)> {
     let is_valid = count > 0 && id.sequence.saturating_add(count) <= i32::MAX as u32;
     is_valid.then_some((id, count)).ok_or(DamagedSnapshot)
+}
+
+fn read_deltas(reader: &mut Reader<'_>) -> Result<(DeltaId, u32)> {
+    let id = DeltaId::new(read_actor(reader)?, reader.read_u32()?);
+    Ok((id, reader.read_u32()?))
+}
+
+fn encode_stretch(block: &mut Vec<u8>, stretches: &Stretches, number: u32) {
+    let Some(derivation) = stretches.find_derivation(number) else {
+        let Stretch { start, length } = stretches.list_stretches()[number as usize];
+        return write_deltas(block, start, length.into());
+    };
+    write_deltas(block, DeltaId::new(ActorId(0), 0), 0);
+    write_varint(block, derivation.source.into());
+    write_varint(block, derivation.revival_stretch.into());
+    write_varint(block, derivation.revival_index.into());
+}
+
+fn decode_derivation(reader: &mut Reader<'_>, stretches: &Stretches) -> Result<Derivation> {
+    let (source, revival_stretch) = (reader.read_u32()?, reader.read_u32()?);
+    let numbers = RESERVED_STRETCH_COUNT as u32..stretches.counts.len() as u32;
+    let revival_index = u16::try_from(reader.read_u32()?).ok().filter(|&index| {
+        numbers.contains(&source)
+            && numbers.contains(&revival_stretch)
+            && index < stretches.list_stretches()[revival_stretch as usize].length
+    });
+    Ok(Derivation {
+        source,
+        revival_stretch,
+        revival_index: revival_index.ok_or(DamagedSnapshot)?,
+    })
 }
 
 fn decode_stretches(block: &[u8], stretches: &mut Stretches) -> Result<()> {
     let mut reader = Reader::new(block);
     while !reader.is_empty() {
         let (start, count) = read_deltas(&mut reader)?;
+        if count == 0 {
+            stretches.add_derived_stretch(decode_derivation(&mut reader, stretches)?);
+            continue;
+        }
+        check_deltas(start, count)?;
         let is_ordered = stretches.get_end_sequence(start.actor) <= start.sequence;
         let length = u16::try_from(count)
             .ok()
@@ -81,14 +113,15 @@ impl Weave {
         for &(id, count) in &self.invalid_deltas {
             write_deltas(&mut root, id, count);
         }
-        let stretch_groups = self.tree.stretches.list_stretches()[RESERVED_STRETCH_COUNT..]
-            .chunks(BLOCK_STRETCH_COUNT);
-        write_varint(&mut root, stretch_groups.len() as u64);
-        for stretches in stretch_groups {
+        let stretches = &self.tree.stretches;
+        let end = stretches.list_stretches().len();
+        let starts = (RESERVED_STRETCH_COUNT..end).step_by(BLOCK_STRETCH_COUNT);
+        write_varint(&mut root, starts.len() as u64);
+        for start in starts {
             let mut block = Vec::new();
-            stretches
-                .iter()
-                .for_each(|stretch| write_deltas(&mut block, stretch.start, stretch.length.into()));
+            for number in start..end.min(start + BLOCK_STRETCH_COUNT) {
+                encode_stretch(&mut block, stretches, number as u32);
+            }
             add_block(&mut root, BlockData::Memory(block.into()));
         }
         let piece_blocks = self
@@ -140,7 +173,7 @@ impl Weave {
         let delta_count = reader.read_varint()?.min(i64::MAX as u64);
         let character_count = reader.read_u32()?.min(MAX_CONTENT_LENGTH);
         let invalid_deltas = (0..reader.read_count()?)
-            .map(|_| read_deltas(reader))
+            .map(|_| read_deltas(reader).and_then(|(id, count)| check_deltas(id, count)))
             .collect::<Result<_>>()?;
         let (mut stretches, mut blocks) = (Stretches::new(has_base_text), Vec::new());
         for _ in 0..reader.read_count()? {

@@ -3,6 +3,9 @@
 //! A stretch is a short range of one actor's sequence numbers. A version includes a prefix of each
 //! stretch, so it is one count for each, and testing a delta is one array load. Each stretch lists
 //! the leaves that it touched: those are the leaves to recount when its count changes.
+//!
+//! A *derived stretch* has the deltas of its source, as the deletions that one revival cancels. Its
+//! count is that of the source, or 0 in a version with that revival.
 
 use cdg_graph::{ActorId, ActorSet, Clock, DeltaId, Graph};
 use rustc_hash::FxHashMap;
@@ -28,6 +31,24 @@ const MAX_SCANNED_ACTOR_COUNT: usize = if cfg!(test) { 4 } else { 16 };
 pub struct Stretch {
     pub start: DeltaId,
     pub length: u16,
+}
+
+/// What determines the count of a derived stretch. Both stretches have lower numbers than it.
+#[derive(Clone, Copy)]
+pub struct Derivation {
+    pub source: u32,
+    pub revival_stretch: u32,
+    pub revival_index: u16,
+}
+
+impl Derivation {
+    fn has_revival(self, counts: &[u16]) -> bool {
+        self.revival_index < counts[self.revival_stretch as usize]
+    }
+
+    fn compute_count(self, counts: &[u16], length: u16) -> u16 {
+        u16::from(!self.has_revival(counts)) * counts[self.source as usize].min(length)
+    }
 }
 
 /// A leaf that has stamps of a stretch.
@@ -71,6 +92,10 @@ pub struct Stretches {
     alternate_counts: Vec<u16>,
     alternate_clock: Clock,
     is_swapped: bool,
+    /// By derived stretch.
+    derivations: FxHashMap<u32, Derivation>,
+    /// For a stretch, the derived stretches whose counts depend on its count.
+    dependents: FxHashMap<u32, SmallVec<[u32; 2]>>,
 }
 
 impl Stretches {
@@ -104,7 +129,7 @@ impl Stretches {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        64 * (self.stretches.len() + self.actors.len())
+        64 * (self.stretches.len() + self.actors.len() + self.derivations.len())
     }
 
     #[inline]
@@ -131,8 +156,7 @@ impl Stretches {
         })
     }
 
-    /// Adds a stretch outside the selected version.
-    pub fn add_stretch(&mut self, stretch: Stretch) -> u32 {
+    fn push_stretch(&mut self, stretch: Stretch) -> u32 {
         let number = self.stretches.len() as u32;
         self.stretches.push(stretch);
         self.counts.push(0);
@@ -140,6 +164,48 @@ impl Stretches {
         if !self.alternate_counts.is_empty() {
             self.alternate_counts.push(0);
         }
+        number
+    }
+
+    /// Adds a derived stretch, which is counted in both selections.
+    pub fn add_derived_stretch(&mut self, derivation: Derivation) -> u32 {
+        let stretch = self.stretches[derivation.source as usize];
+        let number = self.push_stretch(stretch);
+        for counts in [&mut self.counts, &mut self.alternate_counts] {
+            if !counts.is_empty() {
+                counts[number as usize] = derivation.compute_count(counts, stretch.length);
+            }
+        }
+        for dependency in [derivation.source, derivation.revival_stretch] {
+            self.dependents.entry(dependency).or_default().push(number);
+        }
+        self.derivations.insert(number, derivation);
+        number
+    }
+
+    pub fn has_derived_stretches(&self) -> bool {
+        !self.derivations.is_empty()
+    }
+
+    pub fn find_derivation(&self, stretch: u32) -> Option<Derivation> {
+        self.derivations.get(&stretch).copied()
+    }
+
+    /// Lists the revivals in the selected version that cancel the deletions of `stretch`.
+    pub fn list_revivals(&self, mut stretch: u32) -> SmallVec<[DeltaId; 1]> {
+        let mut revivals = SmallVec::new();
+        while let Some(derivation) = self.find_derivation(stretch) {
+            if derivation.has_revival(&self.counts) {
+                revivals.push(self.get_delta(derivation.revival_stretch, derivation.revival_index));
+            }
+            stretch = derivation.source;
+        }
+        revivals
+    }
+
+    /// Adds a stretch outside the selected version.
+    pub fn add_stretch(&mut self, stretch: Stretch) -> u32 {
+        let number = self.push_stretch(stretch);
         let stretches = &mut self
             .actors
             .entry(stretch.start.actor)
@@ -239,6 +305,48 @@ impl Stretches {
     /// Selects the version `clock`, and passes each changed stretch to `invalidate`.
     #[inline]
     pub fn select_version(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        mut invalidate: impl FnMut(CountChange<'_>),
+    ) {
+        match self.has_derived_stretches() {
+            true => self.select_with_derived_stretches(graph, clock, &mut invalidate),
+            false => self.update_actor_counts(graph, clock, invalidate),
+        }
+    }
+
+    #[inline(never)]
+    fn select_with_derived_stretches(
+        &mut self,
+        graph: &Graph,
+        clock: Clock,
+        invalidate: &mut dyn FnMut(CountChange<'_>),
+    ) {
+        let mut changed = Vec::new();
+        self.update_actor_counts(graph, clock, |change| {
+            changed.push(change.stretch);
+            invalidate(change);
+        });
+        while let Some(stretch) = changed.pop() {
+            for &number in self.dependents.get(&stretch).into_iter().flatten() {
+                let length = self.stretches[number as usize].length;
+                let count = self.derivations[&number].compute_count(&self.counts, length);
+                let previous_count = std::mem::replace(&mut self.counts[number as usize], count);
+                if count != previous_count {
+                    changed.push(number);
+                    invalidate(CountChange {
+                        stretch: number,
+                        touches: &self.touches[number as usize],
+                        is_retreat: count < previous_count,
+                    });
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn update_actor_counts(
         &mut self,
         graph: &Graph,
         clock: Clock,

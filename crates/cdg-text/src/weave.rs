@@ -1,9 +1,11 @@
 //! The weave's life cycle: creation, new runs and the choice of a version.
 
+use cdg_delta::Revival;
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
 
 use crate::bulk::Layer;
 use crate::content::Content;
+use crate::piece::Stamp;
 use crate::queue::RunQueue;
 use crate::storage::Storage;
 use crate::stretches::MAX_STRETCH_LENGTH;
@@ -65,6 +67,26 @@ impl Weave {
         self.delta_count += u64::from(run.count);
         self.queue
             .push_run(graph, run, content_start..self.content.get_length());
+        Ok(())
+    }
+
+    /// Merges the queued runs, and then the delta `id`, which is `revival`. The weave must have its
+    /// ancestors on this file.
+    pub fn apply_revival(&mut self, graph: &Graph, id: DeltaId, revival: Revival) -> Result<()> {
+        self.merge_queue(graph)?;
+        let parent_clock = graph.get_parent_clock(id).expect("the graph has the delta");
+        self.tree
+            .select_version_for(graph, parent_clock, Requester::Writer(id.actor))?;
+        let (stretch, index) = self.tree.stretches.append_deltas(id, 1);
+        let stamp = Stamp {
+            stretch,
+            index,
+            step: 0,
+        };
+        if !self.tree.revive_range(revival, stamp)? {
+            self.invalid_deltas.push((id, 1));
+        }
+        self.delta_count += 1;
         Ok(())
     }
 

@@ -3,6 +3,8 @@
 //! It shares only the type of delta IDs with the engine. A version is a predicate on deltas, and
 //! selecting one traverses the whole tree, so the model is quadratic on most histories.
 
+use std::collections::HashMap;
+
 use cdg_graph::DeltaId;
 
 /// Node 0 is the root, which is nobody's child or successor, so 0 also means "no node".
@@ -20,8 +22,10 @@ pub struct Character {
     pub value: char,
     /// `None` for the base text.
     pub origin: Option<DeltaId>,
-    /// Those in the version, in the order in which they were applied.
+    /// Those in effect in the version, in the order in which they were applied.
     pub deleters: Vec<DeltaId>,
+    /// The version's other deletions, each with a revival that cancels it.
+    pub cancellations: Vec<(DeltaId, DeltaId)>,
 }
 
 #[derive(Default)]
@@ -45,6 +49,8 @@ pub struct FugueTree {
     splices: Vec<Option<DeltaId>>,
     /// A splice, the node that it deletes, and that node's next entry. Entries are numbered from 1.
     deletions: Vec<(u32, u32, u32)>,
+    /// For a node and a splice that deletes it, the revivals that cancel this.
+    revivals: HashMap<(u32, DeltaId), Vec<DeltaId>>,
     /// The number of `deletions` at each selection. Until the next one, the splices form a chain.
     selection_starts: Vec<usize>,
     /// The visible nodes of the selected version, as a gap buffer. `after_gap` is in reverse order.
@@ -59,6 +65,7 @@ impl FugueTree {
             nodes: vec![Node::default()],
             splices: vec![None],
             deletions: Vec::new(),
+            revivals: HashMap::new(),
             selection_starts: vec![0],
             before_gap: Vec::new(),
             after_gap: Vec::new(),
@@ -86,6 +93,10 @@ impl FugueTree {
             let included = deletions
                 .take_while(|(splice, ..)| self.splices[*splice as usize].is_some_and(&includes));
             included.for_each(|&(_, number, _)| is_deleted[number as usize] = true);
+        }
+        for &(number, _) in self.revivals.keys() {
+            is_deleted[number as usize] =
+                !self.describe_node(number, &includes).deleters.is_empty();
         }
         order.retain(|&number| !is_deleted[number as usize]);
         (self.before_gap, self.after_gap) = (order, Vec::new());
@@ -132,17 +143,58 @@ impl FugueTree {
         &self,
         includes: impl Fn(DeltaId) -> bool,
     ) -> impl Iterator<Item = Character> {
-        self.list_nodes(&includes).into_iter().map(move |number| {
-            let mut deleters =
-                Vec::from_iter(self.list_deleters(number).filter(|&id| includes(id)));
-            deleters.reverse();
-            Character {
-                number,
-                value: self.nodes[number as usize].value,
-                origin: self.get_origin(number),
-                deleters,
+        let numbers = self.list_nodes(&includes).into_iter();
+        numbers.map(move |number| self.describe_node(number, &includes))
+    }
+
+    fn describe_node(&self, number: u32, includes: &impl Fn(DeltaId) -> bool) -> Character {
+        let (mut deleters, mut cancellations) = (Vec::new(), Vec::new());
+        for deleter in self.list_deleters(number).filter(|&id| includes(id)) {
+            let count = cancellations.len();
+            let revivals = self.revivals.get(&(number, deleter)).into_iter().flatten();
+            cancellations.extend(
+                revivals
+                    .filter(|&&id| includes(id))
+                    .map(|&id| (deleter, id)),
+            );
+            deleters.extend((cancellations.len() == count).then_some(deleter));
+        }
+        deleters.reverse();
+        Character {
+            number,
+            value: self.nodes[number as usize].value,
+            origin: self.get_origin(number),
+            deleters,
+            cancellations,
+        }
+    }
+
+    /// Applies the revival `id` to the version `includes`, and selects that version with it. It revives
+    /// `length` deleted characters, which follow `offset` visible and then `skip_count` deleted ones.
+    /// Returns whether there are such. Otherwise it has no effect.
+    pub fn apply_revival(
+        &mut self,
+        id: DeltaId,
+        [offset, skip_count, length]: [usize; 3],
+        includes: impl Fn(DeltaId) -> bool,
+    ) -> bool {
+        let characters = Vec::from_iter(self.list_characters(&includes));
+        let mut gaps = characters.split(|character| character.deleters.is_empty());
+        let revived = gaps.nth(offset).and_then(|gap| match length {
+            0 => Some(&[][..]),
+            _ => gap.get(skip_count..skip_count + length),
+        });
+        for character in revived.into_iter().flatten() {
+            for &deleter in &character.deleters {
+                (self
+                    .revivals
+                    .entry((character.number, deleter))
+                    .or_default())
+                .push(id);
             }
-        })
+        }
+        self.select_version(|other| other == id || includes(other));
+        revived.is_some()
     }
 
     /// As [`Self::list_characters`], without the deleted ones.

@@ -143,6 +143,13 @@ impl<S: Source> Document<S> {
             ..
         } in runs
         {
+            if let Some(&revival) = self.index.revivals.get(&id) {
+                let cached = &mut weaves[weave_index as usize];
+                cached.replay_cost += 1;
+                (cached.weave.apply_revival(&self.index.graph, id, revival))
+                    .inspect_err(|_| self.reject_snapshot(cached.file))?;
+                continue;
+            }
             while id.sequence < end_sequence {
                 let cached = &mut weaves[weave_index as usize];
                 let run = self.loader.load_splices(&self.index, id, end_sequence)?;

@@ -19,7 +19,7 @@ pub(crate) struct FileRecord {
     pub removals: Register<()>,
     pub resolutions: Register<()>,
     pub conflict_records: Vec<(DeltaId, Arc<ConflictRecord>)>,
-    /// The records of splices, in the order in which their last deltas arrived.
+    /// The records of splices and revivals, in the order in which their last deltas arrived.
     pub splice_runs: PagedVec<RunNumber>,
     pub splice_count: u64,
     /// The runs that write `path`, `mode` or `blob`.
@@ -83,7 +83,9 @@ impl FileTable {
         let Some(number) = deltas.file else { return };
         let (record, id) = (&mut self.records[number.0.get() as usize - 1], header.id);
         match &header.operation {
-            Operation::Splices { .. } => self.add_splices(graph, deltas, run),
+            Operation::Splices { .. } | Operation::Revive { .. } => {
+                self.add_splices(graph, deltas, run)
+            }
             Operation::CreateFile { path, mode, blob } => {
                 record.register_runs.push(run);
                 record.path.add_write(graph, id, path.clone());

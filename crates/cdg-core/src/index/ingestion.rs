@@ -149,6 +149,7 @@ impl Index {
             && last.delta_count < MAX_EXTENDED_DELTA_COUNT
             && get_fields(last) == get_fields(&record)
             && !self.attributions.contains_key(&last.get_id())
+            && !self.revivals.contains_key(&last.get_id())
         {
             self.runs.extend_record(number, record.delta_count);
             return number;
@@ -169,6 +170,10 @@ impl Index {
         self.runs.add_cause(message, id.actor);
         let kind = match header.operation {
             Operation::Splices { .. } => RunKind::Splices,
+            Operation::Revive { revival, .. } => {
+                self.revivals.insert(id, revival);
+                RunKind::Splices
+            }
             Operation::ExtendMessage {
                 message: target, ..
             } if target == message => {
@@ -191,7 +196,9 @@ impl Index {
             kind,
             certainty: header.certainty,
         };
-        let can_extend = header.attribution.is_none() && is_sequential(id, &header.parents);
+        let can_extend = header.attribution.is_none()
+            && !self.revivals.contains_key(&id)
+            && is_sequential(id, &header.parents);
         let run = self.add_record(record, can_extend);
         self.attributions.extend(
             header

@@ -67,6 +67,8 @@ pub(crate) struct Index {
     pub comments: FxHashMap<FileId, Vec<CommentRecord>>,
     /// By the first delta of their records.
     pub attributions: FxHashMap<DeltaId, Arc<Attribution>>,
+    /// Each has a record of its own, of the kind [`RunKind::Splices`].
+    pub revivals: FxHashMap<DeltaId, cdg_delta::Revival>,
     /// For each message, the chunks that do not directly follow it.
     pub later_chunks: FxHashMap<DeltaId, SmallVec<[RunNumber; 2]>>,
     /// For each message, the runs that make their cause its parent.

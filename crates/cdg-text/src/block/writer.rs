@@ -27,9 +27,10 @@ pub struct BlockWriter<'a> {
     listed_deletions: Vec<LaterDeletion>,
     deletion_columns: [Vec<u32>; 4],
     lists: &'a DeletionLists,
-    /// For each node of `lists`: the number of the last block that has it, and the entry of the first
-    /// deletion of the last row that reached it.
+    /// For each node of `lists`: the number of the last pass that wrote it, and the entry of the first
+    /// deletion of the last row that reached it. Each block and each revived piece starts a pass.
     written_nodes: Vec<(u32, u32)>,
+    cut_count: u32,
     output: Vec<u8>,
     blocks: Vec<Block>,
 }
@@ -48,6 +49,7 @@ impl<'a> BlockWriter<'a> {
             deletion_columns: Default::default(),
             lists,
             written_nodes: vec![(0, 0); lists.get_node_count() + 1],
+            cut_count: 0,
             output: Vec::new(),
             blocks: Vec::new(),
         }
@@ -146,9 +148,28 @@ impl<'a> BlockWriter<'a> {
         self.later_deletions.push(deletion);
     }
 
+    /// A revival has replaced the list of each piece that it revived. The deletions of the preceding
+    /// pieces then end at `piece`, and the following pieces list theirs again.
+    #[cold]
+    fn cut_listed_deletions(&mut self, piece: &Piece) {
+        let mut stamps = self.lists.list_deletions(piece);
+        if stamps.any(|stamp| self.stretches.find_derivation(stamp.stretch).is_some()) {
+            self.cut_count += 1;
+            for deletion in &mut self.listed_deletions {
+                let distance = piece.content_start.wrapping_sub(deletion.content_start);
+                if (1..deletion.length.into()).contains(&distance) {
+                    deletion.length = distance as u16;
+                }
+            }
+        }
+    }
+
     #[inline(never)]
     fn add_listed_deletions(&mut self, piece: &Piece, first_entry: u32) {
-        let number = self.blocks.len() as u32 + 1;
+        if self.stretches.has_derived_stretches() {
+            self.cut_listed_deletions(piece);
+        }
+        let number = self.blocks.len() as u32 + 1 + self.cut_count;
         for (node, deletion) in self.lists.list_nodes(piece.later_deletions) {
             let (previous_number, previous_entry) = std::mem::replace(
                 &mut self.written_nodes[node as usize],

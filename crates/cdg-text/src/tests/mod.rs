@@ -5,10 +5,10 @@ mod model;
 mod selections;
 mod snapshots;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use cdg_delta::SpliceWriter;
+use cdg_delta::{Revival, RunBody, SpliceWriter};
 use cdg_graph::{ActorId, DeltaId, Graph};
 use rand::prelude::*;
 
@@ -21,7 +21,10 @@ struct History {
     graph: Graph,
     model: Model,
     base_text: &'static str,
+    /// A revival has a run without a body.
     runs: Vec<SpliceRun>,
+    revivals: BTreeMap<DeltaId, Revival>,
+    revival_rate: f64,
     ids: Vec<DeltaId>,
 }
 
@@ -34,6 +37,11 @@ fn list_origins(span: Span) -> impl Iterator<Item = Option<DeltaId>> {
 
 impl History {
     fn generate(seed: u64, run_count: usize) -> Self {
+        Self::generate_with_revivals(seed, run_count, 0.0)
+    }
+
+    /// `revival_rate` is the share of revivals among the runs.
+    fn generate_with_revivals(seed: u64, run_count: usize, revival_rate: f64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let base_text = *["", "base téxt of a file"].choose(&mut rng).unwrap();
         let actor_count = *[2, 6, 100].choose(&mut rng).unwrap();
@@ -44,6 +52,8 @@ impl History {
             model: Model::new(base_text),
             base_text,
             runs: Vec::new(),
+            revivals: BTreeMap::new(),
+            revival_rate,
             ids: Vec::new(),
         };
         (0..run_count).for_each(|_| history.add_run(actor_count, parent_window));
@@ -125,11 +135,39 @@ impl History {
     /// Adds `runs` to `weave`, and sometimes composes them in advance.
     fn queue_runs(&mut self, weave: &mut Weave, runs: Range<usize>) {
         for run in &self.runs[runs] {
-            weave.queue_run(&self.graph, run).unwrap();
+            match self.revivals.get(&run.id) {
+                Some(&revival) => weave.apply_revival(&self.graph, run.id, revival).unwrap(),
+                None => weave.queue_run(&self.graph, run).unwrap(),
+            }
             if self.rng.random_bool(0.1) && weave.prepare_merge() {
                 weave.resolve_queued_runs(&self.graph).unwrap();
             }
         }
+    }
+
+    fn add_revival(&mut self, id: DeltaId, parents: &[DeltaId], may_be_invalid: bool) {
+        let (characters, rng) = (self.model.list_characters(parents), &mut self.rng);
+        let gaps = characters.split(|character| character.deleters.is_empty());
+        let gaps = (0..).zip(gaps.map(|gap| gap.len() as u32));
+        let gaps = gaps.filter(|&(_, count)| count > 0);
+        let (offset, count) = gaps.choose(rng).unwrap_or_default();
+        let mut choose_excess = || u32::from(may_be_invalid && rng.random_bool(0.1));
+        let (offset, count) = (offset + choose_excess(), count + choose_excess());
+        let skip_count = rng.random_range(0..count.max(1)) * rng.random_range(0..2);
+        let revival = Revival {
+            offset,
+            skip_count,
+            length: (count - skip_count).min(rng.random_range(0..16)),
+        };
+        self.model.apply_revival(id, revival);
+        self.graph.add_run(id, 1, parents).unwrap();
+        self.ids.push(id);
+        self.revivals.insert(id, revival);
+        self.runs.push(SpliceRun {
+            id,
+            count: 1,
+            body: RunBody::default(),
+        });
     }
 
     fn add_actor_run(
@@ -145,6 +183,9 @@ impl History {
                 .map(|sequence| DeltaId::new(actor, sequence)),
         );
         self.model.select_version(&parents);
+        if self.revival_rate > 0.0 && self.rng.random_bool(self.revival_rate) {
+            return self.add_revival(id, &parents, has_invalid_edits);
+        }
         let mut writer = SpliceWriter::default();
         let rng = &mut self.rng;
         for _ in 0..rng.random_range(1..4) {
@@ -248,14 +289,25 @@ impl History {
                                 .wrapping_add_signed(deleter.step * index),
                         )
                     });
-                    characters.push((origin, deleters.collect::<BTreeSet<_>>()));
+                    let cancellations = fragment.cancelled_deletions.iter().flat_map(|deletion| {
+                        (deletion.revivals.iter()).map(|&revival| (deletion.id, revival))
+                    });
+                    characters.push((
+                        origin,
+                        BTreeSet::from_iter(deleters),
+                        BTreeSet::from_iter(cancellations),
+                    ));
                 }
             })
             .unwrap();
         let expected = model.list_characters(tips).into_iter();
-        let expected = Vec::from_iter(
-            expected.map(|character| (character.origin, BTreeSet::from_iter(character.deleters))),
-        );
+        let expected = Vec::from_iter(expected.map(|character| {
+            (
+                character.origin,
+                BTreeSet::from_iter(character.deleters),
+                BTreeSet::from_iter(character.cancellations),
+            )
+        }));
         assert_eq!(characters, expected);
     }
 
@@ -365,6 +417,20 @@ fn forks_of_any_shape_match_the_model() {
 #[test]
 fn random_histories_match_the_model() {
     check_histories(|seed| History::generate(seed, 40));
+}
+
+#[test]
+fn histories_with_revivals_match_the_model() {
+    check_histories(|seed| {
+        let revival_rate = [0.03, 0.15, 0.4][seed as usize % 3];
+        let mut history = History::generate_with_revivals(seed, 10, revival_rate);
+        match seed / 3 % 3 {
+            0 => history.add_live_pair(50),
+            1 => history.add_forks(45),
+            _ => (0..30).for_each(|_| history.add_run(100, 30)),
+        }
+        history
+    });
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cdg_delta::Revival;
 use cdg_graph::DeltaId;
 use cdg_model::{Character, FugueTree};
 
@@ -39,6 +40,16 @@ impl Model {
         self.selected_version.insert(id);
         self.ancestors.insert(id, self.selected_version.clone());
         if !self.tree.apply_splice(id, offset, delete_count, text) {
+            self.invalid_deltas.insert(id);
+        }
+    }
+
+    pub fn apply_revival(&mut self, id: DeltaId, revival: Revival) {
+        self.selected_version.insert(id);
+        self.ancestors.insert(id, self.selected_version.clone());
+        let range =
+            [revival.offset, revival.skip_count, revival.length].map(|count| count as usize);
+        if !(self.tree).apply_revival(id, range, |id| self.selected_version.contains(&id)) {
             self.invalid_deltas.insert(id);
         }
     }

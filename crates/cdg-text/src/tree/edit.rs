@@ -49,7 +49,12 @@ impl PieceTree {
 
     /// Splits the piece at `position` after `length` characters, into parts with `visible_lengths`.
     #[inline(always)]
-    fn split_piece(&mut self, position: Position, length: u16, visible_lengths: [u16; 2]) {
+    pub(super) fn split_piece(
+        &mut self,
+        position: Position,
+        length: u16,
+        visible_lengths: [u16; 2],
+    ) {
         let Position { leaf, index } = position;
         let node = &mut self.leaves[leaf as usize];
         let suffix = node.pieces[index].split_off(length);

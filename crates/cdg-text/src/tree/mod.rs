@@ -9,6 +9,7 @@ mod deletion_skips;
 mod edit;
 mod insertion;
 mod packed;
+mod revival;
 mod scan;
 mod search;
 mod split;

@@ -21,7 +21,7 @@ impl PieceTree {
     }
 
     /// Moves the pieces from `index` on to a new leaf, and returns its number.
-    fn split_leaf(&mut self, leaf: u32, index: usize) -> u32 {
+    pub(super) fn split_leaf(&mut self, leaf: u32, index: usize) -> u32 {
         let left = &self.leaves[leaf as usize];
         let (moved, selection_count) = (
             index..usize::from(left.piece_count),

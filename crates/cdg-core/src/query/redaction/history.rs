@@ -245,6 +245,11 @@ impl<S: Source> Document<S> {
             let graph = &self.index.graph;
             let get_clock = |id| graph.get_delta_clock(id).expect("the run was ingested");
             clock = get_clock(DeltaId::new(id.actor, end_sequence - 1));
+            if self.index.revivals.contains_key(&id) {
+                self.switch_version(state, &mut text, [parents, clock], observer)?;
+                undo_log.splices.clear();
+                continue;
+            }
             while id.sequence < end_sequence {
                 let splices = match runs.get(&id) {
                     Some(run) => run,

@@ -264,6 +264,10 @@ impl<S: Source> Document<S> {
             cdg_delta::KeystrokeTimes::default(),
         );
         while let Some(&first_id) = ids.peek() {
+            if self.index.revivals.contains_key(&first_id) {
+                keystrokes.extend(ids.next().map(|id| (id, None)));
+                continue;
+            }
             let run = self
                 .loader
                 .load_run(&self.index, first_id, ChunkPart::Files)?;
