@@ -24,7 +24,10 @@ fn compute_receipt(header: &RunHeader) -> BlobReceipt {
 
 pub(crate) fn list_upload_frames() -> Vec<ClientFrame> {
     let mut frames = vec![
-        ClientFrame::Hello { token: "t".into() },
+        ClientFrame::Hello {
+            token: "t".into(),
+            version: cdg_wire::Version::LATEST,
+        },
         create_open_frame(),
         ClientFrame::Offer(vec![(ActorId(1), 1)]),
         ClientFrame::Subscribe(true),

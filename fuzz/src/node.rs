@@ -59,8 +59,11 @@ impl SimulatedNode {
         frames: impl IntoIterator<Item = ClientFrame>,
     ) -> Vec<ServerFrame> {
         let mut replies = self.collect_replies();
-        self.node
-            .handle_connect(1, Arc::new(Identity::new_admin("admin")));
+        self.node.handle_connect(
+            1,
+            Arc::new(Identity::new_admin("admin")),
+            cdg_wire::Version::LATEST,
+        );
         for frame in frames
             .into_iter()
             .filter(|frame| !matches!(frame, ClientFrame::Hello { .. }))

@@ -160,8 +160,8 @@ fn sync_with_empty_host(mut store: Store) -> Result<Vec<Chunk>> {
                     input.extend_from_slice(&bytes);
                     while let Some(frame) = decoder.decode_frame(input)? {
                         match frame {
-                            ClientFrame::Hello { .. } => {
-                                host.handle_connect(socket, identity.clone())
+                            ClientFrame::Hello { version, .. } => {
+                                host.handle_connect(socket, identity.clone(), version)
                             }
                             frame => host.handle_frame(socket, frame),
                         }

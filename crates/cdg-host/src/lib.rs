@@ -54,7 +54,9 @@ mod uploads;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cdg_wire::{ClientFrame, ClusterIdentity, Identity, Refusal, Request, ServerFrame, ShardId};
+use cdg_wire::{
+    ClientFrame, ClusterIdentity, Identity, Refusal, Request, ServerFrame, ShardId, Version,
+};
 pub use loading::read_thread_chunks;
 use rustc_hash::FxHashMap;
 use upload_state::UploadStep;
@@ -121,6 +123,8 @@ pub enum HostOutput {
 
 struct Connection {
     identity: Arc<Identity>,
+    /// The latest version that the client reads.
+    client_version: Version,
     /// Whether a member relays the connection, so that its requests are not forwarded again.
     is_final: bool,
     credit: Credit,
@@ -134,6 +138,7 @@ struct Connection {
 pub struct Host {
     config: HostConfig,
     cluster: Option<ClusterIdentity>,
+    cluster_version: Version,
     now_ms: u64,
     /// The source of proposal and read request IDs.
     last_operation_id: u64,
@@ -170,6 +175,7 @@ impl Host {
     pub fn new(config: HostConfig) -> Self {
         Self {
             cluster: None,
+            cluster_version: Version::LATEST,
             now_ms: 0,
             last_operation_id: 0,
             shards: (0..config.shard_count).map(|_| Shard::default()).collect(),
@@ -223,6 +229,22 @@ impl Host {
         }
     }
 
+    /// The host writes nothing that needs a later version. The default is the latest.
+    pub fn set_cluster_version(&mut self, version: Version) {
+        self.cluster_version = version;
+        let sessions = (self.connections.iter()).filter(|(_, state)| state.session.is_some());
+        for connection in BTreeSet::from_iter(sessions.map(|(&connection, _)| connection)) {
+            self.announce_version(connection);
+        }
+    }
+
+    fn announce_version(&mut self, connection: ConnectionId) {
+        let version = (self.connections[&connection].client_version).min(self.cluster_version);
+        if version > Version::V3 {
+            (self.outbox).send_frame(connection, ServerFrame::ClusterVersion(version));
+        }
+    }
+
     fn get_unix_ms(&self) -> u64 {
         (self.config.get_unix_ms).map_or(self.now_ms, |get_unix_ms| get_unix_ms())
     }
@@ -235,9 +257,15 @@ impl Host {
     }
 
     /// Registers a connection whose Hello frame the driver has authenticated.
-    pub fn handle_connect(&mut self, connection: ConnectionId, identity: Arc<Identity>) {
+    pub fn handle_connect(
+        &mut self,
+        connection: ConnectionId,
+        identity: Arc<Identity>,
+        client_version: Version,
+    ) {
         let state = Connection {
             identity,
+            client_version,
             is_final: false,
             credit: Credit::default(),
             session: None,

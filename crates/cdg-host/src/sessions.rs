@@ -307,6 +307,7 @@ impl Host {
                 max_idle_delay_ms: (self.connections.len() / IDLE_RECONNECTIONS_PER_MS) as u32,
             },
         };
+        self.announce_version(connection);
         self.outbox
             .send_frame(connection, ServerFrame::Opened(info));
         self.finish_opening(connection);

@@ -26,10 +26,11 @@ pub struct NodeBuilder {
 
 impl NodeBuilder {
     pub fn new(config: &NodeConfig, disk: Arc<dyn Disk>, nonce: u64) -> Result<Self, NodeError> {
-        let (storage, recovered) = Storage::open(config.storage, disk, nonce)?;
+        let (mut storage, recovered) = Storage::open(config.storage, disk, nonce)?;
         if !recovered.is_new {
             return Err(NodeError::AlreadyExists);
         }
+        storage.raise_format_version(config.replication.version.0);
         Ok(Self {
             store: ShardStore::new(storage),
             initial_checkpoint: create_initial_checkpoint(&config.replication),

@@ -17,7 +17,7 @@ use cdg_replication::{
 };
 use cdg_storage::{Damage, Disk, SpaceLevel, Storage, StorageEvent};
 use cdg_wire::timeline::get_recovery_mask;
-use cdg_wire::{ClientFrame, ClusterIdentity, Refusal, get_thread_shard};
+use cdg_wire::{ClientFrame, ClusterIdentity, Refusal, Version, get_thread_shard};
 
 use crate::deferred_sessions::DeferredSessions;
 use crate::host_jobs::HostWorkers;
@@ -102,8 +102,10 @@ impl Engine {
                 "the data directory is empty; other members of the cluster must fill it"
             );
         }
+        let version = Version(storage.get_format_version());
         let replication = Replication::open(
             cdg_replication::Config {
+                version,
                 recovery_mask: get_recovery_mask(config.replication.restore_id),
                 extract_erasures,
                 ..config.replication.clone()
@@ -116,8 +118,10 @@ impl Engine {
         let mut store = ShardStore::new(storage);
         // A reopened engine must not repeat a version.
         store.erasure_version = nonce / 2;
+        let mut host = Host::new(config.host.clone());
+        host.set_cluster_version(version);
         Ok(Self {
-            host: Host::new(config.host.clone()),
+            host,
             replication,
             store,
             outputs: VecDeque::new(),
@@ -413,6 +417,10 @@ impl Engine {
                 self.routes
                     .mark_unreadable(&self.replication, shard, &mut self.host);
                 self.store.erase_range(shard, &[], None);
+            }
+            Output::VersionRaised(version) => {
+                self.store.storage.raise_format_version(version.0);
+                self.host.set_cluster_version(version);
             }
             Output::CheckpointRequired => self.is_checkpoint_requested = true,
         }

@@ -29,7 +29,7 @@ mod thread_changes;
 mod transfer;
 
 pub use builder::{NodeBuilder, create_node};
-pub use cdg_replication::{ClusterStatus, Lane, MembershipChange, NodeId, ShardId};
+pub use cdg_replication::{ClusterStatus, Lane, MembershipChange, NodeId, NodeStatus, ShardId};
 pub use cdg_storage::StorageMetrics;
 pub use config::NodeConfig;
 pub use engine::MAX_ADVANCE_INTERVAL;

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use cdg_host::ConnectionId;
 use cdg_replication::{ClusterStatus, NodeId, PacketError, Replication, ShardId};
 use cdg_storage::{Disk, StorageError, quarantine_files};
-use cdg_wire::{ClientFrame, Identity, Refusal, Response, ThreadName};
+use cdg_wire::{ClientFrame, Identity, Refusal, Response, ThreadName, Version};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -119,10 +119,17 @@ impl Node {
     }
 
     /// Registers an authenticated client connection. `connection` must never be reused.
-    pub fn handle_connect(&mut self, connection: ConnectionId, identity: Arc<Identity>) {
+    pub fn handle_connect(
+        &mut self,
+        connection: ConnectionId,
+        identity: Arc<Identity>,
+        client_version: Version,
+    ) {
         if self.is_running() {
             self.connections.insert(connection);
-            self.engine.host.handle_connect(connection, identity);
+            self.engine
+                .host
+                .handle_connect(connection, identity, client_version);
         } else {
             self.engine
                 .outputs
@@ -238,6 +245,16 @@ impl Node {
     /// Returns whether `node` has been silent for so long that it has probably failed.
     pub fn is_suspected(&self, node: NodeId) -> bool {
         self.engine.replication.is_suspected(node)
+    }
+
+    /// Returns the cluster version. The node writes nothing that needs a later one.
+    pub fn get_version(&self) -> Version {
+        self.engine.replication.get_version()
+    }
+
+    /// Returns the cluster version with which the node would restart.
+    pub fn get_durable_version(&self) -> Version {
+        Version(self.engine.store.storage.get_format_version())
     }
 
     pub fn get_status(&self) -> ClusterStatus {

@@ -327,7 +327,11 @@ fn busy_shards_are_separated_while_a_node_is_down() {
     for connection in 0..6000 {
         let thread: ThreadName = format!("project/{connection}").parse().unwrap();
         if node.get_leader(get_thread_shard(&thread, SHARD_COUNT)) == Some(successor) {
-            node.handle_connect(connection, Identity::new_admin("user").into());
+            node.handle_connect(
+                connection,
+                Identity::new_admin("user").into(),
+                cdg_wire::Version::LATEST,
+            );
             node.handle_frame(
                 connection,
                 ClientFrame::Open(OpenRequest::new(thread).into()),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use cdg_wire::Version;
 
 use crate::limits::{MAX_ADDRESS_BYTES, MAX_MEMBER_COUNT, MAX_ZONE_BYTES, REPLICATION_FACTOR};
 use crate::{NodeId, OpenError};
@@ -44,6 +45,8 @@ pub struct Config {
     pub restore_id: u64,
     /// The bits of the timeline that forced recoveries change. Equal on all nodes.
     pub recovery_mask: u64,
+    /// The version of a new cluster, or the one that the data directory has stored.
+    pub version: Version,
     pub node_id: NodeId,
     /// Addresses of this node and of the founding members, or of any current members.
     pub seeds: BTreeMap<NodeId, String>,
@@ -73,6 +76,7 @@ impl Config {
             cluster_id,
             restore_id: 0,
             recovery_mask: u64::MAX,
+            version: Version::LATEST,
             node_id,
             seeds,
             zones: BTreeMap::new(),

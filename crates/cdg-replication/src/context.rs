@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use cdg_wire::Version;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -134,6 +135,11 @@ impl Context {
                 self.record_change(0, Change::Incarnation(node, incarnation));
         }
         is_raised
+    }
+
+    /// The cluster version. Packets, records and payloads may use its formats, and no later ones.
+    pub fn get_version(&self) -> Version {
+        self.peers.get_version()
     }
 
     pub fn get_incarnation_sequence(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! Error types, one for each operation.
 
 use cdg_delta::DecodeError;
+use cdg_wire::Version;
 use thiserror::Error;
 
 use crate::NodeId;
@@ -75,4 +76,12 @@ pub enum MembershipError {
     /// old copy of its disk would form a second cluster.
     #[error("a cluster of 1 or 2 nodes cannot grow; restore its backup into a larger cluster")]
     FixedSizeCluster,
+}
+
+#[derive(Clone, Copy, Debug, Error, PartialEq, Eq)]
+pub enum UpgradeError {
+    #[error("node {0} is unreachable, so its version is unknown: start it, or remove it")]
+    UnreachableNode(NodeId),
+    #[error("node {node} supports only version {version}: upgrade it, or remove it")]
+    OutdatedNode { node: NodeId, version: Version },
 }

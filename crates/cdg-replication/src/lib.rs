@@ -9,6 +9,7 @@
 //! - After every start, a replica takes no part in its group until it has queried the other
 //!   replicas, because it cannot tell from its own disk that the disk is old.
 //! - No process, history or cluster is taken for another one.
+//! - No node writes what a member cannot read: see [`Replication::get_version`].
 //! - Safety never depends on the rate of ticks.
 
 mod condition;
@@ -33,7 +34,9 @@ mod status;
 
 pub use condition::{Condition, Conditions};
 pub use config::{Config, DEFAULT_SHARD_COUNT, MAX_PACKET_BYTES, TICK_INTERVAL_MS, is_valid_zone};
-pub use error::{MembershipError, Mismatch, NotLeader, OpenError, PacketError, ProposalError};
+pub use error::{
+    MembershipError, Mismatch, NotLeader, OpenError, PacketError, ProposalError, UpgradeError,
+};
 pub use format::checkpoint::{create_initial_checkpoint, list_initial_shards};
 pub use leader_balancer::ShardLoad;
 pub use limits::MAX_PAYLOAD_BYTES;

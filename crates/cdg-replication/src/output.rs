@@ -1,6 +1,7 @@
 //! Work that [`crate::Replication`] asks its driver to do.
 
 use bytes::Bytes;
+use cdg_wire::Version;
 
 use crate::incarnation::Incarnation;
 use crate::{NodeId, ShardId};
@@ -66,6 +67,9 @@ pub enum Output {
     },
     /// Create a checkpoint soon: a shard transfer or a migration is waiting to become durable.
     CheckpointRequired,
+    /// Store the version before any later record or checkpoint, so that an earlier release refuses the
+    /// directory. It is [`crate::Config::version`] at the next open.
+    VersionRaised(Version),
 }
 
 /// Traffic class. Each has its own connection, so heartbeats never queue behind bulk data.

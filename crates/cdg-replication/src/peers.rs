@@ -12,8 +12,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
+use cdg_wire::Version;
+
 use crate::config::{DEMOTION_TICKS, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_PEER_COUNT};
-use crate::format::packet::{Envelope, Header, Message, Ping, write_envelope, write_header};
+use crate::format::packet::{
+    Envelope, Header, Message, NodeVersions, Ping, write_envelope, write_header,
+};
 use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::latency::{LatencyWindow, NodeLatency};
 use crate::membership::Membership;
@@ -27,6 +31,8 @@ struct Peer {
     address: String,
     last_received_tick: u64,
     is_connected: bool,
+    /// As of the last packet of the peer's current or refused process.
+    versions: Option<NodeVersions>,
     /// Set by the first accepted packet of the peer's current process.
     session: Option<Session>,
     /// The packet under construction for each lane; empty when there is none.
@@ -67,6 +73,7 @@ pub(crate) struct Peers {
     finished_packets: Vec<Output>,
     has_open_packets: bool,
     conditions: Conditions,
+    versions: NodeVersions,
 }
 
 impl Peers {
@@ -81,6 +88,48 @@ impl Peers {
             finished_packets: Vec::new(),
             has_open_packets: false,
             conditions: Conditions::empty(),
+            versions: NodeVersions {
+                active: config.version,
+                latest: Version::LATEST,
+            },
+        }
+    }
+
+    pub fn get_version(&self) -> Version {
+        self.versions.active
+    }
+
+    /// The versions of this node, or the last known ones of a peer.
+    pub fn get_versions(&self, node: NodeId) -> Option<NodeVersions> {
+        match node == self.config.node_id {
+            true => Some(self.versions),
+            false => self.peers.get(&node)?.versions,
+        }
+    }
+
+    /// Returns whether `version` is above that of this node, which then adopts it.
+    pub fn raise_version(&mut self, version: Version) -> bool {
+        let is_higher = version > self.versions.active;
+        if is_higher {
+            // Later messages need headers with the new version.
+            self.finish_packets();
+            self.versions.active = version;
+        }
+        is_higher
+    }
+
+    /// Notes the versions of a process whose packets are refused, unless its node has another process.
+    pub fn record_outdated_process(&mut self, header: &Header) {
+        if !self.is_reachable(header.sender)
+            && let Some(peer) = self.peers.get_mut(&header.sender)
+            && peer.versions.replace(header.versions) != Some(header.versions)
+        {
+            tracing::warn!(
+                peer = header.sender,
+                latest_version = %header.versions.latest,
+                cluster_version = %self.versions.active,
+                "refusing a peer that runs an earlier release; upgrade it"
+            );
         }
     }
 
@@ -302,6 +351,7 @@ impl Peers {
         }
         self.has_accepted_packet = true;
         (peer.last_received_tick, peer.is_connected) = (self.tick, true);
+        peer.versions = Some(header.versions);
         let is_new = peer.session.is_none();
         let session = peer.session.get_or_insert_default();
         session.adopted_version = session.adopted_version.max(header.table_version);
@@ -413,6 +463,7 @@ impl Peers {
             let has_table =
                 session.is_some_and(|session| session.acknowledged_version == self.table_version);
             let header = Header {
+                versions: self.versions,
                 sender,
                 address: &self.config.seeds[&sender],
                 incarnation: get_incarnation(sender),

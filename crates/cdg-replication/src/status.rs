@@ -1,5 +1,6 @@
 //! One node's view of the whole cluster.
 
+use cdg_wire::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -13,6 +14,9 @@ use crate::{Condition, Conditions, MemberState, NodeId, ShardId};
 pub struct ClusterStatus {
     pub cluster_id: [u8; 16],
     pub restore_id: u64,
+    /// See [`crate::Replication::get_version`].
+    #[serde(default)]
+    pub version: Version,
     /// See [`crate::Replication::get_timeline`].
     pub timeline: Option<u64>,
     /// Grows with each change of the membership. Nodes up to release 0.3 do not report it.
@@ -53,6 +57,11 @@ pub struct NodeStatus {
     pub zone: Option<String>,
     pub state: MemberState,
     pub is_reachable: bool,
+    /// The cluster version that the node writes. `None` if the node that answers has not heard from it, or
+    /// supports only version 3.
+    pub version: Option<Version>,
+    /// The latest version that the node's program supports, with the same meaning of `None`.
+    pub latest_version: Option<Version>,
     /// Empty for an unreachable node.
     pub conditions: Conditions,
     /// The members from which the node receives nothing.
@@ -112,6 +121,8 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
             address: member.address.clone(),
             state: member.state,
             is_reachable: context.peers.is_reachable(id),
+            version: (context.peers.get_versions(id)).map(|versions| versions.active),
+            latest_version: (context.peers.get_versions(id)).map(|versions| versions.latest),
             // The clients of release 0.3 cannot decode that condition, and need the status in an outage.
             conditions: context.peers.get_conditions(id) - Condition::BlockedRecovery,
             unreachable_peers: context.peers.list_unreachable_from(id, &context.membership),
@@ -147,6 +158,7 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
     ClusterStatus {
         cluster_id: context.config.cluster_id.to_le_bytes(),
         restore_id: context.config.restore_id,
+        version: context.get_version(),
         timeline: compute_timeline(context, groups),
         membership_index: Some(context.membership_index),
         last_node_id: context.membership.last_node_id,

@@ -216,8 +216,8 @@ impl NodeThread {
                 forwarder,
             } => {
                 self.outboxes.insert(connection, (outbox, 0));
+                (self.node).handle_connect(connection, identity, forwarder.hello.version);
                 self.forwarders.insert(Some(connection), forwarder);
-                self.node.handle_connect(connection, identity);
             }
             Event::Frames {
                 connection, frames, ..

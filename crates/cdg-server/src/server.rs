@@ -18,7 +18,9 @@ use crate::client::{Backend, ClientContext, serve_clients};
 use crate::config::{Config, MIB};
 use crate::counters::Counters;
 use crate::descriptors::{fit_descriptor_limit, reserve_segment_descriptors};
-use crate::forwarding::{Links, ProbeResponder, Prober, RequestForwarder, RoutePublisher, Routes};
+use crate::forwarding::{
+    ClientHello, Links, ProbeResponder, Prober, RequestForwarder, RoutePublisher, Routes,
+};
 use crate::http::{HttpContext, create_router, serve_http};
 use crate::inbox::{Event, Inbox};
 use crate::index::IndexService;
@@ -118,7 +120,7 @@ pub fn run_server(
             client_runtime.enter(),
             config.get_member_secrets().derive_node_token(),
         );
-        RequestForwarder::new(links.clone(), routes.clone(), &token)
+        RequestForwarder::new(links.clone(), routes.clone(), ClientHello::new(&token))
     });
     let redaction = RedactionService::start(
         config,

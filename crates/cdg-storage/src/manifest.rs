@@ -16,8 +16,9 @@
 //! which distinguishes a newer format from a damaged version byte.
 //!
 //! Version 1 lacks `start`, the sealed files and `scrub_number`. Its log and segments are valid in
-//! later versions, so its migration replaces only the manifest. Version 3 has the layout of version 2,
-//! whose release cannot decode the newer values.
+//! later versions, so its migration replaces only the manifest. Versions 3 and 4 have the layout of
+//! version 2. They keep out the releases that cannot decode the newer records and values: see
+//! [`crate::Storage::raise_format_version`].
 
 use std::sync::Arc;
 
@@ -32,12 +33,15 @@ use crate::segment::{Location, Segment, SegmentMetadata};
 use crate::store::{FrozenMemtable, LayoutMetadata, RangeTombstone, SealedFile};
 
 const MAGIC: [u8; 8] = *b"cdg-node";
-const FORMAT_VERSION: u8 = 3;
+/// The version of a new directory, and of one that an earlier release has written.
+pub(crate) const BASE_FORMAT_VERSION: u8 = 3;
+pub(crate) const LATEST_FORMAT_VERSION: u8 = 4;
 const MAX_LIST_LENGTH: usize = 1 << 24;
 /// Without this room, the fields after a large checkpoint would double the buffer.
 const RESERVED_LAYOUT_BYTES: usize = 1 << 20;
 
 pub(crate) struct Manifest {
+    pub version: u8,
     pub log_salt: u64,
     pub checkpoint: Checkpoint,
     pub layout: LayoutMetadata,
@@ -82,12 +86,12 @@ impl ManifestJob {
 }
 
 impl Manifest {
-    /// Replaces a manifest of an earlier version at once, so that its release no longer opens the directory.
+    /// Replaces a manifest below the base version at once, so that its release no longer opens the directory.
     pub fn read_from(directory: &Directory) -> error::Result<Self> {
         let bytes = directory.open_file(FileName::Manifest)?.read_all()?;
         let manifest = Self::decode(&bytes)
             .map_err(|error| StorageError::from_decode(FileName::Manifest, error))?;
-        if bytes[MAGIC.len()] != FORMAT_VERSION {
+        if bytes[MAGIC.len()] != manifest.version {
             manifest.write_to(directory)?;
         }
         Ok(manifest)
@@ -107,7 +111,7 @@ impl Manifest {
         let mut bytes = Vec::with_capacity(self.checkpoint.bytes.len() + RESERVED_LAYOUT_BYTES);
         bytes.extend_from_slice(&MAGIC);
         let output = &mut bytes;
-        output.push(FORMAT_VERSION);
+        output.push(self.version);
         output.extend_from_slice(&self.log_salt.to_le_bytes());
         write_varint(output, self.checkpoint.first_log_number);
         write_bytes(output, &self.checkpoint.bytes);
@@ -142,11 +146,11 @@ impl Manifest {
         if reader.read_array()? != MAGIC {
             return Err(DecodeError::Invalid("manifest magic number"));
         }
-        let is_format1 = match reader.read_u8()? {
-            1 => true,
-            2..=FORMAT_VERSION => false,
-            version => return Err(DecodeError::UnsupportedVersion(version)),
-        };
+        let version = reader.read_u8()?;
+        if !(1..=LATEST_FORMAT_VERSION).contains(&version) {
+            return Err(DecodeError::UnsupportedVersion(version));
+        }
+        let is_format1 = version == 1;
         let read_segment = if is_format1 {
             read_format1_segment
         } else {
@@ -186,6 +190,7 @@ impl Manifest {
         }
         reader.expect_end()?;
         Ok(Self {
+            version: version.max(BASE_FORMAT_VERSION),
             log_salt,
             checkpoint,
             layout,

@@ -20,7 +20,9 @@ use crate::file::{Directory, FileName};
 use crate::job::{Job, JobKind, JobResult, Task};
 use crate::key::ShardRange;
 use crate::log::{NextFile, NodeLog};
-use crate::manifest::{Checkpoint, Manifest, ManifestJob};
+use crate::manifest::{
+    BASE_FORMAT_VERSION, Checkpoint, LATEST_FORMAT_VERSION, Manifest, ManifestJob,
+};
 use crate::pacing::{LAYERS_PER_DOUBLING, WritePacer};
 use crate::segment::Segment;
 use crate::space::SpaceLevel;
@@ -40,6 +42,9 @@ pub struct Storage {
     directory: Directory,
     log: NodeLog,
     log_salt: u64,
+    /// The version of the next manifest.
+    format_version: u8,
+    durable_format_version: u8,
     store: SegmentStore,
     scrubber: Scrubber,
     compaction_pacer: WritePacer,
@@ -144,6 +149,7 @@ impl Storage {
         }
 
         let Manifest {
+            version,
             log_salt,
             checkpoint,
             layout,
@@ -163,6 +169,8 @@ impl Storage {
             directory,
             log,
             log_salt,
+            format_version: version,
+            durable_format_version: version,
             scrubber: Scrubber::new(config, &layout),
             compaction_pacer: WritePacer::default(),
             store: SegmentStore::new(layout, &config),
@@ -184,6 +192,21 @@ impl Storage {
 
     pub fn get_store(&mut self) -> &mut SegmentStore {
         &mut self.store
+    }
+
+    /// Returns the format version of the durable manifest.
+    pub fn get_format_version(&self) -> u8 {
+        self.durable_format_version
+    }
+
+    /// Allows records and values that need `version`. No record is written until the manifest has it, so a
+    /// release without that version refuses the directory, and never takes its content for damage.
+    pub fn raise_format_version(&mut self, version: u8) {
+        assert!(version <= LATEST_FORMAT_VERSION, "unknown format {version}");
+        if version > self.format_version {
+            self.format_version = version;
+            self.store.layout.mark_changed();
+        }
     }
 
     /// Queues `record` for the next group commit. `sequence` must increase with each call.
@@ -335,6 +358,7 @@ impl Storage {
                 return None;
             }
             let task = worker.failed_task.take().or_else(|| match kind {
+                JobKind::Log if self.durable_format_version < self.format_version => None,
                 JobKind::Log => self.log.poll_job().map(Task::Log),
                 JobKind::Flush => self.poll_flush_task().or_else(|| self.poll_manifest_task()),
                 JobKind::Compaction => self.poll_compaction_task(),
@@ -454,6 +478,7 @@ impl Storage {
         let pending = self.pending_checkpoint.as_ref();
         Some(Task::Manifest(ManifestJob {
             manifest: Manifest {
+                version: self.format_version,
                 log_salt: self.log_salt,
                 checkpoint: self.checkpoint.clone(),
                 layout,
@@ -503,6 +528,7 @@ impl Storage {
             Task::Flush(job) => self.complete_flush(job),
             Task::Manifest(job) => {
                 self.removing_file_count = 0;
+                self.durable_format_version = job.manifest.version;
                 let id = job.checkpoint_id?;
                 self.pending_checkpoint = None;
                 self.metrics.checkpoint_count += 1;
@@ -558,6 +584,7 @@ fn initialize_directory(directory: &Directory, config: &StorageConfig, salt: u64
     directory.sync_names()?;
     NodeLog::create_first_file(directory, config, salt, INITIAL_LOG_NUMBER)?;
     let manifest = Manifest {
+        version: BASE_FORMAT_VERSION,
         log_salt: salt,
         checkpoint: Checkpoint {
             bytes: Bytes::new(),

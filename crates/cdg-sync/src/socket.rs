@@ -5,7 +5,9 @@ use std::mem;
 
 use bytes::{Buf, BytesMut};
 use cdg_wire::negotiation::{ClusterHash, RESTART_MARKER};
-use cdg_wire::{ClientDecoder, ClientEncoder, ClientFrame, MAX_PIECE_BYTES, ServerFrame, mix_bits};
+use cdg_wire::{
+    ClientDecoder, ClientEncoder, ClientFrame, MAX_PIECE_BYTES, ServerFrame, Version, mix_bits,
+};
 
 use super::{Cause, ClientOutput, SocketId, SyncError};
 
@@ -124,6 +126,8 @@ pub struct Socket {
     /// Whether the server is a site node or an HTTP ingress, whose clients dial no other node.
     pub is_only_route: bool,
     pub cluster_hash: Option<ClusterHash>,
+    /// The negotiated version. Only the host of a session raises it.
+    pub version: Version,
     /// Whether the node has offered [`Self::restart`].
     pub is_restartable: bool,
     /// The error that closed the socket. It is reported after the buffered frames.
@@ -182,6 +186,7 @@ impl Socket {
             has_answered: false,
             host_hint: None,
             cluster_hash: None,
+            version: Version::V3,
             is_restartable: false,
             error: None,
             input: BytesMut::new(),
@@ -202,6 +207,7 @@ impl Socket {
         };
         socket.send_frame(&ClientFrame::Hello {
             token: transport.token.clone(),
+            version: Version::LATEST,
         });
         socket
     }
@@ -251,6 +257,7 @@ impl Socket {
             Relayed { host: None } => self.is_only_route = true,
             Relayed { host } => self.host_hint = host,
             ServerFrame::ClusterHash(hash) => self.cluster_hash = Some(hash),
+            ServerFrame::ClusterVersion(version) => self.version = version,
             frame => self.frames.push_back(frame),
         }
     }

@@ -11,10 +11,12 @@ use crate::framing::{
     write_str,
 };
 use crate::range::{read_actor, read_ranges, write_actor, write_ranges};
+use crate::version::{append_version, split_version};
 use crate::{
     BlobReceipt, ContentHash, Cursor, Delegation, Delivery, DeltaRanges, DownloadPosition,
     ExpectedCluster, MAX_FRAME_BYTES, MAX_HELLO_BYTES, MAX_OFFER_COUNT, MAX_PIECE_BYTES, PREFACE,
     PROTOCOL_VERSION, Refusal, Request, RunDigest, ThreadName, Upload, Uploaders, ValidUpload,
+    Version,
 };
 
 /// The decoder reports [`ClientFrame::Progress`] after this many bytes of an incomplete frame.
@@ -51,6 +53,8 @@ pub enum ClientFrame {
     /// The first frame. The node's driver authenticates it, and replies only to refuse.
     Hello {
         token: String,
+        /// The latest version that the client reads. A node that relays passes on its client's.
+        version: Version,
     },
     /// Follows Hello on a connection that a node has opened for a client. With `is_final` that node
     /// is a member, and the receiver forwards nothing further.
@@ -174,9 +178,9 @@ impl ClientEncoder {
         output: &mut Vec<u8>,
     ) -> Option<&'a Bytes> {
         match frame {
-            ClientFrame::Hello { token } => {
+            ClientFrame::Hello { token, version } => {
                 output.push(tag::HELLO);
-                write_str(output, token);
+                write_str(output, &append_version(token, *version));
             }
             ClientFrame::Open(request) => {
                 output.push(tag::OPEN);
@@ -369,9 +373,11 @@ impl ServerDecoder {
             )
         };
         let frame = match reader.read_u8()? {
-            tag::HELLO => ClientFrame::Hello {
-                token: reader.read_str()?.to_owned(),
-            },
+            tag::HELLO => {
+                let (token, version) = split_version(reader.read_str()?);
+                let token = token.to_owned();
+                ClientFrame::Hello { token, version }
+            }
             tag::OPEN => ClientFrame::Open(Box::new(OpenRequest {
                 thread: read_thread_name(reader)?,
                 cluster: ExpectedCluster::decode(reader)?,

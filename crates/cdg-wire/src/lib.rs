@@ -32,6 +32,7 @@ mod summary;
 pub mod timeline;
 mod upload;
 mod uploaders;
+mod version;
 
 pub use access::{
     ALL_PROJECTS, AccessRole, Identity, NODE_USER, compute_certificate_pin, split_token,
@@ -62,9 +63,11 @@ pub use upload::{
     ContentHash, Upload, ValidUpload, compute_content_hash, is_live_size, list_blobs,
 };
 pub use uploaders::{NameDecoder, UploaderRecord, Uploaders};
+pub use version::{CLUSTER_UPGRADE_STEP, Version};
 
 /// The first bytes from a client. They distinguish the protocol from HTTP and TLS.
 pub const PREFACE: &[u8; 3] = b"\xCDG\0";
+/// The lowest version that a client supports follows the preface. Its latest is in the Hello frame.
 pub const PROTOCOL_VERSION: u8 = 3;
 
 /// The largest frame from a client. Only lists of actors exceed a piece and its envelope.

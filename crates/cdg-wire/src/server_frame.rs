@@ -18,7 +18,7 @@ use crate::range::{read_ranges, write_ranges};
 use crate::uploaders::{NameDecoder, NameEncoder};
 use crate::{
     ClusterIdentity, Cursor, Delegation, DeltaRanges, ItemContent, ItemHeader, MAX_OFFER_COUNT,
-    MAX_SERVER_FRAME_BYTES, PartialItem, Refusal, Response, Restoration, Stream,
+    MAX_SERVER_FRAME_BYTES, PartialItem, Refusal, Response, Restoration, Stream, Version,
 };
 
 /// A smaller payload is cheaper to copy, and to relay for each client, than to refer to.
@@ -46,6 +46,7 @@ mod tag {
     pub const PROGRESS: u8 = 32;
     pub const RELAYED: u8 = 33;
     pub const CLUSTER_HASH: u8 = 34;
+    pub const CLUSTER_VERSION: u8 = 35;
     pub const PIECE: u8 = 18;
     pub const PIECE_STORED: u8 = 19;
     pub const TRANSCRIPT_OFFSET: u8 = 20;
@@ -169,6 +170,9 @@ pub enum ServerFrame {
     },
     /// Precedes authentication, so that a client can upload to its own cluster in its first flight.
     ClusterHash(ClusterHash),
+    /// The negotiated version of a session, if it is above 3. It precedes [`Self::Opened`], and is sent
+    /// again when it grows.
+    ClusterVersion(Version),
     /// Another replica reported a different state hash for the same key.
     StateHashMismatch,
     Response {
@@ -354,6 +358,9 @@ impl ServerEncoder {
                 output.push(tag::CLUSTER_HASH);
                 output.extend_from_slice(&hash.0);
             }
+            ServerFrame::ClusterVersion(version) => {
+                output.extend([tag::CLUSTER_VERSION, version.0])
+            }
             ServerFrame::Pong => output.push(tag::PONG),
             ServerFrame::StateHashMismatch => output.push(tag::STATE_HASH_MISMATCH),
             ServerFrame::Response { id, result } => {
@@ -493,6 +500,7 @@ impl ClientDecoder {
                 host: Some(reader.read_str()?.to_owned()).filter(|host| !host.is_empty()),
             },
             tag::CLUSTER_HASH => ServerFrame::ClusterHash(ClusterHash(reader.read_array()?)),
+            tag::CLUSTER_VERSION => ServerFrame::ClusterVersion(Version(reader.read_u8()?)),
             tag::PONG => ServerFrame::Pong,
             tag::STATE_HASH_MISMATCH => ServerFrame::StateHashMismatch,
             tag::RESPONSE => ServerFrame::Response {

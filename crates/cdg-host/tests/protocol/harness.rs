@@ -436,7 +436,7 @@ impl World {
             pipe.arrived_input.unsplit(pipe.input.split_to(byte_count));
             while let Some(frame) = pipe.decoder.decode_frame(&mut pipe.arrived_input).unwrap() {
                 match frame {
-                    ClientFrame::Hello { token } => {
+                    ClientFrame::Hello { token, version } => {
                         let (user, role) = token.split_once(':').unwrap();
                         let roles = [("project".to_owned(), role.parse().unwrap())].into();
                         host.handle_connect(
@@ -445,6 +445,7 @@ impl World {
                                 user: user.into(),
                                 roles,
                             }),
+                            version,
                         );
                     }
                     ClientFrame::Request { .. } if self.drops_requests => {}
@@ -516,6 +517,7 @@ impl World {
             &mut connection,
             ClientFrame::Hello {
                 token: token.into(),
+                version: cdg_wire::Version::LATEST,
             },
         );
         connection

@@ -55,6 +55,7 @@ fn list_client_frames() -> Vec<ClientFrame> {
     let mut frames = vec![
         ClientFrame::Hello {
             token: "secret".into(),
+            version: cdg_wire::Version::LATEST,
         },
         ClientFrame::Open(Box::new(OpenRequest {
             cluster: ExpectedCluster::Id(CLUSTER.id),

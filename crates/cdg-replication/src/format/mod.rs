@@ -13,5 +13,5 @@ pub(crate) mod record;
 
 pub(crate) use fields::ControlEntry;
 
-/// The first byte of every packet, record and checkpoint.
+/// The first byte of every record and checkpoint, and of every packet of cluster version 3.
 const VERSION: u8 = 2;

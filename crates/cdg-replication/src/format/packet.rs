@@ -7,12 +7,16 @@
 //!
 //! `identity` names the receiver. The header and the bodies list the fields of their types in
 //! declaration order. An optional value follows a flag, and a list follows its count.
+//!
+//! `version` is the sender's cluster version, but 2 stands for 3. The sender's latest version shares a
+//! field with its conditions, of which version 3 ignores the unknown bits.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
+use cdg_wire::Version;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 
 use super::VERSION;
@@ -44,8 +48,21 @@ const FORCE_RECOVER: u8 = 9;
 const PING: u8 = 10;
 const PONG: u8 = 11;
 
+/// The bits from here on hold the distance from version 3 to the sender's latest version.
+const LATEST_VERSION_SHIFT: u32 = 20;
+const _: () = assert!(Conditions::bit_width() <= LATEST_VERSION_SHIFT);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct NodeVersions {
+    /// The cluster version that the node writes.
+    pub active: Version,
+    /// The latest version that its program reads.
+    pub latest: Version,
+}
+
 /// See [`crate::peers`].
 pub(crate) struct Header<'a> {
+    pub versions: NodeVersions,
     pub sender: NodeId,
     pub address: &'a str,
     pub incarnation: Incarnation,
@@ -237,13 +254,18 @@ pub(crate) fn write_header(
     receiver: NodeId,
     header: &Header,
 ) {
-    output.push(VERSION);
+    output.push(match header.versions.active {
+        Version::V3 => VERSION,
+        version => version.0,
+    });
     write_identity(output, config, receiver);
     write_varint(output, header.sender);
     write_bytes(output, header.address.as_bytes());
     write_incarnation(output, header.incarnation);
     write_incarnation(output, header.receiver_incarnation);
-    write_varints(output, [header.conditions.as_u64(), header.adopted_version]);
+    let version_bits = u64::from(header.versions.latest.0 - Version::V3.0) << LATEST_VERSION_SHIFT;
+    let flags = header.conditions.as_u64() | version_bits;
+    write_varints(output, [flags, header.adopted_version]);
     write_varints(
         output,
         [header.table_version, header.incarnations.len() as u64],
@@ -332,11 +354,15 @@ pub(crate) struct PacketReader<'a> {
 impl<'a> PacketReader<'a> {
     pub fn open(config: &Config, packet: &'a Bytes) -> Result<(Header<'a>, Self), PacketError> {
         let mut reader = Reader::new(packet);
-        reader.expect_version(VERSION)?;
+        let version = match reader.read_u8()? {
+            VERSION => Version::V3,
+            number if (Version::V4..=Version::LATEST).contains(&Version(number)) => Version(number),
+            number => return Err(DecodeError::UnsupportedVersion(number).into()),
+        };
         if let Some(mismatch) = read_identity(&mut reader, config)? {
             return Err(PacketError::Mismatch(mismatch));
         }
-        let header = read_header(&mut reader)?;
+        let header = read_header(&mut reader, version)?;
         if header.sender == config.node_id {
             return Err(DecodeError::Invalid("sender has the node ID of the receiver").into());
         }
@@ -372,13 +398,23 @@ impl<'a> PacketReader<'a> {
     }
 }
 
-fn read_header<'a>(reader: &mut Reader<'a>) -> DecodeResult<Header<'a>> {
+fn read_header<'a>(reader: &mut Reader<'a>, active: Version) -> DecodeResult<Header<'a>> {
+    let (sender, address) = (read_node(reader)?, read_address(reader)?);
+    let (incarnation, receiver_incarnation) =
+        (read_incarnation(reader)?, read_incarnation(reader)?);
+    let flags = reader.read_varint()?;
+    let latest = Version(
+        Version::V3
+            .0
+            .saturating_add((flags >> LATEST_VERSION_SHIFT) as u8),
+    );
     Ok(Header {
-        sender: read_node(reader)?,
-        address: read_address(reader)?,
-        incarnation: read_incarnation(reader)?,
-        receiver_incarnation: read_incarnation(reader)?,
-        conditions: Conditions::from_u64_truncated(reader.read_varint()?),
+        versions: NodeVersions { active, latest },
+        sender,
+        address,
+        incarnation,
+        receiver_incarnation,
+        conditions: Conditions::from_u64_truncated(flags),
         adopted_version: reader.read_varint()?,
         table_version: reader.read_varint()?,
         incarnations: (0..read_bounded(reader, "incarnation count", MAX_PEER_COUNT as u64)?)

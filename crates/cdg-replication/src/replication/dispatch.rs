@@ -12,6 +12,9 @@ impl Replication {
     /// Handles a packet that a peer emitted in [`Output::Send`], on any lane.
     pub fn handle_packet(&mut self, packet: Bytes) -> Result<(), PacketError> {
         let (header, mut reader) = PacketReader::open(&self.context.config, &packet)?;
+        if !self.negotiate_version(&header) {
+            return Ok(());
+        }
         self.check_own_incarnation(header.receiver_incarnation);
         if self.is_superseded {
             return Ok(());

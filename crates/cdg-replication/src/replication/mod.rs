@@ -3,6 +3,7 @@
 mod catch_up;
 mod coordinator;
 mod dispatch;
+mod version;
 
 use std::mem;
 use std::time::Duration;

@@ -115,6 +115,11 @@ impl AdminClient {
         }
     }
 
+    /// See [`cdg_replication::Replication::finish_upgrade`].
+    pub fn finish_upgrade(&mut self) -> Result<ClusterStatus, SyncError> {
+        self.exchange_json(&AdminRequest::FinishUpgrade)
+    }
+
     /// See [`cdg_replication::Replication::force_recover`].
     pub fn force_recover(&mut self, command_id: u64) -> Result<(), SyncError> {
         self.exchange_json(&AdminRequest::ForceRecover { command_id })

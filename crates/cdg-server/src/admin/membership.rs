@@ -21,16 +21,43 @@ pub(super) async fn execute_membership_request(
     change: Option<MembershipChange>,
     expected_index: Option<u64>,
 ) -> Result<Option<ClusterStatus>, Refusal> {
-    let attempt = async {
+    poll_on_leader(inbox, move |node| {
+        poll_request(node, change.clone(), expected_index)
+    })
+    .await
+}
+
+pub(super) async fn finish_upgrade(inbox: &Inbox) -> Result<ClusterStatus, Refusal> {
+    poll_on_leader(inbox, |node| {
+        let result = node.get_replication().finish_upgrade();
+        result.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        Ok(match node.get_durable_version() == node.get_version() {
+            true => Poll::Ready(node.get_status()),
+            false => Poll::Pending,
+        })
+    })
+    .await
+}
+
+/// Calls `poll` repeatedly, once a quorum has confirmed that this node leads the membership group.
+async fn poll_on_leader<T: Send + 'static>(
+    inbox: &Inbox,
+    poll: impl Fn(&mut Node) -> Result<Poll<T>, Refusal> + Clone + Send + 'static,
+) -> Result<T, Refusal> {
+    let attempt = async move {
         let read_id = inbox.call_node(begin_read).await??;
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
-            let change = change.clone();
-            if let Poll::Ready(status) = inbox
-                .call_node(move |node| poll_request(node, read_id, change, expected_index))
-                .await??
+            let poll = poll.clone();
+            let poll_if_confirmed = move |node: &mut Node| match node
+                .get_replication()
+                .is_membership_read_confirmed(read_id)
             {
-                return Ok(status);
+                true => poll(node),
+                false => Ok(Poll::Pending),
+            };
+            if let Poll::Ready(result) = inbox.call_node(poll_if_confirmed).await?? {
+                return Ok(result);
             }
         }
     };
@@ -52,14 +79,10 @@ fn begin_read(node: &mut Node) -> Result<u64, Refusal> {
 
 fn poll_request(
     node: &mut Node,
-    read_id: u64,
     change: Option<MembershipChange>,
     expected_index: Option<u64>,
 ) -> Result<Poll<Option<ClusterStatus>>, Refusal> {
     let replication = node.get_replication();
-    if !replication.is_membership_read_confirmed(read_id) {
-        return Ok(Poll::Pending);
-    }
     if expected_index.is_some() && replication.get_status().membership_index != expected_index {
         return Ok(Poll::Ready(None));
     }

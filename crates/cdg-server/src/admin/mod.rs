@@ -53,6 +53,8 @@ pub(crate) enum AdminRequest {
         change: MembershipChange,
         membership_index: u64,
     },
+    /// Raises the cluster version, and returns the status once the membership leader has stored it.
+    FinishUpgrade,
     ForceRecover {
         command_id: u64,
     },

@@ -9,7 +9,7 @@ use cdg_wire::{ALL_PROJECTS, AccessRole, Identity, Refusal};
 use serde::Serialize;
 
 use super::client::INVALID_REQUEST_PREFIX;
-use super::membership::execute_membership_request;
+use super::membership::{execute_membership_request, finish_upgrade};
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
 use crate::TokenHash;
 use crate::forwarding::{Hop, ProbeResponder};
@@ -129,6 +129,10 @@ impl AdminService {
             }
             AdminRequest::ReadMembership => {
                 encode_json(execute_membership_request(&self.inbox, None, None).await?)
+            }
+            AdminRequest::FinishUpgrade => {
+                tracing::info!(user, "end of the upgrade requested");
+                encode_json(finish_upgrade(&self.inbox).await?)
             }
             AdminRequest::ForceRecover { command_id } => {
                 tracing::warn!(user, "forced recovery requested");

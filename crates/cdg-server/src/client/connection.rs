@@ -226,7 +226,7 @@ impl Connection {
         is_encrypted: bool,
     ) -> Result<Infallible, ReadError> {
         let context = &self.context;
-        let token = timeout(HANDSHAKE_TIMEOUT, reader.read_token())
+        let hello = timeout(HANDSHAKE_TIMEOUT, reader.read_hello())
             .await
             .unwrap_or(Err(ReadError::Closed))?;
         if context.tls.is_some() && !is_encrypted {
@@ -235,13 +235,14 @@ impl Connection {
         }
         let grant = match &context.backend {
             Backend::Member { authenticator, .. } => {
-                Box::pin(authenticator.authenticate(&token)).await?
+                Box::pin(authenticator.authenticate(&hello.token)).await?
             }
             // Members authorize all that a site node forwards.
             Backend::Site(upstream) => {
-                Box::pin(upstream.report_wait(&self.outbox, upstream.verify_token(&token))).await?;
+                Box::pin(upstream.report_wait(&self.outbox, upstream.verify_token(&hello.token)))
+                    .await?;
                 let is_admin =
-                    !self.is_admitted && Box::pin(upstream.has_admin_role(&token)).await?;
+                    !self.is_admitted && Box::pin(upstream.has_admin_role(&hello.token)).await?;
                 Grant::new_permanent(Arc::new(match is_admin {
                     true => Identity::new_admin(""),
                     false => Identity {
@@ -259,7 +260,7 @@ impl Connection {
             return Err(context.create_full_refusal().into());
         }
         let mut forwarder =
-            RequestForwarder::new(context.links.clone(), context.routes.clone(), &token);
+            RequestForwarder::new(context.links.clone(), context.routes.clone(), hello);
         forwarder.client_outbox = Some(self.outbox.clone());
         let client = Client {
             id: self.id,

@@ -18,6 +18,7 @@ use super::Outbox;
 use super::admission::AdmissionWindow;
 use crate::budget::ByteBudget;
 use crate::config::{Limits, MIB};
+use crate::forwarding::ClientHello;
 use crate::refusal::create_retry_refusal;
 use crate::transport::Stream;
 
@@ -111,11 +112,14 @@ impl FrameReader {
         }
     }
 
-    /// Returns the token of the first frame. Nothing after it is decoded before authentication.
-    pub async fn read_token(&mut self) -> Result<String, ReadError> {
+    /// Returns the first frame. Nothing after it is decoded before authentication.
+    pub async fn read_hello(&mut self) -> Result<ClientHello, ReadError> {
         loop {
             match self.decoder.decode_frame(&mut self.buffer)? {
-                Some(ClientFrame::Hello { token }) => return Ok(token),
+                Some(ClientFrame::Hello { token, version }) => {
+                    let token = token.into();
+                    return Ok(ClientHello { token, version });
+                }
                 Some(_) => {
                     return Err(Refusal::Invalid("the first frame must be Hello".to_owned()).into());
                 }

@@ -135,7 +135,7 @@ mod tests {
 
     use super::*;
     use crate::client::outbox::Outgoing;
-    use crate::forwarding::{Hop, Lane, Links, accept_streams};
+    use crate::forwarding::{ClientHello, Hop, Lane, Links, accept_streams};
     use crate::write_buffer::WriteBuffer;
 
     #[tokio::test]
@@ -191,7 +191,12 @@ mod tests {
         });
         let links = Links::new(None, Default::default());
         let connection = links
-            .open_connection(&address, Lane::Sessions, Hop::Final, "token")
+            .open_connection(
+                &address,
+                Lane::Sessions,
+                Hop::Final,
+                &ClientHello::new("token"),
+            )
             .await
             .unwrap();
         let outbox = Arc::<Outbox>::default();

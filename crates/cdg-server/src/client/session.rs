@@ -270,9 +270,9 @@ impl Client {
         thread: &ThreadName,
         follower: Option<Arc<str>>,
     ) -> Result<Option<Box<Relay>>, Refusal> {
-        let (context, token) = (&self.context, &self.forwarder.token);
+        let (context, hello) = (&self.context, &self.forwarder.hello);
         let (address, stream, host) = if let Backend::Site(upstream) = &context.backend {
-            let connection = upstream.connect_to_host(token, thread);
+            let connection = upstream.connect_to_host(hello, thread);
             let (address, stream) = upstream.report_wait(&self.outbox, connection).await?;
             (address, stream, None)
         } else {
@@ -291,7 +291,7 @@ impl Client {
             let open_stream = async {
                 let result = context
                     .links
-                    .open_connection(&next_address, Lane::Sessions, hop, token)
+                    .open_connection(&next_address, Lane::Sessions, hop, hello)
                     .await;
                 if result.is_err() {
                     tokio::time::sleep(FAILOVER_TIMEOUT).await;

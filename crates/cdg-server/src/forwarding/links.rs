@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use axum::http;
 use bytes::Bytes;
 use cdg_wire::negotiation::RELAY_PROTOCOL_NAME;
-use cdg_wire::{ClientFrame, Refusal};
+use cdg_wire::{ClientFrame, Refusal, Version};
 use h2::FlowControl;
 use h2::client::SendRequest;
 use rustc_hash::FxHashMap;
@@ -66,6 +66,23 @@ pub(crate) enum Hop {
     Detour,
     /// Not at all.
     Final,
+}
+
+/// The content of a Hello frame.
+#[derive(Clone)]
+pub(crate) struct ClientHello {
+    pub token: Arc<str>,
+    pub version: Version,
+}
+
+impl ClientHello {
+    /// For a connection whose frames only this node reads.
+    pub fn new(token: &str) -> Self {
+        Self {
+            token: token.into(),
+            version: Version::LATEST,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -130,16 +147,19 @@ impl Links {
         }
     }
 
-    /// Opens a client connection to the node at `address`, and authenticates it with `token`.
+    /// Opens a client connection to the node at `address`, and authenticates it as `client`.
     pub async fn open_connection(
         &self,
         address: &Arc<str>,
         lane: Lane,
         hop: Hop,
-        token: &str,
+        client: &ClientHello,
     ) -> Result<LinkConnection, Refusal> {
-        let (token, is_final) = (token.to_owned(), hop == Hop::Final);
-        let mut bytes = encode_frame(&ClientFrame::Hello { token });
+        let is_final = hop == Hop::Final;
+        let mut bytes = encode_frame(&ClientFrame::Hello {
+            token: client.token.to_string(),
+            version: client.version,
+        });
         let marker_count = 1 + usize::from(hop == Hop::Detour);
         bytes.extend(encode_frame(&ClientFrame::Relayed { is_final }).repeat(marker_count));
         let connection = async {

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::payloads::PayloadReceiver;
 use super::upstream::{create_admin_frame, create_route_refusal, exchange_frames};
-use super::{Hop, Lane, Links};
+use super::{ClientHello, Hop, Lane, Links};
 use crate::admin::AdminRequest;
 use crate::refusal::create_retry_refusal;
 
@@ -143,7 +143,12 @@ impl Members {
     ) -> Result<(Status, Arc<PayloadReceiver>), Refusal> {
         let mut stream = self
             .links
-            .open_connection(address, Lane::Sessions, Hop::Final, token)
+            .open_connection(
+                address,
+                Lane::Sessions,
+                Hop::Final,
+                &ClientHello::new(token),
+            )
             .await?;
         let status =
             match exchange_frames(&mut stream, &create_admin_frame(&AdminRequest::GetStatus)).await

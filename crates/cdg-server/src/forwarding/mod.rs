@@ -18,7 +18,7 @@ mod upstream;
 pub(crate) use activity::REPORT_INTERVAL;
 use cdg_wire::{ClientEncoder, ClientFrame};
 pub(crate) use input_meter::wait_for_excess_input;
-pub(crate) use links::{Hop, Lane, Links, accept_streams};
+pub(crate) use links::{ClientHello, Hop, Lane, Links, accept_streams};
 pub(crate) use payloads::{BlockReader, LinkConnection, PayloadSender};
 pub(crate) use probes::{ProbeResponder, Prober};
 pub(crate) use requests::RequestForwarder;

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use super::activity::LinkActivity;
-use super::{BlockReader, Hop, Lane, Links, Routes, encode_frame};
+use super::{BlockReader, ClientHello, Hop, Lane, Links, Routes, encode_frame};
 use crate::client::Outbox;
 use crate::refusal::create_retry_refusal;
 use crate::transport::Stream;
@@ -33,7 +33,7 @@ type QueuedRequest = (Request, Reply);
 pub(crate) struct RequestForwarder {
     pub links: Arc<Links>,
     pub routes: Routes,
-    pub token: Arc<str>,
+    pub hello: ClientHello,
     pub runtime: Handle,
     /// The client that is told of progress while its requests cross a slow link.
     pub client_outbox: Option<Arc<Outbox>>,
@@ -45,11 +45,11 @@ pub(crate) struct RequestForwarder {
 
 impl RequestForwarder {
     /// Connections will run on the current runtime.
-    pub fn new(links: Arc<Links>, routes: Routes, token: &str) -> Self {
+    pub fn new(links: Arc<Links>, routes: Routes, hello: ClientHello) -> Self {
         Self {
             links,
             routes,
-            token: token.into(),
+            hello,
             runtime: Handle::current(),
             client_outbox: None,
             queues: Mutex::default(),
@@ -117,10 +117,10 @@ impl RequestForwarder {
                     replies: Mutex::default(),
                     client_outbox: self.client_outbox.clone(),
                 };
-                let (links, routes, token) =
-                    (self.links.clone(), self.routes.clone(), self.token.clone());
+                let (links, routes, hello) =
+                    (self.links.clone(), self.routes.clone(), self.hello.clone());
                 self.runtime
-                    .spawn(connection.serve_requests(links, routes, token, requests));
+                    .spawn(connection.serve_requests(links, routes, hello, requests));
                 queue
             });
         let (reply, result) = oneshot::channel();
@@ -145,12 +145,12 @@ impl RequestConnection {
         self,
         links: Arc<Links>,
         routes: Routes,
-        token: Arc<str>,
+        hello: ClientHello,
         mut requests: mpsc::UnboundedReceiver<QueuedRequest>,
     ) {
         let exchange = async {
             let stream = links
-                .open_connection(&self.address, Lane::Requests, self.hop, &token)
+                .open_connection(&self.address, Lane::Requests, self.hop, &hello)
                 .await?;
             tokio::select! {
                 biased;

@@ -17,7 +17,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use super::members::Members;
-use super::{Hop, Lane, LinkConnection, Links, RequestForwarder, encode_frame};
+use super::{ClientHello, Hop, Lane, LinkConnection, Links, RequestForwarder, encode_frame};
 use crate::TokenHash;
 use crate::admin::AdminRequest;
 use crate::client::Outbox;
@@ -80,7 +80,9 @@ impl Upstream {
             time.elapsed() < CACHE_LIFETIME
         });
         if !self.accepted_tokens.lock().get(&hash).is_some_and(is_fresh) {
-            let (address, _) = self.ask_members(None, token, &ClientFrame::Ping).await?;
+            let (address, _) = self
+                .ask_members(None, &ClientHello::new(token), &ClientFrame::Ping)
+                .await?;
             self.members
                 .addresses
                 .lock()
@@ -95,7 +97,9 @@ impl Upstream {
 
     /// Returns whether a member lets `token` send a request that needs the admin role on all projects.
     pub async fn has_admin_role(&self, token: &str) -> Result<bool, Refusal> {
-        let (_, mut stream) = self.ask_members(None, token, &ClientFrame::Ping).await?;
+        let (_, mut stream) = self
+            .ask_members(None, &ClientHello::new(token), &ClientFrame::Ping)
+            .await?;
         let frame = create_admin_frame(&AdminRequest::ReadMembership);
         // A member checks the role before it redirects.
         Ok(matches!(
@@ -110,13 +114,13 @@ impl Upstream {
     /// Returns the address of the host of `thread` or of a member that relays to it, and a connection.
     pub async fn connect_to_host(
         &self,
-        token: &str,
+        hello: &ClientHello,
         thread: &ThreadName,
     ) -> Result<(Arc<str>, LinkConnection), Refusal> {
         let (shard, thread) = (get_thread_shard(thread, self.shard_count), thread.clone());
         let last_host = self.hosts.lock().get(&shard).cloned();
         let (address, stream) = self
-            .ask_members(last_host, token, &ClientFrame::Route { thread })
+            .ask_members(last_host, hello, &ClientFrame::Route { thread })
             .await?;
         self.hosts.lock().insert(shard, address.clone());
         self.members.add_address(&address);
@@ -135,10 +139,11 @@ impl Upstream {
             .first()
             .cloned()
             .ok_or_else(create_silence_refusal)?;
-        let result = match Box::pin(self.members.verify_member(&address, &forwarder.token)).await {
-            Ok(_) => forwarder.send_request(&address, request).await,
-            Err(refusal) => Err(refusal),
-        };
+        let result =
+            match Box::pin(self.members.verify_member(&address, &forwarder.hello.token)).await {
+                Ok(_) => forwarder.send_request(&address, request).await,
+                Err(refusal) => Err(refusal),
+            };
         if is_unavailable(&result) {
             self.members
                 .addresses
@@ -152,7 +157,7 @@ impl Upstream {
     async fn ask_members(
         &self,
         first: Option<Arc<str>>,
-        token: &str,
+        hello: &ClientHello,
         frame: &ClientFrame,
     ) -> Result<(Arc<str>, LinkConnection), Refusal> {
         let mut addresses = self.members.addresses.lock().clone();
@@ -161,7 +166,7 @@ impl Upstream {
         let mut last_refusal = create_silence_refusal();
         loop {
             attempts.extend(addresses.next().map(|address| {
-                timeout(ANSWER_TIMEOUT, self.follow_redirects(address, token, frame))
+                timeout(ANSWER_TIMEOUT, self.follow_redirects(address, hello, frame))
             }));
             match timeout(ATTEMPT_DELAY, attempts.next()).await {
                 Ok(Some(Ok(Err(refusal @ Refusal::Retry { .. })))) => last_refusal = refusal,
@@ -176,7 +181,7 @@ impl Upstream {
     async fn follow_redirects(
         &self,
         address: Arc<str>,
-        token: &str,
+        hello: &ClientHello,
         frame: &ClientFrame,
     ) -> Result<(Arc<str>, LinkConnection), Refusal> {
         let ask = |address, hop| {
@@ -184,7 +189,7 @@ impl Upstream {
                 self.members.clone(),
                 address,
                 hop,
-                token.to_owned(),
+                hello.clone(),
                 frame.clone(),
             )
         };
@@ -246,13 +251,13 @@ async fn ask_member(
     members: Arc<Members>,
     address: Arc<str>,
     hop: Hop,
-    token: String,
+    hello: ClientHello,
     frame: ClientFrame,
 ) -> Result<(Arc<str>, LinkConnection), Refusal> {
-    Box::pin(members.verify_member(&address, &token)).await?;
+    Box::pin(members.verify_member(&address, &hello.token)).await?;
     let mut stream = members
         .links
-        .open_connection(&address, Lane::Sessions, hop, &token)
+        .open_connection(&address, Lane::Sessions, hop, &hello)
         .await?;
     match exchange_frames(&mut stream, &frame).await {
         Some(ServerFrame::Refused(refusal)) => Err(refusal),

@@ -15,6 +15,7 @@ mod table;
 mod threads;
 mod token;
 mod up;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -67,6 +68,8 @@ pub enum ClusterCommand {
     ForceRecover(membership::RecoverArguments),
     /// Replace the cluster secret, in two rolling restarts
     RotateSecret(rotation::Arguments),
+    /// Show the progress of a rolling upgrade, or finish it
+    Upgrade(upgrade::Arguments),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -92,6 +95,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             ClusterCommand::RemoveNode(arguments) => membership::remove_node(arguments),
             ClusterCommand::ForceRecover(arguments) => membership::force_recovery(arguments),
             ClusterCommand::RotateSecret(arguments) => rotation::rotate_secret(arguments),
+            ClusterCommand::Upgrade(arguments) => upgrade::upgrade_cluster(arguments),
         },
     }?;
     Ok(ExitCode::SUCCESS)

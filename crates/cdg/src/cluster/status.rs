@@ -8,11 +8,12 @@ use cdg_node::{ClusterStatus, NodeId};
 use cdg_replication::{Conditions, MemberState};
 use cdg_server::ClusterId;
 use cdg_server::admin::AdminClient;
-use cdg_wire::{ThreadName, get_thread_shard};
+use cdg_wire::{ThreadName, Version, get_thread_shard};
 use serde::Serialize;
 
 use super::connection::ConnectionArguments;
 use super::table::print_table;
+use super::upgrade::describe_version;
 
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -35,6 +36,7 @@ pub struct Arguments {
 struct StatusReport<'a> {
     cluster_id: ClusterId,
     timeline: Option<String>,
+    version: Version,
     healthy: bool,
     writable: bool,
     balanced: bool,
@@ -52,6 +54,8 @@ struct NodeReport<'a> {
     zone: Option<&'a str>,
     state: MemberState,
     reachable: bool,
+    /// The latest cluster version that the node supports.
+    latest_version: Option<Version>,
     conditions: Conditions,
     /// The reachable nodes from which this one receives nothing.
     cut_off_from: Vec<NodeId>,
@@ -81,6 +85,9 @@ pub fn print_status(arguments: Arguments) -> Result<()> {
         println!("{}", serde_json::to_string(&report)?);
     } else {
         print_report(report, arguments.thread)?;
+        if status.version < Version::LATEST {
+            println!("\n{}", describe_version(&status));
+        }
     }
     ensure!(
         status.is_healthy || !arguments.check,
@@ -178,6 +185,7 @@ fn print_report(report: StatusReport, thread: Option<ThreadName>) -> Result<()> 
             .to_owned(),
             node.replica_count.to_string(),
             node.leader_count.to_string(),
+            (node.latest_version).map_or("-".to_owned(), |version| version.to_string()),
             node.format_problems(),
         ]
     });
@@ -190,6 +198,7 @@ fn print_report(report: StatusReport, thread: Option<ThreadName>) -> Result<()> 
             "REACHABLE",
             "REPLICAS",
             "HOSTED",
+            "VERSION",
             "PROBLEMS",
         ],
         rows,
@@ -246,6 +255,7 @@ fn create_report<'a>(status: &'a ClusterStatus, thread: Option<&ThreadName>) -> 
             .filter(is_reachable)
             .collect(),
         reachable: node.is_reachable,
+        latest_version: node.latest_version,
         replica_count: node.replica_count,
         leader_count: node.leader_count,
     });
@@ -262,6 +272,7 @@ fn create_report<'a>(status: &'a ClusterStatus, thread: Option<&ThreadName>) -> 
     StatusReport {
         cluster_id: ClusterId(status.cluster_id),
         timeline: status.timeline.map(|timeline| format!("{timeline:016x}")),
+        version: status.version,
         zone_conflict_count: status.zone_conflict_count,
         healthy: status.is_healthy,
         writable: status.is_writable,

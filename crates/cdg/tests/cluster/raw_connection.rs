@@ -33,7 +33,10 @@ impl RawConnection {
             decoder: ClientDecoder::default(),
             input: BytesMut::new(),
         };
-        connection.send_bytes(&encode_frame(ClientFrame::Hello { token }));
+        connection.send_bytes(&encode_frame(ClientFrame::Hello {
+            token,
+            version: cdg_wire::Version::LATEST,
+        }));
         connection
     }
 

@@ -138,8 +138,11 @@ impl Process {
             Input::Forward(origin, request) => {
                 let connection = environment.scheduler.allocate_id();
                 self.forward_origins.insert(connection, origin);
-                self.node
-                    .handle_connect(connection, Identity::new_admin("node").into());
+                self.node.handle_connect(
+                    connection,
+                    Identity::new_admin("node").into(),
+                    cdg_wire::Version::LATEST,
+                );
                 self.node
                     .handle_frame(connection, ClientFrame::Relayed { is_final: true });
                 self.node.handle_frame(
@@ -192,9 +195,12 @@ impl Process {
                     .expect("a client sent an invalid frame")
                 {
                     match frame {
-                        ClientFrame::Hello { token } => {
-                            self.node
-                                .handle_connect(connection, Arc::new(Identity::new_admin(token)));
+                        ClientFrame::Hello { token, version } => {
+                            self.node.handle_connect(
+                                connection,
+                                Arc::new(Identity::new_admin(token)),
+                                version,
+                            );
                         }
                         frame => self.node.handle_frame(connection, frame),
                     }
