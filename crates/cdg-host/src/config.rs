@@ -8,7 +8,7 @@ pub struct HostConfig {
     /// The secret keys that authenticate blob receipts.
     pub receipt_keys: ReceiptKeys,
     /// Reads the Unix time, which may jump. Without it, that is the monotonic time of
-    /// [`super::Host::handle_tick`].
+    /// [`crate::Host::handle_tick`].
     pub get_unix_ms: Option<fn() -> u64>,
     /// The size of the uncommitted writes at which uploads are refused with a retry delay. Bulk
     /// uploads are refused at three quarters of it, and one thread's uploads at half.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
-use super::ThreadId;
+use crate::ThreadId;
 
 /// Serves threads in round-robin order, and the items of each thread in arrival order. A storm
 /// therefore delays another thread as much as one session would.

@@ -22,11 +22,10 @@ use cdg_delta::binary::{Reader, write_bytes, write_varint};
 use cdg_delta::limits::check_limit;
 use cdg_delta::{BlobId, DecodeError};
 use cdg_wire::blobs::REMOVAL_ID_PREFIX;
-use cdg_wire::{ClusterId, FINGERPRINT_TEXT_BYTES, Refusal, ShardId, ThreadName};
+use cdg_wire::{ClusterId, ClusterIdentity, FINGERPRINT_TEXT_BYTES, Refusal, ShardId, ThreadName};
 use serde::{Deserialize, Serialize};
 
 use super::blobs::{read_removal_ids, write_removal_id};
-use super::{ConnectionId, Host};
 use crate::store::{ReadError, ShardReader, WriteBatch};
 
 const KEY_PREFIX: u8 = b'f';
@@ -416,74 +415,83 @@ impl FingerprintSet {
     }
 }
 
-impl Host {
-    /// Returns a job that builds the write which adds the fingerprint of `text`, for `thread` or else
-    /// for `project`, or removes all its fingerprints. The job also returns the revision that the write replaces.
-    pub(super) fn prepare_fingerprint(
-        &self,
-        connection: ConnectionId,
+/// A request to add the fingerprint of `text`, for `thread` or else for `project`, or to remove all
+/// its fingerprints.
+pub(crate) struct FingerprintChange {
+    pub project: String,
+    pub thread: Option<String>,
+    pub text: String,
+    pub is_active: bool,
+    pub user: Arc<str>,
+}
+
+impl FingerprintChange {
+    /// Returns the revision that the change replaces, and its write. `key` is the current receipt key.
+    pub fn build_write(
+        self,
+        reader: &mut dyn ShardReader,
         shard: ShardId,
-        project: String,
-        thread: Option<String>,
-        text: String,
-        is_active: bool,
-    ) -> impl FnOnce(&mut dyn ShardReader) -> Result<(u64, WriteBatch), Refusal> + use<> {
-        let (cluster, unix_ms) = (self.get_cluster(), self.get_unix_ms());
-        let user = self.connections[&connection].identity.user.clone();
-        let [key, _] = self.config.receipt_keys;
-        move |reader| {
-            let prefix = text
-                .as_bytes()
-                .first_chunk()
-                .filter(|_| FINGERPRINT_TEXT_BYTES.contains(&text.len()));
-            let prefix = prefix.ok_or_else(|| {
-                Refusal::Invalid(format!(
-                    "the text has {} bytes, outside {FINGERPRINT_TEXT_BYTES:?}",
-                    text.len()
-                ))
-            })?;
-            let prefix_code = match text.len() <= MAX_PREFIX_CODED_BYTES {
-                true => compute_prefix_code(*prefix),
-                false => list_rolling_codes(text.as_bytes(), text.len())
-                    .next()
-                    .expect("the text is one window"),
-            };
-            let cluster = cluster?;
-            let hash = compute_text_hash(&cluster.id, text.as_bytes());
-            let (stored, used_ids) = read_fingerprints(reader, shard, &project)?;
-            let of_text = || stored.iter().filter(|other| other.hash == hash);
-            let revision = of_text().map(|other| other.revision).max().unwrap_or(0);
-            let removed = of_text().filter(|other| !is_active && other.thread != thread);
-            let mut threads = Vec::from_iter(removed.map(|other| other.thread.clone()));
-            threads.push(thread);
-            let mut batch = WriteBatch::default();
-            for thread in threads {
-                let previous = of_text().find(|other| other.thread == thread);
-                let mut removal_ids = (previous.filter(|previous| previous.expiry_ms > 0))
-                    .map_or(Vec::new(), |previous| previous.list_removal_ids(&project));
-                let max_expiry_ms =
-                    (unix_ms + LIFETIME_MS).max(previous.map_or(0, |previous| previous.expiry_ms));
-                for id in removal_ids.extract_if(.., |_| !is_active) {
-                    write_removal_id(&mut batch, &project, set_max_expiry(id, max_expiry_ms));
-                }
-                let scope = build_scope(&project, thread.as_deref());
-                let id = select_removal_id(&key, cluster.timeline, &scope, &hash, &used_ids);
-                removal_ids.retain(|other| *other != id);
-                removal_ids.insert(0, id);
-                let fingerprint = Fingerprint {
-                    hash,
-                    thread,
-                    revision: revision.wrapping_add(1),
-                    byte_count: text.len(),
-                    prefix_code,
-                    expiry_ms: if is_active { unix_ms + LIFETIME_MS } else { 0 },
-                    user: user.clone(),
-                    is_ascii: text.is_ascii(),
-                    removal_ids,
-                };
-                fingerprint.write_record(&project, stored.clone(), unix_ms, &mut batch)?;
+        cluster: ClusterIdentity,
+        key: [u8; 32],
+        unix_ms: u64,
+    ) -> Result<(u64, WriteBatch), Refusal> {
+        let Self {
+            project,
+            thread,
+            text,
+            is_active,
+            user,
+        } = self;
+        let prefix = text
+            .as_bytes()
+            .first_chunk()
+            .filter(|_| FINGERPRINT_TEXT_BYTES.contains(&text.len()));
+        let prefix = prefix.ok_or_else(|| {
+            Refusal::Invalid(format!(
+                "the text has {} bytes, outside {FINGERPRINT_TEXT_BYTES:?}",
+                text.len()
+            ))
+        })?;
+        let prefix_code = match text.len() <= MAX_PREFIX_CODED_BYTES {
+            true => compute_prefix_code(*prefix),
+            false => list_rolling_codes(text.as_bytes(), text.len())
+                .next()
+                .expect("the text is one window"),
+        };
+        let hash = compute_text_hash(&cluster.id, text.as_bytes());
+        let (stored, used_ids) = read_fingerprints(reader, shard, &project)?;
+        let of_text = || stored.iter().filter(|other| other.hash == hash);
+        let revision = of_text().map(|other| other.revision).max().unwrap_or(0);
+        let removed = of_text().filter(|other| !is_active && other.thread != thread);
+        let mut threads = Vec::from_iter(removed.map(|other| other.thread.clone()));
+        threads.push(thread);
+        let mut batch = WriteBatch::default();
+        for thread in threads {
+            let previous = of_text().find(|other| other.thread == thread);
+            let mut removal_ids = (previous.filter(|previous| previous.expiry_ms > 0))
+                .map_or(Vec::new(), |previous| previous.list_removal_ids(&project));
+            let max_expiry_ms =
+                (unix_ms + LIFETIME_MS).max(previous.map_or(0, |previous| previous.expiry_ms));
+            for id in removal_ids.extract_if(.., |_| !is_active) {
+                write_removal_id(&mut batch, &project, set_max_expiry(id, max_expiry_ms));
             }
-            Ok((revision, batch))
+            let scope = build_scope(&project, thread.as_deref());
+            let id = select_removal_id(&key, cluster.timeline, &scope, &hash, &used_ids);
+            removal_ids.retain(|other| *other != id);
+            removal_ids.insert(0, id);
+            let fingerprint = Fingerprint {
+                hash,
+                thread,
+                revision: revision.wrapping_add(1),
+                byte_count: text.len(),
+                prefix_code,
+                expiry_ms: if is_active { unix_ms + LIFETIME_MS } else { 0 },
+                user: user.clone(),
+                is_ascii: text.is_ascii(),
+                removal_ids,
+            };
+            fingerprint.write_record(&project, stored.clone(), unix_ms, &mut batch)?;
         }
+        Ok((revision, batch))
     }
 }

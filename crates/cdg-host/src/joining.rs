@@ -1,87 +1,19 @@
 //! Joining: live edits leave one small entry each, and this rewrite merges them and their runs.
 //! Cursors count deltas and ignore boundaries, so all of them stay valid.
 
-use std::collections::VecDeque;
-
 use cdg_delta::limits::TARGET_CHUNK_BYTES;
 use cdg_delta::{Chunk, join_runs};
 use cdg_wire::{RunSummary, UploaderRecord, Uploaders, count_deltas};
-use rustc_hash::FxHashSet;
 
 use super::entry::{Entry, StoredChunk, is_joinable};
-use super::jobs::JobClass;
 use super::keys::ThreadKey;
 use super::log_reader::LogReader;
 use super::rewrite::LogWriter;
-use super::{Host, ThreadId};
 use crate::store::{ReadError, WriteBatch};
-
-/// A thread without sessions is joined at this fraction of the usual entry count.
-const IDLE_COUNT_DIVISOR: usize = 8;
-/// Joining pauses while the uncommitted writes exceed this fraction of their limit.
-const BUSY_PENDING_DIVISOR: usize = 64;
-
-#[derive(Default)]
-pub(super) struct JoinQueue {
-    order: VecDeque<ThreadId>,
-    members: FxHashSet<ThreadId>,
-}
-
-impl Host {
-    pub(super) fn schedule_join(&mut self, id: ThreadId) {
-        let thread = &self.threads[id];
-        let divisor = if thread.sessions.is_empty() {
-            IDLE_COUNT_DIVISOR
-        } else {
-            1
-        };
-        if thread.index.unjoined_count as usize > (self.config.join_entry_count / divisor).max(1)
-            && self.join_queue.members.insert(id)
-        {
-            self.join_queue.order.push_back(id);
-        }
-    }
-
-    /// Starts at most one join, which bounds the share of the node that joins take.
-    pub(super) fn start_join(&mut self) {
-        if !self.has_bulk_capacity()
-            || self.pending_bytes > self.config.max_pending_bytes / BUSY_PENDING_DIVISOR
-        {
-            return;
-        }
-        while let Some(id) = self.join_queue.order.pop_front() {
-            self.join_queue.members.remove(&id);
-            // The end of a running rewrite, or the next upload, schedules the thread again.
-            let Some(thread) = self
-                .threads
-                .get_mut(id)
-                .filter(|thread| !thread.rewrite.is_running)
-                .filter(|thread| !self.shards_without_space.contains(&thread.shard))
-            else {
-                continue;
-            };
-            let (offset, max_count) = (thread.index.joined_offset, self.config.join_entry_count);
-            let run = move |log: &mut LogReader<'_>, writer: &mut LogWriter| {
-                Ok(join_entries(log, writer, offset, max_count)?)
-            };
-            return self.start_rewrite(id, JobClass::Decode, run, move |host, result| {
-                let index = &mut host.threads[id].index;
-                // Joining is optional, so entries that cannot be read are left as they are.
-                let (end_offset, entry_count) = result.unwrap_or((index.committed.offset, 0));
-                index.joined_offset = end_offset;
-                index.unjoined_count = match end_offset < index.committed.offset {
-                    true => index.unjoined_count.saturating_sub(entry_count as u64),
-                    false => 0,
-                };
-                host.cache.remove_small_entries(id, offset..end_offset);
-            });
-        }
-    }
-}
 
 /// Skips the entries at `offset` that cannot be joined, and joins the next ones that can. Returns the
 /// end offset and the number of the entries that need no further joining.
-fn join_entries(
+pub(crate) fn join_entries(
     log: &mut LogReader<'_>,
     writer: &mut LogWriter,
     mut offset: u64,

@@ -5,7 +5,6 @@
 
 use cdg_wire::{RunSummary, ShardId, ThreadName};
 
-use super::commit::write_new_entry;
 use super::index::LogIndex;
 use super::items::{ItemState, write_item_erasure};
 use super::keys::{ThreadKey, parse_thread_name};
@@ -13,6 +12,7 @@ use super::loading::read_records;
 use super::log_reader::LogReader;
 use super::migration::has_format_1_entries;
 use super::redaction_records::{erases_blob, write_redaction_record};
+use super::rewrite::write_new_entry;
 use crate::store::{ReadError, ShardReader, WriteBatch};
 
 /// Returns the thread of `key` if it is the record of an entry of redactions.

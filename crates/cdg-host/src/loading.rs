@@ -1,4 +1,4 @@
-//! Loading a thread from its shard, on first use or because it has unfinished background work.
+//! Reads what a host keeps in memory for a thread.
 
 use std::collections::BTreeMap;
 
@@ -14,13 +14,10 @@ use super::deletion::{create_deletion_refusal, read_first_actors};
 use super::entry::{Content, ItemNumber};
 use super::index::LogIndex;
 use super::items::ItemState;
-use super::jobs::JobClass;
-use super::keys::{ThreadKey, WORK_BOUNDS, parse_thread_name};
+use super::keys::{ThreadKey, WORK_BOUNDS};
 use super::log_reader::LogReader;
 use super::migration::has_format_1_entries;
 use super::redaction_records::Redactions;
-use super::thread::Thread;
-use super::{Host, ThreadId};
 use crate::store::{ReadError, ShardReader, WriteBatch};
 
 /// The small keys of a thread.
@@ -28,10 +25,10 @@ use crate::store::{ReadError, ShardReader, WriteBatch};
 pub(super) struct Records {
     pub redactions: Redactions,
     pub items: Vec<(ItemNumber, ItemState)>,
-    missing_transcripts: BTreeMap<u64, DeltaRanges>,
-    restorations: BTreeMap<u64, Restoration>,
-    state_hashes: BTreeMap<u8, StateHashReport>,
-    summary: Option<ThreadSummary>,
+    pub missing_transcripts: BTreeMap<u64, DeltaRanges>,
+    pub restorations: BTreeMap<u64, Restoration>,
+    pub state_hashes: BTreeMap<u8, StateHashReport>,
+    pub summary: Option<ThreadSummary>,
     pub blob_erasure_offsets: Vec<u64>,
 }
 
@@ -90,7 +87,7 @@ pub(super) fn read_records(log: &mut LogReader<'_>) -> Result<Records, ReadError
 }
 
 /// Returns no index if the thread must be migrated first. A follower gets an empty one.
-fn read_thread(
+pub(crate) fn read_thread(
     log: &mut LogReader<'_>,
     is_leader: bool,
 ) -> Result<(Option<LogIndex>, Records), Refusal> {
@@ -150,131 +147,23 @@ fn mark_unreferenced_items(
     Ok(())
 }
 
-impl Host {
-    /// Returns the thread `name`, and starts to load it if it is not in memory.
-    pub(super) fn find_or_load_thread(
-        &mut self,
-        shard: ShardId,
-        name: &ThreadName,
-    ) -> Result<ThreadId, Refusal> {
-        if let Some(id) = self.threads.find_id(shard, name) {
-            return Ok(id);
-        }
-        if self.shards[shard as usize].deleted_threads.contains(name) {
-            return Err(Refusal::Retry {
-                delay_ms: 0,
-                reason: format!("the deletion of thread {name} is not committed yet"),
-            });
-        }
-        let id = self.threads.insert(Thread::new(shard, name.clone()));
-        self.load_thread(id);
-        Ok(id)
-    }
-
-    pub(super) fn load_thread(&mut self, id: ThreadId) {
-        let shard = self.threads[id].shard as usize;
-        let is_leader = self.shards[shard].is_leader;
-        let run = move |log: &mut LogReader<'_>| read_thread(log, is_leader);
-        self.spawn_log_job(id, JobClass::Read, run, move |host, result| match result {
-            Ok((Some(index), records)) => host.install_thread(id, index, records, is_leader),
-            Ok((None, records)) if is_leader => {
-                host.threads[id].items.skip_numbers(&records.items);
-                host.migrate_thread(id);
-            }
-            Ok((None, _)) => host.unload_thread(id, &host.shards[shard].create_redirect()),
-            Err(refusal) => host.unload_thread(id, &refusal),
-        });
-    }
-
-    fn install_thread(
-        &mut self,
-        id: ThreadId,
-        index: LogIndex,
-        mut records: Records,
-        is_leader: bool,
-    ) {
-        let thread = &mut self.threads[id];
-        let mut cleanup = records.truncate(&thread.name, index.end.offset);
-        for (offset, record) in records.restorations {
-            thread.restorations.replace_record(offset, Some(record));
-        }
-        (thread.index, thread.redactions) = (index, records.redactions);
-        (thread.missing_transcripts, thread.state_hashes) =
-            (records.missing_transcripts, records.state_hashes);
-        let continuations = thread.load_continuations.take();
-        if is_leader {
-            // The previous host may have stopped before it recorded the log's size.
-            let lacks_size = (records.summary.as_ref())
-                .is_some_and(|summary| summary.byte_count < thread.index.end_position);
-            thread.catalog = records.summary.map(Into::into);
-            if let Some(record) = thread.catalog.as_mut().filter(|_| lacks_size) {
-                record.record_migration(&mut cleanup, thread.index.end_position, 0);
-            }
-            thread.rewrite.has_redaction_work = true;
-            self.install_items(id, records.items, &mut cleanup);
-            if !cleanup.operations.is_empty() {
-                self.propose_write(id, cleanup, None);
-            }
-            self.start_next_rewrite(id);
-            for offset in records.blob_erasure_offsets {
-                self.start_blob_erasure(id, offset);
-            }
-        }
-        for continuation in continuations.into_iter().flatten() {
-            continuation(self);
-        }
-        self.release_thread(id);
-        self.start_migration_steps();
-    }
-
-    pub(super) fn release_thread(&mut self, id: ThreadId) {
-        self.threads
-            .release_thread(id, self.config.thread_cache_bytes);
-    }
-
-    /// Removes a thread from memory, and closes its sessions with `refusal`. It must have no
-    /// proposed writes, unless it is deleted or its shard's leadership is lost.
-    pub(super) fn unload_thread(&mut self, id: ThreadId, refusal: &Refusal) {
-        self.cache.remove_thread(id);
-        for connection in self
-            .threads
-            .remove(id)
-            .into_iter()
-            .flat_map(|thread| thread.sessions)
-        {
-            self.refuse_connection(connection, refusal.clone());
-        }
-    }
-
-    /// Loads the threads, from the key `start` on, whose work an earlier host left unfinished.
-    pub(super) fn resume_background_work(&mut self, shard: ShardId, start: Vec<u8>) {
-        let run = move |reader: &mut dyn ShardReader| {
-            let mut keys = Vec::new();
-            let result = reader.scan(
-                shard,
-                WORK_BOUNDS.0.max(&start),
-                WORK_BOUNDS.1,
-                &mut |key, _| {
-                    keys.push(key.to_vec());
-                    keys.len() < MAX_ITEM_COUNT
-                },
-            );
-            // After a failed read the node stops leading, and the next host repeats the scan.
-            result.map_or(Vec::new(), |()| keys)
-        };
-        self.spawn_job(shard, None, JobClass::Read, run, move |host, keys| {
-            if !host.shards[shard as usize].is_leader {
-                return;
-            }
-            for name in keys.iter().filter_map(|key| parse_thread_name(key)) {
-                // The only error is a deletion, which ends the thread's work.
-                let _ = host.find_or_load_thread(shard, &name);
-            }
-            if let Some(last_key) = keys.get(MAX_ITEM_COUNT - 1) {
-                host.resume_background_work(shard, [last_key, &[0][..]].concat());
-            }
-        });
-    }
+/// Lists the first [`MAX_ITEM_COUNT`] keys, from `start` on, that record unfinished background work.
+pub(crate) fn list_work_keys(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+    start: &[u8],
+) -> Result<Vec<Vec<u8>>, ReadError> {
+    let mut keys = Vec::new();
+    reader.scan(
+        shard,
+        WORK_BOUNDS.0.max(start),
+        WORK_BOUNDS.1,
+        &mut |key, _| {
+            keys.push(key.to_vec());
+            keys.len() < MAX_ITEM_COUNT
+        },
+    )?;
+    Ok(keys)
 }
 
 /// Reads the chunks of the committed log of `thread` in order, as a download would receive them.

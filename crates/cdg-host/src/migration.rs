@@ -25,14 +25,13 @@ use cdg_wire::{
 use rustc_hash::FxHashMap;
 
 use super::catalog::{CatalogRecord, ThreadStatus, read_status};
+use super::disk_headroom::DiskHeadroom;
 use super::entry::StoredChunk;
 use super::index::LogIndex;
-use super::jobs::JobClass;
 use super::keys::{ThreadKey, build_thread_key};
 use super::log_reader::LogReader;
 use super::redaction_records::write_redaction_record;
 use super::rewrite::LogWriter;
-use super::{DiskHeadroom, Host, ThreadId};
 use crate::store::{ReadError, WriteBatch};
 
 const CHECKPOINT_KIND: u8 = b'c';
@@ -58,30 +57,8 @@ pub(super) fn write_format_1_erasure(batch: &mut WriteBatch, thread: &ThreadName
     batch.purge = true;
 }
 
-impl Host {
-    /// Runs one step for a loading thread, then loads it again.
-    pub(super) fn start_migration_step(&mut self, id: ThreadId) {
-        let (max_bytes, headroom) = (self.config.rewrite_step_bytes, self.disk_headroom);
-        let run = move |log: &mut LogReader<'_>, writer: &mut LogWriter| {
-            Ok(migrate_entries(log, writer, max_bytes, headroom)?)
-        };
-        self.start_rewrite(
-            id,
-            JobClass::Decode,
-            run,
-            move |host, result| match result {
-                Ok(byte_count) => {
-                    host.migrations.copied_bytes += byte_count;
-                    host.load_thread(id)
-                }
-                Err(refusal) => host.unload_thread(id, &refusal),
-            },
-        );
-    }
-}
-
 /// Returns the stored size of the migrated entries.
-fn migrate_entries(
+pub(crate) fn migrate_entries(
     log: &mut LogReader<'_>,
     writer: &mut LogWriter,
     max_bytes: usize,

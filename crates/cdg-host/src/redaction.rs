@@ -4,7 +4,6 @@
 //! read applies them, and a rewrite applies them to the stored entries in bounded steps. A range
 //! whose delta is not in the log yet stays pending until that delta arrives.
 
-use bytes::Bytes;
 use cdg_delta::TextRange;
 use cdg_delta::limits::TARGET_CHUNK_BYTES;
 use cdg_graph::{ActorId, DeltaId};
@@ -12,53 +11,12 @@ use cdg_wire::{DeltaRange, ShardId};
 
 use super::entry::{ENTRY_OVERHEAD_BYTES, Entry};
 use super::index::LogIndex;
-use super::jobs::JobClass;
-use super::keys::{ThreadKey, WORK_BOUNDS, parse_thread_name};
+use super::keys::{WORK_BOUNDS, parse_thread_name};
 use super::loading::read_records;
 use super::log_reader::{Locator, LogReader};
-use super::migration::write_format_1_erasure;
 use super::redaction_records::Redactions;
 use super::rewrite::LogWriter;
-use super::{Host, ThreadId};
 use crate::store::{ReadError, ShardReader, WriteBatch};
-
-impl Host {
-    /// Starts to rewrite some of the entries that pending ranges name, if there are any.
-    pub(super) fn start_redaction_step(&mut self, id: ThreadId) {
-        let thread = &self.threads[id];
-        let targets = thread.redactions.list_targets(&thread.index);
-        if targets.is_empty() {
-            return;
-        }
-        let (locator, end_offset) = (
-            thread.index.create_locator(targets),
-            thread.index.committed.offset,
-        );
-        let max_bytes = self.config.rewrite_step_bytes;
-        let run = move |log: &mut LogReader<'_>, writer: &mut LogWriter| {
-            Ok(rewrite_entries(log, writer, &locator, max_bytes)?)
-        };
-        self.start_rewrite(id, JobClass::Large, run, move |host, result| {
-            // After an error the ranges stay pending, and the next load of the thread tries again.
-            let Ok(rewritten) = result else {
-                return;
-            };
-            let (thread, mut batch) = (&mut host.threads[id], WriteBatch::default());
-            thread.rewrite.has_redaction_work = !rewritten.is_empty();
-            for offset in thread.redactions.remove_ranges(&rewritten, end_offset) {
-                batch.put(
-                    ThreadKey::Redaction.build(&thread.name, offset),
-                    Bytes::new(),
-                );
-                batch.delete(ThreadKey::Redaction.build_work_key(&thread.name, offset));
-            }
-            if !batch.operations.is_empty() {
-                write_format_1_erasure(&mut batch, &thread.name);
-                host.propose_write(id, batch, None);
-            }
-        });
-    }
-}
 
 /// Counts the threads of `shard` whose committed redactions have not erased all stored text or blobs.
 pub fn count_unfinished_redactions(
@@ -87,7 +45,7 @@ pub fn count_unfinished_redactions(
 
 /// Applies all pending ranges to the entries of `locator`, until their decoded size reaches
 /// `max_bytes`. Returns the deltas of the entries that it has covered, in ascending order.
-fn rewrite_entries(
+pub(crate) fn rewrite_entries(
     log: &mut LogReader<'_>,
     writer: &mut LogWriter,
     locator: &Locator,

@@ -1,4 +1,4 @@
-//! Rewrites: jobs that replace stored entries. Joins, redactions, fills and migration are rewrites.
+//! Rewrites: jobs that replace stored entries. Joins, redactions, transcript backfills and migration are rewrites.
 //!
 //! A thread runs one at a time, from its read until its last commit, so none undoes another. A
 //! rewrite's writes are small and each leaves a valid log, so another host can start it again.
@@ -6,27 +6,13 @@
 use std::collections::VecDeque;
 
 use cdg_delta::Chunk;
-use cdg_wire::{Refusal, ThreadName};
+use cdg_wire::{Restoration, ThreadName, write_ranges};
 
 use super::entry::{Content, Entry, ItemNumber};
 use super::items::{ItemState, write_item_erasure};
-use super::jobs::JobClass;
 use super::keys::{ThreadKey, build_piece_key};
 use super::log_reader::LogReader;
-use super::{Continuation, Host, ThreadId};
 use crate::store::{ReadError, WriteBatch};
-
-/// The number of pieces that a rewrite proposes before it waits for their commit.
-const WINDOW_PIECE_COUNT: usize = 4;
-
-#[derive(Default)]
-pub(super) struct RewriteState {
-    pub is_running: bool,
-    /// Whether a redaction may name a stored entry that it has not rewritten.
-    pub has_redaction_work: bool,
-    /// Each starts the rewrite of one fill.
-    pub waiting_fills: VecDeque<Continuation>,
-}
 
 /// Collects the writes of a rewrite, inside its job.
 pub(super) struct LogWriter {
@@ -37,6 +23,16 @@ pub(super) struct LogWriter {
 }
 
 impl LogWriter {
+    /// The items that the writer creates are numbered from `first_number`.
+    pub fn new(name: ThreadName, piece_bytes: usize, first_number: ItemNumber) -> Self {
+        Self {
+            name,
+            piece_bytes,
+            next_number: first_number,
+            batches: VecDeque::new(),
+        }
+    }
+
     /// Moves the chunk of `entry` into pieces if it is large. They take effect with `batch`.
     pub fn write_pieces(&mut self, entry: &mut Entry, batch: &mut WriteBatch) {
         let bytes = match &entry.chunk.content {
@@ -111,71 +107,29 @@ impl LogWriter {
     }
 }
 
-impl Host {
-    /// Starts the thread's next redaction step or fill, unless a rewrite is running.
-    pub(super) fn start_next_rewrite(&mut self, id: ThreadId) {
-        while let Some(state) = self.threads.get_mut(id).map(|thread| &mut thread.rewrite)
-            && !state.is_running
-        {
-            if std::mem::take(&mut state.has_redaction_work) {
-                self.start_redaction_step(id);
-            } else if let Some(start_fill) = state.waiting_fills.pop_front() {
-                start_fill(self);
-            } else {
-                return self.schedule_join(id);
-            }
-        }
-    }
+/// Adds to `batch` a new `entry` and its records.
+pub(super) fn write_new_entry(batch: &mut WriteBatch, thread: &ThreadName, entry: &Entry) {
+    batch.put(
+        ThreadKey::Entry.build(thread, entry.end.offset),
+        entry.encode(),
+    );
+    write_entry_records(batch, thread, entry);
+}
 
-    /// Runs the job `run`, commits its writes, and passes its result to `complete`. No rewrite of the
-    /// thread may be running. After an error nothing is written.
-    pub(super) fn start_rewrite<T: Send + 'static>(
-        &mut self,
-        id: ThreadId,
-        class: JobClass,
-        run: impl FnOnce(&mut LogReader<'_>, &mut LogWriter) -> Result<T, Refusal> + Send + 'static,
-        complete: impl FnOnce(&mut Host, Result<T, Refusal>) + Send + 'static,
-    ) {
-        self.threads.mark_active(id);
-        let thread = &mut self.threads[id];
-        thread.rewrite.is_running = true;
-        let mut writer = LogWriter {
-            name: thread.name.clone(),
-            piece_bytes: self.config.piece_bytes,
-            next_number: thread.items.reserve_numbers(),
-            batches: VecDeque::new(),
-        };
-        let run = move |log: &mut LogReader<'_>| match run(log, &mut writer) {
-            Ok(value) => (Ok(value), writer.batches),
-            Err(refusal) => (Err(refusal), VecDeque::new()),
-        };
-        self.spawn_log_job(id, class, run, move |host, (result, batches)| {
-            let finish = move |host: &mut Host| {
-                host.threads[id].rewrite.is_running = false;
-                complete(host, result);
-                host.start_next_rewrite(id);
-                host.release_thread(id);
-            };
-            host.propose_in_windows(id, batches, Box::new(finish));
-        });
+/// Adds to `batch` those of [`ThreadKey::ENTRY_RECORDS`] that `entry` has.
+pub(super) fn write_entry_records(batch: &mut WriteBatch, thread: &ThreadName, entry: &Entry) {
+    if let Some(record) = Restoration::new(&entry.ranges, &entry.uploaders) {
+        batch.put(
+            ThreadKey::Restoration.build(thread, entry.start.offset),
+            record.encode(),
+        );
     }
-
-    fn propose_in_windows(
-        &mut self,
-        id: ThreadId,
-        mut batches: VecDeque<WriteBatch>,
-        finish: Continuation,
-    ) {
-        if batches.is_empty() {
-            return finish(self);
-        }
-        let mut byte_count = 0;
-        while byte_count < WINDOW_PIECE_COUNT * self.config.piece_bytes
-            && let Some(batch) = batches.pop_front()
-        {
-            byte_count += batch.get_byte_count();
-            self.propose_write(id, batch, None);
-        }
-        self.run_after_commit(id, move |host| host.propose_in_windows(id, batches, finish));
+    if !entry.chunk.has_transcript {
+        let mut value = Vec::new();
+        write_ranges(&mut value, &entry.ranges);
+        batch.put(
+            ThreadKey::MissingTranscript.build(thread, entry.start.offset),
+            value,
+        );
     }
 }

@@ -57,7 +57,7 @@ impl HostWorkers {
             .map(|worker| (worker, host.poll_jobs(worker)))
             .find(|(_, jobs)| !jobs.is_empty())?;
         self.0[usize::from(worker)] = true;
-        let snapshots = Vec::from_iter(jobs.iter().map(|job| create_snapshot(job.shard)));
+        let snapshots = Vec::from_iter(jobs.iter().map(|job| create_snapshot(job.get_shard())));
         Some(HostBatch {
             worker,
             jobs: jobs.into_iter().zip(snapshots).collect(),

@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use cdg_wire::{BlobOperation, BlobRedaction, BlobResult, Refusal, ShardId, ThreadName};
 
-use super::Requester;
-use crate::jobs::JobClass;
+use super::{BlobEvent, BlobJobOutput, BlobService, Requester};
+use crate::ConnectionId;
+use crate::context::Context;
+use crate::jobs::{BACKGROUND_QUEUE, Job, JobClass};
 use crate::keys::ThreadKey;
 use crate::log_reader::LogReader;
 use crate::store::{ReadError, ShardReader, WriteBatch};
-use crate::{ConnectionId, Host, ThreadId};
 
 const RETRY_DELAY_MS: u64 = 250;
 
@@ -34,17 +35,24 @@ pub(super) struct Erasure {
     barriers: Vec<(ConnectionId, u64)>,
 }
 
-/// Returns the uploader of the entry at `offset`, and the operations that erase its blobs.
-fn read_operations(
-    log: &mut LogReader<'_>,
-    offset: u64,
-) -> Result<(Option<Arc<str>>, Vec<BlobOperation>), ReadError> {
+#[derive(Default)]
+pub(crate) struct ErasureOperations {
+    /// The uploader of the entry of redactions.
+    user: Option<Arc<str>>,
+    operations: Vec<BlobOperation>,
+}
+
+/// Reads the operations that erase the blobs of the entry at `offset`.
+fn read_operations(log: &mut LogReader<'_>, offset: u64) -> Result<ErasureOperations, ReadError> {
     let entry = log.read_entry(offset)?;
     let record = entry.uploaders.list_records(&entry.ranges).pop();
     let user = record.map(|(_, record)| record.restored_by.unwrap_or(record.user));
     let headers = log.read_stored_chunk(&entry)?.decode_structure()?;
     let redactions = headers.iter().flat_map(BlobRedaction::from_header);
-    Ok((user, redactions.map(Into::into).collect()))
+    Ok(ErasureOperations {
+        user,
+        operations: redactions.map(Into::into).collect(),
+    })
 }
 
 /// Delays the deletion of `thread` while `is_erasing`, because it would remove the work key and its entry.
@@ -74,25 +82,21 @@ pub(crate) fn check_stored_erasures(
     delay_deletion(thread, has_key)
 }
 
-impl Host {
+impl BlobService {
     /// Refuses for now if an erasure of `thread` is running.
     pub(crate) fn check_running_erasures(&self, thread: &ThreadName) -> Result<(), Refusal> {
-        let mut erasures = self.blobs.erasures.values();
+        let mut erasures = self.erasures.values();
         delay_deletion(thread, erasures.any(|erasure| erasure.thread == *thread))
     }
 
     /// Starts to erase the blobs of the committed entry of redactions at `offset`, if it names any.
-    pub(crate) fn start_blob_erasure(&mut self, thread: ThreadId, offset: u64) {
-        let (shard, thread) = (
-            self.threads[thread].shard,
-            self.threads[thread].name.clone(),
-        );
-        let mut running = self.blobs.erasures.values();
+    pub(crate) fn start_erasure(&mut self, shard: ShardId, thread: ThreadName, offset: u64) {
+        let mut running = self.erasures.values();
         if running.any(|erasure| erasure.offset == offset && erasure.thread == thread) {
             return;
         }
-        self.blobs.last_id += 1;
-        let id = self.blobs.last_id;
+        self.last_id += 1;
+        let id = self.last_id;
         let erasure = Erasure {
             shard,
             thread: thread.clone(),
@@ -102,57 +106,77 @@ impl Host {
             retry_ms: None,
             barriers: Vec::new(),
         };
-        self.blobs.erasures.insert(id, erasure);
-        let run = move |reader: &mut dyn ShardReader| {
-            read_operations(&mut LogReader::new(reader, shard, &thread), offset)
-        };
-        self.spawn_job(shard, None, JobClass::Read, run, move |host, result| {
-            // After a failed read the node stops leading, and the next host finds the work key.
-            let erasure = host.get_erasure(id);
-            (erasure.user, erasure.operations) = result.unwrap_or_default();
-            match erasure.operations.is_empty() {
-                true => host.finish_erasure(id),
-                false => host.send_erasure(id),
-            }
-        });
+        self.erasures.insert(id, erasure);
+        self.spawn_job(Job::new(
+            shard,
+            BACKGROUND_QUEUE,
+            JobClass::Read,
+            move |reader| {
+                let log = &mut LogReader::new(reader, shard, &thread);
+                BlobJobOutput::ErasureRead(id, read_operations(log, offset))
+            },
+        ));
+    }
+
+    pub(super) fn continue_erasure(
+        &mut self,
+        context: &mut Context,
+        id: u64,
+        read: ErasureOperations,
+    ) {
+        let erasure = self.get_erasure(id);
+        (erasure.user, erasure.operations) = (read.user, read.operations);
+        match erasure.operations.is_empty() {
+            true => self.finish_erasure(id),
+            false => self.send_erasure(context, id),
+        }
     }
 
     /// Keeps the barrier `id` while a redaction by its session's user has blobs left to erase, so that
     /// a successful sync includes them. Returns whether it does.
-    pub(crate) fn defer_barrier(&mut self, connection: ConnectionId, id: u64) -> bool {
-        let state = &self.connections[&connection];
-        let thread = (state.session.as_ref()).map(|session| &self.threads[session.thread].name);
-        let erasure = self.blobs.erasures.values_mut().find(|erasure| {
-            Some(&erasure.thread) == thread
+    pub(crate) fn defer_barrier(
+        &mut self,
+        context: &Context,
+        thread: &ThreadName,
+        connection: ConnectionId,
+        id: u64,
+    ) -> bool {
+        let state = &context.connections[&connection];
+        let erasure = self.erasures.values_mut().find(|erasure| {
+            erasure.thread == *thread
                 && (erasure.user.as_ref()).is_none_or(|user| *user == state.identity.user)
         });
         // The answer to a barrier also completes the earlier ones of its connection.
         erasure.is_some_and(|erasure| {
             let barriers = &mut erasure.barriers;
-            barriers
-                .retain(|(other, _)| *other != connection && self.connections.contains_key(other));
+            barriers.retain(|(other, _)| *other != connection && context.is_open(*other));
             barriers.push((connection, id));
             true
         })
     }
 
-    pub(super) fn retry_erasures(&mut self) {
-        let erasures = self.blobs.erasures.iter_mut();
+    pub(super) fn retry_erasures(&mut self, context: &mut Context) {
+        let erasures = self.erasures.iter_mut();
         let due_ids = erasures.filter_map(|(&id, erasure)| {
             erasure
                 .retry_ms
-                .take_if(|retry_ms| *retry_ms <= self.now_ms)
+                .take_if(|retry_ms| *retry_ms <= context.now_ms)
                 .and(Some(id))
         });
         for id in Vec::from_iter(due_ids) {
-            self.send_erasure(id);
+            self.send_erasure(context, id);
         }
     }
 
-    pub(super) fn handle_erasure_results(&mut self, id: u64, results: &[BlobResult]) {
-        let (retry_ms, mut results) = (self.now_ms + RETRY_DELAY_MS, results.iter());
+    pub(super) fn handle_erasure_results(
+        &mut self,
+        context: &mut Context,
+        id: u64,
+        results: &[BlobResult],
+    ) {
+        let (retry_ms, mut results) = (context.now_ms + RETRY_DELAY_MS, results.iter());
         let shard = self.get_erasure(id).shard;
-        if !self.shards[shard as usize].is_leader {
+        if !context.shards[shard].is_leader {
             return self.finish_erasure(id);
         }
         let erasure = self.get_erasure(id);
@@ -163,30 +187,28 @@ impl Host {
         }
         let mut batch = WriteBatch::default();
         batch.delete(ThreadKey::BlobErasure.build_work_key(&erasure.thread, erasure.offset));
-        self.propose_maintenance_batch(shard, batch);
+        self.propose_maintenance_batch(context, shard, batch);
         self.finish_erasure(id);
     }
 
-    fn send_erasure(&mut self, id: u64) {
+    fn send_erasure(&mut self, context: &mut Context, id: u64) {
         let erasure = self.get_erasure(id);
         let (project, operations) = (
             erasure.thread.get_project().into(),
             erasure.operations.clone(),
         );
-        self.start_blob_request(Requester::Erasure(id), project, operations);
+        self.start_request(context, Requester::Erasure(id), project, operations);
     }
 
     fn finish_erasure(&mut self, id: u64) {
-        let erasure = self.blobs.erasures.remove(&id);
+        let erasure = self.erasures.remove(&id);
         for (connection, id) in erasure.expect("an erasure ends once").barriers {
-            self.continue_session(connection, |host| host.answer_barrier(connection, id));
+            self.events
+                .push_back(BlobEvent::BarrierReleased { connection, id });
         }
     }
 
     fn get_erasure(&mut self, id: u64) -> &mut Erasure {
-        self.blobs
-            .erasures
-            .get_mut(&id)
-            .expect("the erasure is running")
+        self.erasures.get_mut(&id).expect("the erasure is running")
     }
 }

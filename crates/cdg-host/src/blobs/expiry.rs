@@ -6,10 +6,10 @@ use std::sync::Arc;
 use cdg_delta::BlobId;
 use cdg_wire::{BlobOperation, ShardId};
 
-use super::Requester;
 use super::storage::{UNFINISHED_BOUNDS, parse_hash_key};
-use crate::Host;
-use crate::jobs::JobClass;
+use super::{BlobJobOutput, BlobService, Requester};
+use crate::context::Context;
+use crate::jobs::{BACKGROUND_QUEUE, Job, JobClass};
 use crate::store::{ReadError, ShardReader};
 
 /// An unfinished blob is discarded if it has gained no piece between two scans.
@@ -17,7 +17,7 @@ const SCAN_INTERVAL_MS: u64 = 6 * 3_600_000;
 const MAX_SCANNED_BLOB_COUNT: usize = 256;
 
 /// The piece count of each unfinished blob, by project.
-pub(super) type UnfinishedBlobs = BTreeMap<(Arc<str>, BlobId), u32>;
+pub(crate) type UnfinishedBlobs = BTreeMap<(Arc<str>, BlobId), u32>;
 
 fn list_unfinished_blobs(
     reader: &mut dyn ShardReader,
@@ -37,35 +37,47 @@ fn list_unfinished_blobs(
     Ok(blobs)
 }
 
-impl Host {
-    pub(super) fn expire_unfinished_blobs(&mut self) {
-        if self.now_ms < self.blobs.last_scan_ms + SCAN_INTERVAL_MS {
+impl BlobService {
+    pub(super) fn expire_unfinished_blobs(&mut self, context: &mut Context) {
+        if context.now_ms < self.last_scan_ms + SCAN_INTERVAL_MS {
             return;
         }
-        self.blobs.last_scan_ms = self.now_ms;
-        for shard in 0..self.config.shard_count {
-            if !self.shards[shard as usize].is_leader {
+        self.last_scan_ms = context.now_ms;
+        for shard in 0..context.config.shard_count {
+            if !context.shards[shard].is_leader {
                 continue;
             }
-            let run = move |reader: &mut dyn ShardReader| {
-                list_unfinished_blobs(reader, shard).unwrap_or_default()
-            };
-            self.spawn_job(shard, None, JobClass::Decode, run, move |host, current| {
-                let previous = std::mem::replace(
-                    &mut host.shards[shard as usize].blobs.unfinished,
-                    current.clone(),
-                );
-                for ((project, id), _) in previous
-                    .into_iter()
-                    .filter(|(blob, count)| current.get(blob) == Some(count))
-                {
-                    host.start_blob_request(
-                        Requester::Expiry,
-                        project,
-                        vec![BlobOperation::Discard { id }],
-                    );
-                }
-            });
+            self.spawn_job(Job::new(
+                shard,
+                BACKGROUND_QUEUE,
+                JobClass::Decode,
+                move |reader| {
+                    let blobs = list_unfinished_blobs(reader, shard).unwrap_or_default();
+                    BlobJobOutput::UnfinishedBlobs(shard, blobs)
+                },
+            ));
+        }
+    }
+
+    /// Discards the blobs that have the same piece count in `current` as in the previous scan.
+    pub(super) fn discard_stale_blobs(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        current: UnfinishedBlobs,
+    ) {
+        let previous =
+            std::mem::replace(&mut self.shards[shard as usize].unfinished, current.clone());
+        for ((project, id), _) in previous
+            .into_iter()
+            .filter(|(blob, count)| current.get(blob) == Some(count))
+        {
+            self.start_request(
+                context,
+                Requester::Expiry,
+                project,
+                vec![BlobOperation::Discard { id }],
+            );
         }
     }
 }

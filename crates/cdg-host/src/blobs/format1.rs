@@ -21,15 +21,16 @@ use cdg_wire::{
     BlobOperation, BlobRedaction, BlobResult, MAX_ITEM_COUNT, MAX_PIECE_BYTES, ShardId,
 };
 
-use super::Requester;
-use crate::jobs::JobClass;
+use super::{BlobJobOutput, BlobService, Requester};
+use crate::context::Context;
+use crate::disk_headroom::DiskHeadroom;
+use crate::jobs::{BACKGROUND_QUEUE, Job, JobClass};
 use crate::store::{ReadError, ShardReader, WriteBatch};
-use crate::{DiskHeadroom, Host};
 
 const STEP_BYTES: usize = 4 << 20;
 const RETRY_DELAY_MS: u64 = 200;
 
-struct Step {
+pub(crate) struct Step {
     shard: ShardId,
     project: Arc<str>,
     requests: VecDeque<Vec<BlobOperation>>,
@@ -144,27 +145,30 @@ fn convert_blob(id: BlobId, value: &Bytes) -> Result<Vec<BlobOperation>, DecodeE
         .collect())
 }
 
-impl Host {
+impl BlobService {
     /// Starts the next job, request or write. Only one runs on a node, which bounds the memory.
-    pub(super) fn continue_blob_migration(&mut self) {
-        let (may_start_step, headroom) = (self.may_start_migration_step(), self.disk_headroom);
-        let migration = &mut self.blobs.migration;
-        if migration.is_running || self.now_ms < migration.retry_ms {
+    pub(super) fn continue_migration(&mut self, context: &mut Context) {
+        let (may_start_step, headroom) = (
+            context.admission.may_start_migration_step(),
+            context.admission.get_disk_headroom(),
+        );
+        let migration = &mut self.migration;
+        if migration.is_running || context.now_ms < migration.retry_ms {
             return;
         }
         migration.is_running = true;
         if let Some(step) = migration
             .step
             .as_mut()
-            .filter(|step| self.shards[step.shard as usize].is_leader)
+            .filter(|step| context.shards[step.shard].is_leader)
         {
             if let Some(operations) = step.requests.front().cloned() {
                 let project = step.project.clone();
-                return self.start_blob_request(Requester::Migration, project, operations);
+                return self.start_request(context, Requester::Migration, project, operations);
             }
             if let (shard, Some(cleanup)) = (step.shard, step.cleanup.take()) {
-                self.migrations.copied_bytes += step.byte_count;
-                return self.propose_maintenance_batch(shard, cleanup);
+                context.admission.record_migrated_bytes(step.byte_count);
+                return self.propose_maintenance_batch(context, shard, cleanup);
             }
         }
         migration
@@ -172,7 +176,7 @@ impl Host {
             .extend(migration.step.take().map(|step| step.shard));
         migration
             .shards
-            .retain(|&shard| self.shards[shard as usize].is_leader);
+            .retain(|&shard| context.shards[shard].is_leader);
         let Some(shard) = may_start_step
             .then(|| migration.shards.pop_first())
             .flatten()
@@ -180,29 +184,48 @@ impl Host {
             migration.is_running = false;
             return;
         };
-        let run = move |reader: &mut dyn ShardReader| read_step(reader, shard, headroom);
-        let epoch = self.shards[shard as usize].leadership_epoch;
-        self.spawn_job(shard, None, JobClass::Large, run, move |host, step| {
-            let migration = &mut host.blobs.migration;
-            // After a loss of leadership, the job may have read a partial replica.
-            match step
-                .ok()
-                .filter(|_| host.shards[shard as usize].leadership_epoch == epoch)
-            {
-                Some(step) => migration.step = step,
-                None => {
-                    migration.shards.insert(shard);
-                    migration.retry_ms = host.now_ms + RETRY_DELAY_MS;
+        let leadership_epoch = context.shards[shard].leadership_epoch;
+        self.spawn_job(Job::new(
+            shard,
+            BACKGROUND_QUEUE,
+            JobClass::Large,
+            move |reader| {
+                let step = read_step(reader, shard, headroom);
+                BlobJobOutput::MigrationStep {
+                    shard,
+                    leadership_epoch,
+                    step,
                 }
+            },
+        ));
+    }
+
+    /// `step` is `None` if its read must be repeated, and `Some(None)` if `shard` has no step left.
+    pub(super) fn handle_migration_step(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        step: Option<Option<Step>>,
+    ) {
+        let migration = &mut self.migration;
+        match step {
+            Some(step) => migration.step = step,
+            None => {
+                migration.shards.insert(shard);
+                migration.retry_ms = context.now_ms + RETRY_DELAY_MS;
             }
-            migration.is_running = false;
-            host.continue_blob_migration();
-        });
+        }
+        migration.is_running = false;
+        self.continue_migration(context);
     }
 
     /// Keeps the operations of the current request that have not succeeded.
-    pub(super) fn handle_migration_results(&mut self, results: &[BlobResult]) {
-        let migration = &mut self.blobs.migration;
+    pub(super) fn handle_migration_results(
+        &mut self,
+        context: &mut Context,
+        results: &[BlobResult],
+    ) {
+        let migration = &mut self.migration;
         migration.is_running = false;
         if results.iter().any(|result| {
             matches!(
@@ -210,7 +233,7 @@ impl Host {
                 BlobResult::Unavailable(_) | BlobResult::Missing { .. }
             )
         }) {
-            migration.retry_ms = self.now_ms + RETRY_DELAY_MS;
+            migration.retry_ms = context.now_ms + RETRY_DELAY_MS;
         }
         if let Some(step) = &mut migration.step
             && let Some(operations) = step.requests.front_mut()
@@ -233,6 +256,6 @@ impl Host {
                 (step.requests, step.cleanup) = (VecDeque::new(), None);
             }
         }
-        self.continue_blob_migration();
+        self.continue_migration(context);
     }
 }

@@ -21,17 +21,43 @@ use cdg_wire::{
 };
 use rustc_hash::FxHashMap;
 
-use self::erasures::Erasures;
 pub(super) use self::erasures::check_stored_erasures;
+use self::erasures::{ErasureOperations, Erasures};
 use self::expiry::UnfinishedBlobs;
-use self::format1::Migration;
-use self::storage::BlobScope;
+use self::format1::{Migration, Step};
+use self::storage::{BlobOutcome, BlobScope};
 pub use self::storage::{StoredBlob, is_blob_erasure_key, read_next_blobs};
 pub(super) use self::storage::{read_removal_ids, write_removal_id};
-use super::completion::Completion;
-use super::jobs::{JobClass, get_request_queue};
-use super::{ConnectionId, Host, HostOutput};
-use crate::store::{ShardReader, WriteBatch};
+use crate::ConnectionId;
+use crate::context::Context;
+use crate::jobs::{BACKGROUND_QUEUE, Job, JobClass, get_request_queue};
+use crate::outbox::HostOutput;
+use crate::shards::{Completion, ConfirmedRead};
+use crate::store::{ReadError, WriteBatch};
+
+pub(crate) enum BlobEvent {
+    RunJob(Job<BlobJobOutput>),
+    /// The erasure that the barrier `id` has waited for has ended.
+    BarrierReleased {
+        connection: ConnectionId,
+        id: u64,
+    },
+}
+
+pub(crate) enum BlobJobOutput {
+    Task {
+        shard: ShardId,
+        id: u64,
+        outcome: Result<BlobOutcome, Refusal>,
+    },
+    UnfinishedBlobs(ShardId, UnfinishedBlobs),
+    ErasureRead(u64, Result<ErasureOperations, ReadError>),
+    MigrationStep {
+        shard: ShardId,
+        leadership_epoch: u64,
+        step: Result<Option<Step>, ReadError>,
+    },
+}
 
 pub fn get_blob_shard(id: &BlobId, shard_count: u32) -> ShardId {
     get_blob_shard_key(id) % shard_count
@@ -103,10 +129,53 @@ pub(super) struct BlobService {
     migration: Migration,
     erasures: Erasures,
     last_scan_ms: u64,
-    detour: Option<String>,
+    /// The member that gets the operations of shards whose leader this node does not know.
+    pub indirect_route: Option<String>,
+    /// Indexed by shard.
+    shards: Vec<ShardBlobs>,
+    events: VecDeque<BlobEvent>,
 }
 
 impl BlobService {
+    pub fn new(shard_count: u32) -> Self {
+        Self {
+            shards: (0..shard_count).map(|_| ShardBlobs::default()).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<BlobEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn handle_job_output(&mut self, context: &mut Context, output: BlobJobOutput) {
+        match output {
+            BlobJobOutput::Task { shard, id, outcome } => {
+                self.propose_task(context, shard, id, outcome)
+            }
+            BlobJobOutput::UnfinishedBlobs(shard, blobs) => {
+                self.discard_stale_blobs(context, shard, blobs)
+            }
+            // After a failed read the node stops leading, and the next host finds the work key.
+            BlobJobOutput::ErasureRead(id, result) => {
+                self.continue_erasure(context, id, result.unwrap_or_default())
+            }
+            BlobJobOutput::MigrationStep {
+                shard,
+                leadership_epoch,
+                step,
+            } => {
+                // After a loss of leadership, the job may have read a partial replica.
+                let is_current = context.shards[shard].leadership_epoch == leadership_epoch;
+                self.handle_migration_step(context, shard, step.ok().filter(|_| is_current));
+            }
+        }
+    }
+
+    fn spawn_job(&mut self, job: Job<BlobJobOutput>) {
+        self.events.push_back(BlobEvent::RunJob(job));
+    }
+
     fn add_request(&mut self, requester: Requester, operation_count: usize) -> u64 {
         self.last_id += 1;
         let results = vec![BlobResult::Done; operation_count];
@@ -135,7 +204,7 @@ impl BlobService {
 /// What the leader of a shard keeps for its blobs. Writes pass a first-in, first-out read-write lock,
 /// which each holds from its reads to its commit.
 #[derive(Default)]
-pub(super) struct ShardBlobs {
+struct ShardBlobs {
     waiting_writes: VecDeque<u64>,
     running_write_count: usize,
     is_exclusive: bool,
@@ -182,20 +251,16 @@ fn list_shards(
     shard..shard + 1
 }
 
-impl Host {
-    /// Sets the member that gets the blob operations of shards whose leader this node does not know.
-    pub fn set_detour(&mut self, address: Option<String>) {
-        self.blobs.detour = address;
-    }
-
-    pub(super) fn handle_blob_request(
+impl BlobService {
+    pub fn handle_request(
         &mut self,
+        context: &mut Context,
         connection: ConnectionId,
         id: u64,
         project: Arc<str>,
         operations: Vec<BlobOperation>,
     ) {
-        let state = &self.connections[&connection];
+        let state = &context.connections[&connection];
         let is_write = operations.iter().any(BlobOperation::is_write);
         let role = if is_write {
             AccessRole::Write
@@ -210,13 +275,14 @@ impl Host {
             is_administrator: state.identity.has_role(&project, AccessRole::Admin),
         };
         match state.identity.check_role(&project, role) {
-            Ok(()) => self.start_blob_request(requester, project, operations),
-            Err(refusal) => self.answer_request(connection, id, Err(refusal)),
+            Ok(()) => self.start_request(context, requester, project, operations),
+            Err(refusal) => context.answer_request(connection, id, Err(refusal)),
         }
     }
 
-    fn start_blob_request(
+    fn start_request(
         &mut self,
+        context: &mut Context,
         requester: Requester,
         project: Arc<str>,
         operations: Vec<BlobOperation>,
@@ -230,8 +296,8 @@ impl Host {
             _ => (None, true),
         };
         let (request, shard_count) = (
-            self.blobs.add_request(requester, operations.len()),
-            self.config.shard_count,
+            self.add_request(requester, operations.len()),
+            context.config.shard_count,
         );
         let create_task = || Task {
             request,
@@ -242,10 +308,11 @@ impl Host {
         for (index, mut operation) in operations.into_iter().enumerate() {
             for shard in list_shards(&operation, &project, shard_count) {
                 let (state, access) = (
-                    &self.shards[shard as usize],
+                    &context.shards[shard],
                     get_access(&operation, shard, shard_count),
                 );
-                let destination = match state.route.leader.as_ref().or(self.blobs.detour.as_ref()) {
+                let destination = match state.route.leader.as_ref().or(self.indirect_route.as_ref())
+                {
                     _ if state.is_leader => Destination::Local {
                         shard,
                         exclusive_index: (access == Access::Exclusive).then_some(index),
@@ -266,23 +333,31 @@ impl Host {
             }
         }
         // This task ends last, so that the request stays pending while the others start.
-        let last_task = self.blobs.add_task(unroutable);
+        let last_task = self.add_task(unroutable);
         for (destination, task) in tasks {
             match destination {
-                Destination::Local { shard, .. } => self.start_local_task(shard, task),
-                Destination::Remote(address) => self.forward_task(&address, connection, task),
+                Destination::Local { shard, .. } => self.start_local_task(context, shard, task),
+                Destination::Remote(address) => {
+                    self.forward_task(context, &address, connection, task)
+                }
             }
         }
-        self.fail_blob_task(last_task, "the shard of a blob has no leader");
+        self.fail_task(context, last_task, "the shard of a blob has no leader");
     }
 
-    fn forward_task(&mut self, address: &str, connection: Option<ConnectionId>, mut task: Task) {
+    fn forward_task(
+        &mut self,
+        context: &mut Context,
+        address: &str,
+        connection: Option<ConnectionId>,
+        mut task: Task,
+    ) {
         let mut remaining = task.operations.into_iter();
         while !task.indexes.is_empty() {
             let operations = collect_batch(MAX_PIECE_BYTES, || remaining.next());
             let indexes = task.indexes.drain(..operations.len()).collect();
-            self.outbox.outputs.push_back(HostOutput::Forward {
-                id: self.blobs.add_task(Task {
+            context.outbox.outputs.push_back(HostOutput::Forward {
+                id: self.add_task(Task {
                     request: task.request,
                     indexes,
                     ..Task::default()
@@ -298,98 +373,94 @@ impl Host {
     }
 
     /// Reports the result of a [`HostOutput::Forward`].
-    pub fn handle_forwarded(&mut self, id: u64, result: Result<Response, Refusal>) {
-        let Some(task) = self
-            .blobs
-            .tasks
-            .get_mut(&id)
-            .filter(|task| task.shard.is_none())
-        else {
+    pub fn handle_forwarded(
+        &mut self,
+        context: &mut Context,
+        id: u64,
+        result: Result<Response, Refusal>,
+    ) {
+        let Some(task) = self.tasks.get_mut(&id).filter(|task| task.shard.is_none()) else {
             return;
         };
         match result {
             Ok(Response::Blobs(results)) if results.len() == task.indexes.len() => {
                 task.results = results;
-                self.finish_blob_task(id);
+                self.finish_task(context, id);
             }
-            Ok(_) => {
-                self.fail_blob_task(id, "the leader of a blob's shard sent an invalid response")
-            }
-            Err(refusal) => self.fail_blob_task(id, &refusal.to_string()),
+            Ok(_) => self.fail_task(
+                context,
+                id,
+                "the leader of a blob's shard sent an invalid response",
+            ),
+            Err(refusal) => self.fail_task(context, id, &refusal.to_string()),
         }
     }
 
-    fn start_local_task(&mut self, shard: ShardId, task: Task) {
+    fn start_local_task(&mut self, context: &mut Context, shard: ShardId, task: Task) {
         // A deposed leader could serve redacted content, or deny a blob. For the other operations it
         // can at worst ask for a blob again, and its writes do not commit.
         let needs_quorum = (task.operations.iter()).any(|operation| {
             !operation.is_write() && !matches!(operation, BlobOperation::Check { .. })
         });
-        let id = self.blobs.add_task(Task {
+        let id = self.add_task(Task {
             shard: Some(shard),
             ..task
         });
         if needs_quorum {
-            self.queue_blob_read(shard, id);
+            context.queue_read(shard, ConfirmedRead::Blobs(id));
         } else {
-            self.schedule_blob_task(shard, id);
+            self.schedule_task(context, shard, id);
         }
     }
 
-    pub(super) fn schedule_blob_task(&mut self, shard: ShardId, id: u64) {
-        if self.blobs.tasks[&id].access == Access::Read {
-            return self.run_blob_task(shard, id);
+    pub fn schedule_task(&mut self, context: &mut Context, shard: ShardId, id: u64) {
+        if self.tasks[&id].access == Access::Read {
+            return self.run_task(context, shard, id);
         }
-        self.shards[shard as usize]
-            .blobs
-            .waiting_writes
-            .push_back(id);
-        self.start_waiting_writes(shard);
+        self.shards[shard as usize].waiting_writes.push_back(id);
+        self.start_waiting_writes(context, shard);
     }
 
     /// Makes a running task start again, after the earlier ones.
-    fn requeue_blob_task(&mut self, shard: ShardId, id: u64) {
-        let lock = &mut self.shards[shard as usize].blobs;
+    fn requeue_task(&mut self, context: &mut Context, shard: ShardId, id: u64) {
+        let lock = &mut self.shards[shard as usize];
         let index = lock.waiting_writes.partition_point(|&other| other < id);
         lock.waiting_writes.insert(index, id);
         lock.running_write_count -= 1;
-        self.start_waiting_writes(shard);
+        self.start_waiting_writes(context, shard);
     }
 
-    fn start_waiting_writes(&mut self, shard: ShardId) {
-        while let lock = &mut self.shards[shard as usize].blobs
+    fn start_waiting_writes(&mut self, context: &mut Context, shard: ShardId) {
+        while let lock = &mut self.shards[shard as usize]
             && let Some(&id) = lock.waiting_writes.front()
-            && let is_exclusive = self.blobs.tasks[&id].access == Access::Exclusive
+            && let is_exclusive = self.tasks[&id].access == Access::Exclusive
             && (lock.running_write_count == 0 || !(is_exclusive || lock.is_exclusive))
         {
             lock.waiting_writes.pop_front();
             (lock.running_write_count, lock.is_exclusive) =
                 (lock.running_write_count + 1, is_exclusive);
-            self.run_blob_task(shard, id);
+            self.run_task(context, shard, id);
         }
     }
 
-    fn run_blob_task(&mut self, shard: ShardId, id: u64) {
-        let task = self.blobs.tasks.get_mut(&id).expect("the task is pending");
+    fn run_task(&mut self, context: &mut Context, shard: ShardId, id: u64) {
+        let task = self.tasks.get_mut(&id).expect("the task is pending");
         let (operations, project) = (task.operations.clone(), task.project.clone());
-        let requester = self.blobs.requests[&task.request].requester;
+        let requester = self.requests[&task.request].requester;
         let queue = match requester {
-            Requester::Client { connection, .. } => Some(get_request_queue(connection)),
-            _ => None,
+            Requester::Client { connection, .. } => get_request_queue(connection),
+            _ => BACKGROUND_QUEUE,
         };
         let class = if task.access == Access::Read {
             JobClass::Read
         } else {
             JobClass::Decode
         };
-        let is_upload = operations
-            .iter()
-            .any(|operation| matches!(operation, BlobOperation::Put { .. }));
-        let scope = self.get_cluster().map(|cluster| BlobScope {
+        let scope = context.get_cluster().map(|cluster| BlobScope {
             shard,
-            shard_count: self.config.shard_count,
+            shard_count: context.config.shard_count,
             project,
-            receipt_keys: self.config.receipt_keys,
+            receipt_keys: context.config.receipt_keys,
             timeline: cluster.timeline,
             is_administrator: matches!(
                 requester,
@@ -399,74 +470,89 @@ impl Host {
                 }
             ),
         });
-        let run = move |reader: &mut dyn ShardReader| {
-            Ok::<_, Refusal>(scope?.execute_operations(reader, operations)?)
-        };
-        self.spawn_job(shard, queue, class, run, move |host, outcome| {
-            let admission = match (requester, &outcome) {
-                _ if !is_upload => Ok(()),
-                // Its step was admitted as a whole.
-                (Requester::Migration, _) => Ok(()),
-                (Requester::Client { is_node: true, .. }, Ok(outcome)) => {
-                    host.admit_migrated_bytes(shard, outcome.batch.get_byte_count())
-                }
-                _ => host.check_bulk_capacity(shard),
-            };
-            // A loss of leadership has ended the task.
-            let Some(task) = host.blobs.tasks.get_mut(&id) else {
-                return;
-            };
-            let (project, batch, result_ids);
-            (task.results, batch, result_ids) = match admission.and(outcome) {
-                Ok(outcome) if outcome.has_dropped_piece && task.access == Access::Shared => {
-                    task.access = Access::Exclusive;
-                    return host.requeue_blob_task(shard, id);
-                }
-                Ok(outcome) => (outcome.results, outcome.batch, outcome.result_ids),
-                Err(refusal) => return host.fail_blob_task(id, &refusal.to_string()),
-            };
-            (task.operations, project) = (Vec::new(), task.project.clone());
-            if batch.operations.is_empty() {
-                host.finish_blob_task(id);
-            } else {
-                host.propose_batch(shard, batch, Completion::Blobs(id));
-            }
-            if !result_ids.is_empty() {
-                let erasures = result_ids.into_iter().map(BlobRedaction::new_erasure);
-                let operations = erasures.map(Into::into).collect();
-                host.start_blob_request(Requester::Results, project, operations);
-            }
-        });
+        self.spawn_job(Job::new(shard, queue, class, move |reader| {
+            let outcome = scope.and_then(|scope| Ok(scope.execute_operations(reader, operations)?));
+            BlobJobOutput::Task { shard, id, outcome }
+        }));
     }
 
-    fn propose_maintenance_batch(&mut self, shard: ShardId, batch: WriteBatch) {
-        let request = self.blobs.add_request(Requester::Migration, 0);
-        let id = self.blobs.add_task(Task {
+    /// Proposes the writes that the job of task `id` has prepared.
+    fn propose_task(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        id: u64,
+        outcome: Result<BlobOutcome, Refusal>,
+    ) {
+        // A loss of leadership has ended the task.
+        let Some(task) = self.tasks.get_mut(&id) else {
+            return;
+        };
+        let is_upload = (task.operations.iter())
+            .any(|operation| matches!(operation, BlobOperation::Put { .. }));
+        let admission = match (self.requests[&task.request].requester, &outcome) {
+            _ if !is_upload => Ok(()),
+            // Its step was admitted as a whole.
+            (Requester::Migration, _) => Ok(()),
+            (Requester::Client { is_node: true, .. }, Ok(outcome)) => context
+                .admission
+                .admit_migrated_bytes(shard, outcome.batch.get_byte_count()),
+            _ => context.admission.check_bulk_capacity(shard),
+        };
+        let (project, batch, result_ids);
+        (task.results, batch, result_ids) = match admission.and(outcome) {
+            Ok(outcome) if outcome.has_dropped_piece && task.access == Access::Shared => {
+                task.access = Access::Exclusive;
+                return self.requeue_task(context, shard, id);
+            }
+            Ok(outcome) => (outcome.results, outcome.batch, outcome.result_ids),
+            Err(refusal) => return self.fail_task(context, id, &refusal.to_string()),
+        };
+        (task.operations, project) = (Vec::new(), task.project.clone());
+        if batch.operations.is_empty() {
+            self.finish_task(context, id);
+        } else {
+            context.propose_batch(shard, batch, Completion::Blobs(id));
+        }
+        if !result_ids.is_empty() {
+            let erasures = result_ids.into_iter().map(BlobRedaction::new_erasure);
+            let operations = erasures.map(Into::into).collect();
+            self.start_request(context, Requester::Results, project, operations);
+        }
+    }
+
+    fn propose_maintenance_batch(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        batch: WriteBatch,
+    ) {
+        let request = self.add_request(Requester::Migration, 0);
+        let id = self.add_task(Task {
             request,
             shard: Some(shard),
             ..Task::default()
         });
-        self.propose_batch(shard, batch, Completion::Blobs(id));
+        context.propose_batch(shard, batch, Completion::Blobs(id));
     }
 
-    fn fail_blob_task(&mut self, id: u64, reason: &str) {
-        if let Some(task) = self.blobs.tasks.get_mut(&id) {
+    fn fail_task(&mut self, context: &mut Context, id: u64, reason: &str) {
+        if let Some(task) = self.tasks.get_mut(&id) {
             task.results = vec![BlobResult::Unavailable(reason.into()); task.indexes.len()];
-            self.finish_blob_task(id);
+            self.finish_task(context, id);
         }
     }
 
-    pub(super) fn finish_blob_task(&mut self, id: u64) {
-        let task = self.blobs.tasks.remove(&id).expect("a task ends once");
+    pub fn finish_task(&mut self, context: &mut Context, id: u64) {
+        let task = self.tasks.remove(&id).expect("a task ends once");
         if let Some(shard) = task
             .shard
-            .filter(|&shard| task.access != Access::Read && self.shards[shard as usize].is_leader)
+            .filter(|&shard| task.access != Access::Read && context.shards[shard].is_leader)
         {
-            self.shards[shard as usize].blobs.running_write_count -= 1;
-            self.start_waiting_writes(shard);
+            self.shards[shard as usize].running_write_count -= 1;
+            self.start_waiting_writes(context, shard);
         }
         let mut request = self
-            .blobs
             .requests
             .remove(&task.request)
             .expect("the request is pending");
@@ -478,35 +564,35 @@ impl Host {
         }
         request.task_count -= 1;
         match request.requester {
-            _ if request.task_count > 0 => drop(self.blobs.requests.insert(task.request, request)),
+            _ if request.task_count > 0 => drop(self.requests.insert(task.request, request)),
             Requester::Client { connection, id, .. } => {
-                self.answer_request(connection, id, Ok(Response::Blobs(request.results)))
+                context.answer_request(connection, id, Ok(Response::Blobs(request.results)))
             }
-            Requester::Migration => self.handle_migration_results(&request.results),
+            Requester::Migration => self.handle_migration_results(context, &request.results),
             Requester::Expiry | Requester::Results => {}
-            Requester::Erasure(id) => self.handle_erasure_results(id, &request.results),
+            Requester::Erasure(id) => self.handle_erasure_results(context, id, &request.results),
         }
     }
 
-    pub(super) fn start_blob_maintenance(&mut self, shard: ShardId) {
-        self.blobs.migration.shards.insert(shard);
+    pub fn handle_leadership_gained(&mut self, shard: ShardId) {
+        self.migration.shards.insert(shard);
     }
 
-    pub(super) fn run_blob_maintenance(&mut self) {
-        self.continue_blob_migration();
-        self.expire_unfinished_blobs();
-        self.retry_erasures();
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.continue_migration(context);
+        self.expire_unfinished_blobs(context);
+        self.retry_erasures(context);
     }
 
     /// Ends the tasks of a shard that this node no longer leads.
-    pub(super) fn cancel_blob_tasks(&mut self, shard: ShardId) {
+    pub fn handle_leadership_lost(&mut self, context: &mut Context, shard: ShardId) {
+        self.shards[shard as usize] = ShardBlobs::default();
         let tasks = self
-            .blobs
             .tasks
             .iter()
             .filter(|(_, task)| task.shard == Some(shard));
         for id in Vec::from_iter(tasks.map(|(&id, _)| id)) {
-            self.fail_blob_task(id, "the shard of a blob has a new leader");
+            self.fail_task(context, id, "the shard of a blob has a new leader");
         }
     }
 }

@@ -8,19 +8,17 @@ use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_wire::Refusal;
 
-use super::entry::{Content, ENTRY_OVERHEAD_BYTES, Entry, ItemNumber, is_joinable};
-use super::jobs::JobClass;
-use super::log_reader::LogReader;
-use super::{ConnectionId, Host, ThreadId};
+use crate::ThreadId;
+use crate::entry::{Content, ENTRY_OVERHEAD_BYTES, Entry, ItemNumber, is_joinable};
+use crate::log_reader::LogReader;
 use crate::store::ReadError;
 
 /// One read fetches this many pieces, or entries of that size.
 pub(super) const BLOCK_PIECE_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum CacheKey {
+pub(crate) enum CacheKey {
     /// The entry that contains this offset. In the cache, it is the entry's last offset.
     Entry(u64),
     /// The bytes `start..end` of a chunk that is stored in pieces.
@@ -32,7 +30,7 @@ pub(super) enum CacheKey {
 }
 
 #[derive(Clone)]
-pub(super) enum CacheValue {
+pub(crate) enum CacheValue {
     Entry(Arc<Entry>),
     Block(CacheKey, Bytes),
 }
@@ -149,7 +147,7 @@ impl Cache {
 
 /// Reads the value of `key`, and the following entries up to `max_bytes`. Returns nothing if the
 /// applied log lacks it.
-fn read_values(
+pub(super) fn read_values(
     log: &mut LogReader<'_>,
     key: CacheKey,
     max_bytes: usize,
@@ -179,80 +177,4 @@ fn read_values(
         values.push(CacheValue::Entry(Arc::new(entry)));
     }
     Ok(values)
-}
-
-impl Host {
-    /// Forgets everything that was read from the thread's log.
-    pub(super) fn invalidate_cache(&mut self, id: ThreadId) {
-        self.cache.remove_thread(id);
-        let thread = &mut self.threads[id];
-        thread.cache_version += 1;
-        for connection in &thread.sessions {
-            if let Some(session) = self
-                .connections
-                .get_mut(connection)
-                .and_then(|state| state.session.as_mut())
-            {
-                session.download.read_result = Default::default();
-            }
-        }
-    }
-
-    /// Reads `key` unless that is under way, and then schedules the download of `connection`.
-    pub(super) fn request_read(&mut self, id: ThreadId, key: CacheKey, connection: ConnectionId) {
-        let thread = &mut self.threads[id];
-        let waiters = thread.reads.entry(key).or_default();
-        let is_running = !waiters.is_empty();
-        waiters.push(connection);
-        if is_running {
-            return;
-        }
-        let (version, max_bytes) = (
-            thread.cache_version,
-            BLOCK_PIECE_COUNT * self.config.piece_bytes,
-        );
-        let class = if thread.redactions.has_pending_ranges() {
-            JobClass::Decode
-        } else {
-            JobClass::Read
-        };
-        let run = move |log: &mut LogReader<'_>| read_values(log, key, max_bytes);
-        let shard = thread.shard as usize;
-        let applied_count = self.shards[shard].applied_count;
-        self.spawn_log_job(id, class, run, move |host, result| {
-            let is_current = host.threads[id].cache_version == version;
-            let result = match result {
-                Ok(_) if !is_current => Ok(Vec::new()),
-                Ok(values) if values.is_empty() && host.shards[shard].is_leader => {
-                    Err(ReadError(format!("the log lacks {key:?}")))
-                }
-                Ok(values)
-                    if values.is_empty() && host.shards[shard].applied_count == applied_count =>
-                {
-                    let waiters = host.threads[id].reads.remove(&key).unwrap_or_default();
-                    return host.shards[shard].stalled_fetches.extend(waiters);
-                }
-                result => result,
-            };
-            host.finish_cache_read(id, key, result.map_err(Refusal::from));
-        });
-    }
-
-    fn finish_cache_read(
-        &mut self,
-        id: ThreadId,
-        key: CacheKey,
-        result: Result<Vec<CacheValue>, Refusal>,
-    ) {
-        for connection in self.threads[id].reads.remove(&key).unwrap_or_default() {
-            self.continue_session(connection, |host| {
-                let value = result.as_ref().map_err(Refusal::clone)?.first();
-                host.resume_download(connection, value.cloned());
-                Ok(())
-            });
-        }
-        for value in result.into_iter().flatten() {
-            self.cache.insert_value(id, value);
-        }
-    }
 }

@@ -11,11 +11,10 @@
 use std::ops::RangeInclusive;
 
 use cdg_graph::ActorId;
-use cdg_wire::{Refusal, ServerFrame};
 use rustc_hash::FxHashMap;
 
-use super::index::LogIndex;
-use super::{ConnectionId, Host, SessionKind, ThreadId};
+use crate::ConnectionId;
+use crate::index::LogIndex;
 
 /// A lease expires when its holder has uploaded nothing for this long.
 const LEASE_DURATION_MS: u64 = 2000;
@@ -25,10 +24,8 @@ const GRANTED_DELTAS_PER_MS: u64 = 42_000;
 const MAX_BURST_MS: u64 = 20;
 /// A smaller offer never waits. A larger one counts as the maximum, which fills a client's window.
 const PACED_DELTA_COUNTS: RangeInclusive<u64> = 1000..=2_000_000;
-/// Large offers wait while a thread's uncommitted writes exceed this fraction of the node's limit.
-const BUSY_PENDING_DIVISOR: usize = 8;
 
-type Offer = Vec<(ActorId, u32)>;
+pub(super) type Offer = Vec<(ActorId, u32)>;
 
 struct Lease {
     expiry_ms: u64,
@@ -39,12 +36,12 @@ struct Lease {
 }
 
 #[derive(Default)]
-pub struct Negotiation {
+pub(super) struct Negotiation {
     leases: FxHashMap<ConnectionId, Lease>,
     /// The lease holder of each actor, and the length that it offered.
     holders: FxHashMap<ActorId, (ConnectionId, u32)>,
     /// A waiting connection holds no lease, so offers cannot wait for each other.
-    waiting_offers: Vec<(ConnectionId, Offer)>,
+    pub waiting_offers: Vec<(ConnectionId, Offer)>,
     /// The rate limiter's virtual time, in deltas.
     virtual_time_deltas: u64,
 }
@@ -75,7 +72,7 @@ impl Negotiation {
     }
 
     /// Returns whether some offered delta is proposed, or leased to another connection.
-    fn is_blocked(&self, offer: &Offer, index: &LogIndex, now_ms: u64) -> bool {
+    pub fn is_blocked(&self, offer: &Offer, index: &LogIndex, now_ms: u64) -> bool {
         offer.iter().any(|&(actor, length)| {
             let leased_length = match self.holders.get(&actor) {
                 Some((holder, length)) if self.leases[holder].expiry_ms > now_ms => *length,
@@ -87,7 +84,7 @@ impl Negotiation {
     }
 
     /// Returns whether the rate allows the upload of `offer` now, and if so counts its deltas.
-    fn try_grant_upload(
+    pub fn try_grant_upload(
         &mut self,
         offer: &Offer,
         index: &LogIndex,
@@ -106,7 +103,7 @@ impl Negotiation {
         true
     }
 
-    fn grant_lease(
+    pub fn grant_lease(
         &mut self,
         connection: ConnectionId,
         mut offer: Offer,
@@ -130,56 +127,6 @@ impl Negotiation {
     }
 }
 
-impl Host {
-    pub(super) fn handle_offer(
-        &mut self,
-        connection: ConnectionId,
-        offer: Offer,
-    ) -> Result<(), Refusal> {
-        let context = self.get_session(connection, SessionKind::Host)?;
-        context.session.upload.is_refused = false;
-        // A reader may learn that others have uploaded the deltas that it holds, but gets no lease.
-        if !context.session.has_write_role {
-            let frame = create_inventory(&offer, &context.thread.index);
-            context.outbox.send_frame(connection, frame);
-            return Ok(());
-        }
-        context.thread.negotiation.remove_connection(connection);
-        context
-            .thread
-            .negotiation
-            .waiting_offers
-            .push((connection, offer));
-        let thread = context.session.thread;
-        self.negotiating_threads.insert(thread);
-        self.answer_offers(thread);
-        Ok(())
-    }
-
-    pub(super) fn answer_offers(&mut self, id: ThreadId) {
-        if !self.negotiating_threads.remove(&id) {
-            return;
-        }
-        let Some(thread) = self.threads.get_mut(id) else {
-            return;
-        };
-        let is_busy = thread.pending_bytes > self.config.max_pending_bytes / BUSY_PENDING_DIVISOR;
-        let (negotiation, index) = (&mut thread.negotiation, &thread.index);
-        for (connection, offer) in std::mem::take(&mut negotiation.waiting_offers) {
-            if negotiation.is_blocked(&offer, index, self.now_ms)
-                || !negotiation.try_grant_upload(&offer, index, self.now_ms, is_busy)
-            {
-                negotiation.waiting_offers.push((connection, offer));
-                self.negotiating_threads.insert(id);
-                continue;
-            }
-            self.outbox
-                .send_frame(connection, create_inventory(&offer, index));
-            negotiation.grant_lease(connection, offer, index, self.now_ms);
-        }
-    }
-}
-
 /// Returns what `offer` counts in the rate limiter.
 fn count_paced_deltas(offer: &Offer, index: &LogIndex) -> u64 {
     let counts = offer
@@ -188,15 +135,6 @@ fn count_paced_deltas(offer: &Offer, index: &LogIndex) -> u64 {
     match counts.sum::<u64>() {
         count if count < *PACED_DELTA_COUNTS.start() => 0,
         count => count.min(*PACED_DELTA_COUNTS.end()),
-    }
-}
-
-fn create_inventory(offer: &Offer, index: &LogIndex) -> ServerFrame {
-    let lengths = offer
-        .iter()
-        .map(|&(actor, _)| index.get_committed_length(actor));
-    ServerFrame::Inventory {
-        lengths: lengths.collect(),
     }
 }
 

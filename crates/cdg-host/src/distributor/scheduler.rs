@@ -11,15 +11,18 @@ use std::hash::BuildHasher;
 use cdg_wire::{Delivery, Stream};
 use rustc_hash::FxBuildHasher;
 
-use super::cache::{CacheKey, CacheValue};
-use super::entry::Entry;
-use super::fair_queue::FairQueue;
-use super::sessions::SessionContext;
-use super::{ConnectionId, Host, SessionKind};
+use super::Distributor;
+use super::cache::CacheKey;
+use super::streams::DownloadContext;
+use crate::ConnectionId;
+use crate::context::Context;
+use crate::entry::Entry;
+use crate::fair_queue::FairQueue;
+use crate::shard_host::{SessionKind, ThreadTable};
 
 /// The payload that a session receives in one round-robin turn.
 const TURN_BYTES: usize = 256 << 10;
-/// The number of small turns, and of large ones, in one call of [`Host::run_deferred_work`].
+/// The number of small turns, and of large ones, in one call of [`crate::Host::run_deferred_work`].
 const TURN_COUNT: usize = 8;
 /// While files are waiting, transcripts get one of this many turns, so that no sync starves.
 const TRANSCRIPT_TURN_INTERVAL: u64 = 32;
@@ -42,7 +45,7 @@ enum Priority {
 }
 
 /// How a session's turn ended.
-enum Turn {
+enum ScheduleOutcome {
     /// The session is at its target or out of credit. A later event schedules it again.
     Blocked,
     /// The session needs a turn of this priority next, at this log offset.
@@ -67,17 +70,12 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn replace_quota(&mut self, byte_count: usize) -> usize {
-        self.quota_bytes = Some(byte_count);
-        std::mem::take(&mut self.sent_bytes)
-    }
-
     fn has_quota(&self) -> bool {
         self.quota_bytes.is_none_or(|quota| self.sent_bytes < quota)
             && self.backlog_quota_bytes != Some(0)
     }
 
-    pub fn is_ready(&self) -> bool {
+    fn is_ready(&self) -> bool {
         let thread_count = self.files.get_thread_count() + self.transcripts.get_thread_count();
         !self.small.is_empty() || (thread_count > 0 && self.has_quota())
     }
@@ -112,11 +110,11 @@ impl Scheduler {
     }
 }
 
-impl SessionContext<'_> {
+impl DownloadContext<'_> {
     /// Returns the priority of the rest of `stream` from `entry` on, and whether it is a *fan-out*:
     /// so large that other nodes should share it.
     fn classify_download(&self, stream: Stream, entry: &Entry) -> (Priority, bool) {
-        let download = &self.session.download;
+        let download = &self.download;
         let has_transcripts = stream == Stream::Transcripts
             || (stream == Stream::Entries
                 && download.delivery == Delivery::Whole
@@ -127,7 +125,7 @@ impl SessionContext<'_> {
             Priority::Files
         };
         // Another node has no index, and is only asked for large downloads.
-        if self.session.kind == SessionKind::Fetch {
+        if self.download.kind == SessionKind::Fetch {
             return (priority, false);
         }
         let is_sequential = matches!(stream, Stream::Entries | Stream::Transcripts);
@@ -153,95 +151,94 @@ impl SessionContext<'_> {
     }
 
     /// Sends frames of at most `priority`, and adds their size to `sent_bytes`.
-    fn run_turn(&mut self, priority: Priority, may_delegate: bool, sent_bytes: &mut usize) -> Turn {
+    fn run_turn(
+        &mut self,
+        priority: Priority,
+        may_delegate: bool,
+        is_holding_transcripts: bool,
+        sent_bytes: &mut usize,
+    ) -> ScheduleOutcome {
         while let Some((stream, offset)) = self
-            .select_stream()
-            .filter(|_| self.outbox.has_credit(self.credit))
+            .download
+            .select_stream(self.thread)
+            .filter(|_| self.has_credit())
         {
             if self.skip_own_range(stream, offset) {
                 continue;
             }
             let entry = match self.find_entry(offset) {
                 Ok(entry) => entry,
-                Err(key) => return Turn::Read(key),
+                Err(key) => return ScheduleOutcome::Read(key),
             };
             let (needed_priority, is_fan_out) = self.classify_download(stream, &entry);
-            if is_fan_out && stream == Stream::Transcripts && self.thread.transcript_hold.is_active
-            {
-                return Turn::Blocked;
+            if is_fan_out && stream == Stream::Transcripts && is_holding_transcripts {
+                return ScheduleOutcome::Blocked;
             }
             if is_fan_out && may_delegate {
-                return Turn::Delegate(stream);
+                return ScheduleOutcome::Delegate(stream);
             }
             if needed_priority > priority || *sent_bytes >= TURN_BYTES {
-                return Turn::Requeue(needed_priority, offset);
+                return ScheduleOutcome::Requeue(needed_priority, offset);
             }
             match self.send_next_frame(stream, &entry) {
                 Ok(byte_count) => *sent_bytes += byte_count,
                 Err(key) => {
-                    self.session.download.read_result.entry = Some(entry);
-                    return Turn::Read(key);
+                    self.download.read_result.entry = Some(entry);
+                    return ScheduleOutcome::Read(key);
                 }
             }
         }
-        Turn::Blocked
+        ScheduleOutcome::Blocked
     }
 }
 
-impl Host {
-    pub(super) fn schedule_download(&mut self, connection: ConnectionId) {
-        if let Some(context) = self.find_session(connection)
-            && !context.session.download.is_scheduled
-            && context.select_stream().is_some()
+impl Distributor {
+    /// See [`crate::Host::replace_bulk_quota`].
+    pub fn replace_bulk_quota(&mut self, byte_count: usize) -> usize {
+        self.scheduler.quota_bytes = Some(byte_count);
+        std::mem::take(&mut self.scheduler.sent_bytes)
+    }
+
+    pub fn has_ready_downloads(&self) -> bool {
+        self.scheduler.is_ready()
+    }
+
+    pub(super) fn schedule_download(&mut self, threads: &ThreadTable, connection: ConnectionId) {
+        if let Some(download) = self.downloads.get_mut(&connection)
+            && !download.is_scheduled
+            && let Some(thread) = threads.get(download.thread)
+            && download.select_stream(thread).is_some()
         {
-            context.session.download.is_scheduled = true;
+            download.is_scheduled = true;
             self.scheduler.small.push_back(connection);
         }
     }
 
-    /// Schedules a download that has waited for a read, which returned `value`.
-    pub(super) fn resume_download(&mut self, connection: ConnectionId, value: Option<CacheValue>) {
-        if let Some(download) = self
-            .find_session(connection)
-            .map(|context| &mut context.session.download)
-        {
-            match value {
-                Some(CacheValue::Entry(entry)) => download.read_result.entry = Some(entry),
-                Some(CacheValue::Block(key, bytes)) => {
-                    download.read_result.block = Some((key, bytes))
-                }
-                None => {}
-            }
-            download.is_scheduled = false;
-            self.schedule_download(connection);
-        }
-    }
-
     /// Leaves the node's link to replication while uploads are waiting for it. Call it in each tick.
-    pub(super) fn limit_downloads_during_backlog(&mut self) {
+    pub(super) fn limit_downloads_during_backlog(&mut self, context: &Context) {
         let scheduler = &mut self.scheduler;
-        if self.pending_bytes > self.config.max_pending_bytes / BACKLOG_DIVISOR {
-            scheduler.backlog_end_ms = self.now_ms + BACKLOG_HOLD_MS;
+        if context.admission.pending_bytes > context.config.max_pending_bytes / BACKLOG_DIVISOR {
+            scheduler.backlog_end_ms = context.now_ms + BACKLOG_HOLD_MS;
         }
         scheduler.backlog_quota_bytes =
-            (self.now_ms < scheduler.backlog_end_ms).then_some(BACKLOG_QUOTA_BYTES);
+            (context.now_ms < scheduler.backlog_end_ms).then_some(BACKLOG_QUOTA_BYTES);
     }
 
-    pub(super) fn serve_downloads(&mut self) {
+    pub fn serve_downloads(&mut self, context: &mut Context, threads: &ThreadTable) {
         let mut small_bytes = 0;
         while small_bytes < TURN_COUNT * TURN_BYTES
             && let Some(connection) = self.scheduler.small.pop_front()
         {
             small_bytes += self
-                .serve_turn(connection, Priority::Small)
+                .serve_turn(context, threads, connection, Priority::Small)
                 .max(TURN_BYTES / TURN_COUNT);
         }
         for _ in 0..TURN_COUNT {
             if let Some((connection, priority)) = self.scheduler.pop_large_download()
                 && (priority == Priority::Files || self.leave_transcript_queue(connection))
             {
-                let sent_bytes =
-                    self.serve_turn(connection, priority) / self.estimate_copy_count(connection);
+                let sent_bytes = self.serve_turn(context, threads, connection, priority)
+                    / self.estimate_copy_count(threads, connection);
                 self.scheduler.sent_bytes = self.scheduler.sent_bytes.saturating_add(sent_bytes);
                 if let Some(quota) = &mut self.scheduler.backlog_quota_bytes {
                     *quota = quota.saturating_sub(sent_bytes);
@@ -252,58 +249,71 @@ impl Host {
 
     /// Returns whether the session takes its turn, because it is not scheduled for another.
     fn leave_transcript_queue(&mut self, connection: ConnectionId) -> bool {
-        self.find_session(connection).is_some_and(|context| {
-            context.session.download.is_in_transcript_queue = false;
-            !context.session.download.is_scheduled
+        self.downloads.get_mut(&connection).is_some_and(|download| {
+            download.is_in_transcript_queue = false;
+            !download.is_scheduled
         })
     }
 
     /// Returns about how many clients receive each byte that leaves this node for `connection`. A
     /// relaying node gets each payload once for all its sessions.
-    fn estimate_copy_count(&mut self, connection: ConnectionId) -> usize {
-        let is_relayed = self
-            .connections
-            .get(&connection)
-            .is_some_and(|state| state.credit.is_relayed());
-        let context = self.find_session(connection).filter(|_| is_relayed);
-        context.map_or(1, |context| context.thread.sessions.len().isqrt())
+    fn estimate_copy_count(&self, threads: &ThreadTable, connection: ConnectionId) -> usize {
+        (self.downloads.get(&connection))
+            .filter(|download| download.credit.is_relayed())
+            .map_or(1, |download| {
+                threads[download.thread].sessions.len().isqrt()
+            })
     }
 
     /// Returns the size of what the session received.
-    fn serve_turn(&mut self, connection: ConnectionId, priority: Priority) -> usize {
+    fn serve_turn(
+        &mut self,
+        context: &mut Context,
+        threads: &ThreadTable,
+        connection: ConnectionId,
+        priority: Priority,
+    ) -> usize {
         let (mut sent_bytes, mut may_delegate) = (0, true);
-        while let Some(mut context) = self.find_session(connection) {
-            let (thread, turn) = (
-                context.session.thread,
-                context.run_turn(priority, may_delegate, &mut sent_bytes),
+        let is_holding_transcripts = (self.downloads.get(&connection))
+            .is_some_and(|download| self.audiences[&download.thread].transcript_hold.is_active);
+        while let Some(mut session) = self.find_context(context, threads, connection) {
+            let thread = session.download.thread;
+            let outcome = session.run_turn(
+                priority,
+                may_delegate,
+                is_holding_transcripts,
+                &mut sent_bytes,
             );
-            context.report_skipped_transcripts();
-            context.session.download.is_scheduled = !matches!(
-                turn,
-                Turn::Blocked | Turn::Requeue(Priority::Transcripts, _)
+            session.report_skipped_transcripts();
+            session.download.is_scheduled = !matches!(
+                outcome,
+                ScheduleOutcome::Blocked | ScheduleOutcome::Requeue(Priority::Transcripts, _)
             );
-            match turn {
-                Turn::Blocked if context.select_stream().is_none() => {
-                    context.session.download.read_result = Default::default()
+            match outcome {
+                ScheduleOutcome::Blocked
+                    if session.download.select_stream(session.thread).is_none() =>
+                {
+                    session.download.read_result = Default::default()
                 }
-                Turn::Blocked => {}
-                Turn::Requeue(Priority::Small, _) => self.scheduler.small.push_back(connection),
-                Turn::Requeue(Priority::Files, offset) => {
+                ScheduleOutcome::Blocked => {}
+                ScheduleOutcome::Requeue(Priority::Small, _) => {
+                    self.scheduler.small.push_back(connection)
+                }
+                ScheduleOutcome::Requeue(Priority::Files, offset) => {
                     self.scheduler.files.push_item(thread, (connection, offset))
                 }
-                Turn::Requeue(Priority::Transcripts, offset) => {
-                    if !std::mem::replace(
-                        &mut context.session.download.is_in_transcript_queue,
-                        true,
-                    ) {
+                ScheduleOutcome::Requeue(Priority::Transcripts, offset) => {
+                    if !std::mem::replace(&mut session.download.is_in_transcript_queue, true) {
                         self.scheduler
                             .transcripts
                             .push_item(thread, (connection, offset));
                     }
                 }
-                Turn::Read(key) => self.request_read(thread, key, connection),
-                Turn::Delegate(stream) => {
-                    self.delegate_download(connection, stream);
+                ScheduleOutcome::Read(key) => {
+                    self.request_read(context, threads, thread, key, connection)
+                }
+                ScheduleOutcome::Delegate(stream) => {
+                    self.delegate_download(context, threads, connection, stream);
                     may_delegate = false;
                     continue;
                 }

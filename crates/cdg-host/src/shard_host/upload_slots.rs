@@ -8,7 +8,10 @@ use std::collections::VecDeque;
 
 use cdg_wire::Refusal;
 
-use super::{ConnectionId, Host};
+use super::ShardHost;
+use super::upload_state::StepEvent;
+use crate::ConnectionId;
+use crate::context::Context;
 
 const SLOT_COUNT: usize = 24;
 /// A slow or distant client keeps uploading after this time, but without its slot.
@@ -16,38 +19,39 @@ const SLOT_DURATION_MS: u64 = 100;
 /// Only one slot is used while uncommitted writes exceed this fraction of their limit.
 const BUSY_PENDING_DIVISOR: usize = 12;
 
-type Resumption = Box<dyn FnOnce(&mut Host) -> Result<(), Refusal> + Send>;
-
 #[derive(Default)]
 pub(super) struct UploadSlots {
-    waiting: VecDeque<(ConnectionId, Resumption)>,
+    waiting: VecDeque<(ConnectionId, StepEvent)>,
     /// Each with the expiry time of its slot.
     holders: Vec<(ConnectionId, u64)>,
 }
 
-impl Host {
-    /// Continues the running step with `resume` once the session has a slot.
+impl ShardHost {
+    /// Continues the running step with `event` once the session has a slot.
     pub(super) fn wait_for_upload_slot(
         &mut self,
+        context: &mut Context,
         connection: ConnectionId,
-        resume: impl FnOnce(&mut Host) -> Result<(), Refusal> + Send + 'static,
+        event: StepEvent,
     ) -> Result<(), Refusal> {
         // A session that repeats its empty piece must not collect slots.
         self.release_upload_slot(connection);
-        if self.upload_slots.waiting.is_empty() && self.try_acquire_upload_slot(connection) {
-            return resume(self);
+        if self.upload_slots.waiting.is_empty() && self.try_acquire_upload_slot(context, connection)
+        {
+            return self.continue_step(context, connection, event);
         }
         self.block_steps(connection)?;
-        (self.upload_slots.waiting).push_back((connection, Box::new(resume)));
+        (self.upload_slots.waiting).push_back((connection, event));
         Ok(())
     }
 
-    fn try_acquire_upload_slot(&mut self, connection: ConnectionId) -> bool {
-        let is_busy = self.pending_bytes > self.config.max_pending_bytes / BUSY_PENDING_DIVISOR;
+    fn try_acquire_upload_slot(&mut self, context: &Context, connection: ConnectionId) -> bool {
+        let is_busy = context.admission.pending_bytes
+            > context.config.max_pending_bytes / BUSY_PENDING_DIVISOR;
         let holders = &mut self.upload_slots.holders;
-        holders.retain(|&(_, expiry_ms)| self.now_ms < expiry_ms);
+        holders.retain(|&(_, expiry_ms)| context.now_ms < expiry_ms);
         let is_free = holders.len() < if is_busy { 1 } else { SLOT_COUNT };
-        holders.extend(is_free.then_some((connection, self.now_ms + SLOT_DURATION_MS)));
+        holders.extend(is_free.then_some((connection, context.now_ms + SLOT_DURATION_MS)));
         is_free
     }
 
@@ -56,13 +60,12 @@ impl Host {
     }
 
     /// Gives the free slots to the sessions that have waited longest.
-    pub(super) fn grant_upload_slots(&mut self) {
+    pub fn grant_upload_slots(&mut self, context: &mut Context) {
         while let Some(&(connection, _)) = self.upload_slots.waiting.front()
-            && (!self.connections.contains_key(&connection)
-                || self.try_acquire_upload_slot(connection))
-            && let Some((_, resume)) = self.upload_slots.waiting.pop_front()
+            && (!context.is_open(connection) || self.try_acquire_upload_slot(context, connection))
+            && let Some((_, event)) = self.upload_slots.waiting.pop_front()
         {
-            self.resume_step(connection, resume);
+            self.resume_step(context, connection, event);
         }
     }
 }

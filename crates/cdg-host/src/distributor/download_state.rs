@@ -5,12 +5,18 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_wire::{Cursor, Delivery, DownloadPosition, FetchRequest, Stream};
+use cdg_wire::{Cursor, Delivery, DownloadPosition, FetchRequest, ShardId, Stream};
 
 use super::cache::CacheKey;
-use super::delegation::DownloadSource;
-use super::entry::Entry;
+use super::credit::Credit;
+use crate::ThreadId;
+use crate::entry::Entry;
+use crate::shard_host::{SessionKind, Thread};
 
+/// The followers count from 1, and the other members follow them.
+pub(super) const HOST_INDEX: usize = 0;
+/// A move costs a few round trips, so a session keeps its source for at least this long.
+const MIN_ASSIGNMENT_MS: u64 = 200;
 /// Beyond this many ranges, a session's own uploads are sent back to it like any others.
 const MAX_OWN_RANGE_COUNT: usize = 1024;
 
@@ -29,8 +35,41 @@ pub(super) struct ReadResult {
     pub block: Option<(CacheKey, Bytes)>,
 }
 
+/// The node that serves one session's large downloads.
 #[derive(Default)]
-pub(super) struct DownloadState {
+pub(super) struct DownloadSource {
+    pub index: Option<usize>,
+    /// The session is not moved before this time.
+    pub movable_ms: u64,
+    /// The stream that the client is fetching.
+    pub delegated_stream: Option<Stream>,
+    /// Identifies the latest delegation, because the end of an earlier one may still be in transit.
+    pub delegation_number: u64,
+    /// After a failed delegation, the session's own connection carries all its downloads.
+    pub has_failed: bool,
+}
+
+impl DownloadSource {
+    pub fn end_delegation(&mut self, number: u64, has_failed: bool) {
+        if number == self.delegation_number {
+            self.delegated_stream = None;
+        }
+        if has_failed {
+            (self.index, self.movable_ms, self.has_failed) = (Some(HOST_INDEX), u64::MAX, true);
+        }
+    }
+
+    pub fn assign_index(&mut self, index: usize, now_ms: u64) -> usize {
+        self.movable_ms = now_ms + MIN_ASSIGNMENT_MS;
+        *self.index.insert(index)
+    }
+}
+
+pub(super) struct Download {
+    pub thread: ThreadId,
+    pub kind: SessionKind,
+    pub has_write_role: bool,
+    pub credit: Credit,
     pub position: DownloadPosition,
     pub delivery: Delivery,
     /// The offset up to which barriers or a fetch have asked for entries.
@@ -48,11 +87,74 @@ pub(super) struct DownloadState {
     /// These are ranges because a rewrite may divide an entry before it is sent.
     pub requested_entries: VecDeque<Range<u64>>,
     own_ranges: VecDeque<OwnRange>,
+    /// The shard of a fetch that has waited for this follower to apply more of the log.
+    pub stalled_shard: Option<ShardId>,
     pub read_result: ReadResult,
     pub source: DownloadSource,
 }
 
-impl DownloadState {
+impl Download {
+    pub fn new(
+        thread: ThreadId,
+        kind: SessionKind,
+        has_write_role: bool,
+        is_relayed: bool,
+    ) -> Self {
+        Self {
+            thread,
+            kind,
+            has_write_role,
+            credit: Credit::new(is_relayed),
+            position: DownloadPosition::default(),
+            delivery: Delivery::default(),
+            requested_offset: 0,
+            fetched_transcript_offset: 0,
+            has_skipped_transcripts: false,
+            is_subscribed: false,
+            is_scheduled: false,
+            is_in_transcript_queue: false,
+            has_request: false,
+            requested_entries: VecDeque::new(),
+            own_ranges: VecDeque::new(),
+            stalled_shard: None,
+            read_result: ReadResult::default(),
+            source: DownloadSource::default(),
+        }
+    }
+
+    /// Returns the offsets that the session lacks of [`Stream::Entries`] or [`Stream::Transcripts`].
+    pub fn get_missing_offsets(&self, thread: &Thread, stream: Stream) -> Range<u64> {
+        let position = &self.position;
+        match (stream, self.kind) {
+            (Stream::Transcripts, SessionKind::Host) => {
+                position.transcript_offset..position.entry_offset
+            }
+            (Stream::Transcripts, SessionKind::Fetch) => {
+                position.transcript_offset..self.fetched_transcript_offset
+            }
+            _ if self.is_subscribed => position.entry_offset..thread.index.committed.offset,
+            _ => position.entry_offset..self.requested_offset,
+        }
+    }
+
+    /// Returns the stream with the highest priority that this node should send, and its next offset.
+    pub fn select_stream(&self, thread: &Thread) -> Option<(Stream, u64)> {
+        let next = match self.requested_entries.front() {
+            Some(offsets) => (Stream::Requested, offsets.start),
+            None if self.delivery == Delivery::Paused => return None,
+            None => [Stream::Entries, Stream::Transcripts]
+                .into_iter()
+                .take_while(|&stream| self.source.delegated_stream != Some(stream))
+                .find_map(|stream| {
+                    Some((stream, self.get_missing_offsets(thread, stream).next()?))
+                })?,
+        };
+        let (offsets, position) = (thread.redactions.list_offsets(), &self.position);
+        let sent_offset = position.entry_offset.max(position.redaction_offset);
+        let redaction = offsets.get(offsets.partition_point(|&offset| offset < sent_offset));
+        Some(redaction.map_or(next, |&offset| (Stream::Redactions, offset)))
+    }
+
     pub fn start_fetch(&mut self, request: &FetchRequest) {
         self.merge_position(&request.position);
         self.delivery = request.delivery;

@@ -1,7 +1,7 @@
 //! What one session downloads next. A session that is behind is only a position in the log, so a slow
 //! reader costs its credit window and no more.
 //!
-//! The client applies the same rule as [`DownloadState::advance_entries`], so whole entries advance
+//! The client applies the same rule as [`Download::advance_entries`], so whole entries advance
 //! the transcript stream without a frame of their own.
 
 use std::ops::Range;
@@ -10,53 +10,42 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cdg_wire::{Delivery, ItemContent, ItemHeader, PartialItem, Restoration, ServerFrame, Stream};
 
-use super::SessionKind;
-use super::cache::{BLOCK_PIECE_COUNT, CacheKey};
-use super::download_state::{OwnRange, ReadResult};
-use super::entry::{Content, ENTRY_OVERHEAD_BYTES, Entry};
-use super::fills::Restorations;
-use super::sessions::SessionContext;
+use super::cache::{BLOCK_PIECE_COUNT, Cache, CacheKey};
+use super::credit::CreditPool;
+use super::download_state::{Download, OwnRange, ReadResult};
+use crate::ConnectionId;
+use crate::config::HostConfig;
+use crate::entry::{Content, ENTRY_OVERHEAD_BYTES, Entry};
+use crate::outbox::Outbox;
+use crate::restorations::Restorations;
+use crate::shard_host::Thread;
 
-impl SessionContext<'_> {
-    /// Returns the offsets that the session lacks of [`Stream::Entries`] or [`Stream::Transcripts`].
-    pub fn get_missing_offsets(&self, stream: Stream) -> Range<u64> {
-        let download = &self.session.download;
-        let position = &download.position;
-        match (stream, self.session.kind) {
-            (Stream::Transcripts, SessionKind::Host) => {
-                position.transcript_offset..position.entry_offset
-            }
-            (Stream::Transcripts, SessionKind::Fetch) => {
-                position.transcript_offset..download.fetched_transcript_offset
-            }
-            _ if download.is_subscribed => {
-                position.entry_offset..self.thread.index.committed.offset
-            }
-            _ => position.entry_offset..download.requested_offset,
-        }
+/// A download, with the state that sending it needs.
+pub(super) struct DownloadContext<'a> {
+    pub connection: ConnectionId,
+    pub download: &'a mut Download,
+    pub thread: &'a Thread,
+    pub outbox: &'a mut Outbox,
+    pub credits: &'a mut CreditPool,
+    pub cache: &'a Cache,
+    pub config: &'a HostConfig,
+}
+
+impl DownloadContext<'_> {
+    pub fn has_credit(&self) -> bool {
+        self.credits.has_credit(&self.download.credit)
     }
 
-    /// Returns the stream with the highest priority that this node should send, and its next offset.
-    pub fn select_stream(&self) -> Option<(Stream, u64)> {
-        let download = &self.session.download;
-        let next = match download.requested_entries.front() {
-            _ if self.session.is_opening() => return None,
-            Some(offsets) => (Stream::Requested, offsets.start),
-            None if download.delivery == Delivery::Paused => return None,
-            None => [Stream::Entries, Stream::Transcripts]
-                .into_iter()
-                .take_while(|&stream| download.source.get_delegated_stream() != Some(stream))
-                .find_map(|stream| Some((stream, self.get_missing_offsets(stream).next()?)))?,
-        };
-        let (offsets, position) = (self.thread.redactions.list_offsets(), &download.position);
-        let sent_offset = position.entry_offset.max(position.redaction_offset);
-        let redaction = offsets.get(offsets.partition_point(|&offset| offset < sent_offset));
-        Some(redaction.map_or(next, |&offset| (Stream::Redactions, offset)))
+    /// Sends `frame`, whose payload has `byte_count` bytes.
+    pub fn send_payload(&mut self, frame: ServerFrame, byte_count: usize) {
+        let credit = &mut self.download.credit;
+        self.credits
+            .send_payload(self.outbox, self.connection, credit, frame, byte_count);
     }
 
     /// Advances `stream` past the session's own entry at `offset`, and returns whether there is one.
     pub fn skip_own_range(&mut self, stream: Stream, offset: u64) -> bool {
-        let download = &mut self.session.download;
+        let download = &mut self.download;
         let range = download.list_own_ranges(offset).next().copied();
         match (stream, range.filter(|range| range.start_offset <= offset)) {
             (
@@ -76,25 +65,24 @@ impl SessionContext<'_> {
     }
 
     fn skip_transcripts(&mut self, end_offset: u64) {
-        self.session.download.position.transcript_offset = end_offset;
-        self.session.download.has_skipped_transcripts = true;
+        self.download.position.transcript_offset = end_offset;
+        self.download.has_skipped_transcripts = true;
     }
 
     /// Tells the client how far the transcript stream has advanced without items.
     pub fn report_skipped_transcripts(&mut self) {
-        let download = &mut self.session.download;
+        let download = &mut self.download;
         if std::mem::take(&mut download.has_skipped_transcripts) {
             let frame = ServerFrame::TranscriptOffset(download.position.transcript_offset);
-            self.outbox
-                .send_payload(self.connection, self.credit, frame, 0);
+            self.send_payload(frame, 0);
         }
     }
 
     /// Returns the entry at `offset`, or the key to read.
     pub fn find_entry(&self, offset: u64) -> Result<Arc<Entry>, CacheKey> {
-        let read_entry = self.session.download.read_result.entry.as_ref();
+        let read_entry = self.download.read_result.entry.as_ref();
         (read_entry.filter(|entry| entry.contains_offset(offset)))
-            .or_else(|| self.cache.get_entry(self.session.thread, offset))
+            .or_else(|| self.cache.get_entry(self.download.thread, offset))
             .cloned()
             .ok_or(CacheKey::Entry(offset))
     }
@@ -115,9 +103,9 @@ impl SessionContext<'_> {
         let start = range.start - (range.start - item.start) % block_bytes;
         let end = item.end.min(start + block_bytes);
         let key = CacheKey::Block { number, start, end };
-        let block = match &self.session.download.read_result.block {
+        let block = match &self.download.read_result.block {
             Some((read_key, bytes)) if *read_key == key => bytes,
-            _ => self.cache.get_block(self.session.thread, key).ok_or(key)?,
+            _ => self.cache.get_block(self.download.thread, key).ok_or(key)?,
         };
         Ok(block.slice(range.start - start..range.end.min(end) - start))
     }
@@ -132,7 +120,7 @@ impl SessionContext<'_> {
     /// key to read first.
     pub fn send_next_frame(&mut self, stream: Stream, entry: &Entry) -> Result<usize, CacheKey> {
         let (chunk, is_separated) = (&entry.chunk, self.is_separated(entry));
-        let is_files_first = self.session.download.delivery == Delivery::FilesFirst;
+        let is_files_first = self.download.delivery == Delivery::FilesFirst;
         let range = match stream {
             Stream::Entries if is_separated && is_files_first => 0..chunk.files_bytes,
             Stream::Transcripts if is_separated => chunk.files_bytes..chunk.byte_count,
@@ -143,7 +131,7 @@ impl SessionContext<'_> {
             _ => 0..chunk.byte_count,
         };
         let id = entry.compute_item_id(&range);
-        let sent = self.session.download.position.partial_items[stream as usize];
+        let sent = self.download.position.partial_items[stream as usize];
         let sent_bytes = if sent.id == id {
             (sent.byte_count as usize).min(range.len().saturating_sub(1))
         } else {
@@ -158,7 +146,7 @@ impl SessionContext<'_> {
         };
         let end = part
             .end
-            .min(start + self.outbox.get_piece_bytes(self.credit));
+            .min(start + self.credits.get_piece_bytes(&self.download.credit));
         let bytes = self.find_bytes(entry, &part, start..end)?;
         let byte_count = bytes.len();
         let (content, inline_bytes) = if byte_count == range.len() {
@@ -168,14 +156,13 @@ impl SessionContext<'_> {
                 id,
                 byte_count: count as u32,
             });
-            self.session.download.position.partial_items[stream as usize] = end;
+            self.download.position.partial_items[stream as usize] = end;
             let frame = ServerFrame::Piece {
                 stream,
                 start,
                 bytes,
             };
-            self.outbox
-                .send_payload(self.connection, self.credit, frame, byte_count);
+            self.send_payload(frame, byte_count);
             (ItemContent::Pieces(id), 0)
         };
         if start + byte_count == range.end {
@@ -185,8 +172,7 @@ impl SessionContext<'_> {
                 chunk.has_transcript && range.end == chunk.byte_count,
             );
             let frame = ServerFrame::Item { header, content };
-            self.outbox
-                .send_payload(self.connection, self.credit, frame, inline_bytes);
+            self.send_payload(frame, inline_bytes);
             if stream == Stream::Requested {
                 self.finish_request();
             }
@@ -196,7 +182,7 @@ impl SessionContext<'_> {
 
     /// Advances `stream` past `entry`, and returns the header of that item.
     fn finish_item(&mut self, stream: Stream, entry: &Entry, is_whole: bool) -> ItemHeader {
-        let (download, end) = (&mut self.session.download, entry.end);
+        let (download, end) = (&mut self.download, entry.end);
         download.position.partial_items[stream as usize] = PartialItem::default();
         download.read_result = ReadResult::default();
         match stream {
@@ -220,14 +206,14 @@ impl SessionContext<'_> {
             }
             Stream::Entries => {
                 download.advance_entries(entry.start.offset..end.offset, is_whole);
-                entry.to_item_header(!self.get_missing_offsets(stream).is_empty())
+                entry.to_item_header(!download.get_missing_offsets(self.thread, stream).is_empty())
             }
             Stream::Transcripts => {
                 download.position.transcript_offset = end.offset;
                 ItemHeader::Transcript {
                     first_id: entry.ranges[0].get_first_id(),
                     end_offset: end.offset,
-                    has_more: !self.get_missing_offsets(stream).is_empty(),
+                    has_more: !download.get_missing_offsets(self.thread, stream).is_empty(),
                 }
             }
         }
@@ -235,18 +221,22 @@ impl SessionContext<'_> {
 
     /// Ends the request for deltas if all its entries are sent.
     pub fn finish_request(&mut self) {
-        if self.session.download.requested_entries.is_empty() {
-            self.session.download.has_request = false;
+        if self.download.requested_entries.is_empty() {
+            self.download.has_request = false;
             self.outbox
                 .send_frame(self.connection, ServerFrame::ReadFinished);
         }
     }
-}
 
-impl SessionContext<'_> {
-    pub(crate) fn send_restorations(&mut self) {
+    /// Tells the session what restores have changed in the log.
+    pub fn send_restore_records(&mut self) {
+        if self.download.has_write_role
+            && let Some(frame) = self.thread.list_missing_transcripts(|_, _| true)
+        {
+            self.outbox.send_frame(self.connection, frame);
+        }
         let Restorations { records, hash } = &self.thread.restorations;
-        let known_hash = &mut self.session.download.position.restoration_hash;
+        let known_hash = &mut self.download.position.restoration_hash;
         if std::mem::replace(known_hash, *hash) != *hash {
             let frame = ServerFrame::Restorations {
                 end_offset: self.thread.index.committed.offset,
@@ -257,10 +247,10 @@ impl SessionContext<'_> {
         }
     }
 
-    /// Sends the `records` of the entries before `end_offset` that a fill has changed.
-    pub(crate) fn send_changed_restorations(&mut self, end_offset: u64, records: Vec<Restoration>) {
+    /// Sends the `records` of the entries before `end_offset` that a backfill has changed.
+    pub fn send_changed_restorations(&mut self, end_offset: u64, records: Vec<Restoration>) {
         let hash = Restoration::UNKNOWN_HASH;
-        self.session.download.position.restoration_hash = hash;
+        self.download.position.restoration_hash = hash;
         let frame = ServerFrame::Restorations {
             end_offset,
             hash,

@@ -1,22 +1,22 @@
-//! The job of a fill: which of the offered text is accepted, and the entries that result.
+//! The job of a transcript backfill: which of the offered text is accepted, and the entries that result.
 //!
 //! An entry may join the deltas of several writers, and no replica needs to hold all of them. So a
-//! fill that covers only some deltas divides the entry into parts with and without their text.
+//! backfill that covers only some deltas divides the entry into parts with and without their text.
 
 use cdg_delta::{Chunk, DecodeError, Run};
 use cdg_wire::slicing::{align_runs, divide_chunk};
 use cdg_wire::{AccessRole, DeltaRange, Identity, Refusal, RunSummary, UploaderRecord, Uploaders};
 
-use crate::commit::{write_entry_records, write_new_entry};
 use crate::entry::Entry;
 use crate::keys::ThreadKey;
 use crate::log_reader::{LogReader, select_ranges};
 use crate::rewrite::LogWriter;
+use crate::rewrite::{write_entry_records, write_new_entry};
 use crate::store::WriteBatch;
 
 /// Fills `entry`, which lacks its transcript, from the `offered` runs. Returns the entries that
 /// replace it, or none if it is unchanged.
-pub fn fill_entry(
+pub fn backfill_entry(
     log: &mut LogReader<'_>,
     writer: &mut LogWriter,
     entry: Entry,

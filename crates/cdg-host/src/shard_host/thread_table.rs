@@ -7,8 +7,8 @@ use std::ops::{Index, IndexMut};
 use cdg_wire::{ShardId, ThreadName};
 use rustc_hash::FxHashMap;
 
-use super::ThreadId;
 use super::thread::Thread;
+use crate::ThreadId;
 
 struct Slot {
     thread: Thread,
@@ -17,7 +17,7 @@ struct Slot {
 }
 
 #[derive(Default)]
-pub struct ThreadTable {
+pub(crate) struct ThreadTable {
     slots: FxHashMap<ThreadId, Box<Slot>>,
     ids: BTreeMap<ShardId, BTreeMap<ThreadName, ThreadId>>,
     /// The source of thread IDs and of keys in `idle_threads`.
@@ -58,6 +58,10 @@ impl ThreadTable {
             .get(&shard)
             .map(|ids| ids.values().copied().collect())
             .unwrap_or_default()
+    }
+
+    pub fn get(&self, id: ThreadId) -> Option<&Thread> {
+        self.slots.get(&id).map(|slot| &slot.thread)
     }
 
     pub fn get_mut(&mut self, id: ThreadId) -> Option<&mut Thread> {

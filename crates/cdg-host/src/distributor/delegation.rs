@@ -11,17 +11,18 @@ use std::ops::Range;
 
 use cdg_wire::{Delegation, ServerFrame, Stream};
 
-use super::{ConnectionId, Host, ShardRoute, ThreadId};
+use super::Distributor;
+use super::download_state::HOST_INDEX;
+use crate::context::Context;
+use crate::shard_host::{Thread, ThreadTable};
+use crate::shards::ShardRoute;
+use crate::{ConnectionId, ThreadId};
 
-/// The followers count from 1, and the other members follow them.
-const HOST_INDEX: usize = 0;
 /// A thread gets one source for this many sessions, beyond its replicas.
 const SESSIONS_PER_SOURCE: usize = 8;
 /// With this many other sources, the host only supplies them. Its link would limit all their sessions.
 const MIN_SOURCES_WITHOUT_HOST: usize = 7;
 const BALANCE_INTERVAL_MS: u64 = 20;
-/// A move costs a few round trips, so a session keeps its source for at least this long.
-const MIN_ASSIGNMENT_MS: u64 = 200;
 /// Sessions move while one source has 1.5 times the downloads of another, plus this many.
 const BALANCE_TOLERANCE: usize = 2;
 /// A thread with this many sessions holds its transcripts while it is *busy*: while the following
@@ -51,40 +52,6 @@ pub(super) struct Balancer {
     next_balance_ms: u64,
 }
 
-/// The node that serves one session's large downloads.
-#[derive(Default)]
-pub(super) struct DownloadSource {
-    index: Option<usize>,
-    /// The session is not moved before this time.
-    movable_ms: u64,
-    /// The stream that the client is fetching.
-    delegated_stream: Option<Stream>,
-    /// Identifies the latest delegation, because the end of an earlier one may still be in transit.
-    delegation_number: u64,
-    /// After a failed delegation, the session's own connection carries all its downloads.
-    has_failed: bool,
-}
-
-impl DownloadSource {
-    pub fn get_delegated_stream(&self) -> Option<Stream> {
-        self.delegated_stream
-    }
-
-    pub fn end_delegation(&mut self, number: u64, has_failed: bool) {
-        if number == self.delegation_number {
-            self.delegated_stream = None;
-        }
-        if has_failed {
-            (self.index, self.movable_ms, self.has_failed) = (Some(HOST_INDEX), u64::MAX, true);
-        }
-    }
-
-    fn assign_index(&mut self, index: usize, now_ms: u64) -> usize {
-        self.movable_ms = now_ms + MIN_ASSIGNMENT_MS;
-        *self.index.insert(index)
-    }
-}
-
 /// Lists the addresses of a thread's sources other than the host.
 fn list_sources<'a>(
     route: &'a ShardRoute,
@@ -108,35 +75,37 @@ fn list_assignable_indexes(source_count: usize) -> Range<usize> {
     usize::from(source_count > MIN_SOURCES_WITHOUT_HOST)..source_count
 }
 
-impl Host {
+impl Distributor {
     /// Sets the addresses of the other healthy members of the cluster.
     pub fn set_members(&mut self, addresses: Vec<String>) {
         self.balancer.members = addresses;
     }
 
     /// Delegates the rest of `stream`, unless the session's own connection leads to its source.
-    pub(super) fn delegate_download(&mut self, connection: ConnectionId, stream: Stream) {
-        let Some((session, is_relayed)) = (self.connections.get_mut(&connection))
-            .and_then(|state| Some((state.session.as_mut()?, state.credit.is_relayed())))
-        else {
+    pub(super) fn delegate_download(
+        &mut self,
+        context: &mut Context,
+        threads: &ThreadTable,
+        connection: ConnectionId,
+        stream: Stream,
+    ) {
+        let Some(download) = self.downloads.get_mut(&connection) else {
             return;
         };
-        let Some(thread) = self.threads.get_mut(session.thread) else {
-            return;
-        };
-        let source = &mut session.download.source;
-        self.balancer.threads.insert(session.thread);
+        let (thread, is_relayed) = (&threads[download.thread], download.credit.is_relayed());
+        let source = &mut download.source;
+        self.balancer.threads.insert(download.thread);
         if source.has_failed {
             return;
         }
-        let route = &self.shards[thread.shard as usize].route;
+        let route = &context.shards[thread.shard].route;
         let addresses = list_sources(route, &self.balancer.members, thread.sessions.len());
         let index = (source.index.filter(|&index| index <= addresses.len())).unwrap_or_else(|| {
             self.balancer.assignment_count += 1;
             let indexes = list_assignable_indexes(addresses.len() + 1);
             source.assign_index(
                 indexes.start + self.balancer.assignment_count % indexes.len(),
-                self.now_ms,
+                context.now_ms,
             )
         });
         if index == HOST_INDEX && !is_relayed {
@@ -145,7 +114,7 @@ impl Host {
         let delegation = Delegation {
             stream,
             end_offset: match stream {
-                Stream::Transcripts => session.download.position.entry_offset,
+                Stream::Transcripts => download.position.entry_offset,
                 _ => thread.index.committed.offset,
             },
             redaction_count: thread.redactions.list_offsets().len() as u64,
@@ -157,8 +126,8 @@ impl Host {
             .checked_sub(1)
             .map_or_else(String::new, |index| addresses[index].clone());
         let number = source.delegation_number;
-        self.outbox.metrics.delegation_count += 1;
-        self.outbox.send_frame(
+        context.outbox.metrics.delegation_count += 1;
+        context.outbox.send_frame(
             connection,
             ServerFrame::Delegate {
                 source: (index as u32, addresses.len() as u32 + 1),
@@ -169,20 +138,28 @@ impl Host {
         );
     }
 
-    pub(super) fn balance_downloads(&mut self) {
-        if self.now_ms < self.balancer.next_balance_ms {
+    pub(super) fn balance_downloads(&mut self, context: &mut Context, threads: &ThreadTable) {
+        if context.now_ms < self.balancer.next_balance_ms {
             return;
         }
-        self.balancer.next_balance_ms = self.now_ms + BALANCE_INTERVAL_MS;
+        self.balancer.next_balance_ms = context.now_ms + BALANCE_INTERVAL_MS;
         for thread in std::mem::take(&mut self.balancer.threads) {
             for stream in [Stream::Entries, Stream::Transcripts] {
-                let mut groups = self.group_downloads_by_source(thread, stream);
+                let mut groups = self.group_downloads_by_source(context, threads, thread, stream);
                 if stream == Stream::Entries {
-                    self.update_transcript_hold(thread, groups.iter().map(Vec::len).sum());
+                    self.update_transcript_hold(
+                        context,
+                        threads,
+                        thread,
+                        groups.iter().map(Vec::len).sum(),
+                    );
                 }
                 if groups.iter().any(|group| !group.is_empty()) {
                     self.balancer.threads.insert(thread);
-                    while self.move_download(&mut groups, stream).is_some() {}
+                    while self
+                        .move_download(context, &threads[thread], &mut groups, stream)
+                        .is_some()
+                    {}
                 }
                 // A few slow clients must not keep the transcripts from being balanced.
                 if groups.iter().any(|group| group.len() > BALANCE_TOLERANCE) {
@@ -193,15 +170,21 @@ impl Host {
     }
 
     /// `lagging_count` is the number of the thread's sessions that lack files.
-    fn update_transcript_hold(&mut self, id: ThreadId, lagging_count: usize) {
-        let Some(thread) = self.threads.get_mut(id) else {
+    fn update_transcript_hold(
+        &mut self,
+        context: &Context,
+        threads: &ThreadTable,
+        id: ThreadId,
+        lagging_count: usize,
+    ) {
+        let (Some(thread), Some(audience)) = (threads.get(id), self.audiences.get_mut(&id)) else {
             return;
         };
-        let (now_ms, session_count) = (self.now_ms, thread.sessions.len());
-        let hold = &mut thread.transcript_hold;
+        let (now_ms, session_count) = (context.now_ms, thread.sessions.len());
+        let hold = &mut audience.transcript_hold;
         if session_count >= MIN_HOLD_SESSION_COUNT
             && (lagging_count > session_count / BUSY_SESSION_DIVISOR
-                || thread.pending_bytes > self.config.max_pending_bytes / BUSY_PENDING_DIVISOR)
+                || thread.pending_bytes > context.config.max_pending_bytes / BUSY_PENDING_DIVISOR)
         {
             hold.busy_ms.get_or_insert(now_ms..now_ms).end = now_ms + HOLD_RELEASE_DELAY_MS;
         }
@@ -212,32 +195,31 @@ impl Host {
         if is_active {
             self.balancer.threads.insert(id);
         } else if was_active {
-            for connection in thread.sessions.clone() {
-                self.schedule_download(connection);
+            for &connection in &thread.sessions {
+                self.schedule_download(threads, connection);
             }
         }
     }
 
     /// Lists, for each source index, the thread's sessions that lack some of `stream`.
     fn group_downloads_by_source(
-        &mut self,
+        &self,
+        context: &Context,
+        threads: &ThreadTable,
         id: ThreadId,
         stream: Stream,
     ) -> Vec<Vec<ConnectionId>> {
-        let Some(thread) = self.threads.get_mut(id) else {
+        let Some(thread) = threads.get(id) else {
             return Vec::new();
         };
-        let route = &self.shards[thread.shard as usize].route;
+        let route = &context.shards[thread.shard].route;
         let source_count =
             list_sources(route, &self.balancer.members, thread.sessions.len()).len() + 1;
         let mut groups = vec![Vec::new(); source_count];
-        for connection in thread.sessions.clone() {
-            if let Some(context) = self
-                .find_session(connection)
-                .filter(|context| !context.get_missing_offsets(stream).is_empty())
-                && let Some(group) = context
-                    .session
-                    .download
+        for &connection in &thread.sessions {
+            if let Some(download) = self.downloads.get(&connection)
+                && !download.get_missing_offsets(thread, stream).is_empty()
+                && let Some(group) = download
                     .source
                     .index
                     .and_then(|index| groups.get_mut(index))
@@ -251,6 +233,8 @@ impl Host {
     /// Moves one download from the largest of `groups` to the smallest, if they are uneven.
     fn move_download(
         &mut self,
+        context: &mut Context,
+        thread: &Thread,
         groups: &mut [Vec<ConnectionId>],
         stream: Stream,
     ) -> Option<ConnectionId> {
@@ -259,19 +243,22 @@ impl Host {
         if groups[from].len() <= groups[to].len() * 3 / 2 + BALANCE_TOLERANCE {
             return None;
         }
-        let now_ms = self.now_ms;
+        let now_ms = context.now_ms;
         // The download that is furthest behind gains the most.
         let get_movable_offset = |&connection: &ConnectionId| {
-            let context = self.find_session(connection)?;
-            let is_movable = context.session.download.source.movable_ms <= now_ms;
-            is_movable.then_some((context.get_missing_offsets(stream).start, connection))
+            let download = self.downloads.get(&connection)?;
+            let is_movable = download.source.movable_ms <= now_ms;
+            is_movable.then_some((
+                download.get_missing_offsets(thread, stream).start,
+                connection,
+            ))
         };
         let (_, connection) = groups[from].iter().filter_map(get_movable_offset).min()?;
         groups[from].retain(|&other| other != connection);
         groups[to].push(connection);
-        let context = self.find_session(connection)?;
-        context.session.download.source.assign_index(to, now_ms);
-        if context.session.download.source.delegated_stream.is_some() {
+        let download = self.downloads.get_mut(&connection)?;
+        download.source.assign_index(to, now_ms);
+        if download.source.delegated_stream.is_some() {
             context.outbox.send_frame(connection, ServerFrame::Recall);
         }
         Some(connection)

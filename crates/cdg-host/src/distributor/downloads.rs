@@ -1,0 +1,176 @@
+//! The start and the end of a session's download, and the frames that control it.
+
+use cdg_wire::{Delivery, DeltaRanges, DownloadPosition, Refusal};
+
+use super::Distributor;
+use super::download_state::Download;
+use super::streams::DownloadContext;
+use crate::ConnectionId;
+use crate::context::Context;
+use crate::shard_host::{DownloadRequest, OpenedSession, SessionKind, Thread, ThreadTable};
+
+impl Distributor {
+    /// Starts the download of `session`, whose connection is open, or extends it by another fetch.
+    pub fn start_download(
+        &mut self,
+        context: &Context,
+        threads: &ThreadTable,
+        session: &OpenedSession,
+    ) {
+        let kind = match session.request {
+            DownloadRequest::Open(_) => SessionKind::Host,
+            DownloadRequest::Fetch(_) => SessionKind::Fetch,
+        };
+        let download = self.downloads.entry(session.connection).or_insert_with(|| {
+            self.audiences
+                .entry(session.thread)
+                .or_default()
+                .download_count += 1;
+            let is_relayed = context.connections[&session.connection].is_relayed;
+            Download::new(session.thread, kind, session.has_write_role, is_relayed)
+        });
+        match &session.request {
+            DownloadRequest::Open(position) => download.position = *position,
+            DownloadRequest::Fetch(request) => download.start_fetch(request),
+        }
+        self.schedule_download(threads, session.connection);
+    }
+
+    pub fn remove_download(&mut self, connection: ConnectionId) {
+        let Some(mut download) = self.downloads.remove(&connection) else {
+            return;
+        };
+        self.credits.confirm_payload(&mut download.credit, u64::MAX);
+        let (id, audience) = (download.thread, self.get_audience(download.thread));
+        audience.download_count -= 1;
+        audience.subscribers.remove(&connection);
+        let (download_count, subscriber_count) =
+            (audience.download_count, audience.subscribers.len());
+        // Small entries pin the storage blocks that they were read from, and are cheap to read again.
+        if download_count == subscriber_count {
+            self.cache.remove_small_entries(id, 0..u64::MAX);
+        }
+        if download_count == 0 {
+            self.audiences.remove(&id);
+        }
+        if let Some(shard) = download.stalled_shard {
+            self.followers[shard as usize]
+                .stalled_fetches
+                .remove(&connection);
+        }
+    }
+
+    /// Records that the client has consumed `byte_count` bytes of payload in total.
+    pub fn handle_credit(
+        &mut self,
+        threads: &ThreadTable,
+        connection: ConnectionId,
+        byte_count: u64,
+    ) {
+        if let Some(download) = self.downloads.get_mut(&connection) {
+            self.credits
+                .confirm_payload(&mut download.credit, byte_count);
+            self.schedule_download(threads, connection);
+        }
+    }
+
+    /// Extends the download to the end of the committed log. Returns its thread.
+    pub fn extend_download<'a>(
+        &mut self,
+        context: &mut Context,
+        threads: &'a ThreadTable,
+        connection: ConnectionId,
+    ) -> Result<&'a Thread, Refusal> {
+        let mut session = self.get_context(context, threads, connection)?;
+        session.download.requested_offset = session.thread.index.committed.offset;
+        session.send_restore_records();
+        let thread = &threads[session.download.thread];
+        self.schedule_download(threads, connection);
+        Ok(thread)
+    }
+
+    pub fn set_subscribed(
+        &mut self,
+        context: &mut Context,
+        threads: &ThreadTable,
+        connection: ConnectionId,
+        is_subscribed: bool,
+    ) -> Result<(), Refusal> {
+        let mut session = self.get_context(context, threads, connection)?;
+        if !std::mem::replace(&mut session.download.is_subscribed, is_subscribed) && is_subscribed {
+            session.send_restore_records();
+        }
+        let thread = session.download.thread;
+        let subscribers = &mut self.get_audience(thread).subscribers;
+        match is_subscribed {
+            true => subscribers.insert(connection),
+            false => subscribers.remove(&connection),
+        };
+        self.schedule_download(threads, connection);
+        Ok(())
+    }
+
+    pub fn set_delivery(
+        &mut self,
+        threads: &ThreadTable,
+        connection: ConnectionId,
+        delivery: Delivery,
+    ) -> Result<(), Refusal> {
+        self.get_download(connection)?.delivery = delivery;
+        self.schedule_download(threads, connection);
+        Ok(())
+    }
+
+    pub fn handle_resume(
+        &mut self,
+        threads: &ThreadTable,
+        connection: ConnectionId,
+        position: &DownloadPosition,
+        delegation_number: u64,
+        has_failed: bool,
+    ) -> Result<(), Refusal> {
+        let download = self.get_download(connection)?;
+        if position.entry_offset > threads[download.thread].index.committed.offset {
+            let reason = "the client has entries from a later host".into();
+            return Err(Refusal::Retry {
+                delay_ms: 0,
+                reason,
+            });
+        }
+        download
+            .source
+            .end_delegation(delegation_number, has_failed);
+        download.merge_position(position);
+        self.schedule_download(threads, connection);
+        Ok(())
+    }
+
+    pub fn request_deltas(
+        &mut self,
+        threads: &ThreadTable,
+        connection: ConnectionId,
+        ranges: DeltaRanges,
+    ) -> Result<(), Refusal> {
+        let download = self.get_download(connection)?;
+        if std::mem::replace(&mut download.has_request, true) {
+            return Err(Refusal::Invalid(
+                "an earlier request for deltas is unanswered".into(),
+            ));
+        }
+        let id = download.thread;
+        self.locate_deltas(id, &threads[id], connection, ranges);
+        Ok(())
+    }
+
+    /// As [`Self::find_context`], for a frame that needs a session of [`SessionKind::Host`].
+    fn get_context<'a>(
+        &'a mut self,
+        context: &'a mut Context,
+        threads: &'a ThreadTable,
+        connection: ConnectionId,
+    ) -> Result<DownloadContext<'a>, Refusal> {
+        self.find_context(context, threads, connection)
+            .filter(|session| session.download.kind == SessionKind::Host)
+            .ok_or_else(|| SessionKind::Host.create_absence_refusal())
+    }
+}

@@ -1,0 +1,254 @@
+//! The router: passes the driver's inputs to the components, and their events to each other.
+
+mod frames;
+mod jobs;
+mod replication;
+mod requests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cdg_wire::{
+    ClientFrame, ClusterIdentity, Identity, Refusal, Response, ShardId, ThreadName, Version,
+};
+
+pub use self::jobs::{HostJob, HostJobResult};
+use self::requests::RequestJobOutput;
+use crate::ConnectionId;
+use crate::blobs::{BlobEvent, BlobJobOutput, BlobService};
+use crate::config::{HostConfig, HostMetrics};
+use crate::context::{Connection, Context, STARTUP_RETRY_DELAY_MS};
+use crate::disk_headroom::DiskHeadroom;
+use crate::distributor::{Distributor, DownloadJobOutput};
+use crate::jobs::JobQueues;
+use crate::outbox::HostOutput;
+use crate::shard_host::{ShardEvent, ShardHost, ShardJobOutput};
+
+enum JobOutput {
+    Shard(ShardJobOutput),
+    Download(DownloadJobOutput),
+    Blob(BlobJobOutput),
+    Request(RequestJobOutput),
+}
+
+/// In each turn of its loop, the driver passes inputs to the `handle_*` methods, calls
+/// [`Self::run_deferred_work`], and drains [`Self::poll_output`] and [`Self::poll_jobs`].
+pub struct Host {
+    context: Context,
+    shard_host: ShardHost,
+    distributor: Distributor,
+    blobs: BlobService,
+    jobs: JobQueues<JobOutput>,
+}
+
+impl Host {
+    pub fn new(config: HostConfig) -> Self {
+        Self {
+            shard_host: ShardHost::default(),
+            distributor: Distributor::new(&config),
+            blobs: BlobService::new(config.shard_count),
+            jobs: JobQueues::default(),
+            context: Context::new(config),
+        }
+    }
+
+    /// No session opens before the first call. A new timeline ends all sessions, so that their
+    /// clients learn of it.
+    pub fn set_cluster(&mut self, cluster: ClusterIdentity) {
+        let previous = self.context.cluster.replace(cluster);
+        if previous.is_none_or(|previous| previous == cluster) {
+            return;
+        }
+        for connection in self.shard_host.list_connections() {
+            let refusal = Refusal::Retry {
+                delay_ms: STARTUP_RETRY_DELAY_MS,
+                reason: "the cluster has a new timeline".into(),
+            };
+            self.context.refuse_connection(connection, refusal);
+            self.dispatch_events();
+        }
+    }
+
+    /// The host writes nothing that needs a later version. The default is the latest.
+    pub fn set_cluster_version(&mut self, version: Version) {
+        self.context.cluster_version = version;
+        for connection in self.shard_host.list_connections() {
+            self.context.announce_version(connection);
+        }
+    }
+
+    /// Registers a connection whose Hello frame the driver has authenticated.
+    pub fn handle_connect(
+        &mut self,
+        connection: ConnectionId,
+        identity: Arc<Identity>,
+        client_version: Version,
+    ) {
+        self.context
+            .connections
+            .insert(connection, Connection::new(identity, client_version));
+    }
+
+    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+        self.context.remove_connection(connection);
+        self.dispatch_events();
+    }
+
+    pub fn handle_frame(&mut self, connection: ConnectionId, frame: ClientFrame) {
+        self.route_frame(connection, frame);
+        self.dispatch_events();
+    }
+
+    /// Reports the result of a [`HostOutput::Forward`].
+    pub fn handle_forwarded(&mut self, id: u64, result: Result<Response, Refusal>) {
+        self.blobs.handle_forwarded(&mut self.context, id, result);
+        self.dispatch_events();
+    }
+
+    /// While `reason` is set, uploads are refused with a retry delay. Downloads, redactions and
+    /// deletions continue.
+    pub fn set_overload(&mut self, reason: Option<&'static str>) {
+        self.context.admission.overload_reason = reason;
+    }
+
+    /// As [`Self::set_overload`], for a lasting cause such as the disk reserve.
+    pub fn set_upload_refusal(&mut self, reason: Option<&'static str>) {
+        self.context.admission.upload_refusal = reason;
+    }
+
+    /// As [`Self::set_upload_refusal`], for `shards` only.
+    pub fn set_shards_without_space(&mut self, shards: BTreeSet<ShardId>) {
+        self.context.admission.shards_without_space = shards;
+    }
+
+    pub fn set_disk_headroom(&mut self, headroom: DiskHeadroom) {
+        self.context.admission.set_disk_headroom(headroom);
+    }
+
+    /// Sets the addresses of the other healthy members of the cluster.
+    pub fn set_members(&mut self, addresses: Vec<String>) {
+        self.distributor.set_members(addresses);
+    }
+
+    /// Sets the member that gets the blob operations of shards whose leader this node does not know.
+    pub fn set_detour(&mut self, address: Option<String>) {
+        self.blobs.indirect_route = address;
+    }
+
+    /// Queues the migration of `thread` from format 1, if this node is its host.
+    pub fn request_migration(&mut self, thread: &ThreadName) {
+        self.shard_host.request_migration(&self.context, thread);
+        self.dispatch_events();
+    }
+
+    /// Advances the monotonic time. Call it every 10 to 100 ms.
+    pub fn handle_tick(&mut self, now_ms: u64) {
+        let context = &mut self.context;
+        context.now_ms = now_ms;
+        self.shard_host.handle_tick(context);
+        self.blobs.handle_tick(context);
+        context
+            .shards
+            .retry_read_requests(&mut context.outbox, now_ms);
+        self.distributor
+            .handle_tick(context, &self.shard_host.threads);
+        self.dispatch_events();
+    }
+
+    /// Lets large downloads send `byte_count` more bytes, and finish the turn that exceeds them.
+    /// Returns what they sent since the previous call. Before the first call they have no limit.
+    pub fn replace_bulk_quota(&mut self, byte_count: usize) -> usize {
+        self.distributor.replace_bulk_quota(byte_count)
+    }
+
+    /// Does a bounded amount of bulk work, so that live edits never wait long behind it.
+    pub fn run_deferred_work(&mut self) {
+        self.shard_host.grant_upload_slots(&mut self.context);
+        self.dispatch_events();
+        self.distributor
+            .serve_downloads(&mut self.context, &self.shard_host.threads);
+        self.dispatch_events();
+    }
+
+    pub fn has_deferred_work(&self) -> bool {
+        self.distributor.has_ready_downloads()
+    }
+
+    pub fn poll_output(&mut self) -> Option<HostOutput> {
+        let output = self.context.outbox.outputs.pop_front();
+        output.or_else(|| self.context.shards.take_open_proposal())
+    }
+
+    pub fn get_metrics(&self) -> HostMetrics {
+        let threads = &self.shard_host.threads;
+        HostMetrics {
+            connection_count: self.context.connections.len() as u64,
+            loaded_thread_count: threads.get_thread_count() as u64,
+            cached_bytes: (threads.get_cached_bytes() + self.distributor.get_cached_bytes()) as u64,
+            pending_bytes: self.context.admission.pending_bytes as u64,
+            ..self.context.outbox.metrics.clone()
+        }
+    }
+
+    /// Lists the `count` users who have uploaded the most bytes of deltas, in descending order.
+    pub fn list_top_uploaders(&self, count: usize) -> Vec<(Arc<str>, u64)> {
+        let mut users = Vec::from_iter(self.shard_host.uploaded_bytes.clone());
+        users.sort_unstable_by(|left, right| (right.1, &left.0).cmp(&(left.1, &right.0)));
+        users.truncate(count);
+        users
+    }
+
+    /// Delivers events until none is left. Every input ends with it, so the next one finds all
+    /// components in agreement. Closed connections go first, so that nothing more is sent to them.
+    fn dispatch_events(&mut self) {
+        loop {
+            if let Some(connection) = self.context.closed_connections.pop_front() {
+                self.shard_host.end_session(&mut self.context, connection);
+                self.distributor.remove_download(connection);
+            } else if let Some(event) = self.shard_host.poll_event(&mut self.context) {
+                self.route_shard_event(event);
+            } else if let Some(event) = self.blobs.poll_event() {
+                self.route_blob_event(event);
+            } else if let Some(job) = self.distributor.poll_job() {
+                self.jobs.push_job(job.map_output(JobOutput::Download));
+            } else if self.context.closed_connections.is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn route_shard_event(&mut self, event: ShardEvent) {
+        let (context, threads) = (&mut self.context, &self.shard_host.threads);
+        match event {
+            ShardEvent::RunJob(job) => self.jobs.push_job(job.map_output(JobOutput::Shard)),
+            ShardEvent::SessionOpened(session) => {
+                let connection = session.connection;
+                if context.is_open(connection) {
+                    self.distributor.start_download(context, threads, &session);
+                    for frame in session.deferred_frames {
+                        self.route_frame(connection, frame);
+                    }
+                }
+            }
+            ShardEvent::LogChanged(thread, change) => self
+                .distributor
+                .handle_log_change(context, threads, thread, change),
+            ShardEvent::RedactionCommitted {
+                shard,
+                thread,
+                offset,
+            } => self.blobs.start_erasure(shard, thread, offset),
+        }
+    }
+
+    fn route_blob_event(&mut self, event: BlobEvent) {
+        match event {
+            BlobEvent::RunJob(job) => self.jobs.push_job(job.map_output(JobOutput::Blob)),
+            BlobEvent::BarrierReleased { connection, id } => {
+                if let Err(refusal) = self.answer_barrier(connection, id) {
+                    self.context.refuse_connection(connection, refusal);
+                }
+            }
+        }
+    }
+}

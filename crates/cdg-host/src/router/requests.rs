@@ -1,0 +1,223 @@
+//! Requests outside a session. The driver bounds how many of a connection's run at once.
+
+use cdg_graph::ActorId;
+use cdg_wire::{
+    AccessRole, ClusterIdentity, Refusal, Request, Response, ShardId, ThreadName, get_thread_shard,
+};
+
+use super::{Host, JobOutput};
+use crate::ConnectionId;
+use crate::blobs::check_stored_erasures;
+use crate::catalog::{self, ThreadStatus};
+use crate::deletion::read_first_actors;
+use crate::fingerprints::FingerprintChange;
+use crate::jobs::{BACKGROUND_QUEUE, Job, JobClass};
+use crate::log_reader::LogReader;
+use crate::pieces::list_staging_threads;
+use crate::shards::{ClientRead, Completion};
+use crate::store::{ShardReader, WriteBatch};
+
+pub(super) struct RequestJobOutput {
+    connection: ConnectionId,
+    id: u64,
+    shard: ShardId,
+    /// The shard's epoch when the job was created.
+    leadership_epoch: u64,
+    result: Result<RequestAction, Refusal>,
+}
+
+/// What remains to do after the reads of a request.
+enum RequestAction {
+    Respond(Response),
+    DeleteThread {
+        name: ThreadName,
+        first_actors: Vec<ActorId>,
+    },
+    WriteFingerprint {
+        batch: WriteBatch,
+        /// For a new fingerprint: its project, and the threads that store unfinished items.
+        staging_threads: Option<(String, Vec<ThreadName>)>,
+    },
+}
+
+impl Host {
+    pub(super) fn handle_request(&mut self, connection: ConnectionId, id: u64, request: Request) {
+        if let Request::Blobs {
+            project,
+            operations,
+        } = request
+        {
+            return self.blobs.handle_request(
+                &mut self.context,
+                connection,
+                id,
+                project,
+                operations,
+            );
+        }
+        let result = self.route_request(connection, &request).and_then(|shard| {
+            self.context
+                .queue_client_read(shard, connection, ClientRead::Request { id, request })
+        });
+        if let Err(refusal) = result {
+            self.context.answer_request(connection, id, Err(refusal));
+        }
+    }
+
+    /// Checks the role that `request` needs, and returns its shard if this node leads it.
+    fn route_request(
+        &self,
+        connection: ConnectionId,
+        request: &Request,
+    ) -> Result<ShardId, Refusal> {
+        let (identity, shard_count) = (
+            &self.context.connections[&connection].identity,
+            self.context.config.shard_count,
+        );
+        let shard = match request {
+            Request::DeleteThread { thread } => {
+                identity.check_role(thread.get_project(), AccessRole::Admin)?;
+                get_thread_shard(thread, shard_count)
+            }
+            Request::SetFingerprint { shard, project, .. } if *shard < shard_count => identity
+                .check_role(project, AccessRole::Write)
+                .map(|()| *shard)?,
+            Request::ListThreads { shard, .. } if *shard < shard_count => *shard,
+            Request::ListThreads { shard, .. } | Request::SetFingerprint { shard, .. } => {
+                return Err(Refusal::Invalid(format!(
+                    "shard {shard} is not below the shard count {shard_count}"
+                )));
+            }
+            Request::Admin(_) | Request::Blobs { .. } => {
+                return Err(Refusal::Invalid(
+                    "this node serves no administrative requests".into(),
+                ));
+            }
+        };
+        self.context.shards[shard].check_leader().map(|()| shard)
+    }
+
+    /// Starts the reads of a request whose read index is confirmed.
+    pub(super) fn start_request_job(
+        &mut self,
+        connection: ConnectionId,
+        shard: ShardId,
+        id: u64,
+        request: Request,
+    ) {
+        let context = &self.context;
+        let identity = context.connections[&connection].identity.clone();
+        let (cluster, unix_ms) = (context.get_cluster(), context.get_unix_ms());
+        let (shard_count, [key, _]) = (context.config.shard_count, context.config.receipt_keys);
+        let job = Job::new(
+            shard,
+            BACKGROUND_QUEUE,
+            JobClass::Read,
+            move |reader| match request {
+                Request::ListThreads { prefix, after, .. } => {
+                    let (threads, next_after) =
+                        catalog::list_threads(reader, shard, &identity, &prefix, &after)?;
+                    Ok(RequestAction::Respond(Response::Threads {
+                        shard_count,
+                        threads,
+                        next_after,
+                    }))
+                }
+                Request::DeleteThread { thread } => {
+                    prepare_deletion(reader, shard, cluster?, thread)
+                }
+                Request::SetFingerprint {
+                    project,
+                    thread,
+                    text,
+                    is_active,
+                    expected_revision,
+                    ..
+                } => {
+                    let threads = list_staging_threads(reader, shard, &project)?;
+                    let change = FingerprintChange {
+                        project: project.clone(),
+                        thread: thread.map(|thread| thread.to_string()),
+                        text,
+                        is_active,
+                        user: identity.user.clone(),
+                    };
+                    let (revision, batch) =
+                        change.build_write(reader, shard, cluster?, key, unix_ms)?;
+                    if expected_revision.is_some_and(|expected| expected != revision) {
+                        return Ok(RequestAction::Respond(Response::RevisionMismatch(revision)));
+                    }
+                    let staging_threads = is_active.then_some((project, threads));
+                    Ok(RequestAction::WriteFingerprint {
+                        batch,
+                        staging_threads,
+                    })
+                }
+                Request::Admin(_) | Request::Blobs { .. } => {
+                    unreachable!("route_request refuses these requests")
+                }
+            },
+        );
+        let leadership_epoch = context.shards[shard].leadership_epoch;
+        self.jobs.push_job(job.map_output(move |result| {
+            JobOutput::Request(RequestJobOutput {
+                connection,
+                id,
+                shard,
+                leadership_epoch,
+                result,
+            })
+        }));
+    }
+
+    /// Answers with a refusal if the job has failed, or if leadership was lost meanwhile.
+    pub(super) fn finish_request_job(&mut self, output: RequestJobOutput) {
+        let (connection, id, shard) = (output.connection, output.id, output.shard);
+        let context = &mut self.context;
+        let result = match context.shards[shard].leadership_epoch == output.leadership_epoch {
+            true => output.result,
+            false => Err(context.shards[shard].create_redirect()),
+        };
+        match result {
+            Err(refusal) => context.answer_request(connection, id, Err(refusal)),
+            Ok(RequestAction::Respond(response)) => {
+                context.answer_request(connection, id, Ok(response))
+            }
+            Ok(RequestAction::DeleteThread { name, first_actors }) => {
+                if let Err(refusal) = self.blobs.check_running_erasures(&name) {
+                    return context.answer_request(connection, id, Err(refusal));
+                }
+                let batch = self
+                    .shard_host
+                    .start_deletion(context, shard, name, &first_actors);
+                context.propose_batch(shard, batch, Completion::Deletion { connection, id });
+            }
+            Ok(RequestAction::WriteFingerprint {
+                batch,
+                staging_threads,
+            }) => {
+                if let Some((project, threads)) = staging_threads {
+                    self.shard_host
+                        .erase_project_items(context, shard, &project, &threads);
+                }
+                context.propose_batch(shard, batch, Completion::Fingerprint { connection, id });
+            }
+        }
+    }
+}
+
+fn prepare_deletion(
+    reader: &mut dyn ShardReader,
+    shard: ShardId,
+    cluster: ClusterIdentity,
+    name: ThreadName,
+) -> Result<RequestAction, Refusal> {
+    // A restored cluster may have lost the thread, which a replica would bring back.
+    if cluster.timeline == 0 && catalog::read_status(reader, shard, &name)? == ThreadStatus::Absent
+    {
+        return Err(Refusal::NotFound(format!("thread {name} does not exist")));
+    }
+    check_stored_erasures(reader, shard, &name)?;
+    let first_actors = read_first_actors(&mut LogReader::new(reader, shard, &name))?;
+    Ok(RequestAction::DeleteThread { name, first_actors })
+}
