@@ -528,7 +528,7 @@ impl World {
         let open = ClientFrame::Open(OpenRequest::new(parse_name(THREAD)).into());
         assert!(matches!(
             self.exchange_frames(&mut connection, open)[..],
-            [ServerFrame::Opened(_)]
+            [ServerFrame::ClusterVersion(_), ServerFrame::Opened(_)]
         ));
         connection
     }
