@@ -11,8 +11,8 @@ first.
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, start_cluster
-from support.local_cluster import RpcError
 from support.pending_text import append_large_messages, download_files_first
+from support.replicas import RpcError
 
 
 def count_messages(replica):

@@ -24,7 +24,7 @@ import threading
 
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.certificates import SuppliedCluster, create_authority, issue_certificate
-from support.local_cluster import RpcError
+from support.replicas import RpcError
 
 CREDENTIALS = "alice:password"
 

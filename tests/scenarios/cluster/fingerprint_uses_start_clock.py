@@ -13,8 +13,8 @@ import glob
 import time
 
 from support.case import IS_CONTROL, ROOT, run_comparison, wait_until
-from support.network_cluster import Replica
 from support.node_faults import download_messages, start_cluster, upload_message
+from support.replicas import Replica
 
 SECRET = "made-up-secret-4f9a1c77"
 

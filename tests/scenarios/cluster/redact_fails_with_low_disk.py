@@ -9,7 +9,6 @@ that the cluster refuses.
 # ///
 
 from support.case import IS_CONTROL, ROOT, run_comparison, wait_until
-from support.network_cluster import Replica
 from support.node_faults import (
     download_messages,
     get_conditions,
@@ -17,6 +16,7 @@ from support.node_faults import (
     start_cluster,
     upload_message,
 )
+from support.replicas import Replica
 
 SECRET = "made-up-secret-4f9a1c77"
 

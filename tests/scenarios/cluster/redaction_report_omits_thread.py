@@ -14,8 +14,8 @@ import signal
 import subprocess
 
 from support.case import CDG, IS_CONTROL, ROOT, require_trigger, run_comparison, wait_until
-from support.network_cluster import Replica
 from support.node_faults import download_messages, start_cluster, upload_message
+from support.replicas import Replica
 
 SECRET = "made-up-secret-4f9a1c77"
 THREADS = [f"web/thread-{index:02}" for index in range(60)]

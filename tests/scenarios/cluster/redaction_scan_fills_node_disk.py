@@ -12,8 +12,8 @@ uses disks of 600 MiB.
 import time
 
 from support.case import IS_CONTROL, ROOT, run_comparison
-from support.network_cluster import Replica
 from support.node_faults import generate_text, get_free_mib, start_cluster
+from support.replicas import Replica
 
 SECRET = "made-up-secret-4f9a1c77"
 

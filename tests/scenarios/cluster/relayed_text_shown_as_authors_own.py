@@ -11,8 +11,8 @@ a conflicting edit. --control uses alice's token, so that no output may name bob
 import json
 
 from support.case import IS_CONTROL, ROOT, run_comparison
-from support.network_cluster import Replica
 from support.node_faults import start_cluster
+from support.replicas import Replica
 
 
 def check_behavior(directory):

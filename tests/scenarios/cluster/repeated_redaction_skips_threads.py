@@ -14,8 +14,8 @@ import glob
 import time
 
 from support.case import IS_CONTROL, ROOT, run_comparison
-from support.network_cluster import Replica
 from support.node_faults import download_messages, start_cluster, upload_message
+from support.replicas import Replica
 
 SECRET, OTHER_SECRET = "made-up-secret-4f9a1c77", "another-secret-0b3d52e8"
 THREADS = [f"web/thread-{index}" for index in range(20)]

@@ -22,7 +22,7 @@ import sys
 from support.case import CDG, IS_CONTROL, ROOT, run_comparison
 from support.directories import SECRET, THREAD
 from support.engine import send_pipelined
-from support.local_cluster import Replica
+from support.replicas import Replica
 
 ACTOR_COUNT, CPU_LIMIT_S = 60_000 if "conflicts" in sys.argv else 30_000, 10
 

@@ -12,7 +12,7 @@ it before the merge. --control: the fork's file starts at another path.
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison
-from support.local_cluster import Replica
+from support.replicas import Replica
 
 
 def compute_results():

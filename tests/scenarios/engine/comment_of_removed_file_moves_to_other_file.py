@@ -10,7 +10,7 @@ happens to have an equal line. --control: the fork's file starts at another path
 # ///
 
 from support.case import IS_CONTROL, ROOT, run_comparison
-from support.local_cluster import Replica
+from support.replicas import Replica
 
 MAIN_TEXT = "def find_user(name):\n    query(name)\n    return None\n"
 FORK_TEXT = "def parse_header(line):\n    return None\n"

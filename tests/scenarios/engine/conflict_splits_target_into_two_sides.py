@@ -10,7 +10,7 @@ With --control, main makes both of its edits itself.
 import re
 
 from support.case import IS_CONTROL, ROOT, run_check
-from support.local_cluster import Replica
+from support.replicas import Replica
 
 
 def check_sides():

@@ -14,7 +14,7 @@ from support.directories import (
 
 
 def compute_results():
-    from support.local_cluster import Replica
+    from support.replicas import Replica
 
     call = Replica(ROOT / "store", "project/thread", {}).call_method
     call("create_file", path="a.py", text=SOURCE_TEXT)

@@ -15,7 +15,7 @@ import shutil
 from support.case import IS_CONTROL, ROOT, run_check
 from support.directories import THREAD
 from support.engine import count_instructions
-from support.local_cluster import Replica
+from support.replicas import Replica
 
 FORK_COUNTS, MAX_RATIO = (10, 80), 2.5
 LINE_COUNT, REPLACEMENTS_PER_FORK, LATE_FORK_COUNT = 500, 300, 5

@@ -10,7 +10,7 @@ conflict. --control: only `main` creates the file, before the fork.
 # ///
 
 from support.case import IS_CONTROL, ROOT, run_comparison
-from support.local_cluster import Replica
+from support.replicas import Replica
 
 TEXT = "one\ntwo\nthree\nfour\n"
 

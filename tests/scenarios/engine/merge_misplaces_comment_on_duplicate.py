@@ -13,7 +13,7 @@ replaced. --control: only `main` makes the change and comments.
 import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison
-from support.local_cluster import Replica
+from support.replicas import Replica
 
 
 def compute_results():

@@ -8,7 +8,7 @@ With --control, the first merge has no equal change.
 # ///
 
 from support.case import IS_CONTROL, ROOT, run_comparison
-from support.local_cluster import Replica
+from support.replicas import Replica
 
 BODY = "    db = connect()\n    rows = db.query(user)\n    rows.sort()\n    db.close()\n"
 LINE = "    require_admin(user)\n"

@@ -18,9 +18,9 @@ import sys
 
 from support.case import IS_CONTROL, ROOT, require_trigger, run_comparison
 from support.directories import THREAD, start_cluster
-from support.local_cluster import RpcError
 from support.pending_text import download_files_first
 from support.releases import select_release
+from support.replicas import RpcError
 
 
 def list_page(replica, version):

@@ -15,7 +15,7 @@ import time
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, start_cluster
-from support.local_cluster import RpcError
+from support.replicas import RpcError
 
 
 def compute_results():

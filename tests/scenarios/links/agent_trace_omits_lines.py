@@ -40,17 +40,17 @@ def check_case():
         "import os\nREGION = 'north'\n",
     )
     session.end_session()
-    checkout.run_cdg("sync")
+    checkout.run_json("sync")
     checkout.wait_for_index()
     if not is_committed and not IS_CONTROL:
-        checkout.run_cdg("clone", checkout.run_cdg("status")["thread"], ROOT / "clone")
+        checkout.run_json("clone", checkout.run_json("status")["thread"], ROOT / "clone")
         checkout = Checkout("clone", user="reviewer", cluster=cluster)
     assert checkout.blame_text("limits.py", "MAX_RETRY_COUNT")["author"] == "claude", (
         "blame does not name the agent"
     )
     contributors = [
         conversation["contributor"]["type"]
-        for file in checkout.run_cdg("export", "agent-trace")["files"]
+        for file in checkout.run_json("export", "agent-trace")["files"]
         if file["path"] == "limits.py"
         for conversation in file["conversations"]
         if any(lines["start_line"] == 1 for lines in conversation["ranges"])

@@ -19,9 +19,9 @@ def compute_results():
     session.append_record("user", message={"content": "second prompt"})
     if IS_CONTROL:
         session.run_write("rates.py", "rates = []\n")
-        checkout.run_cdg("status")
+        checkout.run_json("status")
     session.end_turn()
-    messages = {item["text"]: item for item in checkout.run_cdg("log")["messages"]}
+    messages = {item["text"]: item for item in checkout.run_json("log")["messages"]}
     return messages["second prompt"]["message"], messages["Done."]["parent"]
 
 

@@ -19,7 +19,7 @@ def compute_results():
     if not IS_CONTROL:
         session.send_hook("UserPromptSubmit", prompt="third prompt")
     session.end_turn()
-    messages = {item["text"]: item for item in checkout.run_cdg("log")["messages"]}
+    messages = {item["text"]: item for item in checkout.run_json("log")["messages"]}
     return messages["second prompt"]["message"], messages["Done."]["parent"]
 
 

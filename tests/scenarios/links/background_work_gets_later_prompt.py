@@ -33,7 +33,7 @@ def compute_results():
     session.send_hook("Stop", background_tasks=[{"id": task}])
     if variant == "clear":
         session.send_hook("SessionEnd", reason="clear")
-        checkout.run_cdg("init", "--thread", "shop/next")
+        checkout.run_json("init", "--thread", "shop/next")
         session = TranscriptSession(checkout)
     session.submit_prompt("second prompt")
     session.send_hook("Stop", background_tasks=[{"id": task}])

@@ -30,7 +30,7 @@ def check_case():
             f"if mv {ROOT}/armed {ROOT}/started 2>/dev/null; then sleep 2; fi; cat",
         ]
     )
-    checkout.run_cdg("init", "--thread", "shop/rate")
+    checkout.run_json("init", "--thread", "shop/rate")
     session, other = Session(checkout), Session(checkout)
     session.submit_prompt(PROMPT)
     checkout.write_file("data.bin", "two\n")

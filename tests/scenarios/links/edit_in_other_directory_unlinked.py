@@ -26,8 +26,8 @@ def check_case():
     checkout = Checkout("shop", {"tax.py": "TAX_RATE = 7\n"})
     other = Checkout("shop/.worktrees/refactor" if variant == "nested" else "refactor")
     if variant == "fork":
-        checkout.run_cdg("init", "--thread", "shop/rate")
-        checkout.run_cdg("fork", other.root)
+        checkout.run_json("init", "--thread", "shop/rate")
+        checkout.run_json("fork", other.root)
     else:
         checkout.enable_recording()
         checkout.run_shell(f"git worktree add -q {other.root}")
@@ -40,7 +40,7 @@ def check_case():
         session.run_edit(other.root / "tax.py", "7", "REGIONAL_RATE")
     session.end_session()
     if variant == "fork":
-        checkout.run_cdg("merge", "refactor")
+        checkout.run_json("merge", "refactor")
     else:
         other.run_shell("git commit -qam rate")
         Session(checkout).submit_prompt("Merge the branch")
@@ -49,7 +49,7 @@ def check_case():
     return (
         has_prompt(blame, PROMPT),
         f"author claude and the prompt {PROMPT!r}",
-        f"{summarize_blame(blame)} warnings={checkout.run_cdg('status')['warnings']}",
+        f"{summarize_blame(blame)} warnings={checkout.run_json('status')['warnings']}",
     )
 
 

@@ -16,7 +16,7 @@ ATTRIBUTE = "#[serde(skip)]\n"
 
 def check_case():
     checkout = Checkout("shop", {"config.rs": "struct Config {\n    name: String,\n}\n"})
-    checkout.run_cdg("init", "--thread", "shop/config")
+    checkout.run_json("init", "--thread", "shop/config")
     session, anchor = Session(checkout), "    name: String,\n"
     fields = {"Add a cache": "    cache: Cache,\n", "Add a client": "    client: Client,\n"}
     for prompt, field in fields.items():

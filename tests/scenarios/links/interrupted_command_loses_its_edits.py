@@ -23,10 +23,10 @@ def run_twin(checkout, path, write_file):
     write_file(path)
     time.sleep(0.1)
     if IS_CONTROL:
-        checkout.run_cdg("status")
+        checkout.run_json("status")
     result = {"type": "tool_result", "tool_use_id": "t1", "is_error": True}
     session.append_record("user", message={"content": [result]})
-    blame = checkout.run_cdg("blame", f"{path}:1:1")
+    blame = checkout.run_json("blame", f"{path}:1:1")
     session.end_session()
     candidates = [(item["text"][:4], item["prompt"]["text"]) for item in blame["candidates"]]
     return blame["certainty"], blame["author"], candidates

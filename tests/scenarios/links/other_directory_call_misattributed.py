@@ -43,7 +43,7 @@ def check_case(variant):
         other_session.submit_prompt(PROMPT if variant == "competing" else "Earlier work")
     session.submit_prompt("Run the tests" if variant == "competing" else PROMPT)
     if variant != "early" or IS_CONTROL:
-        checkout.run_cdg("status")
+        checkout.run_json("status")
 
     def write_rate():
         time.sleep(0.05)  # Exceeds the granularity of modification times.

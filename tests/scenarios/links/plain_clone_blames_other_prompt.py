@@ -21,14 +21,14 @@ def compute_results():
     cluster = Cluster(node_count=1)
     checkout = Checkout("shop", {"tax.py": "RATE = 7\n"}, cluster=cluster)
     clone = checkout.clone_repository("clone", cluster)
-    checkout.run_cdg("init", "--thread", "shop/abandoned")
+    checkout.run_json("init", "--thread", "shop/abandoned")
     session = Session(checkout)
     session.submit_prompt(PROMPT)
     session.run_edit("tax.py", "RATE = 7\n", "RATE = 7\nMAX_RETRY_COUNT = 5\n")
     session.end_session()
     checkout.run_shell("git commit -qam work")
-    checkout.run_cdg("sync")
-    assert wait_until(lambda: checkout.run_cdg("search", "retry")["prompts"], 60), (
+    checkout.run_json("sync")
+    assert wait_until(lambda: checkout.run_json("search", "retry")["prompts"], 60), (
         "the prompt is not indexed"
     )
     checkout.wait_for_index()

@@ -28,7 +28,7 @@ def compute_results():
         session.append_record("attachment", attachment=attachment)
     session.run_write("after.py", "after = 2\n")
     roots = [read_root_text(checkout, path) for path in ("before.py", "after.py")]
-    prompt_count = checkout.run_shell("cdg log --oneline").count("second prompt")
+    prompt_count = checkout.run_shell("cdg log --oneline").stdout.count("second prompt")
     return (["first prompt", "second prompt"], 1), (roots, prompt_count)
 
 

@@ -18,16 +18,16 @@ PROMPT = "Add retry limits"
 def check_case():
     cluster = Cluster()
     checkout = Checkout("shop", {"tax.py": "RATE = 7\n"}, cluster=cluster)
-    checkout.run_cdg("init", "--thread", "shop/limits")
+    checkout.run_json("init", "--thread", "shop/limits")
     session = Session(checkout)
     session.submit_prompt(PROMPT)
     session.run_write("limits.py", "MAX_RETRY_COUNT = 5\nRETRY_DELAY_MS = 250\n")
     session.run_bash("git add -A && git commit -qm limits")
     session.end_session()
-    checkout.run_cdg("sync")
+    checkout.run_json("sync")
     checkout.wait_for_index()
     teammate = checkout.clone_repository("teammate", cluster)
-    teammate.run_cdg("init", "--thread", "shop/cleanup")
+    teammate.run_json("init", "--thread", "shop/cleanup")
     assert has_prompt(teammate.blame_text("limits.py", "MAX_RETRY_COUNT"), PROMPT), (
         "there is no link before the rename"
     )

@@ -15,7 +15,7 @@ PROMPT = "Write the notes"
 def check_behavior():
     checkout = Checkout("shop", {"tax.py": "RATE = 7\n"})
     checkout.write_file("notes.md", "an older draft\n")
-    checkout.run_cdg("init", "--thread", "shop/task")
+    checkout.run_json("init", "--thread", "shop/task")
     checkout.run_shell("rm notes.md && cdg status")
     session, path = Session(checkout), "other.md" if IS_CONTROL else "notes.md"
     session.submit_prompt(PROMPT)

@@ -35,7 +35,7 @@ def install_slow_git(checkout):
         f'exec {shutil.which("git")} "$@"\n'
     )
     path.chmod(0o755)
-    checkout.environment["PATH"] = f"{path.parent}:{checkout.environment['PATH']}"
+    checkout.variables["PATH"] = f"{path.parent}:{checkout.variables['PATH']}"
 
 
 def check_case():
@@ -77,7 +77,7 @@ def check_case():
     session.submit_prompt("Restore the stash")
     if sys.argv[1] == "pruned":
         time.sleep(1)  # The watcher has left the earlier thread.
-        checkout.run_cdg("sync", "--prune")
+        checkout.run_json("sync", "--prune")
     session.run_bash("git stash pop -q")
     session.end_session()
     blame = checkout.blame_text(path, "load_regional_rate")

@@ -28,7 +28,7 @@ def compute_results():
     checkout = main if IS_CONTROL else Checkout("feature")
     if "initialized" in sys.argv:
         checkout.run_shell("cdg init --thread shop/feature")
-    checkout.environment["CLAUDE_PROJECT_DIR"] = str(checkout.root)
+    checkout.variables["CLAUDE_PROJECT_DIR"] = str(checkout.root)
     session, nested = Session(checkout), Checkout("shop/.claude/worktrees/agent-a1")
     session.submit_prompt("Add the rates")
 

@@ -17,7 +17,7 @@ def compute_results():
     call = {"tool_name": "Agent", "tool_use_id": "t1", "tool_response": {"agentId": "a1"}}
     session.send_hook("PostToolUse", **call)
     if not IS_CONTROL:
-        checkout.run_cdg("status")
+        checkout.run_json("status")
     attachment = {"type": "queued_command", "prompt": "second prompt"}
     session.append_record("attachment", attachment=attachment)
     session.append_record("assistant", message={"content": [{"type": "tool_use", "id": "t1"}]})

@@ -16,7 +16,7 @@ from support.conversations import Checkout, Session
 
 def compute_results():
     checkout = Checkout("shop", {"readme.txt": "Shop\n"})
-    checkout.run_cdg("init", "--thread", "shop/task")
+    checkout.run_json("init", "--thread", "shop/task")
     session = Session(checkout)
     session.submit_prompt("Set the rate")
     session.run_write("rate.txt", "rate = 7\n")
@@ -28,7 +28,7 @@ def compute_results():
     checkout.run_neovim("rate.txt", script)
     assert checkout.read_file("rate.txt") == f"{expected_start}ate = 70\n"
     column = expected_start.index("r") + 1
-    return "claude", checkout.run_cdg("blame", f"rate.txt:1:{column}")["author"]
+    return "claude", checkout.run_json("blame", f"rate.txt:1:{column}")["author"]
 
 
 run_comparison(compute_results)

@@ -16,7 +16,7 @@ PROMPT = "Compute the total"
 
 def check_case():
     checkout = Checkout("shop", {"tax.py": "import os\n"})
-    checkout.run_cdg("init", "--thread", "shop/total")
+    checkout.run_json("init", "--thread", "shop/total")
     session = Session(checkout)
     session.submit_prompt(PROMPT)
     session.run_write("tax.py", "total_amount = compute_total(order, region)\nimport os\n")

@@ -13,9 +13,9 @@ import time
 
 from support.case import IS_CONTROL, run_comparison, wait_until
 from support.certificates import SuppliedCluster, create_authority, issue_certificate
-from support.local_cluster import RpcError
 from support.operations import request_http
 from support.releases import stop_nodes
+from support.replicas import RpcError
 
 
 def measure():

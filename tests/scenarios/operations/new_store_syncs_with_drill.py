@@ -8,7 +8,8 @@ A new store lists only the drill. --control runs no sync against the drill with 
 # ///
 
 from support.case import IS_CONTROL, ROOT, run_comparison
-from support.local_cluster import Cluster, RpcError
+from support.local_cluster import Cluster
+from support.replicas import RpcError
 
 THREAD = "web/task"
 

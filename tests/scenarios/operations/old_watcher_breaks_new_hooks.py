@@ -16,11 +16,12 @@ from pathlib import Path
 from support import user_checkouts
 from support.case import BINARIES, IS_CONTROL, run_comparison
 from support.local_cluster import Cluster
+from support.releases import select_release
 
 
 def compute_results():
     cluster = Cluster()
-    user_checkouts.CDG = BINARIES["0.3"]
+    select_release("0.3")
     files = {"a.txt": "a\n", ".gitignore": "*.key\n", "setup": 'echo "$1" > private.key\n'}
     checkout = user_checkouts.Checkout("alice", cluster.variables, files)
     checkout.run_cdg("enable", "--project", "web")
@@ -33,7 +34,7 @@ def compute_results():
     time.sleep(1)
     if not IS_CONTROL:
         checkout.send_hook("Stop")
-    user_checkouts.CDG = BINARIES["current"]
+    select_release("current")
     time.sleep(1)
     checkout.run_cdg("enable", "--project", "web")
     for index in range(20):

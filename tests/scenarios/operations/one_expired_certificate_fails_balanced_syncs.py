@@ -22,7 +22,8 @@ from support.certificates import (
     start_ingress,
     start_load_balancer,
 )
-from support.local_cluster import Cluster, RpcError
+from support.local_cluster import Cluster
+from support.replicas import RpcError
 
 SYNC_COUNT = 12
 

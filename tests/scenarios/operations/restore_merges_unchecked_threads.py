@@ -19,7 +19,7 @@ import sys
 
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.directories import THREAD, Directory, start_cluster, sync_directories
-from support.local_cluster import Replica, RpcError
+from support.replicas import Replica, RpcError
 
 
 def create_checkout(name, has_commit):

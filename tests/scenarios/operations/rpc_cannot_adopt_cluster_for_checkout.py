@@ -13,7 +13,7 @@ import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import create_repository, start_cluster
-from support.local_cluster import Replica, RpcError
+from support.replicas import Replica, RpcError
 
 
 def compute_results(case_name):

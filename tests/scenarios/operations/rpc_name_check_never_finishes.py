@@ -13,7 +13,7 @@ import os
 
 from support.case import IS_CONTROL, ROOT, run_comparison
 from support.directories import THREAD, create_repository, start_cluster
-from support.local_cluster import Replica, RpcError
+from support.replicas import Replica, RpcError
 from support.slow_proxy import start_proxy
 
 BYTES_PER_SECOND = 10**9 if IS_CONTROL else 250_000

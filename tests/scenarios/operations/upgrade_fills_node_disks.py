@@ -18,9 +18,10 @@ import sys
 import time
 
 from support.case import IS_CONTROL, ROOT, run_comparison, wait_until
-from support.local_cluster import Cluster, RpcError
+from support.local_cluster import Cluster
 from support.operations import create_repository
 from support.releases import select_release, stop_nodes
+from support.replicas import RpcError
 
 NODE_COUNT, DISK_MIB, THREAD_MIB = 3, 300, 10
 

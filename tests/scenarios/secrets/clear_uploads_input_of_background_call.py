@@ -27,11 +27,11 @@ def compute_results():
         session = TranscriptSession(checkout)
     if "unlisted" in sys.argv:
         TranscriptSession(checkout).end_turn()
-    checkout.run_cdg("status")
+    checkout.run_json("status")
     checkout.write_file("tax.py" if is_public else "keys.local", f"KEY={SECRET}\n")
     session.submit_prompt("<task-notification>\n<task-id>b1</task-id><status>completed</status>")
     session.end_session()
-    return is_public, f"setup.sh {SECRET}" in checkout.run_shell("cdg log --json")
+    return is_public, f"setup.sh {SECRET}" in checkout.run_shell("cdg log --json").stdout
 
 
 run_comparison(compute_results)

@@ -20,7 +20,7 @@ def compute_results():
     if not IS_CONTROL:
         summary = f"<summary>keys.local has {SECRET}</summary>"
         session.send_hook("SubagentStop", agent_id="a2", last_assistant_message=summary)
-    log = checkout.run_shell("cdg log --json")
+    log = checkout.run_shell("cdg log --json").stdout
     return [True, False], [text in log for text in ("It is valid.", SECRET)]
 
 

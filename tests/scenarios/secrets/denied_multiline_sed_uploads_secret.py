@@ -15,7 +15,7 @@ def compute_results():
     separator = " " if IS_CONTROL else " \\\n  "
     session.deny_call("Bash", {"command": f"sed -i s/{SECRET}/none/{separator}keys.local"})
     session.end_turn()
-    return False, SECRET in checkout.run_shell("cdg log --json")
+    return False, SECRET in checkout.run_shell("cdg log --json").stdout
 
 
 run_comparison(compute_results)

@@ -20,7 +20,7 @@ def compute_results():
     session.deny_call("Bash", {"command": "sed -i /RATE/d tax.py"})
     session.run_bash("sed -i /LIMIT/d tax.py")
     session.end_turn()
-    log = checkout.run_shell("cdg log --json")
+    log = checkout.run_shell("cdg log --json").stdout
     return [False, False, True], [text in log for text in (SECRET, "/RATE/d", "/LIMIT/d")]
 
 

@@ -14,8 +14,9 @@ import os
 import sys
 
 from support.case import IS_CONTROL, ROOT, list_files_containing, run_comparison, wait_until
-from support.local_cluster import Cluster, RpcError
+from support.local_cluster import Cluster
 from support.node_faults import generate_incompressible_text
+from support.replicas import RpcError
 from support.stores import THREAD, fill_file_system, mount_tmpfs
 
 SECRET = "hunter2-Zq81xWv7Lm"

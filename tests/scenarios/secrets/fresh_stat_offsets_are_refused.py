@@ -10,7 +10,8 @@ With --control the client has read no text, so a length confirms its offsets.
 # ///
 
 from support.case import IS_CONTROL, run_comparison
-from support.local_cluster import Cluster, RpcError
+from support.local_cluster import Cluster
+from support.replicas import RpcError
 from support.user_checkouts import Checkout
 
 TEXT = "für-Jörg-Müller\nlimit = 100\n"

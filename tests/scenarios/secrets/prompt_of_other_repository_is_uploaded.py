@@ -36,7 +36,7 @@ def compute_results():
     is_recorded = "enabled" in sys.argv or (is_outer and "disabled" not in sys.argv)
     agent = "claude" if "claude" in sys.argv else "codex"
     if agent == "claude":
-        other.environment["CLAUDE_PROJECT_DIR"] = str(other.root)
+        other.variables["CLAUDE_PROJECT_DIR"] = str(other.root)
     Session(shop).submit_prompt("Set the rate")
     call = {
         "cwd": str(other.root if IS_CONTROL and not is_recorded else shop.root),
@@ -52,7 +52,7 @@ def compute_results():
         payload = {"session_id": "other", "turn_id": "1", "hook_event_name": event} | fields
         other.run_process([CDG, "hook", agent, "--if-enabled"], input=json.dumps(payload))
     return {"is_recorded": is_recorded}, {
-        "is_recorded": "takeover" in shop.run_shell("cdg log --all")
+        "is_recorded": "takeover" in shop.run_shell("cdg log --all").stdout
     }
 
 

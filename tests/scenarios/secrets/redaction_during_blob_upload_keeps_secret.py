@@ -34,7 +34,9 @@ def list_copies():
 
     checkout.run_command("init", "--thread", "web/a")
     checkout.run_command("sync")
-    subprocess.Popen([*checkout.prefix, "watch"], cwd=directory, env=checkout.environment)
+    subprocess.Popen(
+        [*checkout.prefix, "watch"], cwd=directory, env=os.environ | checkout.variables
+    )
     content = b"".join(os.urandom(200_000) + SECRET.encode() for _ in range(60))
     (directory / "data.bin").write_bytes(b"\xff" + content)
     time.sleep(1)

@@ -23,7 +23,7 @@ def compute_results():
     session.append_record("user", message={"content": f"<bash-input>{command}</bash-input>"})
     session.run_write("rates.py", "rates = []\n")
     has_prompt = read_root_text(checkout, "rates.py") == PROMPT
-    return [False, False], [SECRET in checkout.run_shell("cdg log --json"), has_prompt]
+    return [False, False], [SECRET in checkout.run_shell("cdg log --json").stdout, has_prompt]
 
 
 run_comparison(compute_results)

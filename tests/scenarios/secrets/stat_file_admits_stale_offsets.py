@@ -9,7 +9,8 @@ The client reads with `read_files`, syncs, calls `stat_file`, and writes at the 
 # ///
 
 from support.case import IS_CONTROL, run_check
-from support.local_cluster import Cluster, RpcError
+from support.local_cluster import Cluster
+from support.replicas import RpcError
 from support.user_checkouts import Checkout
 
 TEXT = "für-Jörg-Müller\nlimit = 100\nretries = 3\n"

@@ -1,6 +1,7 @@
 """The parameters of a case, and the report of its result to `scripts/test-scenarios`."""
 
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -17,6 +18,11 @@ BINARIES = {
 }
 CDG = BINARIES["current"]
 IS_CONTROL = "--control" in sys.argv  # Omits the trigger, so that the case must pass.
+
+
+def find_binary():
+    """Return the path of the `cdg` that `select_release` has selected."""
+    return shutil.which("cdg")
 
 
 def require_trigger(condition, message):

@@ -4,10 +4,10 @@ import itertools
 import json
 import os
 import subprocess
-import time
 import uuid
 
 from support.case import CDG, ROOT, wait_until
+from support.directories import Directory
 
 CALL_COUNTER = itertools.count(1)
 enabled_checkouts = []
@@ -30,47 +30,18 @@ def create_environment(user, cluster=None):
     return environment | (cluster.variables if cluster else {})
 
 
-class Checkout:
+class Checkout(Directory):
+    """A directory whose user has a home directory of their own."""
+
     def __init__(self, name, files=None, user="joelle", cluster=None):
         """With `files`, creates a repository whose first commit has them and is one hour old."""
-        self.root, self.environment = ROOT / name, create_environment(user, cluster)
+        super().__init__(name)
+        self.variables, self.inherited_variables = create_environment(user, cluster), {}
         if files is not None:
-            self.root.mkdir(parents=True)
-            for path, text in files.items():
-                self.write_file(path, text)
-            self.run_shell(
-                f"git init -q && git add -A && GIT_COMMITTER_DATE='{int(time.time()) - 3600} "
-                "+0000' git commit -qm initial"
-            )
-
-    def write_file(self, path, text):
-        (self.root / path).parent.mkdir(parents=True, exist_ok=True)
-        (self.root / path).write_text(text)
-
-    def read_file(self, path):
-        return (self.root / path).read_text()
-
-    def run_process(self, arguments, check=True, **options):
-        result = subprocess.run(
-            list(map(str, arguments)),
-            cwd=self.root,
-            env=self.environment,
-            capture_output=True,
-            text=True,
-            timeout=300,
-            **options,
-        )
-        assert not check or result.returncode == 0, f"{arguments}: {result.stdout}{result.stderr}"
-        return result
-
-    def run_shell(self, command):
-        return self.run_process(["bash", "-c", command]).stdout
-
-    def run_cdg(self, *arguments):
-        return json.loads(self.run_process([CDG, *arguments, "--json"]).stdout)
+            self.create_first_commit(files, age_s=3600)
 
     def enable_recording(self, *options):
-        self.run_cdg("enable", "--project", "shop", "--idle-timeout", 30, *options)
+        self.run_json("enable", "--project", "shop", "--idle-timeout", 30, *options)
         enabled_checkouts.append(self)
 
     def clone_repository(self, name, cluster, user="reviewer"):
@@ -84,11 +55,11 @@ class Checkout:
 
     def blame_text(self, path, text):
         """Returns the blame of the first character of `text`."""
-        return self.run_cdg("blame", self.locate_text(path, text))
+        return self.run_json("blame", self.locate_text(path, text))
 
     def wait_for_index(self):
         def is_complete():
-            return self.run_cdg("search")["coverage"] == {
+            return self.run_json("search")["coverage"] == {
                 "missing_shards": [],
                 "pending_thread_count": 0,
             }

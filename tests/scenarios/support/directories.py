@@ -6,7 +6,7 @@ import subprocess
 import time
 import uuid
 
-from support.case import ROOT, wait_until
+from support.case import ROOT, find_binary, wait_until
 from support.local_cluster import Cluster, start_process
 
 THREAD = "shop/task"
@@ -17,23 +17,41 @@ SOURCE_TEXT = "".join(f"value_{index} = compute({index})\n" for index in range(1
 class Directory:
     def __init__(self, name, **process_options):
         self.root, self.variables, self.process_options = ROOT / name, {}, process_options
+        self.session, self.inherited_variables = "session-1", os.environ
 
-    def run_shell(self, command, check=True, input_text=""):
+    def run_process(self, arguments, check=True, timeout_s=300, **options):
         result = subprocess.run(
-            ["bash", "-ec", command],
+            list(map(str, arguments)),
             cwd=self.root,
-            env=os.environ | self.variables,
-            input=input_text,
+            env=self.inherited_variables | self.variables,
             capture_output=True,
             text=True,
             errors="replace",
-            timeout=120,
-            **self.process_options,
+            timeout=timeout_s,
+            **self.process_options | options,
         )
         assert not check or result.returncode == 0, (
-            f"{command!r} exited with status {result.returncode}: {result.stdout}{result.stderr}"
+            f"{arguments} exited with status {result.returncode}: {result.stdout}{result.stderr}"
         )
         return result
+
+    def run_shell(self, command, check=True, input_text=""):
+        return self.run_process(["bash", "-ec", command], check, 120, input=input_text)
+
+    def run_cdg(self, *arguments, **options):
+        return self.run_process([find_binary(), *arguments], **{"timeout_s": 120} | options)
+
+    def run_json(self, *arguments):
+        return json.loads(self.run_process([find_binary(), *arguments, "--json"]).stdout)
+
+    def create_first_commit(self, files, init_options="", add_options="", age_s=0):
+        self.root.mkdir(parents=True, exist_ok=True)
+        for path, content in files.items():
+            self.write_file(path, content)
+        self.run_shell(
+            f"git init -q {init_options}; git add -A {add_options}; "
+            f"GIT_COMMITTER_DATE='{int(time.time()) - age_s} +0000' git commit -qm base"
+        )
 
     def read_json(self, command):
         return json.loads(self.run_shell(f"{command} --json", check=False).stdout)
@@ -52,7 +70,7 @@ class Directory:
         self.write_file(path, self.read_file(path).replace(old_text, new_text, 1))
 
     def send_hook(self, event_name, *, agent="claude", command_prefix="", check=True, **fields):
-        payload = {"session_id": "session-1", "cwd": str(self.root), "hook_event_name": event_name}
+        payload = {"session_id": self.session, "cwd": str(self.root), "hook_event_name": event_name}
         return self.run_shell(
             f"{command_prefix} cdg hook {agent}", check, json.dumps(payload | fields)
         )
@@ -103,12 +121,8 @@ class Directory:
 def create_repository(name, files=None, init_options="", add_options="", age_s=0):
     """Return a checkout whose only commit has app.py and `files`, and is `age_s` seconds old."""
     directory = Directory(name)
-    for path, content in {"app.py": SOURCE_TEXT, **(files or {})}.items():
-        directory.write_file(path, content)
-    directory.run_shell(
-        f"git init -q {init_options}; git add -A {add_options}; "
-        f"GIT_COMMITTER_DATE='{int(time.time()) - age_s} +0000' git commit -qm base"
-    )
+    files = {"app.py": SOURCE_TEXT, **(files or {})}
+    directory.create_first_commit(files, init_options, add_options, age_s)
     return directory
 
 

@@ -1,13 +1,13 @@
-"""A cluster on loopback, and a driver for `cdg rpc`."""
+"""A cluster on loopback."""
 
 import json
 import os
 import random
 import socket
 import subprocess
-from pathlib import Path
 
-from support.case import CDG, ROOT, wait_until
+from support.case import ROOT, find_binary, wait_until
+from support.replicas import Replica, RpcError
 
 allocated_ports = set()
 
@@ -29,7 +29,10 @@ def allocate_address():
 
 def start_process(arguments, variables=None, **options):
     return subprocess.Popen(
-        [CDG, *map(str, arguments)], env=os.environ | (variables or {}), text=True, **options
+        [find_binary(), *map(str, arguments)],
+        env=os.environ | (variables or {}),
+        text=True,
+        **options,
     )
 
 
@@ -142,40 +145,3 @@ class Cluster:
                 return replica.list_texts()
             except RpcError as error:
                 return error
-
-
-class RpcError(Exception):
-    pass
-
-
-class Replica:
-    def __init__(self, store, thread, variables):
-        log_path = Path(f"{store}.log")
-        self.process = start_process(
-            ["rpc", "--store", store, "--thread", thread],
-            variables,
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            stderr=log_path.open("a"),
-        )
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        self.process.stdin.close()
-        self.process.wait(40)
-
-    def call_method(self, method, **parameters):
-        print(
-            json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}),
-            file=self.process.stdin,
-            flush=True,
-        )
-        response = json.loads(self.process.stdout.readline())
-        if "error" in response:
-            raise RpcError(f"{response['error']['data']['kind']}: {response['error']['message']}")
-        return response["result"]
-
-    def list_texts(self):
-        return [message["text"] for message in self.call_method("list_messages")["messages"]]

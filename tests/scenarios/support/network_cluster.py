@@ -7,8 +7,7 @@ import subprocess
 from pathlib import Path
 
 from support.case import CDG, run_checked, wait_until
-
-GIT = ["git", "-c", "user.name=test", "-c", "user.email=test@example.invalid"]
+from support.directories import Directory
 
 
 def mount_tmpfs(directory, size_mib):
@@ -168,89 +167,28 @@ class Cluster:
         return json.loads(result.stdout)["token"]
 
 
-class RpcError(Exception):
-    def __init__(self, kind, message):
-        super().__init__(f"{kind}: {message}")
-        self.kind = kind
-
-
-class Replica:
-    def __init__(self, store, thread, variables, host=None):
-        log_path = Path(f"{store}.log")
-        self.store = Path(store)
-        self.process = subprocess.Popen(
-            [*(host.prefix if host else []), CDG, "rpc", "--store", str(store), "--thread", thread],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            stderr=log_path.open("ab"),
-            env=os.environ | variables,
-        )
-
-    def call_method(self, method, **parameters):
-        try:
-            self.process.stdin.write(
-                json.dumps(
-                    {"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}
-                ).encode()
-                + b"\n"
-            )
-            self.process.stdin.flush()
-            line = self.process.stdout.readline()
-        except OSError:
-            line = b""
-        if not line.endswith(b"\n"):
-            raise RpcError("exited", self.process.wait())
-        response = json.loads(line)
-        if "error" in response:
-            raise RpcError(
-                response["error"].get("data", {}).get("kind"), response["error"]["message"]
-            )
-        return response["result"]
-
-    def try_method(self, method, **parameters):
-        """Return the result, or the RpcError."""
-        try:
-            return self.call_method(method, **parameters)
-        except RpcError as error:
-            return error
-
-    def kill_process(self):
-        self.process.kill()
-        self.process.wait()
-
-
 def create_repository(directory, files):
-    directory.mkdir(parents=True)
-    for path, text in files.items():
-        (directory / path).parent.mkdir(parents=True, exist_ok=True)
-        (directory / path).write_text(text)
-    for arguments in (["init", "-q"], ["add", "."], ["commit", "-qm", "base"]):
-        run_checked(*GIT, *arguments, cwd=directory)
+    Directory(directory).create_first_commit(files)
     return directory
 
 
-class Checkout:
+class Checkout(Directory):
+    """A directory on `host`, whose author has its name."""
+
     def __init__(self, directory, variables, host=None):
-        self.directory, self.host = directory, host
-        self.environment = os.environ | variables | {"CDG_AUTHOR": directory.name}
+        super().__init__(directory)
+        self.variables = variables | {"CDG_AUTHOR": directory.name}
         self.prefix = [*(host.prefix if host else []), CDG]
 
     def run_command(self, *arguments, check=True, **options):
-        result = subprocess.run(
-            [*self.prefix, *map(str, arguments)],
-            cwd=self.directory,
-            env=self.environment,
-            capture_output=True,
-            text=True,
-            **options,
-        )
+        result = self.run_process([*self.prefix, *arguments], check=False, **options)
         has_conflict = (
             arguments[0] in ("sync", "merge")
             and result.returncode == 1
             and "conflict" in (result.stdout + result.stderr).lower()
         )
         assert not check or result.returncode == 0 or has_conflict, (
-            f"cdg {arguments} in {self.directory}: {result.stderr}"
+            f"cdg {arguments} in {self.root}: {result.stderr}"
         )
         return result
 

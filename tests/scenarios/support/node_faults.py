@@ -14,7 +14,8 @@ import time
 import urllib.request
 
 from support.case import run_checked
-from support.network_cluster import Cluster, Replica, RpcError, mount_tmpfs
+from support.network_cluster import Cluster, mount_tmpfs
+from support.replicas import Replica, RpcError
 
 mount_points = []
 

@@ -4,7 +4,7 @@ import os
 
 from support.case import require_trigger
 from support.directories import THREAD
-from support.local_cluster import RpcError
+from support.replicas import RpcError
 
 
 def download_files_first(cluster, store, variables=None):

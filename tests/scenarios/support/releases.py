@@ -2,13 +2,11 @@
 
 import os
 
-from support import local_cluster
 from support.case import BINARIES
 
 
 def select_release(release):
     """Make all later processes use the binary of `release`."""
-    local_cluster.CDG = BINARIES[release]
     os.environ["PATH"] = os.path.dirname(BINARIES[release]) + os.pathsep + os.environ["PATH"]
 
 

@@ -27,7 +27,7 @@ class TranscriptSession(Session):
         super().send_hook(event, check, **fields)
         if event == "PreToolUse":
             # The transcript lags behind the recorder.
-            self.checkout.run_cdg("status")
+            self.checkout.run_json("status")
             call = {"type": "tool_use", "id": fields["tool_use_id"]}
             self.append_record("assistant", message={"content": [call]})
 
@@ -48,7 +48,7 @@ class TranscriptSession(Session):
 def start_session(prompt):
     """Returns a checkout with a thread, and a conversation that has received `prompt`."""
     checkout = Checkout("shop", {"tax.py": "RATE = 7\n", ".gitignore": "*.local\n"})
-    checkout.run_cdg("init", "--thread", "shop/task")
+    checkout.run_json("init", "--thread", "shop/task")
     session = TranscriptSession(checkout)
     session.submit_prompt(prompt)
     return checkout, session
@@ -56,4 +56,4 @@ def start_session(prompt):
 
 def read_root_text(checkout, path):
     """Returns the text of the first message that led to the file at `path`."""
-    return checkout.run_cdg("blame", f"{path}:1:1")["messages"][-1]["text"]
+    return checkout.run_json("blame", f"{path}:1:1")["messages"][-1]["text"]

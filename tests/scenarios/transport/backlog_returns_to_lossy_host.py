@@ -11,8 +11,9 @@ text in 5,000 deltas.
 # ///
 
 from support.case import IS_CONTROL, ROOT, run_check, run_checked
-from support.network_cluster import Cluster, Host, Replica, RpcError
+from support.network_cluster import Cluster, Host
 from support.network_paths import generate_text
+from support.replicas import Replica, RpcError
 
 DELTA_COUNT = 5000 if IS_CONTROL else 20_000
 

@@ -11,8 +11,9 @@ outage lasts 5 s.
 import time
 
 from support.case import IS_CONTROL, ROOT, require_trigger, run_check
-from support.network_cluster import Cluster, Replica, cut_links, list_pairs
+from support.network_cluster import Cluster, cut_links, list_pairs
 from support.network_paths import generate_text, get_traffic_mb, start_site_node
+from support.replicas import Replica
 
 OUTAGE_S = 5 if IS_CONTROL else 18
 

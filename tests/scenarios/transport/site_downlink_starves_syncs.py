@@ -13,8 +13,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.case import IS_CONTROL, ROOT, run_check
-from support.network_cluster import Cluster, Replica, RpcError
+from support.network_cluster import Cluster
 from support.network_paths import generate_text, limit_download, start_site_node
+from support.replicas import Replica, RpcError
 
 CLIENT_COUNT = 30
 

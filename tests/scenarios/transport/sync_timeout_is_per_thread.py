@@ -24,9 +24,9 @@ def check_behavior(directory):
         directory / "repository", cluster, "shop/task-0", {"a.txt": "text\n"}, laptop
     )
     for index in range(1, 7):
-        (checkout.directory / "image.bin").write_bytes(random.randbytes(1_000_000))
+        (checkout.root / "image.bin").write_bytes(random.randbytes(1_000_000))
         checkout.run_command("status")
-        (checkout.directory / "image.bin").unlink()
+        (checkout.root / "image.bin").unlink()
         if not IS_CONTROL:
             checkout.run_command("init", "--thread", f"shop/task-{index}")
     limit_upload(laptop, "256kbit")

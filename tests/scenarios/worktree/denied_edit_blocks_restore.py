@@ -17,8 +17,8 @@ def compute_results():
     session.deny_call("Edit", {"file_path": "tax.py", "old_string": "RATE", "new_string": "FEE"})
     if IS_CONTROL:
         session.end_turn()
-    prompt = checkout.run_cdg("log", "--grep", "Raise the rate")["messages"][0]["message"]
-    checkout.run_cdg("restore", "--source", prompt, ".")
+    prompt = checkout.run_json("log", "--grep", "Raise the rate")["messages"][0]["message"]
+    checkout.run_json("restore", "--source", prompt, ".")
     return "RATE = 7\n", checkout.read_file("tax.py")
 
 

@@ -24,13 +24,13 @@ def compute_results():
     main.run_shell("git worktree add -q ../feature")
     session = Session(Checkout("feature"))
     session.submit_prompt("Add the rates")
-    thread = session.checkout.run_cdg("status")["thread"]
+    thread = session.checkout.run_json("status")["thread"]
     session.end_session()
     main.run_shell("git worktree remove --force ../feature")
-    is_listed = thread in main.run_cdg("status").get("unsynced_threads", [])
+    is_listed = thread in main.run_json("status").get("unsynced_threads", [])
     if "disabled" in sys.argv:
         main.run_shell("cdg disable")
-    main.environment |= cluster.variables
+    main.variables |= cluster.variables
     main.run_process([CDG, "sync"], check=False)
     return (True, ["Add the rates", "Done."]), (is_listed, cluster.read_messages(thread)[1:])
 
