@@ -44,8 +44,9 @@ pub use origins::{
 };
 pub use replica::{Replica, TranscriptFetcher, WriteRequest, get_default_author};
 pub use store::{
-    ActorState, Batch, Commit, Counts, Lease, LeaseKind, Listener, NewChunks, RequestKey,
-    SpaceCheck, Store, StoreError, Upload, register_vfs,
+    ActorState, Batch, Commit, Counts, ErasedDigest, FRAGMENT_BYTES, Lease, LeaseKind, Listener,
+    NewChunks, RequestKey, SpaceCheck, Store, StoreError, Upload, find_digest_matches,
+    register_vfs,
 };
 pub use verify::{VerifyReport, verify_store};
 

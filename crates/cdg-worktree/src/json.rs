@@ -1,12 +1,13 @@
 //! JSON encoding of configuration files and database values.
 
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, IoContext, Result};
+use crate::state_files::replace_file;
 
 pub fn decode_json<'a, T: Deserialize<'a>>(bytes: &'a [u8], name: impl ToString) -> Result<T> {
     serde_json::from_slice(bytes).map_err(|source| Error::Json {
@@ -31,14 +32,6 @@ pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
 
 /// Replaces the file at `path` atomically and durably.
 pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
-    let directory = path.parent().expect("a file path has a parent");
-    let write = || {
-        std::fs::create_dir_all(directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        writeln!(file, "{}", serde_json::to_string_pretty(value)?)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        std::fs::File::open(directory)?.sync_all()
-    };
-    write().add_context("write", path)
+    let text = serde_json::to_string_pretty(value).map_err(std::io::Error::from);
+    replace_file(path, (text.add_context("write", path)? + "\n").as_bytes())
 }

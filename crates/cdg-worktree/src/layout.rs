@@ -7,6 +7,7 @@
 //! REPOSITORY/                  cdg in git's common directory, or the .cdg of a clone without git
 //!   watcher.lock, setup.lock
 //!   blobs/                     shared by all stores
+//!   quarantine/                digests of quarantined text; see the `quarantine_digests` module
 //!   stores/KEY/                one thread; see the `threads` module
 //!   directories/ID/            one working directory
 //!     location.json            where it was last seen

@@ -47,6 +47,7 @@ mod overlays;
 mod paused_processes;
 mod platform;
 mod quarantine;
+mod quarantine_digests;
 mod record;
 mod renames;
 mod resolution;

@@ -24,6 +24,7 @@ use crate::git::{DETACHED_HEAD, Repository, TreeEntry};
 use crate::json::write_json_file;
 use crate::layout::{Directory, Layout, acquire_setup_lock, resolve_path};
 use crate::overlays::find_overlays;
+use crate::quarantine_digests::QuarantineDigests;
 use crate::record::{CheckoutReport, append_first_import_message, format_root_id};
 use crate::state_files::generate_id;
 use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
@@ -458,9 +459,10 @@ pub(crate) fn load_commit(
 ) -> Result<Vec<ManifestEntry>> {
     let mut entries = commit.map_or(Ok(Vec::new()), |commit| repository.list_tree(commit, &[]))?;
     entries.retain(|entry| is_recordable_path(&entry.path));
+    let digests = QuarantineDigests::load(capture.get_layout())?;
     let batches = entries
         .par_chunks(IMPORT_BATCH_FILE_COUNT)
-        .map(|batch| load_files(store, repository, batch));
+        .map(|batch| load_files(store, repository, batch, &digests));
     let manifest = batches.collect::<Result<Vec<_>>>()?.concat();
     let create_entry = |file: &ManifestEntry| IndexEntry {
         is_forced: true,
@@ -482,10 +484,15 @@ fn load_files(
     store: Option<&Store>,
     repository: &Repository,
     entries: &[TreeEntry],
+    digests: &QuarantineDigests,
 ) -> Result<Vec<ManifestEntry>> {
     let (mut batch, mut files) = (Batch::default(), Vec::new());
     for (entry, content) in entries.iter().zip(repository.read_files(entries)?) {
         let Some(content) = content else { continue };
+        // The first scan records such a file as a new one, with placeholders.
+        if store.is_some() && !digests.find_ranges(&content.bytes).is_empty() {
+            continue;
+        }
         let blob = IndexEntry::new(&content).blob;
         files.push(ManifestEntry {
             path: entry.path.as_str().into(),

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::fs::File;
+use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -33,6 +34,20 @@ pub(crate) fn list_names(directory: &Path) -> Result<Vec<String>> {
         .add_context("list", directory)?;
     names.sort_unstable();
     Ok(names)
+}
+
+/// Replaces the file at `path` atomically and durably.
+pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    let directory = path.parent().expect("a file path has a parent");
+    let write = || {
+        fs::create_dir_all(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().add_context("write", path)
 }
 
 pub(crate) fn generate_id() -> String {

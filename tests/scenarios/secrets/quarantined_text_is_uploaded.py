@@ -6,13 +6,17 @@ The author replaces the suffix of a key that a teammate redacts meanwhile, which
 `grep`: an agent's shell call searches the file for the erased text. --control searches for `B`.
 `read`: an agent's shell call prints the file, which is not recorded. --control prints app.py.
 `next_thread`: the line is copied to another file in the next thread. --control stays in the thread.
+`prompt`: a prompt and a reply quote the line after it has left the disk. --control quotes `B`.
+`committed`: the next thread imports a commit with the line. --control stays in the thread.
 `restored`: an editor saves its outdated buffer after `cdg restore`. --control omits the restore.
 """
 
 # /// cases
+# committed = { duration_s = 3 }
 # edit = { duration_s = 3 }
 # grep = { duration_s = 3 }
-# next_thread = { duration_s = 3, failure = 'got .*app.py' }
+# next_thread = { duration_s = 3 }
+# prompt = { duration_s = 3 }
 # read = { duration_s = 3 }
 # restored = { duration_s = 3 }
 # ///
@@ -53,7 +57,14 @@ def compute_results(variant):
         call = {"tool_name": "Bash", "tool_use_id": "t1", "tool_input": {"command": f"cat {path}"}}
         author.send_hook("PreToolUse", **call)
         author.send_hook("PostToolUse", **call, tool_response={"stdout": author.read_file(path)})
-    elif variant == "next_thread":
+    elif variant == "prompt":
+        author.replace_text("keys", LINE, "")
+        line = "B = 2" if IS_CONTROL else LINE
+        author.send_hook("UserPromptSubmit", prompt=f"Explain {line.replace('KEY = ', '')}")
+        author.send_hook("Stop", last_assistant_message=f"It starts with {line[7:-15]}")
+    elif variant in ("next_thread", "committed"):
+        if variant == "committed":
+            author.run_shell("git add keys; git commit -qm keys")
         if not IS_CONTROL:
             thread = "shop/next"
             author.run_shell(f"cdg init --thread {thread}")
@@ -65,6 +76,7 @@ def compute_results(variant):
     author.run_shell("cdg sync", check=False)
     texts = read_cluster_files(cluster, thread)
     texts["a message"] = "".join(cluster.read_messages(thread, "reader"))
+    assert "A = 1" in texts["keys"]
     return [], [name for name, text in texts.items() if SECRET in text]
 
 

@@ -27,7 +27,7 @@ const MIN_TEXT_BYTES: usize = 4;
 const SAMPLE_BYTES: usize = 32;
 const MAX_SAMPLE_COUNT: usize = 16;
 /// A part of an erased text must not be recorded again from this length on.
-const FRAGMENT_BYTES: usize = 8;
+pub const FRAGMENT_BYTES: usize = 8;
 /// A longer text has samples instead of fragments.
 const MAX_FRAGMENTED_BYTES: usize = 256;
 const MAX_DIGEST_COUNT: usize = 1024;
@@ -55,14 +55,29 @@ fn sum_bytes(bytes: &[u8]) -> u16 {
     (bytes.iter()).fold(0, |sum, &byte| sum.wrapping_add(byte.into()))
 }
 
+fn compute_hash(salt: &[u8; 32], text: &[u8]) -> [u8; 8] {
+    blake3::keyed_hash(salt, text).as_bytes().as_chunks().0[0]
+}
+
+/// Lists each range of `length` bytes in `content`, with the sum of its bytes.
+fn list_window_sums(content: &[u8], length: usize) -> impl Iterator<Item = (Range<usize>, u16)> {
+    let length = length.max(1);
+    let mut sum = sum_bytes(content.get(..length - 1).unwrap_or_default());
+    (content.windows(length).enumerate()).map(move |(start, window)| {
+        let window_sum = sum.wrapping_add(window[length - 1].into());
+        sum = window_sum.wrapping_sub(window[0].into());
+        (start..start + length, window_sum)
+    })
+}
+
 impl ErasedDigest {
-    fn compute(salt: [u8; 32], text: &[u8]) -> Self {
+    pub fn compute(salt: [u8; 32], text: &[u8]) -> Self {
         Self {
             byte_count: text.len(),
             scalar_count: str::from_utf8(text).ok().map(|text| text.chars().count()),
             byte_sum: sum_bytes(text),
             salt,
-            hash: blake3::keyed_hash(&salt, text).as_bytes().as_chunks().0[0],
+            hash: compute_hash(&salt, text),
             parts: Vec::new(),
         }
     }
@@ -87,16 +102,41 @@ impl ErasedDigest {
 
     /// Lists the occurrences of the erased text in `content`.
     pub fn find_matches(&self, content: &[u8]) -> impl Iterator<Item = Range<usize>> {
-        let length = self.byte_count.max(1);
-        let mut sum = sum_bytes(content.get(..length - 1).unwrap_or_default());
-        let windows = content.windows(length).enumerate();
-        windows.filter_map(move |(start, window)| {
-            let window_sum = sum.wrapping_add(window[length - 1].into());
-            sum = window_sum.wrapping_sub(window[0].into());
-            (window_sum == self.byte_sum && Self::compute(self.salt, window).hash == self.hash)
-                .then_some(start..start + length)
+        list_window_sums(content, self.byte_count).filter_map(move |(range, sum)| {
+            (sum == self.byte_sum && compute_hash(&self.salt, &content[range.clone()]) == self.hash)
+                .then_some(range)
         })
     }
+}
+
+/// Lists the occurrences of the texts of `digests` in `content`, each with the index of its digest.
+/// It reads `content` once for each distinct length.
+pub fn find_digest_matches<'a>(
+    digests: impl IntoIterator<Item = &'a ErasedDigest>,
+    content: &[u8],
+) -> Vec<(usize, Range<usize>)> {
+    type IndexesBySalt<'a> = BTreeMap<&'a [u8; 32], BTreeMap<[u8; 8], Vec<usize>>>;
+    let mut tables = BTreeMap::<usize, BTreeMap<u16, IndexesBySalt<'_>>>::new();
+    for (index, digest) in digests.into_iter().enumerate() {
+        let table = tables.entry(digest.byte_count).or_default();
+        let hashes = (table.entry(digest.byte_sum).or_default()).entry(&digest.salt);
+        hashes
+            .or_default()
+            .entry(digest.hash)
+            .or_default()
+            .push(index);
+    }
+    let mut matches = Vec::new();
+    for (length, table) in tables {
+        for (range, sum) in list_window_sums(content, length) {
+            for (salt, hashes) in table.get(&sum).into_iter().flatten() {
+                let indexes = hashes.get(&compute_hash(salt, &content[range.clone()]));
+                matches
+                    .extend((indexes.into_iter().flatten()).map(|&index| (index, range.clone())));
+            }
+        }
+    }
+    matches
 }
 
 /// A blob, or the texts that one actor has inserted in a file, with the byte ranges to erase.
@@ -239,20 +279,12 @@ impl ErasedDigests {
             .filter_map(|range| text.get(range))
     }
 
-    /// Returns whether one of `contents` has [`FRAGMENT_BYTES`] adjacent bytes of an erased text.
-    pub fn has_fragment<'a>(&self, contents: impl IntoIterator<Item = &'a [u8]>) -> bool {
-        let mut fragments = BTreeMap::<u16, BTreeMap<_, BTreeSet<_>>>::new();
-        let parts = self.digests.iter().flat_map(|digest| &digest.parts);
-        for part in parts.filter(|part| part.byte_count == FRAGMENT_BYTES) {
-            let hashes = fragments.entry(part.byte_sum).or_default();
-            hashes.entry(part.salt).or_default().insert(part.hash);
-        }
-        let mut windows =
-            (contents.into_iter()).flat_map(|content| content.windows(FRAGMENT_BYTES));
-        windows.any(|window| {
-            (fragments.get(&sum_bytes(window)).into_iter().flatten())
-                .any(|(&salt, hashes)| hashes.contains(&ErasedDigest::compute(salt, window).hash))
-        })
+    /// Returns the digests of each [`FRAGMENT_BYTES`] adjacent bytes of the erased texts.
+    pub fn into_fragments(self) -> Vec<ErasedDigest> {
+        let parts = self.digests.into_iter().flat_map(|digest| digest.parts);
+        parts
+            .filter(|part| part.byte_count == FRAGMENT_BYTES)
+            .collect()
     }
 
     /// Returns whether some digest is new, or was last retained over `REVIEW_INTERVAL` ago.

@@ -62,6 +62,7 @@ use std::sync::{Arc, OnceLock};
 pub use actors::{ActorState, Counts};
 pub use chunks::NewChunks;
 pub use commit::{Batch, Commit};
+pub use erased_digests::{ErasedDigest, FRAGMENT_BYTES, find_digest_matches};
 pub use error::StoreError;
 pub use format1::register_vfs;
 pub use lease::{Lease, LeaseKind};

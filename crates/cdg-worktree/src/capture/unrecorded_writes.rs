@@ -126,19 +126,6 @@ impl Capture {
         Ok(None)
     }
 
-    /// Returns whether `call` writes one of the thread's `paths`, or its `input` names one.
-    pub fn names_any_path(&self, call: &ToolCall, input: &str, paths: &[String]) -> bool {
-        if paths.is_empty() {
-            return false;
-        }
-        let arguments = list_path_candidates(input);
-        let bases = list_directories(self.layout.get_root().join(&call.directory), input);
-        let named_paths = (bases.iter())
-            .flat_map(|base| arguments.iter().map(|argument| base.join(argument)))
-            .filter_map(|path| self.layout.get_thread_path(&path).ok());
-        (call.paths.iter().cloned().chain(named_paths)).any(|path| paths.contains(&path))
-    }
-
     /// Returns an ignored or filtered file that an inspected `call` may have written.
     pub fn find_unrecorded_write(
         &self,

@@ -14,8 +14,6 @@ use crate::hooks::transcript::Transcript;
 const LOST_INPUT_NOTE: &str = "\nInput omitted: the spool no longer holds it.";
 /// Stands for the `unrecorded_path` of a call that may still be running, where no hook will report its end.
 const UNOBSERVED_MARKER: &str = "//unobserved";
-/// Stands for the `unrecorded_path` of a call that names a quarantined file.
-const QUARANTINE_MARKER: &str = "//quarantined";
 
 impl OpenCall {
     /// Returns the first event in `later` that closes this call or ends its turn.
@@ -123,7 +121,6 @@ fn split_call_text(text: &str, unrecorded_path: Option<&str>) -> (String, String
             "\nInput omitted: the call started in another working directory.".to_owned()
         }
         UNOBSERVED_MARKER => "\nInput omitted: the call outlived its session.".to_owned(),
-        QUARANTINE_MARKER => "\nInput omitted: the call names a quarantined file.".to_owned(),
         _ => format!("\nInput omitted: {path} is ignored or outside the thread."),
     };
     (
@@ -133,14 +130,6 @@ fn split_call_text(text: &str, unrecorded_path: Option<&str>) -> (String, String
 }
 
 impl SessionWriter<'_, '_> {
-    /// Returns [`QUARANTINE_MARKER`] if `call` names a quarantined file, which its `text` may quote.
-    fn find_quarantine_marker(&self, call: &ToolCall, text: &str) -> Option<String> {
-        (self
-            .capture
-            .names_any_path(call, text, self.quarantined_paths))
-        .then(|| QUARANTINE_MARKER.to_owned())
-    }
-
     /// `event` is the opening hook or, if that is missing, the closing hook.
     pub fn start_call(
         &mut self,
@@ -167,10 +156,7 @@ impl SessionWriter<'_, '_> {
                 _ => None,
             }
         });
-        // The open call keeps this, because the quarantine may end before the call does.
-        let initial_path =
-            (call.unrecorded_path.clone()).or_else(|| self.find_quarantine_marker(call, text));
-        let mut unrecorded_path = initial_path.clone();
+        let mut unrecorded_path = call.unrecorded_path.clone();
         if let (None, Some((_, end, end_time_ms))) = (&unrecorded_path, closing) {
             let start_time_ms = match event.kind {
                 EventKind::ToolEnd(_) => end_time_ms.saturating_sub(ASSUMED_CALL_DURATION_MS),
@@ -209,7 +195,6 @@ impl SessionWriter<'_, '_> {
             turn: event.turn.clone(),
             call: ToolCall {
                 edits: Vec::new(),
-                unrecorded_path: initial_path,
                 ..call.clone()
             },
             message,
@@ -389,9 +374,7 @@ impl SessionWriter<'_, '_> {
         let path =
             self.capture
                 .find_unrecorded_write(call, [open.start_time_ms, end_time_ms], &text)?;
-        let path = path
-            .or(open.call.unrecorded_path.clone())
-            .or_else(|| self.find_quarantine_marker(call, &text));
+        let path = path.or(open.call.unrecorded_path.clone());
         open.call.names_private_file |= call.names_private_file;
         open.call.may_hide_private_file |= call.may_hide_private_file;
         let mut input = match text.is_empty() {

@@ -541,15 +541,20 @@ impl SessionWriter<'_, '_> {
         {
             return Ok(message);
         }
-        let (chunk, rest) = split_chunk(text);
+        let text = self.quarantine_digests.mask_text(text);
+        let (chunk, rest) = split_chunk(&text);
         let message = self
             .transaction
             .append_message(role, chunk, parent, external_id)?;
-        self.extend_message(message, rest)?;
+        self.write_chunks(message, rest)?;
         Ok(message)
     }
 
-    pub fn extend_message(&mut self, message: DeltaId, mut text: &str) -> Result<()> {
+    pub fn extend_message(&mut self, message: DeltaId, text: &str) -> Result<()> {
+        self.write_chunks(message, &self.quarantine_digests.mask_text(text))
+    }
+
+    fn write_chunks(&mut self, message: DeltaId, mut text: &str) -> Result<()> {
         while !text.is_empty() {
             let (chunk, rest) = split_chunk(text);
             self.transaction.extend_message(message, chunk)?;

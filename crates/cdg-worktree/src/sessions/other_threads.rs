@@ -121,7 +121,7 @@ impl SessionWriter<'_, '_> {
                 sessions: &mut Sessions::default(),
                 capture: self.capture,
                 user: self.user,
-                quarantined_paths: &[],
+                quarantine_digests: self.quarantine_digests,
             };
             writer.extend_message(message, input)
         })?;

@@ -4,6 +4,7 @@ use cdg_client::Transaction;
 
 use super::state::Sessions;
 use crate::capture::Capture;
+use crate::quarantine_digests::QuarantineDigests;
 
 /// Writes messages and updates [`Sessions`] in one transaction.
 pub struct SessionWriter<'a, 'document> {
@@ -11,6 +12,6 @@ pub struct SessionWriter<'a, 'document> {
     pub sessions: &'a mut Sessions,
     pub capture: &'a Capture,
     pub user: &'a str,
-    /// The files with redacted text on disk. A call that names one loses its input.
-    pub quarantined_paths: &'a [String],
+    /// Identifies the text that messages must not quote.
+    pub quarantine_digests: &'a QuarantineDigests,
 }

@@ -6,6 +6,7 @@
 mod copies;
 mod file;
 mod quarantine;
+mod quarantined_text;
 mod remnants;
 mod secrets;
 
@@ -213,6 +214,7 @@ impl Recorder<'_> {
     /// Applies the redactions that have arrived since the last checkout to the spooled inputs of calls.
     /// First it protects the characters that they must not erase, to which a spooled change is compared.
     pub(super) fn mask_spooled_events(&mut self) -> Result<()> {
+        self.complete_quarantine_digests()?;
         if self.replica.get_document().get_redaction_count() == self.state.redaction_count {
             return Ok(());
         }
@@ -243,6 +245,7 @@ impl Recorder<'_> {
     /// Removes the digests of erased texts, if no directory of the repository can still hold one.
     /// Those of committed texts stay, because git can restore these at any time.
     pub(super) fn remove_unneeded_digests(&self) -> Result<()> {
+        self.remove_expired_quarantine_digests()?;
         let digests = self.replica.get_store().read_erased_digests();
         if !digests.needs_review() {
             return Ok(());

@@ -9,11 +9,12 @@
 //!
 //! Only `cdg add` or `cdg restore` ends the quarantine. Characters that have left the disk can return, as
 //! from a stash or an editor's undo, so a file that equals its recorded content is merely not listed.
-//! For the same reason, a line that `cdg restore` has erased is quarantined again if it returns.
+//! Copies of the characters in other files and in messages are found by their digests, and masked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use cdg_client::find_digest_matches;
 use cdg_core::{Remnant, Unit};
 use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
 use cdg_graph::{DeltaId, Frontier};
@@ -28,6 +29,7 @@ use crate::disk::index::IndexEntry;
 use crate::disk::{is_within_path, split_path};
 use crate::error::{IoContext, Result};
 use crate::layout::LockKind;
+use crate::quarantine_digests::QuarantineDigests;
 use crate::record::Recorder;
 use crate::record::files::read_content;
 use crate::renames::ProvenMoves;
@@ -46,14 +48,13 @@ enum Phase {
 #[serde(default)]
 pub struct Quarantine {
     phases: BTreeMap<String, Phase>,
-    /// For each path, a version in which its file has the remnants. It identifies their lines elsewhere,
-    /// and outlasts the phase of a discarded file.
-    versions: BTreeMap<String, Frontier>,
+    /// For each path of `phases`, how many characters its remnants had when their digests were saved.
+    remnant_lengths: BTreeMap<String, usize>,
 }
 
 impl Quarantine {
     pub fn is_empty(&self) -> bool {
-        self.phases.is_empty() && self.versions.is_empty()
+        self.phases.is_empty()
     }
 
     pub fn is_released(&self, path: &str) -> bool {
@@ -62,6 +63,11 @@ impl Quarantine {
 
     pub fn list_paths(&self) -> Vec<String> {
         self.phases.keys().cloned().collect()
+    }
+
+    pub fn list_active_paths(&self) -> impl Iterator<Item = &str> {
+        let phases = self.phases.iter();
+        phases.filter_map(|(path, phase)| (*phase == Phase::Active).then_some(path.as_str()))
     }
 }
 
@@ -140,16 +146,13 @@ impl RecordedFile {
 }
 
 impl Recorder<'_> {
-    fn read_recorded_content(&mut self, path: &str) -> Result<Option<FileContent>> {
+    pub(super) fn read_recorded_content(&mut self, path: &str) -> Result<Option<FileContent>> {
         let version = self.state.get_shown_version(path);
         read_content(self.replica.get_document(), &version, path)
     }
 
     fn load_recorded_file(&mut self, path: &str) -> Result<Option<RecordedFile>> {
-        self.load_file_at(&self.state.get_shown_version(path), path)
-    }
-
-    fn load_file_at(&mut self, version: &Frontier, path: &str) -> Result<Option<RecordedFile>> {
+        let version = &self.state.get_shown_version(path);
         let Some(content) = read_content(self.replica.get_document(), version, path)? else {
             return Ok(None);
         };
@@ -193,9 +196,47 @@ impl Recorder<'_> {
             Some(phase) => drop(state.quarantine.phases.insert(path.to_owned(), phase)),
             None => {
                 state.quarantine.phases.remove(path);
-                state.quarantine.versions.remove(path);
+                state.quarantine.remnant_lengths.remove(path);
             }
         })
+    }
+
+    /// Quarantines the file at `path`, whose `disk_text` has the characters of `remnants`.
+    fn quarantine_remnants(
+        &mut self,
+        path: &str,
+        disk_text: &str,
+        remnants: &RemnantText,
+    ) -> Result<()> {
+        let length = remnants.get_ranges().iter().map(Range::len).sum();
+        let saved_length = self.state.quarantine.remnant_lengths.get(path).copied();
+        if saved_length >= Some(length) {
+            return Ok(());
+        }
+        if length > 0 {
+            self.save_quarantine_digests(path, disk_text, Some(remnants))?;
+        }
+        self.update_state(|state| {
+            (state.quarantine.phases.entry(path.to_owned())).or_insert(Phase::Active);
+            (state.quarantine.remnant_lengths).insert(path.to_owned(), length);
+        })
+    }
+
+    /// Saves the digests of each file that was quarantined without them, as by an earlier version.
+    pub(super) fn complete_quarantine_digests(&mut self) -> Result<()> {
+        let quarantine = &self.state.quarantine;
+        let paths = (quarantine.list_active_paths())
+            .filter(|path| !quarantine.remnant_lengths.contains_key(*path));
+        for path in Vec::from_iter(paths.map(str::to_owned)) {
+            let remnants = match self.load_recorded_file(&path)? {
+                Some(file) => file.select_remnants(|_| true),
+                None => RemnantText::new("", []),
+            };
+            let disk = self.read_disk_content(&path)?;
+            let text = disk.as_ref().and_then(FileContent::as_mergeable_text);
+            self.quarantine_remnants(&path, text.unwrap_or_default(), &remnants)?;
+        }
+        Ok(())
     }
 
     /// Keeps the redactions since the last checkout out of this directory's replacements. It records
@@ -234,12 +275,8 @@ impl Recorder<'_> {
                 Some(ranges) => !has_only_placeholders(&disk_text, &ranges),
                 None => !other.get_ranges().is_empty(),
             };
-            if is_quarantined && !self.state.quarantine.phases.contains_key(path) {
-                self.update_state(|state| {
-                    let version = state.get_shown_version(path);
-                    state.quarantine.versions.insert(path.clone(), version);
-                    state.quarantine.phases.insert(path.clone(), Phase::Active);
-                })?;
+            if is_quarantined {
+                self.quarantine_remnants(path, &String::from_iter(&disk_text), &other)?;
             }
             self.record_remnants(path, &short, &disk_text)?;
         }
@@ -279,13 +316,7 @@ impl Recorder<'_> {
         is_git: bool,
     ) -> Result<Vec<FileChange>> {
         self.end_completed_discards()?;
-        let (mut files, mut originals) = (BTreeMap::new(), Vec::new());
-        for (path, version) in self.state.quarantine.versions.clone() {
-            if !self.state.quarantine.is_released(&path) {
-                let original = self.load_file_at(&version, &path)?;
-                originals.extend(original.map(|file| file.select_remnants(|_| true)));
-            }
-        }
+        let mut files = BTreeMap::new();
         for path in self.state.quarantine.list_paths() {
             if !self.state.quarantine.is_released(&path)
                 && changes.iter().any(|change| change.path == path)
@@ -294,27 +325,30 @@ impl Recorder<'_> {
                 files.insert(path, file);
             }
         }
-        if files.is_empty() && originals.is_empty() {
-            return Ok(changes);
-        }
         let old_paths = self.find_quarantined_moves(&files, &changes, moves, is_git)?;
+        let digests = QuarantineDigests::load(self.capture.get_layout())?;
         let mut masked_changes = Vec::new();
-        for FileChange { path, content } in &changes {
-            let masked = match (content, files.get(old_paths.get(path).unwrap_or(path))) {
-                (None, _) => None,
-                (Some(content), Some(file)) => {
-                    self.set_phase(path, Some(Phase::Active))?;
-                    match file.as_ref().and_then(|file| file.mask_content(content)) {
-                        None => continue,
-                        masked => masked,
-                    }
+        for FileChange { path, mut content } in changes {
+            if let Some(file) = files.get(old_paths.get(&path).unwrap_or(&path))
+                && let Some(new) = &content
+            {
+                self.set_phase(&path, Some(Phase::Active))?;
+                content = file.as_ref().and_then(|file| file.mask_content(new));
+                if content.is_none() {
+                    continue;
                 }
-                (Some(content), None) => Some(self.mask_copied_lines(&originals, path, content)?),
-            };
-            masked_changes.push(FileChange {
-                path: path.clone(),
-                content: masked,
-            });
+            }
+            if let Some(new) = content.take_if(|_| !self.state.quarantine.is_released(&path)) {
+                let has_copy;
+                (has_copy, content) = self.mask_quarantined_copies(&digests, &path, new)?;
+                if has_copy {
+                    self.set_phase(&path, Some(Phase::Active))?;
+                }
+                if content.is_none() {
+                    continue;
+                }
+            }
+            masked_changes.push(FileChange { path, content });
         }
         Ok(masked_changes)
     }
@@ -323,16 +357,10 @@ impl Recorder<'_> {
     fn end_completed_discards(&mut self) -> Result<()> {
         for (path, phase) in self.state.quarantine.phases.clone() {
             if phase == Phase::Discarded && !self.state.path_bases.contains_key(&path) {
-                self.end_discard(&path)?;
+                self.set_phase(&path, None)?;
             }
         }
         Ok(())
-    }
-
-    fn end_discard(&mut self, path: &str) -> Result<()> {
-        self.update_state(|state| {
-            state.quarantine.phases.remove(path);
-        })
     }
 
     /// Returns, by their new paths, the old path of each of `files` that `changes` may move. If one is
@@ -364,30 +392,6 @@ impl Recorder<'_> {
         Ok(old_paths)
     }
 
-    /// Masks the lines of the remnants in `originals` that are new in `content`, the file at `path`.
-    fn mask_copied_lines(
-        &mut self,
-        originals: &[RemnantText],
-        path: &str,
-        content: &FileContent,
-    ) -> Result<FileContent> {
-        let Some(text) = decode_text(content).filter(|_| !self.state.quarantine.is_released(path))
-        else {
-            return Ok(content.clone());
-        };
-        let old_content = self.read_recorded_content(path)?;
-        let old_text = old_content
-            .as_ref()
-            .and_then(decode_text)
-            .unwrap_or_default();
-        let list_ranges = |original: &RemnantText| original.list_copied_ranges(&old_text, &text);
-        let ranges = Vec::from_iter(originals.iter().flat_map(list_ranges));
-        if !has_only_placeholders(&text, &ranges) {
-            self.set_phase(path, Some(Phase::Active))?;
-        }
-        Ok(mask_ranges(content, text, &ranges))
-    }
-
     /// Quarantines, and removes from the masked `changes`, each file with a part of an erased text on a
     /// new line, if one of its redacted lines at `base` has changed. That edit was not yet recorded when
     /// the redaction arrived, so the thread has no remnant of it.
@@ -412,14 +416,20 @@ impl Recorder<'_> {
         // A moved file has the lines of another path.
         let redacted_lines =
             BTreeSet::from_iter((recorded_contents.iter()).flat_map(|old| list_lines(Some(old))));
-        let digests = self.replica.get_store().read_erased_digests();
+        let fragments = self
+            .replica
+            .get_store()
+            .read_erased_digests()
+            .into_fragments();
         for change in std::mem::take(changes) {
             let old = read_content(self.replica.get_document(), base, &change.path)?;
             let lines = &(&list_lines(change.content.as_ref()) - &list_lines(old.as_ref()))
                 - &redacted_lines;
+            let text = Vec::from_iter(lines).join("\n");
             if !self.state.quarantine.is_released(&change.path)
-                && digests.has_fragment(lines.into_iter().map(str::as_bytes))
+                && !find_digest_matches(&fragments, text.as_bytes()).is_empty()
             {
+                self.save_quarantine_digests(&change.path, &text, None)?;
                 self.set_phase(&change.path, Some(Phase::Active))?;
             } else {
                 changes.push(change);
@@ -500,7 +510,7 @@ impl Recorder<'_> {
             if self.differs_from_recorded(&path)? {
                 paths.extend(self.read_disk_content(&path)?.map(|_| path));
             } else if self.state.quarantine.phases[&path] == Phase::Discarded {
-                self.end_discard(&path)?;
+                self.set_phase(&path, None)?;
             }
         }
         Ok(paths)
@@ -529,20 +539,28 @@ impl Recorder<'_> {
     /// Returns whether the file at `path` is now recorded as it is. Otherwise it stays quarantined.
     pub fn finish_release(&mut self, path: &str) -> Result<bool> {
         let is_released = !self.differs_from_recorded(path)?;
+        if is_released && let Some(content) = self.read_recorded_content(path)? {
+            QuarantineDigests::load(self.capture.get_layout())?.release_content(&content.bytes)?;
+        }
         self.set_phase(path, (!is_released).then_some(Phase::Active))?;
         Ok(is_released)
     }
 
     /// Makes the next checkout overwrite the quarantined files within `prefixes`, unless they change.
     pub fn discard_quarantined_files(&mut self, prefixes: &[String]) -> Result<()> {
+        let mut contents = Vec::new();
         for path in self.state.quarantine.list_paths() {
             if prefixes.iter().any(|prefix| is_within_path(&path, prefix)) {
+                contents.extend(self.read_disk_content(&path)?.map(|content| content.bytes));
                 self.update_state(|state| {
                     (state.path_bases).insert(path.clone(), state.get_base(&path).clone());
                     state.quarantine.phases.insert(path, Phase::Discarded);
                 })?;
             }
         }
-        Ok(())
+        match contents.is_empty() {
+            true => Ok(()),
+            false => self.remove_quarantine_fragments(&contents),
+        }
     }
 }

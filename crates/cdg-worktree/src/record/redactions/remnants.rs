@@ -104,27 +104,6 @@ impl RemnantText {
         self.ranges.iter().map(locate_range).collect()
     }
 
-    /// Lists the ranges in the copies of their lines that another file has in `text`, and lacked in
-    /// `old_text`.
-    pub fn list_copied_ranges(&self, old_text: &[char], text: &[char]) -> Vec<Range<usize>> {
-        let mut copies = Vec::new();
-        for range in &self.ranges {
-            let line = get_line_range(&self.characters, range.start);
-            let pattern = &self.characters[line.clone()];
-            // A line without a word would match every line of its length.
-            if !pattern.iter().any(|character| character.is_alphanumeric()) {
-                continue;
-            }
-            let old_starts = find_lines(old_text, pattern).into_iter();
-            let old_lines =
-                BTreeSet::from_iter(old_starts.map(|start| &old_text[start..][..line.len()]));
-            let starts = (find_lines(text, pattern).into_iter())
-                .filter(|&start| !old_lines.contains(&text[start..][..line.len()]));
-            copies.extend(starts.map(|start| shift_range(range, line.start, start)));
-        }
-        copies
-    }
-
     /// Returns whether the recorded text has every line of `text`.
     pub fn contains_lines(&self, text: &[char]) -> bool {
         let is_break = |character: &char| *character == '\n';

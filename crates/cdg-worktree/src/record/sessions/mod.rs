@@ -186,11 +186,12 @@ impl Recorder<'_> {
         write: impl Fn(&mut SessionWriter<'_, '_>) -> Result<()>,
     ) -> Result<()> {
         let (capture, user) = (self.capture, self.author);
+        let quarantine_digests = self.load_message_digests()?;
         self.write_at_base(time_ms, |transaction, state| {
             write(&mut SessionWriter {
                 transaction,
                 sessions: &mut state.sessions,
-                quarantined_paths: &state.quarantine.list_paths(),
+                quarantine_digests: &quarantine_digests,
                 capture,
                 user,
             })

@@ -306,6 +306,59 @@ fn the_next_thread_keeps_the_quarantine() {
 }
 
 #[test]
+fn a_part_of_the_kept_characters_is_masked_in_every_thread_until_add_records_them() {
+    let (_cluster, author) = start_host();
+    author.write_file("keys", format_settings(OLD_SUFFIX));
+    redact_concurrently(&author);
+    author.run_cdg("init --thread shop/next");
+    let part = &KEPT[2..10];
+    author.write_file("notes", format!("é{part}é\n"));
+    author.write_file("cache.bin", format!("\0{part}\0"));
+    author.run_failing("sync");
+    assert_eq!(
+        author.run_json("status")["quarantined_paths"],
+        json!(["cache.bin", "keys", "notes"])
+    );
+    assert_eq!(author.run_cdg("show HEAD:notes"), "é********é\n");
+    assert_not_stored(&author, part);
+
+    author.run_cdg("add notes");
+    author.write_file("copy", KEPT);
+    author.run_failing("sync");
+    assert_not_stored(&author, KEPT);
+
+    author.run_cdg("add keys cache.bin copy");
+    author.write_file("later", KEPT);
+    author.run_cdg("sync");
+    assert_eq!(author.run_cdg("show HEAD:later"), KEPT);
+    assert_eq!(author.run_shell("ls .git/cdg/quarantine"), "");
+}
+
+#[test]
+fn kept_characters_that_another_recorded_file_has_quarantine_nothing_else() {
+    let (_cluster, author) = start_host();
+    author.write_file("keys", format_settings(OLD_SUFFIX));
+    author.write_file("public", &KEPT[..9]);
+    redact_concurrently(&author);
+    author.write_file("notes", &KEPT[..9]);
+    assert_quarantined(&author, "keys");
+    assert_eq!(author.run_cdg("show HEAD:notes"), KEPT[..9]);
+}
+
+#[test]
+fn restore_keeps_only_the_digest_of_the_whole_text() {
+    let (_cluster, author) = start_host();
+    author.write_file("keys", format_settings(OLD_SUFFIX));
+    redact_concurrently(&author);
+    author.run_cdg("restore keys");
+    author.run_cdg("init --thread shop/next");
+    author.write_file("part", &KEPT[..8]);
+    author.write_file("whole", format!("{KEPT}.{NEW_SUFFIX}"));
+    assert_quarantined(&author, "whole");
+    assert_not_stored(&author, KEPT);
+}
+
+#[test]
 fn a_watcher_reports_a_quarantined_file() {
     let (_cluster, author) = start_host();
     author.write_file("keys", format_settings(OLD_SUFFIX));
