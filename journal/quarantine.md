@@ -39,3 +39,18 @@ The deltas and the disks are equal in both histories.
 - **An ended hold is no replacement.** A search keeps the characters that a branch head has reused. The head of a superseded or dropped
   held branch stays forever, so it would keep most of a secret that no directory shows.
 - **A binary file that git writes is not quarantined.** Git has the original, so erasing the copy loses nothing.
+
+## Finding copies
+
+The first version found a copy by its line in one version of the thread, and omitted the input of calls that named the file. Prompts,
+replies and the next thread still uploaded the characters. The options were compared on paper:
+
+| Option | Problem |
+| --- | --- |
+| Read the characters from the quarantined file each time | They leave the disk with a stash or an edit, while an agent still quotes them |
+| Omit all messages during a quarantine | Loses the conversation for as long as the user has not decided |
+| Keep the store's digests of the erased text | They have no fragments above 256 bytes, are not durable, and cover redactions that quarantined nothing |
+| Durable digests of each 8 adjacent bytes, for the repository (chosen) | Overlapping fragments give the text away to a search of 8 bytes, and a public part such as `postgres` matches unrelated text |
+
+So fragments exist only until `cdg add` or `cdg restore`, and those that a recorded file has are dropped. That reads every recorded file
+once for each quarantine. This revises the first decision above: the state still has no characters, but the repository has their digests.

@@ -9,4 +9,4 @@
 - Cause: Old nodes learn of a restore only from a restored node at the address of one of their members, and a new store has no timeline to compare. The fix of [the wider bug](new_store_accepts_abandoned_cluster.md) left this trigger.
 - Fix: None is possible. Take two executions: in one, all nodes are paused and resume; in the other, the operator also restores a backup at other addresses meanwhile, and those nodes are down or unreachable. A restore reads only the backup and the operator's directory, so the old nodes and a new store have the same disks and receive the same packets in both. In the first they must acknowledge, because a cluster recovers from a pause without an operator. So they do in the second. Asking every configured server changes nothing while the restored ones are down. Only a witness outside the cluster could tell them apart, and the fault model instead requires that old nodes are stopped.
 - Test: the scenario of the same name runs both executions, and checks that the restored cluster gets the delta. `new_store_syncs_with_drill` covers drills, which now refuse such stores.
-- Review: accepted by a model that did not write it: only while no restored node is reachable from the store either. Both executions then give equal disks and packets, both run, and the store keeps its deltas; a store that is deleted before its next sync loses them. A store that can reach the restored cluster has more evidence, so that part is [open](new_store_prefers_isolated_old_cluster.md).
+- Review: accepted by a model that did not write it: only while no restored node is reachable from the store either. Both executions then give equal disks and packets, both run, and the store keeps its deltas; a store that is deleted before its next sync loses them. A store that can reach the restored cluster has more evidence, so that part is [a separate bug](new_store_prefers_isolated_old_cluster.md).

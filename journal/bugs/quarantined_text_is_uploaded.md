@@ -1,11 +1,8 @@
 # The erased characters of a quarantined file are uploaded elsewhere
-- Status: open
-- Kind: security
-- Known issue: The redacted characters of a quarantined file are uploaded if a prompt, a reply or a call that does not name the file quotes them, or if their line is copied to another file in the directory's next thread
-- Advice: Run `cdg add` or `cdg restore` before an agent works on that file, and rotate the secret
+- Status: fixed
 - Scripts: `quarantined_text_is_uploaded`
 - Finder: a model that reviewed the limits and the replaced tests
 - Symptom: An Edit call's message had the quarantined line. In the next thread, `grep KEY keys >> app.py` uploaded it. After `cdg restore`, so did a save of an outdated buffer.
 - Cause: The quarantine masked only changes of files. It finds copies by the masked line in a version of its thread, which the next thread lacks and `cdg restore` discarded. No fingerprint matches a part of a secret.
-- Fix: Partial. That version now outlasts `cdg restore`, so the unchanged line is quarantined again when it returns. Cost: a new value of the same length in place of the placeholders needs `cdg add` too. A call that names a quarantined file, at its start or end, records no input. Other messages remain: the characters are only on disk, and a call that edits their line removes the means to find them.
-- Test: the scenario, whose case `next_thread` is an expected failure, and `crates/cdg/tests/worktree/secrets/quarantine.rs::a_line_that_restore_has_erased_is_quarantined_when_it_returns_but_a_new_value_is_not`
+- Fix: Invariant: no file change, message or import of the repository records 8 adjacent quarantined bytes until `cdg add` has recorded them. The repository keeps digests of those bytes, for all its threads and directories. They replace the search for the line in one version, and the omission of calls that name the file. See [the design](../quarantine.md#finding-copies).
+- Test: the scenario, and `crates/cdg/tests/worktree/secrets/quarantine.rs::a_part_of_the_kept_characters_is_masked_in_every_thread_until_add_records_them`

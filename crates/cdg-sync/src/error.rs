@@ -107,6 +107,15 @@ pub enum Cause {
         known_timeline: u64,
     },
     #[error(
+        "{later_address} belongs to a restore of the cluster at {earlier_address}, and both are \
+         running, so this new store syncs with neither: stop the nodes that are no longer used, or \
+         remove them from CDG_SERVER"
+    )]
+    ConflictingRestores {
+        earlier_address: String,
+        later_address: String,
+    },
+    #[error(
         "the cluster has lost deltas of this thread, and another thread may have taken its name: \
          run `cdg sync` in its checkout, and then open the store again"
     )]

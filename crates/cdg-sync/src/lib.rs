@@ -3,6 +3,7 @@
 mod blobs;
 mod dialer;
 mod error;
+mod first_session;
 mod follower;
 mod inbox;
 mod lease;
@@ -26,14 +27,16 @@ use std::time::Duration;
 use cdg_graph::DeltaId;
 use cdg_wire::timeline::TimelineOrigin;
 use cdg_wire::{
-    ClientFrame, ClusterIdentity, MAX_PIECE_BYTES, Refusal, StateHashReport, ThreadName,
-    split_token,
+    ClientFrame, ClusterIdentity, ExpectedCluster, MAX_PIECE_BYTES, Refusal, StateHashReport,
+    ThreadName, split_token,
 };
 
 pub use self::blobs::download_blob;
 use self::blobs::{BlobDownload, BlobResults};
 use self::dialer::{Dialer, Failure, Relocation};
 pub use self::error::{Cause, SyncError};
+use self::first_session::FirstSession;
+pub use self::first_session::UnapprovedCluster;
 use self::inbox::Inbox;
 pub use self::memory_store::MemoryStore;
 use self::reassembly::Reassembly;
@@ -178,6 +181,7 @@ pub struct SyncClient {
     may_adopt_cluster: bool,
     timeline_origin: Option<TimelineOrigin>,
     accepted_restore: Option<u64>,
+    requires_cluster_approval: bool,
     piece_bytes: usize,
     /// The incomplete items of the last session, for the next one to continue.
     reassembly: Reassembly,
@@ -214,6 +218,7 @@ impl SyncClient {
             may_adopt_cluster: false,
             timeline_origin: None,
             accepted_restore: None,
+            requires_cluster_approval: false,
             piece_bytes: config.piece_bytes.clamp(1, MAX_PIECE_BYTES),
             reassembly: Reassembly::default(),
             blob_download: BlobDownload::default(),
@@ -285,6 +290,25 @@ impl SyncClient {
     /// [`Cause::UnconfirmedRestore`]. Without this call, they accept all.
     pub fn set_accepted_restore(&mut self, timeline: u64) {
         self.accepted_restore = Some(timeline);
+    }
+
+    /// Makes each session of a store that has no cluster yet wait for [`Self::set_cluster_approval`].
+    pub fn require_cluster_approval(&mut self) {
+        self.requires_cluster_approval = true;
+    }
+
+    pub fn get_unapproved_cluster(&self) -> Option<UnapprovedCluster> {
+        let session = self.session.as_ref()?;
+        session.first_session.as_ref()?.get_cluster(&session.socket)
+    }
+
+    /// Lets the session with [`Self::get_unapproved_cluster`] continue in the next turn, or ends it.
+    pub fn set_cluster_approval(&mut self, approval: Result<(), SyncError>) {
+        if let Some(first) =
+            (self.session.as_mut()).and_then(|session| session.first_session.as_mut())
+        {
+            first.approval = Some(approval);
+        }
     }
 
     /// Starts or stops live sync, which reconnects by itself.
@@ -508,6 +532,9 @@ impl SyncClient {
             inbox.reassembly = std::mem::take(&mut self.reassembly);
             inbox.resume_blobs(std::mem::take(&mut self.blob_download));
             let mut session = Session::open(socket, self.thread.clone(), inbox, self.piece_bytes);
+            if self.requires_cluster_approval && state.cluster == ExpectedCluster::Any {
+                session.first_session = Some(FirstSession::start(&mut session.socket));
+            }
             session.may_adopt_cluster = self.may_adopt_cluster;
             session.timeline_origin = self.timeline_origin;
             session.accepted_restore = self.accepted_restore;

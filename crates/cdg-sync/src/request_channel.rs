@@ -25,6 +25,7 @@ pub struct RequestChannel {
     /// It ends the connection once no request is in flight.
     refusal: Option<Refusal>,
     last_error: Option<SyncError>,
+    may_reconnect: bool,
 }
 
 impl RequestChannel {
@@ -41,7 +42,13 @@ impl RequestChannel {
             next_id: 0,
             refusal: None,
             last_error: None,
+            may_reconnect: true,
         }
+    }
+
+    /// Makes a batch fail as soon as a connection does.
+    pub fn disable_reconnection(&mut self) {
+        self.may_reconnect = false;
     }
 
     /// Replaces the previous batch.
@@ -97,6 +104,11 @@ impl RequestChannel {
                 .dialer
                 .handle_failure(&mut self.transport, self.socket.take(), failure)
             {
+                Some(error @ SyncError::Unavailable(Cause::Connection { .. }))
+                    if !self.may_reconnect =>
+                {
+                    return Some(Err(error));
+                }
                 Some(error @ SyncError::Unavailable(_)) => self.last_error = Some(error),
                 Some(error) => return Some(Err(error)),
                 None => {}

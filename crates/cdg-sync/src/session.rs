@@ -10,6 +10,7 @@ use cdg_wire::{
 
 use super::blobs::{BlobPipeline, BlobResults, RedactionCheck, Transfers};
 use super::dialer::Failure;
+use super::first_session::FirstSession;
 use super::follower::{FollowerConnection, select_entry_point};
 use super::inbox::Inbox;
 use super::lease::LeaseState;
@@ -38,6 +39,8 @@ pub struct Session {
     pub timeline_origin: Option<TimelineOrigin>,
     /// See [`super::SyncClient::set_accepted_restore`].
     pub accepted_restore: Option<u64>,
+    /// `Some` until the session opens, if its cluster needs an approval.
+    pub first_session: Option<FirstSession>,
     /// Set when the session opens.
     pub cluster: Option<ClusterIdentity>,
     /// What a cluster has told earlier sessions, until this one opens.
@@ -81,6 +84,7 @@ impl Session {
             may_adopt_cluster: false,
             timeline_origin: None,
             accepted_restore: None,
+            first_session: None,
             cluster: None,
             earlier_blob_results: None,
             has_reused_blob_results: false,
@@ -401,6 +405,9 @@ impl Session {
 
     /// A full inbox takes no further entries, but its commit may still need the content of blobs.
     fn receive_frame(&mut self) -> Result<Option<ServerFrame>, SyncError> {
+        if let Some(first_session) = &mut self.first_session {
+            return first_session.receive_frame(&mut self.socket);
+        }
         match self.is_open && self.inbox.is_full() {
             false => self.socket.receive_frame(),
             true if self.inbox.blobs.is_finished() => Ok(None),
@@ -414,7 +421,7 @@ impl Session {
         info: SessionInfo,
         status: &mut SyncStatus,
     ) -> Result<(), SyncError> {
-        self.cluster = Some(info.cluster);
+        (self.cluster, self.first_session) = (Some(info.cluster), None);
         if let Some((cluster, results)) = self.earlier_blob_results.take()
             && cluster == info.cluster
         {

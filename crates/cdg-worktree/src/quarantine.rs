@@ -19,11 +19,10 @@ impl Worktree {
 
     /// Quarantines the files that are so in `previous`, the directory's former thread.
     pub(crate) fn inherit_quarantine(&mut self, previous: &mut Worktree) -> Result<()> {
-        let paths = previous
-            .open_recorder()?
-            .get_state()
-            .quarantine
-            .list_paths();
+        let mut recorder = previous.open_recorder()?;
+        recorder.end_completed_discards()?;
+        let paths = recorder.get_state().quarantine.list_paths();
+        drop(recorder);
         self.open_recorder()?.quarantine_files(&paths)
     }
 

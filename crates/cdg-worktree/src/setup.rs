@@ -489,7 +489,7 @@ fn load_files(
     let (mut batch, mut files) = (Batch::default(), Vec::new());
     for (entry, content) in entries.iter().zip(repository.read_files(entries)?) {
         let Some(content) = content else { continue };
-        // The first scan records such a file as a new one, with placeholders.
+        // The first scan takes such a file for a new one, and quarantines it.
         if store.is_some() && !digests.find_ranges(&content.bytes).is_empty() {
             continue;
         }

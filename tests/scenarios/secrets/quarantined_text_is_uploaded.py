@@ -76,7 +76,9 @@ def compute_results(variant):
     author.run_shell("cdg sync", check=False)
     texts = read_cluster_files(cluster, thread)
     texts["a message"] = "".join(cluster.read_messages(thread, "reader"))
-    assert "A = 1" in texts["keys"]
+    if variant == "committed":
+        author.run_shell("cdg add keys app.py; cdg sync")
+        assert read_cluster_files(cluster, thread)["keys"] == buffer_text
     return [], [name for name, text in texts.items() if SECRET in text]
 
 

@@ -12,6 +12,7 @@ use cdg_wire::ThreadName;
 use mio::Waker;
 use parking_lot::Mutex;
 
+use super::cluster_check::ClusterCheck;
 use super::connection::SocketEvent;
 use super::network::Network;
 use super::origin_lookup::OriginLookup;
@@ -73,21 +74,25 @@ impl SyncDriver {
         thread: ThreadName,
         store: impl ReplicaStore + Send + 'static,
     ) -> Result<Self, SyncError> {
-        let client = SyncClient::new(ClientConfig::new(
+        let mut client = SyncClient::new(ClientConfig::new(
             config.servers.clone(),
             config.token.clone(),
             thread,
             rand::random(),
         ));
+        if config.servers.len() > 1 {
+            client.require_cluster_approval();
+        }
         let origin_lookup = OriginLookup::new(config.clone());
         let restore_check = RestoreCheck::new(config.clone());
-        let network = Network::new(config)?;
+        let network = Network::new(config.clone())?;
         let (waker, shared) = (network.get_waker(), Arc::<Mutex<SharedState>>::default());
         let worker = Worker {
             client,
             network,
             origin_lookup,
             restore_check,
+            cluster_check: ClusterCheck::new(config, waker.clone()),
             store: Box::new(store),
             shared: shared.clone(),
             callbacks: HashMap::new(),
@@ -255,6 +260,7 @@ struct Worker {
     network: Network,
     origin_lookup: OriginLookup,
     restore_check: RestoreCheck,
+    cluster_check: ClusterCheck,
     store: Box<dyn ReplicaStore + Send>,
     shared: Arc<Mutex<SharedState>>,
     callbacks: HashMap<u64, (RequestKind, SyncCallback)>,
@@ -312,6 +318,12 @@ impl Worker {
                 self.client.set_accepted_restore(timeline);
             }
             self.client.advance(now_ms, &mut *self.store);
+            if let Some(cluster) = self.client.get_unapproved_cluster()
+                && let Some(approval) = self.cluster_check.poll_result(cluster)
+            {
+                self.client.set_cluster_approval(approval);
+                self.client.advance(now_ms, &mut *self.store);
+            }
             self.publish_status();
             self.run_outputs();
             self.update_link();

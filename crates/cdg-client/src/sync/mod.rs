@@ -1,6 +1,7 @@
 //! Sync with a cluster: the sockets, TLS and background thread around
 //! [`cdg_sync::SyncClient`]. It uses no async runtime, so commands start quickly.
 
+mod cluster_check;
 mod config;
 mod connection;
 mod driver;
@@ -11,6 +12,7 @@ mod origin_lookup;
 mod requests;
 pub mod resolver;
 mod restore_check;
+mod status;
 mod tls;
 
 pub use cdg_sync::{Cause, SyncError, SyncReport, SyncStatus, SyncTimeout, Until};

@@ -4,13 +4,11 @@
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use bytes::Bytes;
 use cdg_wire::timeline::TimelineOrigin;
-use serde::de::DeserializeOwned;
 
-use super::{RequestClient, ServerConfig};
+use super::ServerConfig;
+use super::status::{create_client, fetch_status};
 
-const STATUS_REQUEST: &[u8] = br#""get_status""#;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct OriginLookup {
@@ -37,19 +35,10 @@ impl OriginLookup {
     }
 }
 
-pub(super) fn fetch_status<T: DeserializeOwned>(
-    mut config: ServerConfig,
-    address: &str,
-    timeout: Duration,
-) -> Option<T> {
-    config.servers = vec![address.to_owned()];
-    let mut client = RequestClient::new(config, timeout).ok()?;
-    let response = client.send_admin(Bytes::from_static(STATUS_REQUEST)).ok()?;
-    serde_json::from_slice(&response).ok()
-}
-
 fn fetch_origin(config: ServerConfig, address: &str) -> Option<TimelineOrigin> {
-    let status: serde_json::Value = fetch_status(config, address, STATUS_TIMEOUT)?;
+    let status: serde_json::Value = create_client(config, address, STATUS_TIMEOUT)
+        .and_then(fetch_status)
+        .ok()?;
     Some(TimelineOrigin {
         timeline: status["timeline"].as_u64()?,
         restore_id: status["restore_id"].as_u64()?,

@@ -34,6 +34,11 @@ impl RequestClient {
         })
     }
 
+    /// See [`RequestChannel::disable_reconnection`].
+    pub fn disable_reconnection(&mut self) {
+        self.channel.disable_reconnection();
+    }
+
     pub fn send_admin(&mut self, payload: Bytes) -> Result<Bytes, SyncError> {
         Ok(self.send_admin_batch([payload])?.remove(0))
     }

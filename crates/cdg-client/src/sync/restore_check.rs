@@ -6,40 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::channel;
 use std::thread::{Builder, JoinHandle};
-use std::time::Duration;
 
 use cdg_wire::timeline::is_other_restore;
 use parking_lot::Mutex;
-use serde::Deserialize;
 
 use super::ServerConfig;
-use super::origin_lookup::fetch_status;
-
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+use super::status::{STATUS_TIMEOUT, Status, create_client, fetch_status};
 
 /// The last accepted timeline of each server list, so that a process checks once for all its stores.
 static ACCEPTED_TIMELINES: Mutex<BTreeMap<Vec<String>, u64>> = Mutex::new(BTreeMap::new());
-
-#[derive(Deserialize)]
-struct Status {
-    restore_id: u64,
-    nodes: Vec<Member>,
-}
-
-#[derive(Deserialize)]
-struct Member {
-    address: String,
-    is_reachable: bool,
-    replica_count: u32,
-}
-
-impl Status {
-    /// A node that a restore has left behind reaches no majority.
-    fn has_majority(&self) -> bool {
-        let members = self.nodes.iter().filter(|member| member.replica_count > 0);
-        2 * members.clone().filter(|member| member.is_reachable).count() > members.count()
-    }
-}
 
 pub(super) struct RestoreCheck {
     config: ServerConfig,
@@ -80,7 +55,9 @@ fn is_cluster_stopped(config: &ServerConfig, timeline: u64) -> bool {
     for server in pending_servers.clone() {
         let (config, sender) = (config.clone(), sender.clone());
         let send_answer = move || {
-            let status = fetch_status::<Status>(config, &server, STATUS_TIMEOUT);
+            let status = create_client(config, &server, STATUS_TIMEOUT)
+                .and_then(fetch_status::<Status>)
+                .ok();
             sender.send((server, status)).ok()
         };
         if Builder::new().spawn(send_answer).is_err() {
@@ -95,8 +72,7 @@ fn is_cluster_stopped(config: &ServerConfig, timeline: u64) -> bool {
         match status {
             // The members of another restore need not answer, so a stopped one causes no delay.
             Some(status) if is_other_restore(status.restore_id, timeline) => {
-                pending_servers
-                    .retain(|server| status.nodes.iter().all(|node| node.address != *server));
+                pending_servers.retain(|server| !status.has_member(server));
             }
             Some(status) if status.has_majority() => return false,
             _ => {}

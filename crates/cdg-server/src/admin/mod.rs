@@ -24,6 +24,8 @@ use crate::tokens::TokenRecord;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum AdminRequest {
     GetStatus,
+    /// The status without its shards.
+    GetMembers,
     /// Needs no role, and finds only what the token may read.
     QueryIndex(Query),
     /// The part of a query that one node answers for another.

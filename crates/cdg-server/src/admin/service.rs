@@ -44,6 +44,7 @@ impl AdminService {
         if !matches!(
             request,
             AdminRequest::GetStatus
+                | AdminRequest::GetMembers
                 | AdminRequest::QueryIndex(_)
                 | AdminRequest::PollSearch(_)
                 | AdminRequest::SearchBlobs(_)
@@ -56,6 +57,11 @@ impl AdminService {
         match request {
             AdminRequest::GetStatus => {
                 encode_json(self.inbox.call_node(|node| node.get_status()).await?)
+            }
+            AdminRequest::GetMembers => {
+                let mut status = self.inbox.call_node(|node| node.get_status()).await?;
+                status.shards.clear();
+                encode_json(status)
             }
             AdminRequest::QueryIndex(query) => Ok(self
                 .index

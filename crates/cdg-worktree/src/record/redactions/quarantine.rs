@@ -354,7 +354,7 @@ impl Recorder<'_> {
     }
 
     /// Ends the quarantine of each discarded file that a checkout has overwritten, and so moved to the base.
-    fn end_completed_discards(&mut self) -> Result<()> {
+    pub fn end_completed_discards(&mut self) -> Result<()> {
         for (path, phase) in self.state.quarantine.phases.clone() {
             if phase == Phase::Discarded && !self.state.path_bases.contains_key(&path) {
                 self.set_phase(&path, None)?;

@@ -1,0 +1,153 @@
+//! Approves the cluster of a store's first session.
+//!
+//! Invariant: a store takes its first acknowledgement only if no configured server answers for another
+//! running restore of that cluster. Old nodes beside their restore, and a cluster beside a test restore,
+//! look the same, so the store refuses both clusters.
+//!
+//! Members are not asked, because a cluster stops by itself when a later restore answers at the address
+//! of one. Any other server is, but a silent one delays only one sync in each [`SILENCE_MEMORY`].
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
+use std::thread::Builder;
+use std::time::Duration;
+
+use cdg_sync::UnapprovedCluster;
+use cdg_wire::timeline::{is_other_restore, is_superseded};
+use mio::Waker;
+
+use super::status::{STATUS_TIMEOUT, Status, create_client, fetch_status};
+use super::{Cause, ServerConfig, SyncError};
+use crate::get_config_directory;
+
+const SILENCE_MEMORY: Duration = Duration::from_secs(600);
+const SILENCE_DIRECTORY: &str = "silent-servers";
+
+/// A file whose modification time says when a server last failed to answer. It is a cache.
+struct SilenceMarker(Option<PathBuf>);
+
+impl SilenceMarker {
+    fn new(address: &str) -> Self {
+        let name = blake3::hash(address.as_bytes()).to_hex();
+        Self(get_config_directory().map(|path| path.join(SILENCE_DIRECTORY).join(&name[..16])))
+    }
+
+    fn is_recent(&self) -> bool {
+        let time = (self.0.as_ref()).and_then(|path| path.metadata().ok()?.modified().ok());
+        time.is_some_and(|time| time.elapsed().is_ok_and(|age| age < SILENCE_MEMORY))
+    }
+
+    fn save(&self, is_silent: bool) {
+        let Some(path) = &self.0 else { return };
+        if !is_silent {
+            fs::remove_file(path).ok();
+        } else if (path.parent()).is_some_and(|parent| fs::create_dir_all(parent).is_ok()) {
+            fs::write(path, "\n").ok();
+        }
+    }
+}
+
+struct PendingCheck {
+    cluster: UnapprovedCluster,
+    restore_id: u64,
+    /// The servers whose answers the approval waits for.
+    awaited_servers: Vec<String>,
+    answers: Receiver<(String, Option<Status>)>,
+}
+
+impl PendingCheck {
+    fn poll_result(&mut self) -> Option<Result<(), SyncError>> {
+        for (server, status) in self.answers.try_iter() {
+            self.awaited_servers.retain(|other| *other != server);
+            let is_conflict = |status: &Status| {
+                status.cluster_id == self.cluster.identity.id
+                    && is_other_restore(status.restore_id, self.restore_id)
+                    && (is_superseded(self.restore_id, status.restore_id) || status.has_majority())
+            };
+            if let Some(status) = status.filter(is_conflict) {
+                let mut addresses = [self.cluster.address.clone(), server];
+                if is_superseded(status.restore_id, self.restore_id) {
+                    addresses.reverse();
+                }
+                let [earlier_address, later_address] = addresses;
+                return Some(Err(SyncError::Invalid(Cause::ConflictingRestores {
+                    earlier_address,
+                    later_address,
+                })));
+            }
+        }
+        self.awaited_servers.is_empty().then_some(Ok(()))
+    }
+}
+
+pub(super) struct ClusterCheck {
+    config: ServerConfig,
+    waker: Arc<Waker>,
+    pending: Option<PendingCheck>,
+}
+
+impl ClusterCheck {
+    pub fn new(config: ServerConfig, waker: Arc<Waker>) -> Self {
+        Self {
+            config,
+            waker,
+            pending: None,
+        }
+    }
+
+    /// Starts or continues the check of `cluster`. The waker is called when there may be a result.
+    pub fn poll_result(&mut self, cluster: UnapprovedCluster) -> Option<Result<(), SyncError>> {
+        let is_same_cluster = |check: &mut PendingCheck| check.cluster.identity == cluster.identity;
+        let mut check = match self.pending.take_if(is_same_cluster) {
+            Some(check) => check,
+            None => match self.start_check(cluster) {
+                Ok(check) => check,
+                Err(error) => return Some(Err(error)),
+            },
+        };
+        let result = check.poll_result();
+        self.pending = result.is_none().then_some(check);
+        result
+    }
+
+    fn start_check(&self, cluster: UnapprovedCluster) -> Result<PendingCheck, SyncError> {
+        let members = cluster.members.as_ref();
+        let own_status = members.and_then(|json| serde_json::from_slice::<Status>(json).ok());
+        let is_member = |server: &String| {
+            *server == cluster.address
+                || (own_status.as_ref()).is_some_and(|status| status.has_member(server))
+        };
+        let ((sender, answers), mut awaited_servers) = (channel(), Vec::new());
+        for server in (self.config.servers.iter()).filter(|server| !is_member(server)) {
+            let marker = SilenceMarker::new(server);
+            let was_silent = marker.is_recent();
+            awaited_servers.extend((!was_silent).then(|| server.clone()));
+            let (config, server) = (self.config.clone(), server.clone());
+            let (sender, waker) = (sender.clone(), self.waker.clone());
+            let send_answer = move || {
+                let result =
+                    create_client(config, &server, STATUS_TIMEOUT).and_then(|mut client| {
+                        client.disable_reconnection();
+                        fetch_status::<Status>(client)
+                    });
+                // A server that refuses the connection causes no delay.
+                let is_silent = matches!(&result, Err(SyncError::Unavailable(cause))
+                    if !matches!(cause, Cause::Connection { .. }));
+                marker.save(is_silent);
+                sender.send((server, result.ok())).ok();
+                waker.wake().ok();
+            };
+            (Builder::new().name("cdg-status".into()).spawn(send_answer)).map_err(|error| {
+                SyncError::Unavailable(Cause::from_setup_error("start a thread", error))
+            })?;
+        }
+        Ok(PendingCheck {
+            restore_id: own_status.map_or(cluster.identity.timeline, |status| status.restore_id),
+            cluster,
+            awaited_servers,
+            answers,
+        })
+    }
+}
