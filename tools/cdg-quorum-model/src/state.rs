@@ -1,0 +1,174 @@
+//! The state of the model.
+
+use arrayvec::ArrayVec;
+
+use crate::cases::{Case, Members};
+
+pub const MAX_NODE_COUNT: usize = 6;
+const MAX_LOG_LENGTH: usize = 16;
+/// A bit for each node.
+pub type NodeMask = u8;
+
+pub fn list_nodes(mask: NodeMask) -> impl Iterator<Item = usize> {
+    (0..MAX_NODE_COUNT).filter(move |&node| contains(mask, node))
+}
+
+pub fn contains(mask: NodeMask, node: usize) -> bool {
+    mask >> node & 1 == 1
+}
+
+pub fn has_majority(mask: NodeMask, group: NodeMask) -> bool {
+    2 * (mask & group).count_ones() > group.count_ones()
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Position {
+    pub term: u8,
+    pub index: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ReplicaSet {
+    pub position: Position,
+    pub members: Members,
+    /// The number of [`Case::sets`] that have been used.
+    pub plan_index: u8,
+    /// The preceding set had the same members.
+    pub is_stable: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Entry {
+    pub term: u8,
+    pub set: Option<ReplicaSet>,
+}
+
+pub type Log = ArrayVec<Entry, MAX_LOG_LENGTH>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Role {
+    #[default]
+    Follower,
+    Candidate {
+        votes: NodeMask,
+    },
+    Leader {
+        matched: [u8; MAX_NODE_COUNT],
+        commit_index: u8,
+        /// The pending read: its acknowledgements, and the committed length at its start.
+        read: Option<(NodeMask, u8)>,
+    },
+}
+
+/// The reports of one round of recovery.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Reports {
+    pub senders: NodeMask,
+    pub term: u8,
+    pub voter_position: Position,
+    pub witness_position: Position,
+    /// A bit for the `plan_index` of each reported proposal.
+    pub proposals: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Process {
+    pub node: u8,
+    pub term: u8,
+    pub has_voted: bool,
+    pub log: Log,
+    pub set: ReplicaSet,
+    /// `None` while recovering. The restart marker preserves it.
+    pub floor: Option<Position>,
+    pub reports: Reports,
+    pub role: Role,
+    /// It knows the incarnation that started on the bad disk.
+    pub knows_replacement: bool,
+    /// The voters that a forced recovery has chosen, until the next set is committed.
+    pub forced_voters: NodeMask,
+}
+
+impl Process {
+    pub fn get_last_position(&self) -> Position {
+        Position {
+            term: self.log.last().map_or(0, |entry| entry.term),
+            index: self.log.len() as u8,
+        }
+    }
+
+    pub fn get_proposed_set(&self) -> Option<ReplicaSet> {
+        let last = self.log.iter().rev().find_map(|entry| entry.set);
+        last.filter(|set| set.position > self.set.position)
+    }
+
+    /// The nodes that may campaign.
+    pub fn get_voters(&self) -> NodeMask {
+        match self.forced_voters {
+            0 => self.set.members.voters,
+            voters => voters,
+        }
+    }
+
+    /// The members whose majorities this process needs as a candidate or leader.
+    pub fn get_quorum_members(&self) -> Members {
+        if self.forced_voters != 0 {
+            return Members::new(self.forced_voters, 0);
+        }
+        let proposed = self.get_proposed_set();
+        let demotion = proposed.filter(|set| set.members.voters.count_ones() == 2);
+        demotion.unwrap_or(self.set).members
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    /// Indexed by node. One more process is a replaced machine that still runs.
+    pub processes: ArrayVec<Process, { MAX_NODE_COUNT + 1 }>,
+    pub committed: Log,
+    /// A bit for each term that has had a leader.
+    pub elected_terms: u32,
+    pub bad_node: Option<u8>,
+    pub election_count: u8,
+    pub write_count: u8,
+    pub reboot_count: u8,
+    pub is_forced: bool,
+}
+
+impl State {
+    /// Node 0 leads term 0, and all logs are equal.
+    pub fn new(case: &Case) -> Self {
+        let create_process = |node| Process {
+            node,
+            term: 0,
+            has_voted: true,
+            log: Log::new(),
+            set: case.get_initial_set(),
+            floor: Some(Position::default()),
+            reports: Reports::default(),
+            role: match node {
+                0 => create_leader(),
+                _ => Role::Follower,
+            },
+            knows_replacement: false,
+            forced_voters: 0,
+        };
+        Self {
+            processes: (0..case.count_nodes() as u8).map(create_process).collect(),
+            committed: Log::new(),
+            elected_terms: 1,
+            bad_node: None,
+            election_count: 0,
+            write_count: 0,
+            reboot_count: 0,
+            is_forced: false,
+        }
+    }
+}
+
+pub fn create_leader() -> Role {
+    Role::Leader {
+        matched: [0; MAX_NODE_COUNT],
+        commit_index: 0,
+        read: None,
+    }
+}
