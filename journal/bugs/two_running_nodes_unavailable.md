@@ -1,7 +1,7 @@
 # A thread does not sync although two of its three nodes run
 - Status: open
 - Kind: crashes and hangs
-- Known issue: If a second node restarts or dies around the time of the first one's outage, a thread does not sync although two of its three nodes run
+- Known issue: If a second node reboots or dies around the time of the first one's outage, a thread does not sync although two of its three nodes run
 - Advice: Start the third node
 - Scripts: `two_running_nodes_unavailable`
 - Finder: a model that tested the documented limits

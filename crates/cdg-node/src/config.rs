@@ -1,13 +1,18 @@
 //! The settings of one node.
 
+use std::sync::Arc;
+
 use cdg_host::HostConfig;
-use cdg_storage::StorageConfig;
+use cdg_storage::{DiskFile, StorageConfig};
 
 #[derive(Clone)]
 pub struct NodeConfig {
     pub replication: cdg_replication::Config,
     pub host: HostConfig,
     pub storage: StorageConfig,
+    /// A file of this node alone, which no copy of its disk contains and a reboot removes. Without it,
+    /// every start waits for the reports of the other nodes.
+    pub restart_marker: Option<Arc<dyn DiskFile>>,
 }
 
 impl NodeConfig {
@@ -18,6 +23,7 @@ impl NodeConfig {
                 ..HostConfig::default()
             },
             storage: StorageConfig::default(),
+            restart_marker: None,
             replication,
         }
     }
@@ -27,6 +33,7 @@ impl NodeConfig {
         Self {
             host: HostConfig::new_tiny(replication.shard_count),
             storage: StorageConfig::new_tiny(),
+            restart_marker: None,
             replication,
         }
     }

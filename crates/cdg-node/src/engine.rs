@@ -22,6 +22,7 @@ use cdg_wire::{ClientFrame, ClusterIdentity, Refusal, Version, get_thread_shard}
 use crate::deferred_sessions::DeferredSessions;
 use crate::host_jobs::HostWorkers;
 use crate::load_meter::LoadMeter;
+use crate::restart_marker::RestartMarker;
 use crate::routes::RouteTable;
 use crate::scans::{Scan, ScanQueue};
 use crate::shard_store::ShardStore;
@@ -49,6 +50,7 @@ pub(crate) struct Engine {
     pub commit_latency: LatencyHistogram,
     /// Isolated by the next call of [`Self::advance`].
     pub pending_damage: Vec<Damage>,
+    restart_marker: Option<RestartMarker>,
     transfers: Transfers,
     host_workers: HostWorkers,
     scans: ScanQueue,
@@ -103,11 +105,15 @@ impl Engine {
             );
         }
         let version = Version(storage.get_format_version());
+        let mut restart_marker = RestartMarker::open(config, storage.get_durable_position());
+        let resume_state =
+            (restart_marker.as_mut()).and_then(|marker| marker.previous_state.take());
         let replication = Replication::open(
             cdg_replication::Config {
                 version,
                 recovery_mask: get_recovery_mask(config.replication.restore_id),
                 extract_erasures,
+                resume_state,
                 ..config.replication.clone()
             },
             nonce,
@@ -127,6 +133,7 @@ impl Engine {
             outputs: VecDeque::new(),
             commit_latency: LatencyHistogram::default(),
             pending_damage: Vec::new(),
+            restart_marker,
             transfers: Transfers::new(config.replication.shard_count),
             host_workers: HostWorkers::default(),
             scans: ScanQueue::default(),
@@ -185,6 +192,12 @@ impl Engine {
                 return Ok(self.host_workers.handle_result(&mut self.host, *result)?);
             }
         };
+        if let Some(marker) = self.restart_marker.as_ref().filter(|_| event.is_some()) {
+            let position = self.store.storage.get_durable_position();
+            marker
+                .write_position(position)
+                .map_err(NodeError::RestartMarker)?;
+        }
         match event {
             Some(StorageEvent::RecordsPersisted { sequence }) => {
                 self.replication.handle_persisted(sequence);
@@ -421,6 +434,13 @@ impl Engine {
             Output::VersionRaised(version) => {
                 self.store.storage.raise_format_version(version.0);
                 self.host.set_cluster_version(version);
+            }
+            Output::ResumeState(state) => {
+                if let Some(marker) = &self.restart_marker {
+                    marker
+                        .write_state(&state)
+                        .map_err(NodeError::RestartMarker)?;
+                }
             }
             Output::CheckpointRequired => self.is_checkpoint_requested = true,
         }

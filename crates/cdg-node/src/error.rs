@@ -14,6 +14,8 @@ pub enum NodeError {
     /// have proposed it.
     #[error("cannot decode a committed write batch of shard {shard}: {source}")]
     InvalidBatch { shard: ShardId, source: DecodeError },
+    #[error("cannot write the restart marker: {0}")]
+    RestartMarker(#[source] std::io::Error),
     #[error("the data directory already holds a node")]
     AlreadyExists,
     #[error("another process with this node ID has the higher incarnation number {number}")]

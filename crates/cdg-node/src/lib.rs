@@ -21,6 +21,7 @@ mod load_meter;
 mod message;
 mod metrics;
 mod node;
+mod restart_marker;
 mod routes;
 mod scans;
 mod shard_store;

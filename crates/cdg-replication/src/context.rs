@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cdg_wire::Version;
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::format::packet::Envelope;
 use crate::format::record::{Change, write_change};
@@ -14,6 +14,7 @@ use crate::membership::Membership;
 use crate::output::take_bytes;
 use crate::peers::Peers;
 use crate::replica_set::ReplicaSet;
+use crate::resume::ResumeTracker;
 use crate::{Conditions, Config, GroupId, Metrics, NodeId, Output};
 
 const TARGET_RECORD_BYTES: usize = 4 << 20;
@@ -42,6 +43,7 @@ struct UnsyncedRecord {
 pub(crate) struct Context {
     pub config: Config,
     pub peers: Peers,
+    pub resume: ResumeTracker,
     pub outputs: VecDeque<Output>,
     /// The newest committed membership; empty until a node without data has learned it.
     pub membership: Arc<Membership>,
@@ -85,7 +87,23 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(config: Config, start_nonce: u64, incarnations: IncarnationTable) -> Self {
+        let stored = incarnations
+            .get(&config.node_id)
+            .copied()
+            .unwrap_or_default();
+        let resumed = ResumeTracker::resume(&config, stored);
+        if resumed.is_some() {
+            tracing::info!("the restart marker proves that the data directory is current");
+        }
+        let resume = resumed.unwrap_or_else(|| {
+            let incarnation = Incarnation {
+                number: stored.number.max(config.superseding_incarnation) + 1,
+                nonce: start_nonce,
+            };
+            ResumeTracker::new(&config, incarnation)
+        });
         let mut context = Self {
+            resume,
             peers: Peers::new(&config, incarnations),
             config,
             outputs: VecDeque::new(),
@@ -112,13 +130,7 @@ impl Context {
             unsynced_bytes: 0,
             deferred_messages: VecDeque::new(),
         };
-        let node = context.config.node_id;
-        let stored_number = context.peers.get_incarnation(node).number;
-        let incarnation = Incarnation {
-            number: stored_number.max(context.config.superseding_incarnation) + 1,
-            nonce: start_nonce,
-        };
-        context.raise_incarnation(node, incarnation);
+        context.raise_incarnation(context.config.node_id, context.resume.get_incarnation());
         for (&node, address) in &context.config.seeds {
             context.peers.add_peer(node, address);
         }
@@ -135,6 +147,16 @@ impl Context {
                 self.record_change(0, Change::Incarnation(node, incarnation));
         }
         is_raised
+    }
+
+    /// Makes this a new process above the incarnation `number`, which must recover every group.
+    pub fn restart_above(&mut self, number: u64) {
+        let incarnation = Incarnation {
+            number: number + 1,
+            nonce: self.random.random(),
+        };
+        self.resume = ResumeTracker::new(&self.config, incarnation);
+        self.raise_incarnation(self.config.node_id, incarnation);
     }
 
     /// The cluster version. Packets, records and payloads may use its formats, and no later ones.
@@ -210,6 +232,7 @@ impl Context {
     }
 
     pub fn handle_persisted(&mut self, sequence: u64) {
+        self.resume.handle_persisted();
         while self.persisted_sequence < sequence {
             let record = self.unsynced_records.pop_front();
             let record = record.expect("sequence exceeds that of the last emitted record");
@@ -229,6 +252,9 @@ impl Context {
     pub fn flush(&mut self) {
         self.flush_record();
         self.peers.flush_packets(&mut self.outputs);
+        if let Some(state) = self.resume.take_change() {
+            self.outputs.push_front(Output::ResumeState(state));
+        }
     }
 
     fn get_next_sequence(&self) -> u64 {

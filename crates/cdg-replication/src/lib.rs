@@ -7,7 +7,8 @@
 //! Invariants:
 //! - A payload is applied only after a majority of its shard's voters has fsynced it.
 //! - After every start, a replica takes no part in its group until it has queried the other
-//!   replicas, because it cannot tell from its own disk that the disk is old.
+//!   replicas, because it cannot tell from its own disk that the disk is old. A restart marker
+//!   can prove that the disk is current.
 //! - No process, history or cluster is taken for another one.
 //! - No node writes what a member cannot read: see [`Replication::get_version`].
 //! - Safety never depends on the rate of ticks.
@@ -30,6 +31,7 @@ mod peers;
 mod placement;
 mod replica_set;
 mod replication;
+mod resume;
 mod status;
 
 pub use condition::{Condition, Conditions};
@@ -38,6 +40,7 @@ pub use error::{
     MembershipError, Mismatch, NotLeader, OpenError, PacketError, ProposalError, UpgradeError,
 };
 pub use format::checkpoint::{create_initial_checkpoint, list_initial_shards};
+pub use format::resume_state::get_max_resume_state_bytes;
 pub use leader_balancer::ShardLoad;
 pub use limits::MAX_PAYLOAD_BYTES;
 pub use membership::{MemberState, MembershipChange};

@@ -65,6 +65,9 @@ pub enum Output {
     Superseded {
         number: u64,
     },
+    /// Replace the previous state in the restart marker, before any other output of this batch takes
+    /// effect. See [`crate::Config::resume_state`].
+    ResumeState(Bytes),
     /// Create a checkpoint soon: a shard transfer or a migration is waiting to become durable.
     CheckpointRequired,
     /// Store the version before any later record or checkpoint, so that an earlier release refuses the

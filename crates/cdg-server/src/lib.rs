@@ -33,6 +33,7 @@ mod peer;
 pub mod provision;
 pub mod redaction;
 mod refusal;
+mod restart_marker;
 mod secret;
 mod server;
 pub mod site;

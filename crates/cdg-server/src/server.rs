@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
-use cdg_node::Node;
+use cdg_node::{Node, NodeConfig};
 use cdg_replication::Condition;
 use cdg_storage::RealDisk;
 use tokio::net::TcpListener;
@@ -27,6 +27,7 @@ use crate::index::IndexService;
 use crate::node_thread::{spawn_node_thread, spawn_thread};
 use crate::peer::{PeerContext, PeerLinks, serve_peers};
 use crate::redaction::RedactionService;
+use crate::restart_marker::open_restart_marker;
 use crate::tls::Tls;
 use crate::transport::bind_listener;
 use crate::turn_pacer::{ThreadGroup, TurnPacer};
@@ -57,11 +58,12 @@ pub fn run_server(
     }
     let limits = fit_descriptor_limit(config.limits);
     // Opened before listening, so that clients try another node instead of waiting for this one.
-    let node = Node::open(
-        config.create_node_config(),
-        open_disk(config)?,
-        rand::random(),
-    )?;
+    let disk = open_disk(config)?;
+    let node_config = NodeConfig {
+        restart_marker: open_restart_marker(config).map(|file| Arc::new(file) as _),
+        ..config.create_node_config()
+    };
+    let node = Node::open(node_config, disk, rand::random())?;
 
     let worker_count = std::thread::available_parallelism()
         .map_or(1, usize::from)

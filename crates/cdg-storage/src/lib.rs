@@ -14,6 +14,7 @@
 
 mod config;
 mod disk;
+mod durable_position;
 mod error;
 mod file;
 mod job;
@@ -29,6 +30,7 @@ mod store;
 
 pub use config::StorageConfig;
 pub use disk::{Disk, DiskFile, DiskSpace, RealDisk, SimulatedDisk};
+pub use durable_position::DurablePosition;
 pub use error::{Damage, StorageError};
 pub use job::{Job, JobKind, JobResult};
 pub use key::{ShardId, ShardRange, get_successor};

@@ -15,6 +15,7 @@ use bytes::Bytes;
 
 use crate::config::StorageConfig;
 use crate::disk::Disk;
+use crate::durable_position::DurablePosition;
 use crate::error::{Damage, Result, StorageError};
 use crate::file::{Directory, FileName};
 use crate::job::{Job, JobKind, JobResult, Task};
@@ -50,6 +51,8 @@ pub struct Storage {
     compaction_pacer: WritePacer,
     /// The checkpoint that the live segments correspond to.
     checkpoint: Checkpoint,
+    /// The first log file after the checkpoint of the durable manifest.
+    durable_checkpoint_number: u64,
     pending_checkpoint: Option<PendingCheckpoint>,
     /// Indexed by [`JobKind`].
     workers: [Worker; JobKind::ALL.len()],
@@ -174,6 +177,7 @@ impl Storage {
             scrubber: Scrubber::new(config, &layout),
             compaction_pacer: WritePacer::default(),
             store: SegmentStore::new(layout, &config),
+            durable_checkpoint_number: checkpoint.first_log_number,
             checkpoint,
             pending_checkpoint: None,
             workers: Default::default(),
@@ -206,6 +210,15 @@ impl Storage {
         if version > self.format_version {
             self.format_version = version;
             self.store.layout.mark_changed();
+        }
+    }
+
+    /// Returns how far the log and the checkpoints are durable.
+    pub fn get_durable_position(&self) -> DurablePosition {
+        DurablePosition {
+            checkpoint_number: self.durable_checkpoint_number,
+            log_file_number: self.log.get_durable_file_number(),
+            log_offset: self.log.get_durable_end_offset(),
         }
     }
 
@@ -530,6 +543,7 @@ impl Storage {
                 self.removing_file_count = 0;
                 self.durable_format_version = job.manifest.version;
                 let id = job.checkpoint_id?;
+                self.durable_checkpoint_number = job.manifest.checkpoint.first_log_number;
                 self.pending_checkpoint = None;
                 self.metrics.checkpoint_count += 1;
                 return Some(StorageEvent::CheckpointPersisted { id });

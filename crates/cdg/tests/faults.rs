@@ -56,6 +56,11 @@ fn users_make_progress_while_a_node_is_dead() {
 }
 
 #[test]
+fn users_make_progress_after_a_restart_beside_a_dead_node() {
+    hold_fault(SingleFault::RestartBesideDeadNode);
+}
+
+#[test]
 fn users_make_progress_while_a_node_is_paused() {
     hold_fault(SingleFault::PauseNode);
 }

@@ -6,7 +6,7 @@ before node 2 dies.
 """
 
 # /// cases
-# crash = { duration_s = 37, failure = 'got .unavailable: sync did not finish' }
+# crash = { duration_s = 5 }
 # return = { duration_s = 56, failure = 'got .unavailable: sync did not finish' }
 # ///
 

@@ -7,8 +7,8 @@ use std::process::{Child, Command};
 
 use anyhow::{Context, Result, bail, ensure};
 use cdg_testkit::{
-    DEFAULT_TIMEOUT, Endpoint, LinkState, PortRange, Proxy, Signal, reserve_ports, run_command,
-    run_json_command, send_signal, spawn_server, wait_until,
+    DEFAULT_TIMEOUT, Endpoint, LinkState, PortRange, Proxy, Signal, remove_restart_marker,
+    reserve_ports, run_command, run_json_command, send_signal, spawn_server, wait_until,
 };
 use serde_json::Value;
 
@@ -263,6 +263,17 @@ impl Deployment {
         }
         *self.get_process(slot) = None;
         Ok(())
+    }
+
+    /// Kills the node and removes its restart marker.
+    pub fn power_off_node(&mut self, slot: usize) -> Result<()> {
+        self.stop_node(slot, Signal::Kill)?;
+        Ok(remove_restart_marker(&self.get_data_directory(slot))?)
+    }
+
+    pub fn power_off_all_nodes(&mut self) -> Result<()> {
+        self.kill_all_nodes()?;
+        (self.list_slots().into_iter()).try_for_each(|slot| self.power_off_node(slot))
     }
 
     /// Pauses all nodes first, so that none of them outlives another.

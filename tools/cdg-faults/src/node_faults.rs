@@ -25,6 +25,10 @@ enum NodeFault {
     KillNode,
     TerminateNode,
     KillAllNodes,
+    /// Unlike a kill, this removes the restart marker.
+    PowerOffNode,
+    PowerOffAllNodes,
+    RestartBesideDeadNode,
     PauseNode,
     IsolateNode,
     BlockNodeInput,
@@ -101,6 +105,17 @@ impl<'a> FaultInjector<'a> {
             KillNode => self.deployment.stop_node(slot, Signal::Kill)?,
             TerminateNode => self.deployment.stop_node(slot, Signal::Terminate)?,
             KillAllNodes => self.deployment.kill_all_nodes()?,
+            PowerOffNode => self.deployment.power_off_node(slot)?,
+            PowerOffAllNodes => self.deployment.power_off_all_nodes()?,
+            RestartBesideDeadNode => {
+                let dead_slot = self.choose_item(&self.deployment.list_slots());
+                self.inject_fault(KillNode, dead_slot)?;
+                self.sleep_randomly();
+                let stop = self.choose_item(&[KillNode, PowerOffNode]);
+                self.inject_fault(stop, slot)?;
+                self.deployment.start_node(slot)?;
+                self.sleep_randomly();
+            }
             PauseNode => self.deployment.signal_node(slot, Signal::Stop),
             IsolateNode => self
                 .deployment
@@ -152,7 +167,8 @@ impl<'a> FaultInjector<'a> {
         }
         self.sleep_randomly();
         if self.random.random_bool(0.3) {
-            self.inject_fault(NodeFault::KillAllNodes, slot)?;
+            let stop = self.choose_item(&[NodeFault::KillAllNodes, NodeFault::PowerOffAllNodes]);
+            self.inject_fault(stop, slot)?;
         }
         if fault != NodeFault::FlipNodeBit || self.random.random_bool(0.7) {
             self.deployment.stop_node(slot, Signal::Kill)?;
@@ -246,7 +262,7 @@ impl<'a> FaultInjector<'a> {
     /// Runs two commands at once. If `is_interrupted`, the dead node returns before they have ended. The
     /// disks of the running nodes are intact, so nothing may be lost.
     fn force_recovery(&mut self, dead_slot: usize, is_interrupted: bool) -> Result<()> {
-        self.deployment.kill_all_nodes()?;
+        self.deployment.power_off_all_nodes()?;
         self.record_fault(NodeFault::ForceRecovery, dead_slot);
         let mut slots = self
             .deployment

@@ -23,6 +23,8 @@ const RECHECK_DELAY: Duration = Duration::from_secs(12);
 pub enum SingleFault {
     KillNode,
     PauseNode,
+    /// The next node is killed too, and starts again at once.
+    RestartBesideDeadNode,
     /// Between a node and the next one, in both directions.
     CutNodeLink,
 }
@@ -51,6 +53,12 @@ pub fn record_single_faults(options: &RunOptions, fault: SingleFault) -> Result<
             deployment.recover_cluster()?;
             match fault {
                 SingleFault::KillNode => deployment.stop_node(slot, Signal::Kill)?,
+                SingleFault::RestartBesideDeadNode => {
+                    let restarted_slot = (slot + 1) % node_count;
+                    deployment.stop_node(slot, Signal::Kill)?;
+                    deployment.stop_node(restarted_slot, Signal::Kill)?;
+                    deployment.start_node(restarted_slot)?;
+                }
                 SingleFault::PauseNode => deployment.signal_node(slot, Signal::Stop),
                 SingleFault::CutNodeLink => {
                     let state = [LinkState::Silent, LinkState::Refusing][random.random_range(0..2)];

@@ -14,10 +14,11 @@ use cdg_node::{NodeId, ShardId, ShardRequest};
 use cdg_replication::Condition;
 use cdg_storage::SimulatedDisk;
 use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 
 use crate::Violation;
 use crate::cluster::{Cluster, Notification, ShardContent, StopMode};
+use crate::faults::choose_stop_mode;
 use crate::violation::ensure;
 
 const ROUND_COUNT: usize = 6;
@@ -63,8 +64,8 @@ impl Disasters {
         nodes.shuffle(cluster.get_random());
         for (index, &node) in nodes.iter().enumerate() {
             if index == 0 || cluster.get_random().random() {
-                let mode = [StopMode::Kill, StopMode::PowerLoss].choose(cluster.get_random());
-                cluster.stop_node(node, *mode.expect("there are two modes"));
+                let mode = choose_stop_mode(cluster);
+                cluster.stop_node(node, mode);
             }
         }
         if !self.has_lost_disk && cluster.get_random().random_ratio(1, 3) {

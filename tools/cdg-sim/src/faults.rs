@@ -41,6 +41,9 @@ pub enum Fault {
     /// Leaves a deposed leader that never resigns, and that clients can still reach.
     PartitionWithStoppedClock,
     Kill,
+    Reboot,
+    /// One node stops for long enough that the others must serve, and another one restarts meanwhile.
+    RestartBesideDeadNode,
     Shutdown,
     PowerLoss,
     PowerLossDuringStart,
@@ -348,6 +351,14 @@ impl FaultInjector {
                 conditions.is_disk_stalled = true
             }),
             Fault::Kill => self.stop_node(cluster, node, StopMode::Kill),
+            Fault::Reboot => self.stop_node(cluster, node, StopMode::Reboot),
+            Fault::RestartBesideDeadNode => {
+                let (other, mode) = (choose_node(cluster), choose_stop_mode(cluster));
+                self.stop_node(cluster, other, mode);
+                self.end_time += FAILOVER_TIME;
+                let mode = choose_stop_mode(cluster);
+                self.stop_node(cluster, node, mode);
+            }
             Fault::Shutdown => {
                 running_node.begin_shutdown();
                 self.schedule_repair(Repair::Restart(node));
@@ -452,6 +463,8 @@ impl FaultInjector {
             has_latent_damage: false,
             replacement_end_time: None,
         });
+        let mode = choose_stop_mode(cluster);
+        cluster.stop_node(node, mode);
         cluster.replace_disk(node, disk);
         self.schedule_repair(Repair::Start(node));
         // The loss matters most while the other copy is unavailable.
@@ -573,6 +586,13 @@ fn choose_node(cluster: &mut Cluster) -> NodeId {
         .list_nodes()
         .choose(cluster.get_random())
         .expect("a cluster has a node")
+}
+
+pub(crate) fn choose_stop_mode(cluster: &mut Cluster) -> StopMode {
+    let modes = [StopMode::Kill, StopMode::Reboot, StopMode::PowerLoss];
+    *modes
+        .choose(cluster.get_random())
+        .expect("modes is not empty")
 }
 
 /// Nodes and clients read only a monotonic clock, which jumps forward after a suspension.

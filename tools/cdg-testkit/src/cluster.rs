@@ -264,6 +264,13 @@ impl Cluster {
         self.restart_node_with(index, |_| {})
     }
 
+    /// Like [`Self::restart_node`], but the node loses its restart marker.
+    pub fn reboot_node(&self, index: usize) -> Result<()> {
+        self.kill_node(index)?;
+        crate::remove_restart_marker(&self.get_node(index).data_dir)?;
+        self.restart_node(index)
+    }
+
     /// Like [`Self::restart_node`], but `configure` may first modify the command.
     pub fn restart_node_with(
         &self,

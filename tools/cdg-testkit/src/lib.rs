@@ -10,6 +10,7 @@ mod http;
 mod ports;
 mod process;
 mod proxy;
+mod reboot;
 mod rpc;
 mod search;
 mod wait;
@@ -24,6 +25,7 @@ pub use process::{
     terminate_with_parent,
 };
 pub use proxy::{LinkState, Network, Proxy};
+pub use reboot::remove_restart_marker;
 pub use rpc::{RequestId, RpcProcess};
 pub use search::search_files;
 pub use wait::{DEFAULT_TIMEOUT, wait_until};

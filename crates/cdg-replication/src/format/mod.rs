@@ -10,6 +10,7 @@ pub(crate) mod group_base;
 pub(crate) mod packet;
 mod raft_message;
 pub(crate) mod record;
+pub(crate) mod resume_state;
 
 pub(crate) use fields::ControlEntry;
 

@@ -95,7 +95,7 @@ impl Group {
                 .into_raft(context.config.node_id, hard_state, &stored.replicas),
             quorum_position: stored.replicas.position,
             replicas: Arc::new(stored.replicas),
-            recovery: Recovery::default(),
+            recovery: Recovery::new(context.resume.get_floor(id)),
             diverged_peers: BTreeSet::new(),
             election_timer: ElectionTimer::default(),
             leadership: None,
@@ -236,6 +236,7 @@ impl Group {
         self.apply_entries(context);
         self.flush_leader(context);
         self.send_messages(context);
+        self.publish_floor(context);
     }
 
     pub fn send_message(&self, context: &mut Context, peer: NodeId, message: Message) {

@@ -44,6 +44,11 @@ impl Group {
         self.persistence.last_sequence > context.get_persisted_sequence()
     }
 
+    /// The record that holds the group's latest change.
+    pub(super) fn get_last_sequence(&self) -> u64 {
+        self.persistence.last_sequence
+    }
+
     pub fn handle_persisted(&mut self, sequence: u64) {
         let positions = &mut self.persistence.unsynced_positions;
         while let Some((_, position)) = positions.pop_front_if(|(next, _)| *next <= sequence) {

@@ -8,6 +8,9 @@
 //! - It may have voted in the highest reported term, so it treats that vote as spent.
 //! - It may have acknowledged entries up to the highest reported position, the *floor*, so it
 //!   supports no candidate, itself included, whose log is behind the floor.
+//!
+//! A replica that [resumes](crate::resume) has forgotten nothing. It waits for one report, which shows that
+//! a peer accepts its incarnation.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +30,10 @@ use crate::replica_set::{LogPosition, ReplicaSet};
 pub(super) struct Recovery {
     /// `None` until the first round of queries completes.
     floor: Option<LogPosition>,
+    /// The record that makes the term and the vote of the last round durable.
+    floor_sequence: u64,
+    /// The floor of the previous process, until the first round completes.
+    resumed_floor: Option<LogPosition>,
     /// The reports of the running round, each with its sender's history. Those that do not diverge
     /// are all for the current replica set.
     reports: Option<BTreeMap<NodeId, (History, Report)>>,
@@ -37,12 +44,19 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
+    pub fn new(resumed_floor: Option<LogPosition>) -> Self {
+        Self {
+            resumed_floor,
+            ..Self::default()
+        }
+    }
+
     pub fn is_querying(&self) -> bool {
         self.reports.is_some()
     }
 
     pub fn reset(&mut self) {
-        (self.floor, self.reports) = (None, None);
+        (self.floor, self.resumed_floor, self.reports) = (None, None, None);
     }
 
     /// Behaves like a start with an empty disk, and returns the newest reported replica set.
@@ -55,7 +69,12 @@ impl Recovery {
     }
 
     pub fn raise_floor(&mut self, position: LogPosition) {
-        self.floor = self.floor.map(|floor| floor.max(position));
+        for floor in [&mut self.floor, &mut self.resumed_floor]
+            .into_iter()
+            .flatten()
+        {
+            *floor = position.max(*floor);
+        }
     }
 
     pub fn remove_report(&mut self, peer: NodeId) {
@@ -101,6 +120,25 @@ impl Group {
     /// Whether this replica is a voter that still waits for its first round of reports.
     pub fn is_recovering_voter(&self) -> bool {
         self.get_floor().is_none() && self.replicas.voters.contains(&self.raft.id)
+    }
+
+    /// Makes the replica wait for all reports, because another process has had this node's ID.
+    pub fn cancel_resumption(&mut self) {
+        self.recovery.resumed_floor = None;
+    }
+
+    /// Updates the floor from which the next process resumes.
+    pub(super) fn publish_floor(&self, context: &mut Context) {
+        let Recovery {
+            floor,
+            floor_sequence,
+            resumed_floor,
+            ..
+        } = self.recovery;
+        let synced_floor = floor.filter(|_| floor_sequence <= context.get_persisted_sequence());
+        context
+            .resume
+            .set_floor(self.id, synced_floor.or(resumed_floor));
     }
 
     /// Asks every reachable member for the replica set, if none is known. A group without a leader
@@ -342,6 +380,10 @@ impl Group {
             let other_count = voters.len() - count_self(voters);
             count_reports(voters) >= raft::majority(voters.len()).min(other_count)
         });
+        let resumed_floor = self
+            .recovery
+            .resumed_floor
+            .filter(|_| floor.is_some() && !is_contradicted);
         let floor = floor.unwrap_or_default();
         // The replica set can outlive every log that held it. The next set needs a later position.
         let term = self
@@ -353,6 +395,10 @@ impl Group {
             self.finish_recovery(context, get_next_epoch_term(term), floor);
         } else if is_complete {
             self.finish_recovery(context, term, floor);
+        } else if let Some(resumed_floor) = resumed_floor {
+            self.finish_recovery(context, term, floor.max(resumed_floor));
+            // The previous process has synced all that this floor depends on.
+            self.recovery.floor_sequence = 0;
         } else if let Some(forced) = context.forced_recovery
             && !self
                 .recovery
@@ -378,13 +424,18 @@ impl Group {
 
     fn finish_recovery(&mut self, context: &mut Context, term: u64, floor: LogPosition) {
         tracing::debug!(group = self.id, term, ?floor, position = ?self.get_last_position(), "finished recovery");
-        (self.recovery.floor, self.recovery.reports) = (Some(floor), None);
+        self.recovery.reset();
+        self.recovery.floor = Some(floor);
         if term > self.raft.term {
             self.raft.become_follower(term, INVALID_ID);
         }
         if self.raft.vote == INVALID_ID {
             self.raft.vote = self.raft.id;
         }
+        self.record_changes(context);
+        self.recovery.floor_sequence = self
+            .get_last_sequence()
+            .max(context.get_incarnation_sequence());
         self.start_election_timer(context);
     }
 }

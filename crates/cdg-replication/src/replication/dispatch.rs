@@ -54,14 +54,9 @@ impl Replication {
             self.is_superseded = true;
             context.outputs.push_back(Output::Superseded { number });
         } else {
-            // The disk is old or empty. Recovery has not begun, so this equals a new start.
-            context.raise_incarnation(
-                node,
-                Incarnation {
-                    number: number + 1,
-                    ..own
-                },
-            );
+            // The disk is old or empty, or was replaced. Recovery has not begun, so this equals a new start.
+            context.restart_above(number);
+            self.update_groups(|group, _| group.cancel_resumption());
         }
     }
 

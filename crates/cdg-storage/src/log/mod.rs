@@ -31,6 +31,8 @@ pub(crate) struct NodeLog {
     append_file_number: u64,
     /// The newest file whose creation is durable.
     durable_file_number: u64,
+    /// The end of the last synced frame of that file.
+    durable_end_offset: u64,
     bytes_since_rotation: usize,
 }
 
@@ -81,6 +83,7 @@ impl NodeLog {
         let log = Self {
             append_file_number: writer.get_file_number(),
             durable_file_number: writer.get_file_number(),
+            durable_end_offset: writer.get_end_offset(),
             writer: Some(writer),
             batches: VecDeque::new(),
             bytes_since_rotation: records.iter().map(Bytes::len).sum(),
@@ -112,6 +115,10 @@ impl NodeLog {
         self.durable_file_number
     }
 
+    pub fn get_durable_end_offset(&self) -> u64 {
+        self.durable_end_offset
+    }
+
     pub fn poll_job(&mut self) -> Option<LogJob> {
         let writer = self.writer.take_if(|_| !self.batches.is_empty())?;
         let batch = self.batches.pop_front()?;
@@ -121,6 +128,7 @@ impl NodeLog {
     /// Returns the sequence number of the last record that `job` made durable, if it had any.
     pub fn complete_job(&mut self, job: LogJob) -> Option<u64> {
         self.durable_file_number = job.writer.get_file_number();
+        self.durable_end_offset = job.writer.get_end_offset();
         self.writer = Some(job.writer);
         job.batch.last_sequence
     }

@@ -80,6 +80,10 @@ impl LogWriter {
         self.codec.file_number
     }
 
+    pub fn get_end_offset(&self) -> u64 {
+        self.end_offset
+    }
+
     /// Writes `records` as one frame and syncs it. After a write error, the call may be repeated.
     pub fn append_frame(&mut self, records: &[Bytes]) -> Result<()> {
         let offset = self.end_offset;

@@ -101,12 +101,23 @@ fn rolling_restart_hands_over_leadership_and_fails_no_sync() {
 }
 
 #[test]
-fn force_recover_resumes_after_a_restart_beside_a_dead_node() {
+fn node_resumes_after_a_crash_beside_a_dead_node() {
     let cluster = start_cluster();
     let endpoint = cluster.get_endpoint();
     upload_message(&endpoint, THREAD, "before");
     cluster.kill_node(0).unwrap();
     cluster.restart_node(1).unwrap();
+    upload_message(&endpoint, THREAD, "after");
+    assert_eq!(download_messages(&endpoint, THREAD), ["before", "after"]);
+}
+
+#[test]
+fn force_recover_resumes_after_a_reboot_beside_a_dead_node() {
+    let cluster = start_cluster();
+    let endpoint = cluster.get_endpoint();
+    upload_message(&endpoint, THREAD, "before");
+    cluster.kill_node(0).unwrap();
+    cluster.reboot_node(1).unwrap();
 
     let mut client = Client::start(&endpoint, THREAD);
     let error = client

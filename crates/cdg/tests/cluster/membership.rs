@@ -183,7 +183,7 @@ fn forced_recovery_restores_service_on_a_new_timeline() {
     upload_message(&endpoint, THREAD, "text");
     let before = cluster.get_status(None).unwrap();
     (0..3).for_each(|index| cluster.kill_node(index).unwrap());
-    (0..2).for_each(|index| cluster.restart_node(index).unwrap());
+    (0..2).for_each(|index| cluster.reboot_node(index).unwrap());
     expect_command_error(
         &mut create_command(&endpoint, "cluster force-recover --timeout 100s"),
         "--accept-data-loss",

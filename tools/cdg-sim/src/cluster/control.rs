@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cdg_host::ConnectionId;
-use cdg_node::{MembershipChange, Node, NodeBuilder, NodeError, NodeId};
+use cdg_node::{MembershipChange, Node, NodeBuilder, NodeConfig, NodeError, NodeId};
 use cdg_replication::MembershipError;
 use cdg_storage::SimulatedDisk;
 use rand::Rng;
@@ -13,7 +13,7 @@ use super::process::Process;
 use super::scheduler::{Event, Input};
 use super::{
     Cluster, Conditions, Environment, LinkState, Machine, PacketFaults, ShardContent, SocketEvent,
-    create_batch,
+    create_batch, create_restart_marker,
 };
 
 /// About the number of disk operations of a checkpoint.
@@ -24,7 +24,9 @@ const MAX_RESTART_DELAY: Duration = Duration::from_secs(2);
 pub enum StopMode {
     /// The kernel closes the connections, and keeps unsynced writes in its cache.
     Kill,
-    /// Connections go silent, and unsynced writes are dropped or torn.
+    /// As `Kill`, and the restart marker is lost.
+    Reboot,
+    /// Connections go silent, unsynced writes are dropped or torn, and the restart marker is lost.
     PowerLoss,
 }
 
@@ -39,7 +41,10 @@ impl Cluster {
         tracing::info!("starting");
         machine.has_power = true;
         match Node::open(
-            machine.config.clone(),
+            NodeConfig {
+                restart_marker: Some(machine.restart_marker.clone()),
+                ..machine.config.clone()
+            },
             Arc::new(machine.disk.clone()),
             scheduler.random.random(),
         ) {
@@ -61,7 +66,7 @@ impl Cluster {
             self.final_metrics.push(process.node.get_metrics());
             for connection in process
                 .list_connections()
-                .filter(|_| mode == StopMode::Kill)
+                .filter(|_| mode != StopMode::PowerLoss)
             {
                 network.send_to_client(scheduler, connection, SocketEvent::Closed);
             }
@@ -79,6 +84,9 @@ impl Cluster {
                 drop(job.run());
             }
             machine.disk.fail_after(u64::MAX);
+        }
+        if mode != StopMode::Kill {
+            machine.restart_marker = create_restart_marker();
         }
         if mode == StopMode::PowerLoss {
             machine.has_power = false;
@@ -156,7 +164,7 @@ impl Cluster {
         self.machines[&node].disk.create_copy()
     }
 
-    /// Kills `node` and gives it `disk`.
+    /// Kills `node` and gives it `disk`. The machine keeps its restart marker.
     pub fn replace_disk(&mut self, node: NodeId, disk: SimulatedDisk) {
         self.stop_node(node, StopMode::Kill);
         self.get_machine(node).disk = disk;

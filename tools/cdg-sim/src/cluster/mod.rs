@@ -20,7 +20,7 @@ use cdg_node::{
     ClusterStatus, Node, NodeConfig, NodeError, NodeId, NodeMetrics, ShardId, ShardRequest,
     ShardResponse, create_node,
 };
-use cdg_storage::SimulatedDisk;
+use cdg_storage::{Disk, DiskFile, SimulatedDisk};
 use cdg_wire::negotiation::ClusterHash;
 use cdg_wire::{Refusal, ServerEncoder, ServerFrame};
 use rand::Rng;
@@ -88,6 +88,7 @@ struct Environment {
 struct Machine {
     config: NodeConfig,
     disk: SimulatedDisk,
+    restart_marker: Arc<dyn DiskFile>,
     process: Option<Process>,
     detached: Option<DetachedMachine>,
     /// A disk error was injected, so the node may refuse to start or stop itself.
@@ -113,6 +114,11 @@ pub(crate) fn create_batch(content: &ShardContent) -> WriteBatch {
         batch.put(key.clone(), value.clone());
     }
     batch
+}
+
+fn create_restart_marker() -> Arc<dyn DiskFile> {
+    let file = SimulatedDisk::default().create_file("marker");
+    file.expect("a new disk has no faults").into()
 }
 
 pub fn format_address(node: NodeId) -> String {
@@ -169,6 +175,7 @@ impl Cluster {
         let machine = Machine {
             config,
             disk: SimulatedDisk::default(),
+            restart_marker: create_restart_marker(),
             process: None,
             detached: None,
             may_fail: false,

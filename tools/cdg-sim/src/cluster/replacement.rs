@@ -4,16 +4,18 @@
 //! one still sends packets and serves the connections that it has.
 
 use std::mem;
+use std::sync::Arc;
 
 use cdg_node::NodeId;
-use cdg_storage::SimulatedDisk;
+use cdg_storage::{DiskFile, SimulatedDisk};
 
-use super::Cluster;
 use super::process::Process;
 use super::scheduler::Input;
+use super::{Cluster, create_restart_marker};
 
 pub(super) struct DetachedMachine {
     disk: SimulatedDisk,
+    restart_marker: Arc<dyn DiskFile>,
     process: Option<Process>,
 }
 
@@ -22,6 +24,7 @@ impl Cluster {
     pub fn replace_machine(&mut self, node: NodeId, disk: SimulatedDisk) {
         self.get_machine(node).detached = Some(DetachedMachine {
             disk,
+            restart_marker: create_restart_marker(),
             process: None,
         });
         self.swap_machines(node);
@@ -34,6 +37,7 @@ impl Cluster {
         let machine = self.get_machine(node);
         if let Some(detached) = &mut machine.detached {
             mem::swap(&mut detached.disk, &mut machine.disk);
+            mem::swap(&mut detached.restart_marker, &mut machine.restart_marker);
             mem::swap(&mut detached.process, &mut machine.process);
             machine.has_power = true;
         }

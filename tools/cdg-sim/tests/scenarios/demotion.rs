@@ -47,12 +47,12 @@ fn shutdown_waits_for_the_immediate_demotion_of_a_dead_voter() {
             shard_count: 20,
             ..ClusterOptions::default()
         });
-        cluster.stop_node(1, StopMode::Kill);
+        cluster.stop_node(1, StopMode::Reboot);
         cluster.get_node(2).unwrap().begin_shutdown();
         assert!(cluster.wait_until(2 * SECOND, |cluster| {
             cluster.get_node(2).unwrap().is_handover_complete()
         }));
-        restart_node(&mut cluster, 2);
+        reboot_node(&mut cluster, 2);
         cluster.run_for(5 * SECOND);
         assert!(get_status(&mut cluster, 2).is_writable);
         assert_eq!(get_metrics(&mut cluster, 2).recovering_replica_count, 0);
@@ -70,7 +70,7 @@ fn voter_that_only_the_leader_cannot_reach_is_not_demoted() {
         status.nodes[distant as usize - 1].unreachable_peers,
         [leader]
     );
-    cluster.stop_node(leader, StopMode::Kill);
+    cluster.stop_node(leader, StopMode::Reboot);
     write_to_leader(&mut cluster, &[follower, distant], KEY);
 }
 
@@ -117,7 +117,7 @@ fn restart_does_not_wait_for_a_voter_whose_disk_has_been_stalled() {
     cluster.update_conditions(stalled, |conditions| conditions.is_disk_stalled = true);
     assert!(write_key(&mut cluster, leader, KEY));
     cluster.run_for(12 * SECOND);
-    restart_node(&mut cluster, leader);
+    reboot_node(&mut cluster, leader);
     write_to_leader(&mut cluster, &[leader, follower], "later");
     cluster.update_conditions(stalled, |conditions| conditions.is_disk_stalled = false);
     assert_recovers_with_keys(&mut cluster, &[KEY, "later"]);
@@ -128,10 +128,10 @@ fn lose_both_remaining_voters() -> (Cluster, [NodeId; 3]) {
     let (mut cluster, [stopped, emptied, demoted]) = start_group();
     assert!(write_key(&mut cluster, stopped, KEY));
     cluster.run_for(SECOND);
-    cluster.stop_node(demoted, StopMode::Kill);
+    cluster.stop_node(demoted, StopMode::Reboot);
     cluster.run_for(12 * SECOND);
     assert!(write_key(&mut cluster, stopped, "after demotion"));
-    cluster.stop_node(stopped, StopMode::Kill);
+    cluster.stop_node(stopped, StopMode::Reboot);
     restart_with_disk(&mut cluster, emptied, SimulatedDisk::default());
     cluster.start_node(demoted);
     cluster.run_for(2 * SECOND);
@@ -166,15 +166,15 @@ fn forced_recovery_passes_a_replica_set_that_no_remaining_log_holds() {
     assert!(write_key(&mut cluster, dead, KEY));
     cluster.run_for(SECOND);
     let old_disk = cluster.copy_disk(lagging);
-    cluster.stop_node(lagging, StopMode::Kill);
+    cluster.stop_node(lagging, StopMode::Reboot);
     cluster.run_for(12 * SECOND);
     assert_recovers_with_keys(&mut cluster, &[KEY]);
 
     // The old disk learns the set of its promotion, and none of the entries before it.
-    cluster.stop_node(emptied, StopMode::Kill);
+    cluster.stop_node(emptied, StopMode::Reboot);
     restart_with_disk(&mut cluster, lagging, old_disk);
     cluster.run_for(SECOND);
-    cluster.stop_node(dead, StopMode::Kill);
+    cluster.stop_node(dead, StopMode::Reboot);
     restart_with_disk(&mut cluster, emptied, SimulatedDisk::default());
     cluster.run_for(SECOND);
     cluster.force_recovery(lagging);
@@ -189,7 +189,7 @@ fn voter_that_cannot_recover_across_a_cut_link_is_demoted() {
             let (mut cluster, nodes) = start_group();
             let (blocked, restarted) = (nodes[blocked_rank], nodes[restarted_rank]);
             cluster.set_links(blocked, &[restarted], LinkState::Cut);
-            restart_node(&mut cluster, blocked);
+            reboot_node(&mut cluster, blocked);
             cluster.run_for(12 * SECOND);
             let status = get_status(&mut cluster, restarted);
             assert_eq!(status.shards[0].learners, [blocked]);

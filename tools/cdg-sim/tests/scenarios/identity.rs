@@ -37,7 +37,7 @@ fn replaced_process_that_returns_recovers_before_it_votes() {
 fn node_reports_only_after_it_has_synced_the_new_incarnation() {
     let (mut cluster, [_, restarted, stalled]) = start_group();
     cluster.update_conditions(stalled, |conditions| conditions.is_disk_stalled = true);
-    restart_node(&mut cluster, restarted);
+    reboot_node(&mut cluster, restarted);
     cluster.run_for(TIMEOUT);
     assert!(cluster.read_shard(restarted, 0).is_none());
     cluster.update_conditions(stalled, |conditions| conditions.is_disk_stalled = false);
@@ -48,14 +48,14 @@ fn node_reports_only_after_it_has_synced_the_new_incarnation() {
 /// history, and the two running nodes with the second, which holds `KEY`.
 fn create_diverged_histories(forfeited_count: usize) -> (Cluster, [NodeId; 3]) {
     let (mut cluster, nodes @ [first, emptied, second]) = start_group();
-    cluster.stop_node(second, StopMode::Kill);
-    restart_node(&mut cluster, emptied);
+    cluster.stop_node(second, StopMode::Reboot);
+    reboot_node(&mut cluster, emptied);
     cluster.force_recovery(emptied);
     for index in 0..forfeited_count {
         write_to_leader(&mut cluster, &nodes, &format!("forfeited{index}"));
     }
     let first_timeline = get_status(&mut cluster, first).timeline;
-    cluster.stop_node(first, StopMode::Kill);
+    cluster.stop_node(first, StopMode::Reboot);
     restart_with_disk(&mut cluster, emptied, SimulatedDisk::default());
     cluster.start_node(second);
     cluster.run_for(SECOND);
@@ -79,8 +79,8 @@ fn history_of_an_earlier_forced_recovery_is_discarded() {
 #[test]
 fn one_peer_cannot_overrule_a_history_even_by_force() {
     let (mut cluster, [first, emptied, second]) = create_diverged_histories(10);
-    cluster.stop_node(emptied, StopMode::Kill);
-    restart_node(&mut cluster, second);
+    cluster.stop_node(emptied, StopMode::Reboot);
+    reboot_node(&mut cluster, second);
     cluster.start_node(first);
     cluster.run_for(SECOND);
     cluster.force_recovery(first);
@@ -97,7 +97,7 @@ fn one_peer_cannot_overrule_a_history_even_by_force() {
 fn empty_replica_between_two_histories_follows_the_one_that_it_learned_first() {
     let (mut cluster, nodes @ [first, emptied, second]) = create_diverged_histories(10);
     restart_with_disk(&mut cluster, emptied, SimulatedDisk::default());
-    restart_node(&mut cluster, second);
+    reboot_node(&mut cluster, second);
     cluster.run_for(SECOND);
     cluster.start_node(first);
     // The empty replica has learned the second history from its replica set, which decides.
@@ -120,8 +120,8 @@ fn interrupt_recovery(
         cluster.deliver_captured_packets();
         cluster.run_for(SECOND / 10);
     }
-    cluster.stop_node(candidate, StopMode::Kill);
-    cluster.stop_node(witness, StopMode::Kill);
+    cluster.stop_node(candidate, StopMode::Reboot);
+    cluster.stop_node(witness, StopMode::Reboot);
     cluster.deliver_captured_packets();
     cluster.open_all_links();
     cluster.run_for(SECOND);
@@ -136,7 +136,7 @@ fn two_interrupted_forced_recoveries_need_no_operator() {
         let (mut cluster, nodes @ [first, second, witness]) = start_group();
         assert!(write_key(&mut cluster, first, KEY));
         for node in nodes {
-            cluster.stop_node(node, StopMode::Kill);
+            cluster.stop_node(node, StopMode::Reboot);
         }
         interrupt_recovery(&mut cluster, [first, witness], first_count);
         interrupt_recovery(&mut cluster, [second, witness], second_count);
@@ -152,9 +152,9 @@ fn two_interrupted_forced_recoveries_need_no_operator() {
 fn repeated_requests_of_one_command_force_each_replica_once() {
     for delay_ticks in 0..18 {
         let (mut cluster, [dead, survivor, lagging]) = start_group();
-        cluster.stop_node(lagging, StopMode::Kill);
+        cluster.stop_node(lagging, StopMode::Reboot);
         assert!(write_key(&mut cluster, dead, KEY));
-        cluster.stop_node(dead, StopMode::Kill);
+        cluster.stop_node(dead, StopMode::Reboot);
         cluster.run_for(SECOND / 10 * delay_ticks);
         cluster.start_node(lagging);
         // The only eligible candidate is late, so the lagging replica queries several times.

@@ -6,5 +6,6 @@ mod failover;
 mod identity;
 mod membership;
 mod recovery;
+mod restart_marker;
 mod support;
 mod transfer;

@@ -14,7 +14,7 @@ fn lose_acknowledged_entry(is_disk_empty: bool) -> (Cluster, [u64; 3]) {
     let old_disk = cluster.copy_disk(rolled_back);
     cluster.set_links(lagging, &[leader], LinkState::Cut);
     assert!(write_key(&mut cluster, leader, KEY));
-    cluster.stop_node(leader, StopMode::Kill);
+    cluster.stop_node(leader, StopMode::Reboot);
     cluster.replace_disk(
         rolled_back,
         if is_disk_empty {
@@ -52,7 +52,7 @@ fn recovered_replica_supports_no_candidate_behind_the_floor() {
 fn recovering_replica_does_not_count_toward_a_commit() {
     let (mut cluster, [leader, restarted, absent]) = start_group();
     cluster.stop_node(absent, StopMode::PowerLoss);
-    restart_node(&mut cluster, restarted);
+    reboot_node(&mut cluster, restarted);
     assert!(!write_key(&mut cluster, leader, KEY));
     assert!(cluster.read_shard(restarted, 0).is_none());
     assert_recovers_with_keys(&mut cluster, &[]);
@@ -62,14 +62,14 @@ fn recovering_replica_does_not_count_toward_a_commit() {
 fn reports_sent_to_an_earlier_process_are_ignored() {
     let (mut cluster, [leader, rolled_back, lagging]) = start_group();
     cluster.set_link(leader, rolled_back, LinkState::Mirrored);
-    restart_node(&mut cluster, rolled_back);
+    reboot_node(&mut cluster, rolled_back);
     wait_until_healthy(&mut cluster);
     cluster.open_all_links();
 
     let old_disk = cluster.copy_disk(rolled_back);
     cluster.set_links(lagging, &[leader], LinkState::Cut);
     assert!(write_key(&mut cluster, leader, KEY));
-    cluster.stop_node(leader, StopMode::Kill);
+    cluster.stop_node(leader, StopMode::Reboot);
     restart_with_disk(&mut cluster, rolled_back, old_disk);
     cluster.deliver_captured_packets();
     assert_no_leader(&mut cluster);
@@ -123,7 +123,7 @@ fn recovered_replica_adopts_the_highest_term_and_rejects_a_deposed_leader() {
         .into_iter()
         .find(|(node, _)| *node != leader)
         .unwrap();
-    restart_node(&mut cluster, leader);
+    reboot_node(&mut cluster, leader);
     restart_with_disk(&mut cluster, rolled_back, old_disk);
     cluster.set_links(deposed, &[rolled_back], LinkState::Open);
     cluster.update_conditions(deposed, |conditions| conditions.is_paused = false);
@@ -148,8 +148,8 @@ fn full_restart_with_one_empty_disk_needs_no_operator() {
 fn floor_is_queried_again_when_the_only_log_that_reached_it_is_lost() {
     let (mut cluster, [leader, first, second]) = start_group();
     assert!(write_key(&mut cluster, leader, KEY));
-    cluster.stop_node(first, StopMode::Kill);
-    cluster.stop_node(second, StopMode::Kill);
+    cluster.stop_node(first, StopMode::Reboot);
+    cluster.stop_node(second, StopMode::Reboot);
     assert!(!write_key(&mut cluster, leader, "uncommitted"));
 
     // A node that is shutting down reports its log, but does not campaign.
@@ -187,7 +187,7 @@ fn removed_replicas_forward_an_old_disk_to_the_newest_replica_set() {
     // The three original voters restart together, apart from the new ones.
     for node in [first, second, rolled_back] {
         cluster.set_links(node, &[4, 5], LinkState::Cut);
-        restart_node(&mut cluster, node);
+        reboot_node(&mut cluster, node);
     }
     restart_with_disk(&mut cluster, rolled_back, old_disk);
     cluster.run_for(TIMEOUT);
@@ -237,7 +237,7 @@ fn empty_directories_never_create_a_cluster() {
 fn damaged_disk_is_repaired_from_peers() {
     let (mut cluster, [leader, ..]) = start_group();
     assert!(write_key(&mut cluster, leader, KEY));
-    cluster.stop_node(leader, StopMode::Kill);
+    cluster.stop_node(leader, StopMode::Reboot);
     for _ in 0..20 {
         assert!(cluster.flip_bit(leader));
     }
@@ -264,7 +264,7 @@ fn force_recover_resumes_a_shard_with_one_dead_and_one_restarted_node() {
     let (mut cluster, [dead, restarted, survivor]) = start_group();
     assert!(write_key(&mut cluster, dead, KEY));
     cluster.stop_node(dead, StopMode::PowerLoss);
-    restart_node(&mut cluster, restarted);
+    reboot_node(&mut cluster, restarted);
     assert_no_leader(&mut cluster);
     cluster.force_recovery(survivor);
     let leader = wait_for_leader(&mut cluster, &[restarted, survivor]);
@@ -281,7 +281,7 @@ fn node_that_returns_after_a_lossy_force_recover_discards_its_diverged_state() {
         for index in 0..lost_count {
             assert!(write_key(&mut cluster, dead, &format!("lost{index}")));
         }
-        cluster.stop_node(dead, StopMode::Kill);
+        cluster.stop_node(dead, StopMode::Reboot);
         restart_with_disk(&mut cluster, rolled_back, old_disk);
         assert_no_leader(&mut cluster);
         cluster.force_recovery(lagging);
@@ -302,7 +302,7 @@ fn empty_node_learns_the_timeline_while_other_groups_have_no_leader() {
             ..ClusterOptions::default()
         });
         for node in [1, 2, emptied] {
-            cluster.stop_node(node, StopMode::Kill);
+            cluster.stop_node(node, StopMode::Reboot);
         }
         restart_with_disk(&mut cluster, emptied, SimulatedDisk::default());
         cluster.run_for(5 * SECOND);

@@ -81,8 +81,14 @@ pub fn assert_no_leader(cluster: &mut Cluster) {
     );
 }
 
-pub fn restart_node(cluster: &mut Cluster, node: NodeId) {
+/// Restarts only the process, so that the restart marker remains.
+pub fn restart_process(cluster: &mut Cluster, node: NodeId) {
     cluster.stop_node(node, StopMode::Kill);
+    cluster.start_node(node);
+}
+
+pub fn reboot_node(cluster: &mut Cluster, node: NodeId) {
+    cluster.stop_node(node, StopMode::Reboot);
     cluster.start_node(node);
 }
 

@@ -94,7 +94,7 @@ fn transfer_resumes_from_another_leader_after_a_cut() {
     wait_for_leader(&mut cluster, &[successor]);
     assert!(cluster.wait_until(TIMEOUT, |cluster| cluster.read_shard(receiver, 0).is_some()));
     assert!(get_metrics(&mut cluster, receiver).transfer_bytes < SHARD_BYTES * 5 / 4);
-    restart_node(&mut cluster, leader);
+    reboot_node(&mut cluster, leader);
     assert_recovers_with_keys(&mut cluster, &["key000", "key999"]);
 }
 
@@ -160,7 +160,7 @@ fn replica_that_missed_evicted_entries_receives_only_the_changed_keys() {
         }
         cluster.run_for(TIMEOUT);
         for node in [leader, follower].into_iter().filter(|_| restarts_peers) {
-            restart_node(&mut cluster, node);
+            reboot_node(&mut cluster, node);
             write_to_leader(&mut cluster, &nodes, "key000");
         }
         assert_recovers_with_keys(&mut cluster, &["key999", "missed0", "missed99"]);
