@@ -29,6 +29,7 @@ pub mod holds;
 mod login;
 mod maintenance;
 mod origins;
+mod parent_message;
 mod replica;
 mod store;
 pub mod sync;
@@ -42,6 +43,7 @@ pub use origins::{
     Authorship, ThreadSource, TracedSpan, Uploaded, find_message_relayer, find_newest_character,
     format_rename_id, trace_line_deletions, trace_stored_origins,
 };
+pub use parent_message::{InvalidParentMessage, PARENT_MESSAGE_VARIABLE, find_parent_message};
 pub use replica::{Replica, TranscriptFetcher, WriteRequest, get_default_author};
 pub use store::{
     ActorState, Batch, Commit, Counts, ErasedDigest, FRAGMENT_BYTES, Lease, LeaseKind, Listener,

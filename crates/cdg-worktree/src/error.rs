@@ -7,6 +7,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error(transparent)]
+    ParentMessage(#[from] cdg_client::InvalidParentMessage),
     #[error("{0:?} is not in a cdg working directory; run `cdg init --thread NAME` or `cdg clone`")]
     NotInitialized(PathBuf),
     #[error("{0:?} is not in a git checkout")]

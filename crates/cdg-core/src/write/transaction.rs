@@ -385,7 +385,7 @@ impl<'a, S: Source> Transaction<'a, S> {
         self.commit
     }
 
-    fn check_message(&self, message: DeltaId) -> Result<()> {
+    pub fn check_message(&self, message: DeltaId) -> Result<()> {
         if !self.new_messages.contains(&message) {
             self.document.index.check_message(message)?;
         }

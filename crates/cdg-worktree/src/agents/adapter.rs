@@ -9,7 +9,8 @@ pub trait AgentAdapter: Sync {
     /// Returns the argument of `cdg hook`, which is also the author of the agent's work.
     fn get_name(&self) -> &'static str;
 
-    fn get_installation(&self) -> &'static Installation;
+    /// Returns `None` if cdg does not install the agent's hooks.
+    fn get_installation(&self) -> Option<&'static Installation>;
 
     fn get_behavior(&self) -> &'static Behavior;
 

@@ -25,8 +25,8 @@ impl AgentAdapter for Claude {
         "claude"
     }
 
-    fn get_installation(&self) -> &'static Installation {
-        &Installation {
+    fn get_installation(&self) -> Option<&'static Installation> {
+        Some(&Installation {
             project_settings_path: ".claude/settings.local.json",
             user_directory_variable: "CLAUDE_CONFIG_DIR",
             user_directory_name: ".claude",
@@ -38,7 +38,7 @@ impl AgentAdapter for Claude {
             unsupported_events: &["Interrupt", "StopFailure"],
             activation_advice: None,
             missing_hook_advice: "check that this directory is trusted, and that no setting disables hooks",
-        }
+        })
     }
 
     fn get_behavior(&self) -> &'static Behavior {

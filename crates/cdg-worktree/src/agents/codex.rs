@@ -17,8 +17,8 @@ impl AgentAdapter for Codex {
         "codex"
     }
 
-    fn get_installation(&self) -> &'static Installation {
-        &Installation {
+    fn get_installation(&self) -> Option<&'static Installation> {
+        Some(&Installation {
             project_settings_path: ".codex/hooks.json",
             user_directory_variable: "CODEX_HOME",
             user_directory_name: ".codex",
@@ -31,7 +31,7 @@ impl AgentAdapter for Codex {
                 "Codex skips the hooks until you trust them with its /hooks command.",
             ),
             missing_hook_advice: "Codex skips hooks that are not trusted with its /hooks command",
-        }
+        })
     }
 
     fn get_behavior(&self) -> &'static Behavior {

@@ -4,6 +4,7 @@
 mod adapter;
 mod claude;
 mod codex;
+mod generic;
 pub(crate) mod notification;
 pub(crate) mod records;
 mod transcript_files;
@@ -23,15 +24,18 @@ pub const UNKNOWN_AGENT_NAME: &str = "unknown-agent";
 pub enum Agent {
     Claude,
     Codex,
+    Generic,
 }
 
 impl Agent {
+    /// The agents whose hooks cdg installs.
     pub const ALL: [Self; 2] = [Self::Claude, Self::Codex];
 
     pub fn get_adapter(self) -> &'static dyn AgentAdapter {
         match self {
             Self::Claude => &claude::Claude,
             Self::Codex => &codex::Codex,
+            Self::Generic => &generic::Generic,
         }
     }
 
@@ -39,8 +43,11 @@ impl Agent {
         self.get_adapter().get_name()
     }
 
+    /// Panics unless the agent is in [`Self::ALL`].
     pub fn get_installation(self) -> &'static Installation {
-        self.get_adapter().get_installation()
+        self.get_adapter()
+            .get_installation()
+            .expect("cdg installs the agent's hooks")
     }
 
     pub fn get_behavior(self) -> &'static Behavior {

@@ -33,10 +33,12 @@ pub enum Completion {
 
 pub struct Candidate {
     pub message: DeltaId,
-    pub author: &'static str,
+    pub author: String,
     pub execution: Execution,
     pub completion: Completion,
     pub is_shell: bool,
+    /// See [`crate::hooks::event::ToolCall::is_enclosing`].
+    pub is_enclosing: bool,
     /// Whether a later scan during the call shows one of its edits being applied.
     pub has_later_write: bool,
     pub paths: Vec<String>,
@@ -60,7 +62,7 @@ impl Candidate {
 
     pub fn create_cause(&self, certainty: Certainty) -> Cause {
         let is_pending = self.completion == Completion::Pending;
-        Cause::new(self.message, certainty, self.author)
+        Cause::new(self.message, certainty, &self.author)
             .with_candidates(is_pending.then_some(self.message).into_iter())
     }
 }

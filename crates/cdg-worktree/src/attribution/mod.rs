@@ -262,10 +262,13 @@ impl FileEvidence<'_> {
             replay.is_some_and(|replay| replay.proves_change(&change, self.old, self.new))
         };
         let is_reformatted = || list_words(inserted).eq(list_words(deleted));
-        let calls =
+        let mut calls =
             Vec::from_iter(self.calls.iter().filter(|call| {
                 call.candidate.execution != Execution::Finished || is_reformatted()
             }));
+        if calls.iter().any(|call| !call.candidate.is_enclosing) {
+            calls.retain(|call| !call.candidate.is_enclosing);
+        }
         let is_confirmed = |call: &Evidence<'_>| call.candidate.execution == Execution::Confirmed;
         // `None` rules a call out: an edit call that has run has written only what it states.
         let compute_rank = |call: &Evidence<'_>| match call.words {

@@ -80,6 +80,13 @@ pub(crate) fn prepare_hook<'a>(
             Some((root, Recording::Enabled(_)))
                 if is_foreign_event(context, &root)?
                     || is_owned_by_candidate(context, &root, &candidates)? => {}
+            // The launcher has chosen the thread.
+            Some((root, Recording::Enabled(_)))
+                if matches!(cdg_client::find_parent_message(), Ok(Some(_)))
+                    && Layout::load(&root)?.is_some() =>
+            {
+                return Ok(vec![directory]);
+            }
             Some((root, Recording::Enabled(settings))) => {
                 if let Err(error) = join_conversation(context, &root, &settings) {
                     // A deferred prompt can wait for its thread, but a tool call needs a scan now.

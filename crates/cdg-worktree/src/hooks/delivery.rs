@@ -195,6 +195,12 @@ impl Delivery<'_> {
     }
 }
 
+/// Saves `event` in `layout` only, and scans that directory.
+pub(super) fn deliver_event(layout: &Layout, event: HookEvent, text: String) -> Result<()> {
+    SavedEvent::write(layout, EventId::generate(), event, text)?
+        .spool_event(Capture::open(layout.clone()))
+}
+
 /// A proxy that is never ended expires.
 fn list_ended_proxies(capture: &Result<Capture>, event: &HookEvent) -> Vec<PathBuf> {
     let roots = (capture.as_ref().ok())

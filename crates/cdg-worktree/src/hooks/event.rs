@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use cdg_delta::Role;
+use cdg_graph::DeltaId;
 use serde::{Deserialize, Serialize};
 
 use crate::agents::notification::Notification;
@@ -15,6 +16,9 @@ pub struct Conversation {
     pub agent: Agent,
     pub session: String,
     pub subagent: Option<String>,
+    /// The author of its work, if that is not the name of `agent`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub author: Option<String>,
 }
 
 impl Conversation {
@@ -40,6 +44,9 @@ pub struct HookEvent {
     pub turn: Option<String>,
     pub transcript: Option<PathBuf>,
     pub kind: EventKind,
+    /// The message that started the conversation's program.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parent_message: Option<DeltaId>,
     /// Another program has run the hook of the conversation's agent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_foreign: bool,
@@ -107,6 +114,10 @@ pub struct ToolCall {
     pub unrecorded_path: Option<String>,
     /// The closing hook has not inspected every ignored file.
     pub has_unsearched_files: bool,
+    /// `cdg run` has started the command, and reports no private input. It is the cause only where no
+    /// other call may be, because it can be an agent whose hooks report those calls.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_enclosing: bool,
     /// The text of the command shows that it cannot write a file.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_read_only: bool,
@@ -218,11 +229,14 @@ impl HookEvent {
 
     /// Returns an event without content, with the same conversation, turn and transcript.
     pub fn copy_context(&self) -> Self {
-        Self::from_context(
-            self.conversation.clone(),
-            self.turn.clone(),
-            self.transcript.clone(),
-        )
+        Self {
+            parent_message: self.parent_message,
+            ..Self::from_context(
+                self.conversation.clone(),
+                self.turn.clone(),
+                self.transcript.clone(),
+            )
+        }
     }
 
     pub fn from_context(
@@ -235,6 +249,7 @@ impl HookEvent {
             turn,
             transcript,
             kind: EventKind::Stop,
+            parent_message: None,
             is_foreign: false,
             is_unscanned: false,
             scan_start_ms: None,

@@ -3,6 +3,7 @@
 //! A hook runs inside the agent's loop, so it only scans the disk and appends to the spool. It
 //! opens neither the transcript nor a socket, and the store only to report a hold.
 
+mod command_calls;
 mod delivery;
 pub(crate) mod event;
 pub(crate) mod failures;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 
+pub use command_calls::CommandCall;
 pub use install::{USER_HOOK_OPTION, find_program_path, install_hooks, uninstall_hooks};
 pub(crate) use install::{
     find_missing_program, install_user_hooks, list_settings_paths, read_user_settings,
@@ -134,6 +136,7 @@ fn capture_input(agent: Agent, is_user_hook: bool, input: &[u8]) -> Result<Optio
             delivery
                 .capture_payload(&layout)
                 .and(preparation)
+                .and_then(|()| Ok(cdg_client::find_parent_message().map(drop)?))
                 .and_then(|()| report_holds(agent, payload, &layout))
         }
         Err(_) => payload.map(|_| None),

@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 use std::path::{Path, PathBuf};
 
+use cdg_client::find_parent_message;
 use cdg_delta::Role;
 use serde::Deserialize;
 use serde_json::Value;
@@ -116,6 +117,7 @@ impl Payload {
                 .as_deref()
                 .map(|path| self.make_absolute(path)),
             kind,
+            parent_message: find_parent_message().ok().flatten(),
             is_unscanned: false,
             agent_root: None,
             is_foreign: self.is_foreign,
@@ -146,6 +148,7 @@ impl Payload {
             agent,
             session: normalize_id(&self.session_id).unwrap_or_default(),
             subagent: normalize_id(&self.agent_id),
+            author: None,
         }
     }
 

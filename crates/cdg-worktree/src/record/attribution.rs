@@ -29,6 +29,7 @@ fn follow_call<'a>(
         CallPhase::Running | CallPhase::Detached => {
             match open.find_end(later).map(|event| &event.kind) {
                 Some(EventKind::ToolEnd(call)) => return (Execution::Confirmed, &call.paths),
+                None if open.call.is_enclosing => Execution::Confirmed,
                 None if open.phase == CallPhase::Running
                     && !open.is_superseded
                     && time_ms < open.start_time_ms + MAX_RUNNING_TIME_MS =>
@@ -202,10 +203,15 @@ impl Recorder<'_> {
 
             candidates.push(Candidate {
                 message: open.message,
-                author: self.state.sessions.get_author(&open.conversation),
+                author: self
+                    .state
+                    .sessions
+                    .get_author(&open.conversation)
+                    .to_owned(),
                 execution,
                 completion,
                 is_shell,
+                is_enclosing: open.call.is_enclosing,
                 has_later_write: self.has_later_write(open, &input, entry, later)?,
                 paths: paths.to_vec(),
                 proxy_paths: open.call.proxy_paths.clone(),

@@ -172,6 +172,7 @@ impl SessionWriter<'_, '_> {
             ToolEffect::WritesAnyPath | ToolEffect::WritesNamedPaths
         );
         let is_final = !is_writing
+            || call.is_enclosing
             || recorded_message.is_some()
             || closing.is_some_and(|(event, end, _)| {
                 call.effect == ToolEffect::WritesNamedPaths
@@ -181,8 +182,10 @@ impl SessionWriter<'_, '_> {
         let message = match recorded_message {
             Some(message) => message,
             None => {
-                let mut message_text = split_call_text(text, None).0;
-                if is_final {
+                let (mut message_text, input) = split_call_text(text, None);
+                if call.is_enclosing {
+                    message_text += &input;
+                } else if is_final {
                     let end = closing.map_or(call, |(_, end, _)| end);
                     message_text +=
                         &format_final_input(self.capture, end, text, unrecorded_path.as_deref())?;

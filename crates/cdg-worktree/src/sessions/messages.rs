@@ -1,5 +1,6 @@
 //! Writes prompts, replies and calls, and finds the parent of each.
 
+use cdg_client::PARENT_MESSAGE_VARIABLE;
 use cdg_delta::{Certainty, Role, limits};
 use cdg_graph::DeltaId;
 
@@ -125,7 +126,10 @@ impl SessionWriter<'_, '_> {
             .clone()
             .unwrap_or_else(|| entry.nonce.to_string());
         let id = format!("{turn}:{}", compute_digest(text));
-        let parent = self.find_spawning_message(event)?;
+        let parent = match event.conversation.subagent {
+            Some(_) => self.find_spawning_message(event)?,
+            None => self.find_launching_message(event)?,
+        };
         let message = self.append_message(event, Role::User, text, parent, Some(&id))?;
         self.sessions.add_prompt(Prompt {
             digest: queues_prompts.then(|| compute_digest(text.trim())),
@@ -375,11 +379,12 @@ impl SessionWriter<'_, '_> {
             if ancestors.root.is_none()
                 && let Some(prompt) = transcript.read_text(context.prompt.as_slice())
             {
+                let parent = self.find_launching_message(event)?;
                 ancestors.root = Some(self.append_message(
                     event,
                     Role::User,
                     &prompt.text,
-                    None,
+                    parent,
                     Some(&prompt.id),
                 )?);
                 if let Some((subagent, root)) =
@@ -427,11 +432,28 @@ impl SessionWriter<'_, '_> {
             }
             root = self.localize_message(message)?;
         }
+        if root.is_none() && event.transcript.is_none() {
+            root = self.find_launching_message(event)?;
+        }
         Ok(Ancestors {
             root,
             needs_spawning_call,
             missing_call: None,
         })
+    }
+
+    /// Returns the message that started the conversation's program, or warns that this thread lacks it.
+    fn find_launching_message(&mut self, event: &HookEvent) -> Result<Option<DeltaId>> {
+        match event.parent_message {
+            Some(message) if self.transaction.check_message(message).is_err() => {
+                let warning = format!(
+                    "{PARENT_MESSAGE_VARIABLE} names {message}, which is no message of this thread, so a conversation is not linked to it"
+                );
+                self.capture.get_database().add_warning(&warning, 1)?;
+                Ok(None)
+            }
+            message => Ok(message),
+        }
     }
 
     /// Returns the prompt of the event's turn or, in a subagent, the call that started it.

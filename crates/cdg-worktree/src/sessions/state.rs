@@ -168,7 +168,7 @@ impl OpenCall {
     /// Returns whether a closing hook or the transcript has shown that the call has run.
     pub fn has_completed(&self) -> bool {
         match self.phase {
-            CallPhase::Running | CallPhase::Detached => false,
+            CallPhase::Running | CallPhase::Detached => self.call.is_enclosing,
             CallPhase::Unscanned { has_completed, .. } => has_completed,
             CallPhase::Background | CallPhase::Finishing { .. } => true,
         }
@@ -196,10 +196,10 @@ impl Sessions {
     }
 
     /// Returns the author of the calls, replies and edits of `conversation`.
-    pub fn get_author(&self, conversation: &Conversation) -> &'static str {
+    pub fn get_author<'a>(&self, conversation: &'a Conversation) -> &'a str {
         match self.foreign_sessions.contains(&conversation.session) {
             true => UNKNOWN_AGENT_NAME,
-            false => conversation.agent.get_name(),
+            false => (conversation.author.as_deref()).unwrap_or(conversation.agent.get_name()),
         }
     }
 

@@ -17,6 +17,7 @@ mod merge;
 mod messages;
 pub(crate) mod output;
 mod patch_output;
+mod run;
 mod setup;
 mod show;
 mod status;
@@ -52,6 +53,8 @@ pub enum Command {
     Watch(watch::WatchArguments),
     /// Serve an editor over the Language Server Protocol: blame on hover, and exact keystrokes
     Lsp,
+    /// Run a command, and link its edits to a message
+    Run(run::RunArguments),
     /// Record, upload and download once, and update the files
     Sync(sync::SyncArguments),
     /// Show the thread, unsynced deltas, conflicts, held changes and capture warnings
@@ -115,6 +118,7 @@ fn dispatch_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Hook(command) => hook::run_hook(command),
         Command::Watch(arguments) => watch::run_watch(arguments),
         Command::Lsp => lsp::run_language_server(),
+        Command::Run(arguments) => return run::run_linked_command(arguments),
         Command::Sync(arguments) => sync::run_sync(arguments),
         Command::Status(arguments) => status::run_status(arguments),
         Command::Blame(arguments) => blame::run_blame(arguments),

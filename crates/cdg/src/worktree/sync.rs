@@ -75,6 +75,21 @@ pub struct Transfer {
 }
 
 impl TransferArguments {
+    pub fn has_server(&self) -> Result<bool> {
+        Ok(ServerConfig::find(self.server.server.as_deref())?.is_some())
+    }
+
+    /// Returns a copy whose transfers do not use up the timeout of this one.
+    pub fn restart_timeout(&self) -> Self {
+        Self {
+            server: ServerArguments {
+                server: self.server.server.clone(),
+            },
+            timeout: self.timeout,
+            start_time: OnceLock::new(),
+        }
+    }
+
     fn get_total_timeout(&self) -> Option<Duration> {
         self.timeout
             .map(|seconds| Duration::from_secs(seconds.into()))

@@ -43,6 +43,7 @@ mod random_sessions;
 mod random_workflows;
 mod renames;
 mod repository;
+mod sandboxes;
 mod secrets;
 mod squash_merges;
 mod stale_saves;

@@ -544,6 +544,11 @@ impl Subject {
                 json!({"blocked_files": []}),
             ),
             ("switch", "switch fork-{n}", json!({"branch": "fork-{n}"})),
+            (
+                "run",
+                &format!("run --cause {} -- echo ran", self.chain[0].message),
+                json!("ran"),
+            ),
             ("hook install", "", json!({})),
             ("hook uninstall", "", json!({})),
             ("hook claude", "", json!("")),

@@ -63,6 +63,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     // A write past the file size limit must fail like one to a full disk, not kill the process.
     // SAFETY: ignoring a signal installs no handler.
     unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+    cdg_client::find_parent_message()?;
     let author = arguments.author.unwrap_or_else(get_default_author);
     let store = Store::open(&arguments.store, arguments.thread.as_str())?;
     let replica = Replica::new_unrefreshed(store, &author, Default::default());

@@ -44,6 +44,15 @@ pub struct AppendMessage {
     external_id: Option<String>,
 }
 
+/// The variable belongs to one thread, while a launched program may also write others.
+fn find_launching_message(transaction: &Transaction) -> Option<DeltaId> {
+    let message = cdg_client::find_parent_message().ok()??;
+    transaction
+        .check_message(message)
+        .is_ok()
+        .then_some(message)
+}
+
 impl WriteCall<'_> {
     /// Saves `build` with the `version` and `cause` parameters, and adds the new version to its result.
     fn save_transaction(
@@ -54,7 +63,8 @@ impl WriteCall<'_> {
         let (request, version) = (self.request.as_ref(), self.parameters.get_version()?);
         let (result, version) =
             (self.replica).write_once(request, version.as_deref(), |transaction| {
-                transaction.set_cause(cause, false)?;
+                transaction
+                    .set_cause(cause.or_else(|| find_launching_message(transaction)), false)?;
                 build(transaction)
             })?;
         Ok(result.with("version", version))
@@ -117,7 +127,12 @@ pub fn append_message(call: &mut WriteCall) -> Result<JsonObject> {
         };
         let message = match existing {
             Some(message) => message,
-            None => transaction.create_message(role, &text, parent, external_id.as_deref())?,
+            None => transaction.create_message(
+                role,
+                &text,
+                parent.or_else(|| find_launching_message(transaction)),
+                external_id.as_deref(),
+            )?,
         };
         Ok(JsonObject::default()
             .with("message", message)

@@ -1,0 +1,101 @@
+//! `cdg run`.
+
+use std::ffi::OsString;
+use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
+use std::process::{ExitCode, ExitStatus};
+
+use anyhow::{Context, Result, ensure};
+use cdg_client::PARENT_MESSAGE_VARIABLE;
+use cdg_client::sync::Until;
+use cdg_graph::DeltaId;
+use cdg_worktree::Worktree;
+use cdg_worktree::hooks::CommandCall;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::sync::TransferArguments;
+
+#[derive(clap::Args)]
+pub struct RunArguments {
+    /// The message of this thread that led to the command
+    #[arg(long, value_name = "ID", env = PARENT_MESSAGE_VARIABLE)]
+    cause: DeltaId,
+    #[command(flatten)]
+    transfer: TransferArguments,
+    #[arg(required = true, last = true)]
+    command: Vec<OsString>,
+}
+
+pub fn run_linked_command(arguments: RunArguments) -> Result<ExitCode> {
+    let (cause, has_server) = (arguments.cause, arguments.transfer.has_server()?);
+    let sync_thread = |worktree: &mut Worktree, transfer: &TransferArguments| {
+        worktree.sync_thread(|store| {
+            transfer
+                .start_transfer(store, false)?
+                .wait_until(Until::Files)
+        })
+    };
+    let has_cause = |worktree: &mut Worktree| {
+        (worktree.get_document().get_cause(cause)).is_ok_and(|(message, ..)| message == cause)
+    };
+    let mut worktree = super::open_settled_worktree()?;
+    if has_server && !has_cause(&mut worktree) {
+        sync_thread(&mut worktree, &arguments.transfer.restart_timeout())?;
+        worktree = super::open_settled_worktree()?;
+    }
+    let layout = worktree.get_layout().clone();
+    ensure!(
+        has_cause(&mut worktree),
+        "thread {:?} has no message {cause}; the launcher must sync after it writes the message",
+        layout.get_thread()
+    );
+    drop(worktree);
+
+    let program = Path::new(&arguments.command[0]);
+    let name = program.file_name().unwrap_or_default().to_string_lossy();
+    let call = CommandCall::start(layout, &name, cause)?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let status = runtime.block_on(run_process(&arguments.command, cause));
+    call.finish()?;
+    let status = status.with_context(|| format!("cannot run {program:?}"))?;
+    let mut worktree = super::open_recorded_worktree()?;
+    if has_server {
+        sync_thread(&mut worktree, &arguments.transfer).with_context(|| {
+            format!("the command ended with {status}, and its edits are saved, but not uploaded")
+        })?;
+    }
+    let code = status
+        .code()
+        .unwrap_or_else(|| 128 + status.signal().unwrap_or_default());
+    Ok(ExitCode::from(code as u8))
+}
+
+/// Passes on each signal that would end this process, so that the command's last edits are recorded.
+async fn run_process(command: &[OsString], cause: DeltaId) -> std::io::Result<ExitStatus> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut hangup = signal(SignalKind::hangup())?;
+    let mut child = tokio::process::Command::new(&command[0])
+        .args(&command[1..])
+        .env(PARENT_MESSAGE_VARIABLE, cause.to_string())
+        .spawn()?;
+    loop {
+        let number = tokio::select! {
+            status = child.wait() => return status,
+            // A terminal sends it to the command too.
+            _ = interrupt.recv() => if has_terminal() { continue } else { libc::SIGINT },
+            _ = terminate.recv() => libc::SIGTERM,
+            _ = hangup.recv() => libc::SIGHUP,
+        };
+        if let Some(id) = child.id() {
+            // SAFETY: the call takes no pointer, and `child` has not been reaped, so `id` is still its own.
+            unsafe { libc::kill(id as libc::pid_t, number) };
+        }
+    }
+}
+
+fn has_terminal() -> bool {
+    std::fs::File::open("/dev/tty").is_ok()
+}
