@@ -61,6 +61,8 @@ pub enum ThreadKey {
     Item = b'u',
     /// Only a work key: the entry of redactions at this offset names blobs that may not be erased yet.
     BlobErasure = b'v',
+    /// The latest format in the log, as one byte, with the number 0. It is absent for format 3.
+    ReaderVersion = b'w',
 }
 
 impl ThreadKey {

@@ -6,7 +6,7 @@ use cdg_delta::binary::Reader;
 use cdg_delta::{Chunk, DecodeError};
 use cdg_wire::{
     DeltaRanges, MAX_ITEM_COUNT, Refusal, Restoration, ShardId, StateHashReport, ThreadName,
-    ThreadSummary, read_ranges,
+    ThreadSummary, Version, read_ranges,
 };
 
 use super::catalog::{self, ThreadStatus};
@@ -28,6 +28,7 @@ pub(super) struct Records {
     pub missing_transcripts: BTreeMap<u64, DeltaRanges>,
     pub restorations: BTreeMap<u64, Restoration>,
     pub state_hashes: BTreeMap<u8, StateHashReport>,
+    pub reader_version: Version,
     pub summary: Option<ThreadSummary>,
     pub blob_erasure_offsets: Vec<u64>,
 }
@@ -50,7 +51,7 @@ impl Records {
 pub(super) fn read_records(log: &mut LogReader<'_>) -> Result<Records, ReadError> {
     let (mut records, mut redactions) = (Records::default(), Vec::new());
     let start = ThreadKey::MissingTranscript.build(&log.name, 0);
-    let end = ThreadKey::Item.build(&log.name, u64::MAX);
+    let end = ThreadKey::ReaderVersion.build(&log.name, u64::MAX);
     log.scan_keys(&start, &end, |key, value| {
         let [kind, number @ ..] = *key.last_chunk::<9>().ok_or(DecodeError::Truncated)?;
         let (number, reader) = (u64::from_be_bytes(number), &mut Reader::new(&value));
@@ -69,6 +70,8 @@ pub(super) fn read_records(log: &mut LogReader<'_>) -> Result<Records, ReadError
             records
                 .state_hashes
                 .insert(key[0], StateHashReport { key, hash });
+        } else if kind == ThreadKey::ReaderVersion as u8 {
+            records.reader_version = Version(reader.read_u8()?);
         } else {
             records.items.push((number, ItemState::decode(reader)?));
         }

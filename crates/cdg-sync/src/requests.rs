@@ -289,8 +289,7 @@ impl SyncRequests {
                 .is_empty()
                 .then(|| request.acknowledged_ms.unwrap_or(now_ms));
             let barrier_offset = request.barrier_offset.unwrap_or(u64::MAX);
-            let is_uploaded =
-                unacknowledged.is_empty() || (uploader.is_read_only() && uploader.is_idle());
+            let is_uploaded = unacknowledged.is_empty() || uploader.is_finished_with_refusals();
             let is_ready = is_uploaded
                 && barrier_offset <= stored.downloaded.offset
                 && session.is_reconciled

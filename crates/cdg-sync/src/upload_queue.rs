@@ -2,19 +2,20 @@
 //!
 //! Consecutive saves are joined, so a backlog costs the same however it was saved. Redactions go
 //! first, so the host never holds placeholders without their redaction. Deltas whose IDs the host has
-//! are replaced by a digest, so only equal content is acknowledged.
+//! are replaced by a digest, so only equal content is acknowledged. A save whose format the cluster does
+//! not accept yet is *withheld*, with all later ones except redactions.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_delta::limits::MAX_CHUNK_RUN_COUNT;
-use cdg_delta::{BlobId, Chunk, DecodeError, Run, join_runs};
+use cdg_delta::{BASE_FORMAT, BlobId, Chunk, DecodeError, Run, join_runs};
 use cdg_graph::ActorId;
 use cdg_wire::slicing::{RunCollector, get_decoded_bytes, is_indivisible, partition_runs};
 use cdg_wire::{
     BlobKind, ClientFrame, DeltaRange, DeltaRanges, RunDigest, RunSummary, Upload, UploaderRecord,
-    Uploaders, is_live_size, list_blobs,
+    Uploaders, Version, is_live_size, list_blobs,
 };
 use rustc_hash::FxHashMap;
 
@@ -97,6 +98,10 @@ pub struct UploadQueue {
     pub user: Arc<str>,
     /// A reader sends only digests.
     pub is_read_only: bool,
+    /// The negotiated version of the session.
+    pub version: Version,
+    /// The format of the save at which the last read has stopped.
+    pub withheld_format: Option<Version>,
     /// The length of each actor in the uploads that are queued, in flight or just acknowledged.
     pub sent_lengths: FxHashMap<ActorId, u32>,
     /// The host's length of each offered actor of which it has unacknowledged deltas.
@@ -108,6 +113,15 @@ pub struct UploadQueue {
 
 fn get_length(lengths: &FxHashMap<ActorId, u32>, actor: ActorId) -> u32 {
     lengths.get(&actor).copied().unwrap_or(0)
+}
+
+fn get_required_format(payload: &Payload) -> Version {
+    Version(match payload {
+        Payload::Chunk(chunk) => chunk.get_required_format(),
+        Payload::Runs(runs) => (runs.iter())
+            .map(|run| run.header.operation.get_required_format())
+            .fold(BASE_FORMAT, u8::max),
+    })
 }
 
 /// Returns the deltas of `runs` from `get_start` of their actor on. A download acknowledges a run only
@@ -138,7 +152,8 @@ impl UploadQueue {
             return Ok(false);
         }
         let get_sent_length = |actor| get_length(&self.sent_lengths, actor);
-        let payloads = store.read_unacknowledged(&get_sent_length, READ_BYTES)?;
+        let mut payloads = store.read_unacknowledged(&get_sent_length, READ_BYTES)?;
+        self.withheld_format = None;
         if payloads.is_empty() {
             return Ok(false);
         }
@@ -151,6 +166,15 @@ impl UploadQueue {
                 self.queue_runs(store, blobs, vec![run])?;
             }
             return Ok(true);
+        }
+        if let Some(index) =
+            (payloads.iter()).position(|payload| get_required_format(payload) > self.version)
+        {
+            self.withheld_format = Some(get_required_format(&payloads[index]));
+            payloads.truncate(index);
+        }
+        if payloads.is_empty() {
+            return Ok(false);
         }
         // Listed after the read, so an actor that is absent here is acknowledged, not newer.
         let starts = FxHashMap::from_iter(

@@ -149,12 +149,19 @@ impl Uploader {
         self.is_read_only() && self.has_started_early == Some(true)
     }
 
-    /// Returns the error of a reader whose store has saves that no host has ever accepted.
+    /// Returns why the session does not upload some saves that no host has ever accepted.
     pub fn get_write_refusal(&self) -> Option<SyncError> {
-        self.role_error
-            .as_ref()
-            .filter(|_| self.has_refused_saves)
-            .cloned()
+        if self.is_read_only() {
+            return self.role_error.clone().filter(|_| self.has_refused_saves);
+        }
+        let format = self.queue.withheld_format.filter(|_| self.is_idle())?;
+        let feature = format!("a saved delta of format {format}, which the store keeps,");
+        Some(self.queue.version.require(format, &feature).err()?.into())
+    }
+
+    /// Returns whether the session has done all that it can, although some saves may be unacknowledged.
+    pub fn is_finished_with_refusals(&self) -> bool {
+        (self.is_read_only() || self.queue.withheld_format.is_some()) && self.is_idle()
     }
 
     /// Returns whether every saved delta that the session can upload is acknowledged.
@@ -291,6 +298,9 @@ impl Uploader {
         store: &mut dyn ReplicaStore,
         is_store_current: bool,
     ) -> Result<(), SyncError> {
+        if std::mem::replace(&mut self.queue.version, socket.version) != socket.version {
+            self.is_drained = false;
+        }
         let is_settled =
             is_store_current && self.in_flight.is_empty() && self.queue.uploads.is_empty();
         if is_settled {

@@ -14,6 +14,7 @@ mod migration_queue;
 mod negotiation;
 mod offers;
 mod pieces;
+mod reader_version;
 mod rewrites;
 mod sessions;
 mod steps;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use cdg_wire::{
     AccessRole, ClientFrame, Cursor, ExpectedCluster, FailoverHint, FetchRequest, Identity,
-    OpenRequest, Refusal, ServerFrame, SessionInfo, StateHashReport, ThreadName, get_thread_shard,
+    OpenRequest, Refusal, ServerFrame, SessionInfo, StateHashReport, ThreadName, Version,
+    get_thread_shard,
 };
 
 use super::ShardHost;
@@ -45,6 +46,7 @@ pub(crate) struct Session {
     kind: SessionKind,
     pub(super) identity: Arc<Identity>,
     pub(super) has_write_role: bool,
+    pub(super) client_version: Version,
     /// `Some` until the thread is loaded and the cursors are checked: the frames that arrived.
     deferred_frames: Option<Vec<ClientFrame>>,
     pub(super) upload: UploadState,
@@ -126,6 +128,7 @@ impl ShardHost {
             kind,
             has_write_role: identity.has_role(name.get_project(), AccessRole::Write),
             identity,
+            client_version: context.connections[&connection].client_version,
             deferred_frames: Some(Vec::new()),
             upload: UploadState::default(),
         };
@@ -300,6 +303,7 @@ impl ShardHost {
             );
             return Ok(());
         }
+        thread.check_reader(session.client_version)?;
         let info = SessionInfo {
             cluster,
             user: session.identity.user.clone(),
@@ -340,7 +344,8 @@ impl ShardHost {
         connection: ConnectionId,
         request: Box<FetchRequest>,
     ) -> Result<(), Refusal> {
-        let (_, thread) = self.get_session_of_kind(connection, SessionKind::Fetch)?;
+        let (session, thread) = self.get_session_of_kind(connection, SessionKind::Fetch)?;
+        thread.check_reader(session.client_version)?;
         if (thread.redactions.list_offsets().len() as u64) < request.delegation.redaction_count {
             let reason = "this node has not applied the thread's latest redaction".into();
             return Err(Refusal::Retry {

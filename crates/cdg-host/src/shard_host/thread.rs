@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cdg_delta::{Run, TextRange};
 use cdg_wire::{
     DeltaRange, DeltaRanges, FetchRequest, MAX_OFFER_COUNT, OpenRequest, Refusal, ServerFrame,
-    ShardId, StateHashReport, ThreadName,
+    ShardId, StateHashReport, ThreadName, Version,
 };
 
 use super::negotiation::Negotiation;
@@ -23,7 +23,7 @@ use crate::restorations::Restorations;
 use crate::store::WriteBatch;
 use crate::{ConnectionId, ThreadId};
 
-/// On a follower, only the redactions and the sessions are used.
+/// On a follower, only the redactions, the reader version and the sessions are used.
 pub(crate) struct Thread {
     pub shard: ShardId,
     pub name: ThreadName,
@@ -32,6 +32,8 @@ pub(crate) struct Thread {
     /// `None` before the first upload.
     pub(super) catalog: Option<CatalogRecord>,
     pub index: LogIndex,
+    /// The latest format of a committed or proposed entry.
+    pub(super) reader_version: Version,
     /// The committed redactions.
     pub redactions: Redactions,
     pub(super) items: ItemTable,
@@ -62,6 +64,7 @@ impl Thread {
             load_waiters: Some(Vec::new()),
             catalog: None,
             index: LogIndex::default(),
+            reader_version: Version::V3,
             redactions: Redactions::default(),
             items: ItemTable::default(),
             missing_transcripts: BTreeMap::new(),

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use cdg_delta::Chunk;
 use cdg_wire::{
-    BlobReceipt, Refusal, Upload, UploaderRecord, Uploaders, ValidUpload, count_deltas, list_blobs,
+    BlobReceipt, Refusal, Upload, UploaderRecord, Uploaders, ValidUpload, Version, count_deltas,
+    list_blobs,
 };
 
 use super::ShardHost;
@@ -78,6 +79,7 @@ impl ShardHost {
         item: Option<StagedItem>,
         proofs: UploadProofs,
     ) -> Result<(), Refusal> {
+        self.check_format(context, connection, &upload.chunk)?;
         let (session, thread) = self.get_session(connection)?;
         let mut former_uploaders = proofs.former_uploaders.list_records(&upload.summary.ranges);
         for (_, record) in &mut former_uploaders {
@@ -211,6 +213,8 @@ impl ShardHost {
                 thread.index.take_checkpoint(),
             );
         }
+        let format = Version(upload.chunk.get_required_format());
+        let is_new_format = thread.raise_reader_version(&mut batch, format);
         let append = Append {
             entry,
             live_runs: upload.live_runs,
@@ -218,5 +222,8 @@ impl ShardHost {
             connection,
         };
         self.propose_write(context, id, batch, Some(append));
+        if is_new_format {
+            self.refuse_outdated_readers(context, id);
+        }
     }
 }

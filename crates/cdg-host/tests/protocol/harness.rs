@@ -18,7 +18,8 @@ use cdg_sync::{
 use cdg_wire::negotiation::ClusterHash;
 use cdg_wire::{
     ClientDecoder, ClientEncoder, ClientFrame, ClusterIdentity, Identity, OpenRequest, Refusal,
-    Request, Response, ServerDecoder, ServerEncoder, ServerFrame, ThreadName, get_thread_shard,
+    Request, Response, ServerDecoder, ServerEncoder, ServerFrame, ThreadName, Version,
+    get_thread_shard,
 };
 
 pub const SHARD_COUNT: u32 = 2;
@@ -49,6 +50,8 @@ pub struct Replica {
     pub store: MemoryStore,
     /// While paused, it takes no turn, and its input accumulates.
     pub is_paused: bool,
+    /// The version that the nodes take its new connections to offer.
+    pub version: Version,
     results: BTreeMap<u64, Result<SyncReport, SyncError>>,
 }
 
@@ -211,6 +214,7 @@ impl World {
             client,
             store,
             is_paused: false,
+            version: Version::LATEST,
             results: BTreeMap::new(),
         });
         self.replicas.len() - 1
@@ -445,7 +449,8 @@ impl World {
                                 user: user.into(),
                                 roles,
                             }),
-                            version,
+                            (pipe.client)
+                                .map_or(version, |(replica, _)| self.replicas[replica].version),
                         );
                     }
                     ClientFrame::Request { .. } if self.drops_requests => {}
@@ -517,7 +522,7 @@ impl World {
             &mut connection,
             ClientFrame::Hello {
                 token: token.into(),
-                version: cdg_wire::Version::LATEST,
+                version: Version::LATEST,
             },
         );
         connection
@@ -528,7 +533,7 @@ impl World {
         let open = ClientFrame::Open(OpenRequest::new(parse_name(THREAD)).into());
         assert!(matches!(
             self.exchange_frames(&mut connection, open)[..],
-            [ServerFrame::ClusterVersion(_), ServerFrame::Opened(_)]
+            [.., ServerFrame::Opened(_)]
         ));
         connection
     }

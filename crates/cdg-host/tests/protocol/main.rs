@@ -16,5 +16,6 @@ mod restore;
 mod round_trips;
 mod sessions;
 mod validation;
+mod versions;
 mod wire;
 mod writer;

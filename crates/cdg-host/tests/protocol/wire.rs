@@ -189,6 +189,7 @@ fn list_client_frames() -> Vec<ClientFrame> {
 fn list_server_frames() -> Vec<ServerFrame> {
     let mut writer = Writer::new(1);
     let mut frames = vec![
+        ServerFrame::ClusterVersion(cdg_wire::Version::V4),
         ServerFrame::Opened(SessionInfo {
             hint: FailoverHint {
                 successor: Some("node:1".into()),

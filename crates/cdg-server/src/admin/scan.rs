@@ -16,6 +16,7 @@ use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
 use cdg_host::store::WriteBatch;
 use cdg_node::ShardId;
+use cdg_wire::{Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 /// The size after which a scan ends its page.
@@ -48,6 +49,22 @@ pub(crate) struct ScanRequest {
     /// A node of another restore refuses the request, so that a backup never mixes two histories.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub restore_id: Option<u64>,
+    /// With `restore_id`: the cluster version that the backup will name.
+    pub backup_version: Version,
+}
+
+impl ScanRequest {
+    /// Refuses a page that a backup would present to a release that cannot read it.
+    pub fn check_backup_version(&self, cluster_version: Version) -> Result<(), Refusal> {
+        if self.restore_id.is_none() || self.backup_version >= cluster_version {
+            return Ok(());
+        }
+        Err(Refusal::Invalid(format!(
+            "the cluster has version {cluster_version}, but the backup has started with version {}: \
+             repeat it with the release that the nodes run",
+            self.backup_version
+        )))
+    }
 }
 
 #[derive(Serialize, Deserialize)]

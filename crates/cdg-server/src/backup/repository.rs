@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use cdg_host::store::WriteBatch;
 use cdg_node::ShardId;
+use cdg_wire::Version;
 use serde::{Deserialize, Serialize};
 
 use super::page::{HEADER_BYTES, apply_changes, decode_base, decode_batch, encode_changes};
@@ -17,7 +18,8 @@ use crate::files::{
 };
 use crate::{ClusterId, ServerError};
 
-const FORMAT_VERSION: u32 = 3;
+/// From 3 on, a generation has the version of its cluster, whose values its pages hold.
+const FORMAT_VERSION: u32 = Version::LATEST.0 as u32;
 /// The most files that the read of one page needs.
 const MAX_CHAIN_LENGTH: usize = 32;
 
@@ -28,20 +30,23 @@ pub(super) struct Manifest {
     pub source: Option<BackupSource>,
     /// The pages of each shard in key order. They cover the whole key space.
     pub shards: Vec<Vec<PageReference>>,
-    /// Covers `source` and `shards`. Releases up to 0.3 neither write nor read it. A later format
-    /// must also cover its version, or this release takes that for damage.
+    /// Covers `source` and `shards`. From format 4 on it also covers the version, so that an earlier
+    /// release can tell a later format from damage. Releases up to 0.3 wrote none.
     checksum: Option<PageDigest>,
 }
 
 impl Manifest {
-    fn compute_checksum(&self) -> PageDigest {
-        let content = serde_json::to_vec(&(self.source, &self.shards));
+    fn compute_checksum(&self, format_version: u32) -> PageDigest {
+        let content = match format_version {
+            ..=3 => serde_json::to_vec(&(self.source, &self.shards)),
+            _ => serde_json::to_vec(&(format_version, self.source, &self.shards)),
+        };
         PageDigest::compute(&content.expect("manifests are serializable"))
     }
 
     fn is_intact(&self) -> bool {
         match self.checksum {
-            Some(checksum) => checksum == self.compute_checksum(),
+            Some(checksum) => checksum == self.compute_checksum(self.format_version),
             None => !self.shards.is_empty() && !self.shards.iter().any(Vec::is_empty),
         }
     }
@@ -115,13 +120,15 @@ impl Repository {
             format_version: u32,
         }
         let content = self.read_manifest_file(generation)?;
-        let manifest = serde_json::from_slice(&content)
-            .ok()
-            .filter(Manifest::is_intact);
+        let manifest = serde_json::from_slice::<Manifest>(&content).ok();
         if let Ok(Header { format_version }) = serde_json::from_slice(&content)
             && format_version > FORMAT_VERSION
         {
-            if manifest.is_some_and(|manifest| manifest.checksum.is_some()) {
+            let has_damaged_version = |manifest: Manifest| {
+                (3..=FORMAT_VERSION)
+                    .any(|version| manifest.checksum == Some(manifest.compute_checksum(version)))
+            };
+            if manifest.is_some_and(has_damaged_version) {
                 return Ok(None);
             }
             return Err(ServerError::wrap_content(
@@ -130,7 +137,7 @@ impl Repository {
                 "format_version is {format_version}, expected at most {FORMAT_VERSION}"
             )));
         }
-        Ok(manifest)
+        Ok(manifest.filter(Manifest::is_intact))
     }
 
     pub fn read_manifest_file(&self, generation: u64) -> Result<Vec<u8>, ServerError> {
@@ -141,6 +148,7 @@ impl Repository {
     pub fn write_manifest(
         &self,
         generation: u64,
+        version: Version,
         source: BackupSource,
         shards: Vec<Vec<PageReference>>,
     ) -> Result<(), ServerError> {
@@ -149,12 +157,12 @@ impl Repository {
             sync_directory(&self.get_prefix_directory(prefix))?;
         }
         let mut manifest = Manifest {
-            format_version: FORMAT_VERSION,
+            format_version: version.0.into(),
             source: Some(source),
             shards,
             checksum: None,
         };
-        manifest.checksum = Some(manifest.compute_checksum());
+        manifest.checksum = Some(manifest.compute_checksum(manifest.format_version));
         let content = serde_json::to_vec(&manifest).expect("manifests are serializable");
         write_private_file(&self.get_manifest_path(generation), content)?;
         let path = &self.unfinished_path;

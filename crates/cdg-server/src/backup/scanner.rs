@@ -5,7 +5,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use cdg_sync::SyncError;
-use cdg_wire::MAX_PIECE_BYTES;
+use cdg_wire::{MAX_PIECE_BYTES, Version};
 use tokio::sync::oneshot;
 
 use crate::ServerError;
@@ -25,11 +25,12 @@ pub(super) type ScanFunction<'a> =
 pub(super) fn create_scan_function(
     client: &mut AdminClient,
     restore_id: u64,
+    version: Version,
 ) -> impl FnMut(Vec<ScanRequest>) -> Result<Vec<ScanPage>, SyncError> {
     let mut page_bytes = MAX_PIECE_BYTES;
     move |mut requests| {
         for request in &mut requests {
-            request.restore_id = Some(restore_id);
+            (request.restore_id, request.backup_version) = (Some(restore_id), version);
             if let KnownContent::Spans(_) = request.known {
                 request.max_bytes.get_or_insert(page_bytes);
             }

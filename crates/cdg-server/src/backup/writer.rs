@@ -10,7 +10,7 @@ use cdg_host::store::{WriteBatch, WriteOperation};
 use cdg_host::{ERASURE_VERSION_KEY, is_blob_erasure_key};
 use cdg_node::{ClusterStatus, ShardId};
 use cdg_sync::SyncError;
-use cdg_wire::timeline::TimelineOrigin;
+use cdg_wire::Version;
 use serde::Serialize;
 
 use super::ownership::{check_damaged_owner, check_owner};
@@ -98,10 +98,11 @@ pub fn create_backup(
     keep_count: Option<NonZeroUsize>,
 ) -> Result<BackupReport, ServerError> {
     let (source, status) = identify_source(client)?;
+    let version = status.version.min(Version::LATEST);
     let _lock = lock_directory(directory)?;
     let repository = Repository::new(directory);
     let (shards, mut report) = copy_generation(
-        &mut create_scan_function(client, status.restore_id),
+        &mut create_scan_function(client, status.restore_id, version),
         &repository,
         source,
         status.shards.len(),
@@ -112,7 +113,7 @@ pub fn create_backup(
         return Err(SyncError::Unavailable(reason.into()).into());
     }
     let generation_count = repository.list_generations()?.len();
-    repository.write_manifest(report.generation, source, shards)?;
+    repository.write_manifest(report.generation, version, source, shards)?;
     let keep_count = resolve_keep_count(directory, keep_count, generation_count)?;
     report.damaged_generations = repository.prune_generations(keep_count)?;
     report.page_failures = repository.verify_older_generations(report.generation)?;
@@ -125,14 +126,10 @@ fn identify_source(client: &mut AdminClient) -> Result<(BackupSource, ClusterSta
     let timeline = status
         .timeline
         .ok_or_else(|| SyncError::Unavailable("some shards have no host".into()))?;
-    let origin = TimelineOrigin {
-        timeline,
-        restore_id: status.restore_id,
-    };
     Ok((
         BackupSource {
             cluster_id: ClusterId(status.cluster_id),
-            timeline: origin.get_ranked_timeline(),
+            timeline,
         },
         status,
     ))
@@ -398,7 +395,7 @@ mod tests {
             shard_count,
         )?;
         repository
-            .write_manifest(report.generation, source, shards)
+            .write_manifest(report.generation, Version::LATEST, source, shards)
             .map(|()| report)
     }
 
@@ -513,7 +510,7 @@ mod tests {
         for generation in 1..=3 {
             assert!(restore_model(directory, generation).unwrap() == create_log(generation as u8));
         }
-        std::fs::write(&path, r#"{"format_version": 4}"#).unwrap();
+        std::fs::write(&path, r#"{"format_version": 5}"#).unwrap();
         repository.prune_generations(2).unwrap_err();
     }
 
