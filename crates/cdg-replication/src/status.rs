@@ -19,8 +19,8 @@ pub struct ClusterStatus {
     pub version: Version,
     /// See [`crate::Replication::get_timeline`].
     pub timeline: Option<u64>,
-    /// Grows with each change of the membership. Nodes up to release 0.3 do not report it.
-    pub membership_index: Option<u64>,
+    /// Grows with each change of the membership.
+    pub membership_index: u64,
     /// The highest ID that a member has ever had.
     pub last_node_id: NodeId,
     /// The number of shards with two voters in one zone.
@@ -123,8 +123,7 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
             is_reachable: context.peers.is_reachable(id),
             version: (context.peers.get_versions(id)).map(|versions| versions.active),
             latest_version: (context.peers.get_versions(id)).map(|versions| versions.latest),
-            // The clients of release 0.3 cannot decode that condition, and need the status in an outage.
-            conditions: context.peers.get_conditions(id) - Condition::BlockedRecovery,
+            conditions: context.peers.get_conditions(id),
             unreachable_peers: context.peers.list_unreachable_from(id, &context.membership),
             is_drained: member.state != MemberState::Active && is_drained(context, groups, id),
             replica_count: shard_groups
@@ -160,7 +159,7 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
         restore_id: context.config.restore_id,
         version: context.get_version(),
         timeline: compute_timeline(context, groups),
-        membership_index: Some(context.membership_index),
+        membership_index: context.membership_index,
         last_node_id: context.membership.last_node_id,
         zone_conflict_count: shards.iter().filter(has_zone_conflict).count() as u32,
         is_healthy: nodes.iter().all(is_usable)

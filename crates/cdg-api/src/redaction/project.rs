@@ -169,12 +169,6 @@ impl Redactor<'_> {
         let (mut client, timeout) = (self.connect_client()?, self.request.timeout);
         let (mut matches, compressed_count) =
             match search_blobs(&mut client, project, text, timeout) {
-                Err(SyncError::Invalid(_)) => {
-                    (self.notify)(
-                        "Nodes up to release 0.3 do not search the blobs that no thread names",
-                    );
-                    return Ok(());
-                }
                 Err(SyncError::Unauthorized(_)) if self.request.is_dry_run => {
                     (self.notify)("Only the role write can search the blobs that no thread names");
                     return Ok(());

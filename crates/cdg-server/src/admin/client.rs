@@ -23,8 +23,6 @@ use crate::tokens::{self, KeyRange, TOKEN_SHARD, TokenRecord};
 const SECOND_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// How every release refuses a request that it cannot decode.
 pub(super) const INVALID_REQUEST_PREFIX: &str = "invalid admin request";
-/// A membership change is repeated after up to this many such refusals.
-const MAX_REFUSAL_COUNT: usize = 8;
 
 /// Follows redirects and retries each request until its timeout.
 pub struct AdminClient {
@@ -91,26 +89,13 @@ impl AdminClient {
         &mut self,
         change: MembershipChange,
     ) -> Result<ClusterStatus, SyncError> {
-        let mut refusal_count = 0;
         loop {
-            let Some(membership_index) = self.read_membership()?.membership_index else {
-                return self.exchange_json(&AdminRequest::ChangeMembership(change));
-            };
             let request = AdminRequest::ChangeMembershipAt {
                 change: change.clone(),
-                membership_index,
+                membership_index: self.read_membership()?.membership_index,
             };
-            match self.exchange_json(&request) {
-                Ok(Some(status)) => return Ok(status),
-                Ok(None) => {}
-                // A node of release 0.3 has become the leader since the read.
-                Err(SyncError::Invalid(cause))
-                    if refusal_count < MAX_REFUSAL_COUNT
-                        && cause.to_string().starts_with(INVALID_REQUEST_PREFIX) =>
-                {
-                    refusal_count += 1
-                }
-                Err(error) => return Err(error),
+            if let Some(status) = self.exchange_json(&request)? {
+                return Ok(status);
             }
         }
     }
@@ -229,11 +214,8 @@ impl AdminClient {
                 result = TokenConfiguration::Unknown { node_id };
                 continue;
             }
-            match self.exchange_json(&AdminRequest::CheckConfiguredToken { node_id, hash }) {
-                Ok(false) => {}
-                // A node of release 0.3 cannot answer. It repeats this check at its upgrade.
-                Ok(true) | Err(SyncError::Invalid(_)) => return Ok(TokenConfiguration::Present),
-                Err(error) => return Err(error),
+            if self.exchange_json(&AdminRequest::CheckConfiguredToken { node_id, hash })? {
+                return Ok(TokenConfiguration::Present);
             }
         }
         Ok(result)

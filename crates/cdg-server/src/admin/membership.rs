@@ -83,7 +83,7 @@ fn poll_request(
     expected_index: Option<u64>,
 ) -> Result<Poll<Option<ClusterStatus>>, Refusal> {
     let replication = node.get_replication();
-    if expected_index.is_some() && replication.get_status().membership_index != expected_index {
+    if expected_index.is_some_and(|index| index != replication.get_status().membership_index) {
         return Ok(Poll::Ready(None));
     }
     match change.map_or(Ok(true), |change| replication.change_membership(change)) {

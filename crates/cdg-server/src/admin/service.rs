@@ -175,7 +175,9 @@ impl AdminService {
                 .unwrap_or(usize::MAX)
                 .clamp(1, MAX_PAGE_BYTES),
         };
-        match self.inbox.execute_request(scan).await? {
+        let response = self.inbox.execute_request(scan).await?;
+        request.check_backup_version(self.inbox.call_node(|node| node.get_version()).await?)?;
+        match response {
             ShardResponse::Page(page) => Ok(ScanPage::new(page, &request)),
             ShardResponse::Written => unreachable!("a scan is answered with a page"),
         }

@@ -33,7 +33,7 @@ const COMPARISON_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Deserialize)]
 struct Status {
     restore_id: u64,
-    membership_index: Option<u64>,
+    membership_index: u64,
     nodes: Vec<Member>,
 }
 

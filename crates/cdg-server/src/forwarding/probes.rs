@@ -47,28 +47,17 @@ struct ProbedPeer {
     silent_round_count: u32,
     /// Its last answer.
     reachable_nodes: BTreeSet<NodeId>,
-    /// Releases up to 0.3 refuse probes, and send none.
-    lacks_probes: bool,
 }
 
 impl ProbedPeer {
     async fn advance_round(&mut self, forwarder: &RequestForwarder, address: &str) {
         self.silent_round_count += u32::from(self.probe.is_some());
-        if let Some(probe) = self.probe.take_if(|probe| probe.is_finished()) {
-            match probe.await {
-                Ok(Ok(Response::Admin(answer))) => {
-                    *self = Self {
-                        reachable_nodes: serde_json::from_slice(&answer).unwrap_or_default(),
-                        ..Self::default()
-                    }
-                }
-                Ok(Err(Refusal::Invalid(_))) => {
-                    *self = Self {
-                        lacks_probes: true,
-                        ..Self::default()
-                    }
-                }
-                _ => {}
+        if let Some(probe) = self.probe.take_if(|probe| probe.is_finished())
+            && let Ok(Ok(Response::Admin(answer))) = probe.await
+        {
+            *self = Self {
+                reachable_nodes: serde_json::from_slice(&answer).unwrap_or_default(),
+                ..Self::default()
             }
         }
         self.probe.get_or_insert_with(|| {
@@ -169,7 +158,7 @@ impl Prober {
     /// Returns whether no peer's probes arrive, or none of several peers answers.
     fn detect_isolation(&self) -> bool {
         let silent_round_count = &self.responder.silent_round_count;
-        if self.peers.values().all(|peer| peer.lacks_probes) {
+        if self.peers.is_empty() {
             silent_round_count.store(0, Ordering::Relaxed);
         }
         let is_silent = |peer: &ProbedPeer| peer.silent_round_count >= ISOLATION_ROUND_COUNT;

@@ -16,7 +16,7 @@
 //! There is one MAC for the current secret and one for the previous one, and either suffices.
 //!
 //! The key of a refusal is the cluster ID, which a restore keeps. It tells a node of a replaced cluster
-//! that it has dialed its successor. Releases up to 0.3 send none, and take one for a wrong proof.
+//! that it has dialed its successor.
 
 use std::io;
 

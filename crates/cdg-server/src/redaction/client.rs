@@ -78,8 +78,8 @@ pub fn search_project(
     }
 }
 
-/// Finds `text` in all stored blobs of `project`, and counts the compressed ones. Nodes up to release
-/// 0.3 answer that the request is invalid. `timeout` limits the wait for a migration of the blobs.
+/// Finds `text` in all stored blobs of `project`, and counts the compressed ones.
+/// `timeout` limits the wait for a migration of the blobs.
 pub fn search_blobs(
     client: &mut RequestClient,
     project: &str,

@@ -44,8 +44,6 @@ pub(crate) struct SearchPoll {
     pub shard: ShardId,
     pub cursor: ReportCursor,
     /// Asks only for [`ReportCursor::start_time_ms`], so that the client has it before any redaction.
-    /// Nodes up to release 0.3 ignore this, and start the search.
-    #[serde(default)]
     pub is_time_request: bool,
     /// The time since the client started the search.
     pub elapsed_ms: u64,
@@ -60,8 +58,7 @@ pub(crate) struct ReportCursor {
     /// Identifies a list of reports. A new leader starts another.
     pub list_id: u64,
     pub report_count: usize,
-    /// See [`SearchTask::start_time_ms`]. Releases up to 0.3 omit it.
-    #[serde(default)]
+    /// See [`SearchTask::start_time_ms`]. `None` until a node has answered.
     pub start_time_ms: Option<u64>,
 }
 
@@ -86,8 +83,7 @@ pub struct ThreadReport {
     /// What could not be searched or erased.
     pub failures: Vec<String>,
     pub blob_ranges: Vec<BlobRange>,
-    /// See [`Occurrences::reused_blob_ranges`]. A node of release 0.3 omits them.
-    #[serde(default)]
+    /// See [`Occurrences::reused_blob_ranges`].
     pub reused_blob_ranges: Vec<BlobRange>,
 }
 

@@ -65,15 +65,7 @@ fn check_nodes(
 ) -> Result<()> {
     let mut client = connection.create_admin_client()?;
     for member in directory.list_members() {
-        let is_accepted = match client.check_node_token(member.id, node_token) {
-            // Nodes up to release 0.3 lack that request, and must be dialed.
-            Err(SyncError::Invalid(_)) => {
-                let mut config = create_node_config(connection, node_token)?;
-                config.servers = vec![member.address.to_string()];
-                is_token_accepted(config, connection.timeout)
-            }
-            result => result,
-        };
+        let is_accepted = client.check_node_token(member.id, node_token);
         ensure!(
             is_accepted
                 .with_context(|| format!("cannot check the secret of node {}", member.id))?,
