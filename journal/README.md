@@ -62,6 +62,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Identity of processes, histories and clusters](identity.md)
 - [Node memory during large uploads](node-memory.md)
 - [Node storage: a log and a small log-structured store](node-storage.md)
+- [The cluster version](cluster-version.md)
 - [Placing replicas and leaders](placement.md)
 - [Recovery from old and empty disks](recovery.md)
 - [Text and restorers after a restore](restored-text.md)

@@ -17,9 +17,10 @@ import threading
 import time
 
 from support.case import ROOT, run_comparison, wait_until
-from support.local_cluster import Cluster, RpcError
+from support.local_cluster import Cluster
 from support.operations import create_repository
 from support.releases import select_release, stop_nodes
+from support.replicas import RpcError
 
 OLD, NEW = "0.3.1", "current"
 THREADS = [f"web/load-{index}" for index in range(4)]
