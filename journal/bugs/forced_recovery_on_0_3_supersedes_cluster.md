@@ -4,6 +4,6 @@
 - Finder: a model that tested upgrades
 - Symptom: After a restore by this release and a forced recovery on nodes of 0.3, `cdg backup` and upgraded stores refuse the only cluster.
 - Cause: 0.3 has no `recovery_mask`, so the recovery overwrote the rank of the timeline, and `is_superseded` ranked it lower.
-- Fix: The rank is taken from the `restore_id` in the node's status, which gives the timeline that the node reports after its upgrade. A backup has that status. A store asks for it after it has refused a node as superseded. Cost: until the nodes are upgraded, each process needs a second attempt for its first sync.
+- Fix: An upgraded node takes the rank from its `restore_id`. Clients no longer derive it for running nodes of 0.3, which are [not supported](../cluster-version.md).
 - Test: the scenario `forced_recovery_on_0_3_supersedes_cluster`
 - Scenario: keep

@@ -93,7 +93,7 @@ pub(super) fn read_records(log: &mut LogReader<'_>) -> Result<Records, ReadError
 pub(crate) fn read_thread(
     log: &mut LogReader<'_>,
     is_leader: bool,
-) -> Result<(Option<LogIndex>, Records), Refusal> {
+) -> Result<(Option<LogIndex>, Box<Records>), Refusal> {
     let summary = match catalog::read_status(log.reader, log.shard, &log.name)? {
         ThreadStatus::Deleted => {
             let actors = read_first_actors(log)?;
@@ -114,7 +114,7 @@ pub(crate) fn read_thread(
     if is_leader && index.is_some() {
         mark_unreferenced_items(log, &mut records.items)?;
     }
-    Ok((index, records))
+    Ok((index, records.into()))
 }
 
 /// Marks each finished item that no entry names as part of an interrupted rewrite. A backup holds

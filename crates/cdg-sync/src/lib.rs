@@ -25,7 +25,6 @@ mod uploader;
 use std::time::Duration;
 
 use cdg_graph::DeltaId;
-use cdg_wire::timeline::TimelineOrigin;
 use cdg_wire::{
     ClientFrame, ClusterIdentity, ExpectedCluster, MAX_PIECE_BYTES, Refusal, StateHashReport,
     ThreadName, split_token,
@@ -179,7 +178,6 @@ pub struct SyncClient {
     /// Whether a finished sync has left transcripts to download.
     has_background_download: bool,
     may_adopt_cluster: bool,
-    timeline_origin: Option<TimelineOrigin>,
     accepted_restore: Option<u64>,
     requires_cluster_approval: bool,
     piece_bytes: usize,
@@ -216,7 +214,6 @@ impl SyncClient {
             live_until: None,
             has_background_download: false,
             may_adopt_cluster: false,
-            timeline_origin: None,
             accepted_restore: None,
             requires_cluster_approval: false,
             piece_bytes: config.piece_bytes.clamp(1, MAX_PIECE_BYTES),
@@ -279,11 +276,6 @@ impl SyncClient {
     /// Lets the store move to a cluster other than its own, which then receives all its deltas.
     pub fn adopt_cluster(&mut self) {
         self.may_adopt_cluster = true;
-    }
-
-    /// Makes later sessions rank `origin.timeline` by its restore.
-    pub fn set_timeline_origin(&mut self, origin: TimelineOrigin) {
-        self.timeline_origin = Some(origin);
     }
 
     /// Makes later sessions refuse each restore that is new to the store, except that of `timeline`, with
@@ -536,7 +528,6 @@ impl SyncClient {
                 session.first_session = Some(FirstSession::start(&mut session.socket));
             }
             session.may_adopt_cluster = self.may_adopt_cluster;
-            session.timeline_origin = self.timeline_origin;
             session.accepted_restore = self.accepted_restore;
             session.earlier_blob_results = self.blob_results.take();
             session.uploader.was_interrupted =

@@ -2,7 +2,7 @@
 //! the store.
 
 use cdg_wire::negotiation::ClusterHash;
-use cdg_wire::timeline::{TimelineOrigin, is_other_restore};
+use cdg_wire::timeline::is_other_restore;
 use cdg_wire::{
     BlobRedaction, ClientFrame, ClusterIdentity, Delegation, Delivery, ExpectedCluster,
     FailoverHint, FetchRequest, OpenRequest, Refusal, ServerFrame, SessionInfo, ThreadName,
@@ -35,8 +35,6 @@ pub struct Session {
     unreachable_addresses: Vec<String>,
     pub is_open: bool,
     pub may_adopt_cluster: bool,
-    /// See [`super::SyncClient::set_timeline_origin`].
-    pub timeline_origin: Option<TimelineOrigin>,
     /// See [`super::SyncClient::set_accepted_restore`].
     pub accepted_restore: Option<u64>,
     /// `Some` until the session opens, if its cluster needs an approval.
@@ -82,7 +80,6 @@ impl Session {
             unreachable_addresses: Vec::new(),
             is_open: false,
             may_adopt_cluster: false,
-            timeline_origin: None,
             accepted_restore: None,
             first_session: None,
             cluster: None,
@@ -245,14 +242,7 @@ impl Session {
             .extension
             .record_round_trip(transport, &self.socket);
         self.receive_from_follower(transport);
-        while let Some(mut frame) = self.receive_frame()? {
-            if let ServerFrame::Opened(SessionInfo { cluster, .. })
-            | ServerFrame::CursorMismatch { cluster, .. } = &mut frame
-                && let Some(origin) = self.timeline_origin
-                && origin.timeline == cluster.timeline
-            {
-                cluster.timeline = origin.get_ranked_timeline();
-            }
+        while let Some(frame) = self.receive_frame()? {
             match frame {
                 // A rotation of the cluster secret invalidates receipts. The next session has new ones.
                 ServerFrame::Refused(Refusal::Invalid(_)) if self.has_reused_blob_results => {

@@ -27,12 +27,12 @@ pub enum Request {
     SetFingerprint {
         shard: ShardId,
         project: String,
-        /// Limits a new fingerprint to this thread. Nodes up to release 0.3 accept only `None`.
+        /// Limits a new fingerprint to this thread.
         thread: Option<ThreadName>,
         text: String,
         is_active: bool,
         /// The request has no effect at another revision of the fingerprint, so that a delayed copy
-        /// cannot undo a later change. Nodes up to release 0.3 accept only `None`.
+        /// cannot undo a later change.
         expected_revision: Option<u64>,
     },
     /// The operations are independent, and may run in any order.

@@ -45,21 +45,6 @@ pub fn get_recovery_mask(timeline: u64) -> u64 {
     get_rank(timeline).map_or(u64::MAX, |_| RANDOM_MASK)
 }
 
-/// A timeline and the restore that it descends from, as a node's status reports them.
-#[derive(Clone, Copy, Debug)]
-pub struct TimelineOrigin {
-    pub timeline: u64,
-    pub restore_id: u64,
-}
-
-impl TimelineOrigin {
-    /// Returns `timeline` with the rank of `restore_id`, which a forced recovery on nodes of release
-    /// 0.3 overwrites. Those nodes report this value after their upgrade.
-    pub fn get_ranked_timeline(self) -> u64 {
-        self.restore_id ^ ((self.timeline ^ self.restore_id) & get_recovery_mask(self.restore_id))
-    }
-}
-
 /// Returns whether `timeline` is known to precede `known_timeline` of the same cluster.
 pub fn is_superseded(timeline: u64, known_timeline: u64) -> bool {
     (get_rank(timeline), timeline != 0) < (get_rank(known_timeline), known_timeline != 0)

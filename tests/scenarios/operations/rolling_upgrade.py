@@ -164,7 +164,9 @@ def compute_results():
     for writer in writers:
         expected[writer.thread] = sorted(expected.get(writer.thread, []) + writer.texts)
     select_release(NEW)
-    incomplete = [name for name in expected if sorted(cluster.read_messages(name)) != expected[name]]
+    incomplete = [
+        name for name in expected if sorted(cluster.read_messages(name)) != expected[name]
+    ]
     return ([], []), (incomplete, [error for writer in writers for error in writer.errors])
 
 

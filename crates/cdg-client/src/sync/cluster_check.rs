@@ -130,7 +130,7 @@ impl ClusterCheck {
                 let result =
                     create_client(config, &server, STATUS_TIMEOUT).and_then(|mut client| {
                         client.disable_reconnection();
-                        fetch_status::<Status>(client)
+                        fetch_status(client)
                     });
                 // A server that refuses the connection causes no delay.
                 let is_silent = matches!(&result, Err(SyncError::Unavailable(cause))

@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use super::cluster_check::ClusterCheck;
 use super::connection::SocketEvent;
 use super::network::Network;
-use super::origin_lookup::OriginLookup;
 use super::restore_check::RestoreCheck;
 use super::{
     Cause, ServerConfig, StateHashReport, SyncError, SyncReport, SyncStatus, SyncTimeout, Until,
@@ -83,14 +82,12 @@ impl SyncDriver {
         if config.servers.len() > 1 {
             client.require_cluster_approval();
         }
-        let origin_lookup = OriginLookup::new(config.clone());
         let restore_check = RestoreCheck::new(config.clone());
         let network = Network::new(config.clone())?;
         let (waker, shared) = (network.get_waker(), Arc::<Mutex<SharedState>>::default());
         let worker = Worker {
             client,
             network,
-            origin_lookup,
             restore_check,
             cluster_check: ClusterCheck::new(config, waker.clone()),
             store: Box::new(store),
@@ -258,7 +255,6 @@ fn create_stopped_error() -> SyncError {
 struct Worker {
     client: SyncClient,
     network: Network,
-    origin_lookup: OriginLookup,
     restore_check: RestoreCheck,
     cluster_check: ClusterCheck,
     store: Box<dyn ReplicaStore + Send>,
@@ -311,9 +307,6 @@ impl Worker {
                 }
             }
             self.update_link();
-            if let Some(origin) = self.origin_lookup.poll_result() {
-                self.client.set_timeline_origin(origin);
-            }
             if let Some(timeline) = self.restore_check.get_accepted_timeline() {
                 self.client.set_accepted_restore(timeline);
             }
@@ -349,12 +342,6 @@ impl Worker {
     fn publish_status(&mut self) {
         let status = self.client.get_status();
         let previous = std::mem::replace(&mut self.shared.lock().status, status.clone());
-        if let Some(SyncError::Unavailable(Cause::SupersededCluster { address, .. })) =
-            &status.last_error
-            && status.bytes_received != previous.bytes_received
-        {
-            self.origin_lookup.start_request(address);
-        }
         if let Some(SyncError::Unavailable(Cause::UnconfirmedRestore {
             timeline,
             known_timeline,

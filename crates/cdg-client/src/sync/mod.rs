@@ -8,7 +8,6 @@ mod driver;
 mod endpoint;
 mod layers;
 mod network;
-mod origin_lookup;
 mod requests;
 pub mod resolver;
 mod restore_check;

@@ -199,16 +199,7 @@ impl RequestClient {
             let requests = pending
                 .iter()
                 .map(|&(shard, revision)| create_request(shard, Some(revision)));
-            let responses = match self.send_requests(&Vec::from_iter(requests)) {
-                // Nodes up to release 0.3 refuse a revision. Any other cause of this error recurs.
-                Err(SyncError::Invalid(_)) => {
-                    let requests = pending
-                        .iter()
-                        .map(|&(shard, _)| create_request(shard, None));
-                    self.send_requests(&Vec::from_iter(requests))?
-                }
-                result => result?,
-            };
+            let responses = self.send_requests(&Vec::from_iter(requests))?;
             let results = pending.into_iter().zip(responses);
             pending = Vec::from_iter(results.filter_map(|((shard, _), response)| match response {
                 Response::RevisionMismatch(revision) => Some((shard, revision)),

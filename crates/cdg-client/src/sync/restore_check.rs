@@ -11,7 +11,7 @@ use cdg_wire::timeline::is_other_restore;
 use parking_lot::Mutex;
 
 use super::ServerConfig;
-use super::status::{STATUS_TIMEOUT, Status, create_client, fetch_status};
+use super::status::{STATUS_TIMEOUT, create_client, fetch_status};
 
 /// The last accepted timeline of each server list, so that a process checks once for all its stores.
 static ACCEPTED_TIMELINES: Mutex<BTreeMap<Vec<String>, u64>> = Mutex::new(BTreeMap::new());
@@ -56,7 +56,7 @@ fn is_cluster_stopped(config: &ServerConfig, timeline: u64) -> bool {
         let (config, sender) = (config.clone(), sender.clone());
         let send_answer = move || {
             let status = create_client(config, &server, STATUS_TIMEOUT)
-                .and_then(fetch_status::<Status>)
+                .and_then(fetch_status)
                 .ok();
             sender.send((server, status)).ok()
         };

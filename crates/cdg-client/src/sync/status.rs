@@ -5,7 +5,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use cdg_wire::ClusterId;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 
 use super::{RequestClient, ServerConfig, SyncError};
 
@@ -47,7 +46,7 @@ pub(super) fn create_client(
     RequestClient::new(config, timeout)
 }
 
-pub(super) fn fetch_status<T: DeserializeOwned>(mut client: RequestClient) -> Result<T, SyncError> {
+pub(super) fn fetch_status(mut client: RequestClient) -> Result<Status, SyncError> {
     let response = client.send_admin(Bytes::from_static(STATUS_REQUEST))?;
     serde_json::from_slice(&response).map_err(SyncError::from_protocol_violation)
 }

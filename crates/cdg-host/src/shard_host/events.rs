@@ -89,7 +89,7 @@ pub(crate) enum ShardJobOutput {
 pub(crate) enum ThreadJobOutput {
     Loaded {
         is_leader: bool,
-        result: Result<(Option<LogIndex>, Records), Refusal>,
+        result: Result<(Option<LogIndex>, Box<Records>), Refusal>,
     },
     CursorsChecked {
         connection: ConnectionId,

@@ -55,11 +55,11 @@ impl ShardHost {
         context: &mut Context,
         id: ThreadId,
         is_leader: bool,
-        result: Result<(Option<LogIndex>, Records), Refusal>,
+        result: Result<(Option<LogIndex>, Box<Records>), Refusal>,
     ) {
         match result {
             Ok((Some(index), records)) => {
-                self.install_thread(context, id, index, records, is_leader)
+                self.install_thread(context, id, index, *records, is_leader)
             }
             Ok((None, records)) if is_leader => {
                 self.threads[id].items.skip_numbers(&records.items);

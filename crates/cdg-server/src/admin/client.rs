@@ -21,8 +21,6 @@ use crate::tokens::{self, KeyRange, TOKEN_SHARD, TokenRecord};
 
 /// Bounds the delay that silent servers add to an incomplete answer.
 const SECOND_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
-/// How every release refuses a request that it cannot decode.
-pub(super) const INVALID_REQUEST_PREFIX: &str = "invalid admin request";
 
 /// Follows redirects and retries each request until its timeout.
 pub struct AdminClient {

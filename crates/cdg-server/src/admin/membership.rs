@@ -15,14 +15,26 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The client repeats the request afterwards.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
+pub(super) async fn read_membership(inbox: &Inbox) -> Result<ClusterStatus, Refusal> {
+    poll_on_leader(inbox, |node| Ok(Poll::Ready(node.get_status()))).await
+}
+
 /// Returns `None` if the membership does not have `expected_index`, perhaps because of `change` itself.
-pub(super) async fn execute_membership_request(
+pub(super) async fn change_membership(
     inbox: &Inbox,
-    change: Option<MembershipChange>,
-    expected_index: Option<u64>,
+    change: MembershipChange,
+    expected_index: u64,
 ) -> Result<Option<ClusterStatus>, Refusal> {
     poll_on_leader(inbox, move |node| {
-        poll_request(node, change.clone(), expected_index)
+        if node.get_status().membership_index != expected_index {
+            return Ok(Poll::Ready(None));
+        }
+        match node.get_replication().change_membership(change.clone()) {
+            Ok(true) => Ok(Poll::Ready(Some(node.get_status()))),
+            Ok(false) => Ok(Poll::Pending),
+            Err(MembershipError::NotLeader) => Err(create_quorum_refusal()),
+            Err(error) => Err(Refusal::Invalid(error.to_string())),
+        }
     })
     .await
 }
@@ -75,23 +87,6 @@ fn begin_read(node: &mut Node) -> Result<u64, Refusal> {
             None => create_quorum_refusal(),
         },
     )
-}
-
-fn poll_request(
-    node: &mut Node,
-    change: Option<MembershipChange>,
-    expected_index: Option<u64>,
-) -> Result<Poll<Option<ClusterStatus>>, Refusal> {
-    let replication = node.get_replication();
-    if expected_index.is_some_and(|index| index != replication.get_status().membership_index) {
-        return Ok(Poll::Ready(None));
-    }
-    match change.map_or(Ok(true), |change| replication.change_membership(change)) {
-        Ok(true) => Ok(Poll::Ready(Some(node.get_status()))),
-        Ok(false) => Ok(Poll::Pending),
-        Err(MembershipError::NotLeader) => Err(create_quorum_refusal()),
-        Err(error) => Err(Refusal::Invalid(error.to_string())),
-    }
 }
 
 fn create_quorum_refusal() -> Refusal {

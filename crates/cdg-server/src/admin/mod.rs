@@ -32,12 +32,12 @@ pub(crate) enum AdminRequest {
     QueryLocalIndex(Scope, Query),
     /// Needs only a role in the project.
     PollSearch(SearchPoll),
-    /// Needs only a role in the project. Nodes up to release 0.3 lack it.
+    /// Needs only a role in the project.
     SearchBlobs(BlobQuery),
     /// See [`crate::forwarding::ProbeResponder`].
     Probe,
     /// Returns whether the member `node_id` has the node or administrator token with `hash` in its
-    /// configuration. Other nodes forward it to that member. Nodes up to release 0.3 lack it.
+    /// configuration. Other nodes forward it to that member.
     CheckConfiguredToken {
         node_id: NodeId,
         hash: TokenHash,
@@ -47,10 +47,8 @@ pub(crate) enum AdminRequest {
     Scan(ScanRequest),
     /// Returns the status on the membership leader, after a quorum has confirmed its leadership.
     ReadMembership,
-    /// The same, once the change is committed.
-    ChangeMembership(MembershipChange),
-    /// The same, but returns `null` once the membership has another index. So a delayed copy of the
-    /// request cannot undo a later change. Nodes up to release 0.3 lack it.
+    /// The same, once the change is committed. It returns `null` if the membership has another index, so
+    /// a delayed copy of the request cannot undo a later change.
     ChangeMembershipAt {
         change: MembershipChange,
         membership_index: u64,

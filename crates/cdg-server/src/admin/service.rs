@@ -8,8 +8,7 @@ use cdg_node::{NodeId, ShardRequest, ShardResponse};
 use cdg_wire::{ALL_PROJECTS, AccessRole, Identity, Refusal};
 use serde::Serialize;
 
-use super::client::INVALID_REQUEST_PREFIX;
-use super::membership::{execute_membership_request, finish_upgrade};
+use super::membership::{change_membership, finish_upgrade, read_membership};
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
 use crate::TokenHash;
 use crate::forwarding::{Hop, ProbeResponder};
@@ -114,10 +113,6 @@ impl AdminService {
                 tracing::info!(user, token_id = hash.get_id(), "revoked a token");
                 encode_json(())
             }
-            AdminRequest::ChangeMembership(change) => {
-                tracing::info!(user, ?change, "membership change requested");
-                encode_json(execute_membership_request(&self.inbox, Some(change), None).await?)
-            }
             AdminRequest::ChangeMembershipAt {
                 change,
                 membership_index,
@@ -128,14 +123,9 @@ impl AdminService {
                     membership_index,
                     "membership change requested"
                 );
-                encode_json(
-                    execute_membership_request(&self.inbox, Some(change), Some(membership_index))
-                        .await?,
-                )
+                encode_json(change_membership(&self.inbox, change, membership_index).await?)
             }
-            AdminRequest::ReadMembership => {
-                encode_json(execute_membership_request(&self.inbox, None, None).await?)
-            }
+            AdminRequest::ReadMembership => encode_json(read_membership(&self.inbox).await?),
             AdminRequest::FinishUpgrade => {
                 tracing::info!(user, "end of the upgrade requested");
                 encode_json(finish_upgrade(&self.inbox).await?)
@@ -192,7 +182,7 @@ fn decode_request(payload: &[u8]) -> Result<AdminRequest, Refusal> {
         )));
     }
     serde_json::from_slice(payload)
-        .map_err(|error| Refusal::Invalid(format!("{INVALID_REQUEST_PREFIX}: {error}")))
+        .map_err(|error| Refusal::Invalid(format!("invalid admin request: {error}")))
 }
 
 fn encode_json(response: impl Serialize) -> Result<Bytes, Refusal> {
