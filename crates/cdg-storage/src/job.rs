@@ -6,7 +6,7 @@ use crate::error::Result;
 use crate::file::Directory;
 use crate::log::LogJob;
 use crate::manifest::ManifestJob;
-use crate::store::{CompactionJob, ErasureJob, FlushJob, ScrubJob};
+use crate::store::{CompactionJob, ErasureJob, FlushJob, MeasurementJob, ScrubJob};
 
 /// At most one job of each kind is outstanding. Jobs of different kinds may run concurrently.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,6 +31,7 @@ pub(crate) enum Task {
     Compaction(CompactionJob),
     Erasure(ErasureJob),
     Scrub(ScrubJob),
+    Measurement(MeasurementJob),
 }
 
 pub struct Job {
@@ -60,6 +61,10 @@ impl Job {
             Task::Manifest(job) => job.run(directory),
             Task::Compaction(job) => job.run(directory),
             Task::Erasure(job) => job.run(directory),
+            Task::Measurement(job) => {
+                job.run();
+                Ok(())
+            }
             Task::Scrub(job) => job.run(),
         };
         JobResult { job: self, result }

@@ -35,6 +35,7 @@ pub use error::{Damage, StorageError};
 pub use job::{Job, JobKind, JobResult};
 pub use key::{ShardId, ShardRange, get_successor};
 pub use quarantine::quarantine_files;
+pub use segment::ShardSizes;
 pub use space::SpaceLevel;
 pub use storage::{RecoveredState, Storage, StorageEvent, StorageMetrics};
 pub use store::{SegmentStore, ShardSnapshot};

@@ -25,15 +25,19 @@ use crate::manifest::{
     BASE_FORMAT_VERSION, Checkpoint, LATEST_FORMAT_VERSION, Manifest, ManifestJob,
 };
 use crate::pacing::{LAYERS_PER_DOUBLING, WritePacer};
-use crate::segment::Segment;
+use crate::segment::{Segment, ShardSizes};
 use crate::space::SpaceLevel;
-use crate::store::{FlushJob, FrozenMemtable, Layout, LayoutMetadata, Scrubber, SegmentStore};
+use crate::store::{
+    FlushJob, FrozenMemtable, Layout, LayoutMetadata, Scrubber, SegmentStore, SizeMeter,
+};
 
 /// Writes stall at this layer count, because the cost of a read is proportional to it.
 const MAX_LAYER_COUNT: usize = 64;
 const CONGESTED_LAYER_COUNT: usize = 40;
 /// Free space below this fraction of the stored data is needed for uploads and compactions.
 const SPARE_SPACE_DIVISOR: u64 = 6;
+/// Replicas from full nodes may raise the data to this share of the space that a node can use.
+const MAX_FILL_PERCENT: u64 = 70;
 /// Below this layer count, compactions run at their lowest rate during a checkpoint.
 const YIELDING_LAYER_COUNT: usize = 32;
 
@@ -48,6 +52,7 @@ pub struct Storage {
     durable_format_version: u8,
     store: SegmentStore,
     scrubber: Scrubber,
+    size_meter: SizeMeter,
     compaction_pacer: WritePacer,
     /// The checkpoint that the live segments correspond to.
     checkpoint: Checkpoint,
@@ -175,6 +180,7 @@ impl Storage {
             format_version: version,
             durable_format_version: version,
             scrubber: Scrubber::new(config, &layout),
+            size_meter: SizeMeter::default(),
             compaction_pacer: WritePacer::default(),
             store: SegmentStore::new(layout, &config),
             durable_checkpoint_number: checkpoint.first_log_number,
@@ -289,6 +295,25 @@ impl Storage {
         self.metrics
             .disk_available_bytes
             .saturating_sub(min_free_bytes)
+    }
+
+    /// Returns the most that replicas from full nodes may add.
+    pub fn get_spare_bytes(&self) -> u64 {
+        let capacity_bytes = (self.stored_bytes).saturating_add(self.metrics.disk_available_bytes);
+        (capacity_bytes / 100 * MAX_FILL_PERCENT)
+            .saturating_sub(self.stored_bytes)
+            .min(self.get_headroom_bytes())
+    }
+
+    /// Starts to measure the segments of each shard, and returns the latest result since
+    /// [`Self::clear_shard_sizes`]. A size includes the entries that are deleted but not yet erased.
+    pub fn poll_shard_sizes(&mut self) -> Option<ShardSizes> {
+        self.size_meter.request_totals();
+        self.size_meter.totals.clone()
+    }
+
+    pub fn clear_shard_sizes(&mut self) {
+        self.size_meter = SizeMeter::default();
     }
 
     /// Returns whether a second copy of all segments fits in [`Self::get_headroom_bytes`].
@@ -507,6 +532,9 @@ impl Storage {
 
     fn poll_compaction_task(&mut self) -> Option<Task> {
         let layout = &mut self.store.layout;
+        if let Some(job) = self.size_meter.poll_job(layout) {
+            return Some(Task::Measurement(job));
+        }
         if layout.get_generation() < layout.get_damage_generation() {
             return None;
         }
@@ -556,6 +584,7 @@ impl Storage {
                 self.metrics.compaction_count += 1;
                 self.store.layout.complete_erasure(job);
             }
+            Task::Measurement(job) => self.size_meter.complete_job(job),
             Task::Scrub(job) => {
                 self.metrics.scrubbed_bytes +=
                     self.scrubber.complete_job(&mut self.store.layout, job)

@@ -123,12 +123,12 @@ fn a_missing_or_truncated_file_is_corruption() {
 #[test]
 fn a_newer_format_is_not_corruption() {
     let disk = create_populated_disk();
-    let mut content = b"cdg-node\x04".to_vec();
+    let mut content = b"cdg-node\x05".to_vec();
     append_checksum(&mut content, 0);
     let result = open_and_scrub(&copy_with_file(&disk, "manifest", &content));
     assert!(matches!(
         result,
-        Err(StorageError::UnsupportedVersion { version: 4, .. })
+        Err(StorageError::UnsupportedVersion { version: 5, .. })
     ));
 }
 
@@ -522,5 +522,54 @@ fn a_merge_that_reaches_the_reserve_frees_what_it_has_copied() {
             storage.get_store().get(0, &create_key(index)).unwrap(),
             Some(create_value(index))
         );
+    }
+}
+
+#[test]
+fn no_record_is_durable_before_the_format_version_that_it_needs() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for (operation_count, seed) in (0..20).flat_map(|count| (0..8).map(move |seed| (count, seed))) {
+        let disk = SimulatedDisk::default();
+        let (mut storage, _) = open_storage(&disk).unwrap();
+        storage.raise_format_version(4);
+        storage.append_record(1, create_value(1));
+        disk.fail_after(operation_count);
+        let is_finished = storage.run_jobs().is_ok();
+        disk.crash(seed);
+        let (storage, recovered) = open_storage(&disk).unwrap();
+        outcomes.insert((storage.get_format_version(), recovered.records.len()));
+        assert!(!is_finished || recovered.records.len() == 1);
+    }
+    assert_eq!(Vec::from_iter(outcomes), [(3, 0), (4, 0), (4, 1)]);
+}
+
+#[test]
+fn shard_sizes_follow_the_stored_values() {
+    let (mut storage, _) = open_storage(&SimulatedDisk::default()).unwrap();
+    let mut random = StdRng::seed_from_u64(1);
+    // Values of 20 bytes lie in blocks, and those of 500 bytes beside them or in sealed files.
+    let shards = [(0, 2000, 20), (1, 1, 500), (3, 200, 500), (4, 20, 500)];
+    for index in 0..2000 {
+        for (shard, _, value_bytes) in shards.into_iter().filter(|shard| index < shard.1) {
+            let value = Bytes::from_iter((0..value_bytes).map(|_| random.random::<u8>()));
+            storage.get_store().put(shard, create_key(index), value);
+        }
+        if storage.is_checkpoint_required() {
+            run_checkpoint(&mut storage);
+        }
+    }
+    run_checkpoint(&mut storage);
+    assert_eq!(storage.poll_shard_sizes(), None);
+    storage.handle_tick();
+    storage.run_jobs().unwrap();
+    let sizes = storage.poll_shard_sizes().unwrap();
+    assert_eq!(Vec::from_iter(sizes.keys().copied()), [0, 1, 3, 4]);
+    assert_eq!(
+        sizes.values().sum::<u64>(),
+        storage.get_metrics().segment_bytes
+    );
+    for (shard, entry_count, value_bytes) in shards {
+        let expected = entry_count * value_bytes..entry_count * (value_bytes + 80) + 256;
+        assert!(expected.contains(&sizes[&shard]), "{shard}: {sizes:?}");
     }
 }

@@ -11,6 +11,7 @@
 mod block;
 mod cache;
 mod cursor;
+mod shard_sizes;
 mod writer;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use self::block::Block;
 pub(crate) use self::block::{Location, SealedReference, Value};
 pub(crate) use self::cache::BlockCache;
 pub(crate) use self::cursor::SegmentCursor;
+pub use self::shard_sizes::ShardSizes;
 pub(crate) use self::writer::SegmentWriter;
 use crate::error::{Result, StorageError};
 use crate::file::{Directory, File, FileName};

@@ -10,6 +10,7 @@ mod memtable;
 mod merge;
 mod scrubber;
 mod sealed;
+mod size_meter;
 mod snapshot;
 mod tombstone;
 
@@ -23,6 +24,7 @@ pub(crate) use self::memtable::FrozenMemtable;
 use self::memtable::Memtable;
 pub(crate) use self::scrubber::Scrubber;
 pub(crate) use self::sealed::SealedFile;
+pub(crate) use self::size_meter::{MeasurementJob, SizeMeter};
 pub use self::snapshot::ShardSnapshot;
 pub(crate) use self::tombstone::RangeTombstone;
 use crate::config::StorageConfig;
