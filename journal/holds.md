@@ -39,7 +39,7 @@ each checkout. A reader's store then had deltas that no host accepts, so the ann
 | Only equal content is evidence for a later base | A checkout that joined again with one new line doubled the lines that it had already shared | Also a version of which the gate finds nothing undone |
 | Any text with another directory's origin is protected | `git reset` of a commit that git had merged was held | Only if the base has that origin |
 | The directory's own text is never received | After a switch away and back, a buffer of the other branch deleted it | A switch receives what it writes |
-| Protection can end with the thread | An editor's buffer outlives `cdg init` | The uncommitted changes of a file with a received change stay protected |
+| Protection can end with the thread | An editor's buffer outlives `cdg init` | The gate also reads the earlier threads |
 | One hold at a time is fast enough | See below | One listing of files and one load of the state; one merge for each directory's holds |
 
 Removing a merged directory of 10,000 files, with single runs of an optimized debug build on a machine that others kept busy (load 25 to 85 on 32 cores):
@@ -51,9 +51,4 @@ Removing a merged directory of 10,000 files, with single runs of an optimized de
 
 A `cdg status` with 10,000 open holds took 76 s. With 5,000 it now takes 1.2 s. Recording still commits twice for each hold: to the store, and to the index of origins.
 
-## Not built
-
-**Detecting a cloned machine by its deltas.** A delta carries no directory ID. The message of an unexplained edit does, but that of a tool call does not.
-A tag in the actor ID would leave too few random bits, or match a stranger's actor among thousands. The check of the device, machine ID and network adapters
-therefore stays: it acts before any download, and a false alarm costs only the ownership.
-[One case](bugs/cloned_machine_stays_owner.md) remains.
+Later threads, merged forks and cloned machines have [their own entry](hold-scope.md).

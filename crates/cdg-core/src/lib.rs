@@ -48,4 +48,4 @@ pub use tree::{FileEntry, MAX_NAME_BYTES};
 /// branch. Such a branch ends with a message, or when it is merged.
 pub const HELD_BRANCH_PREFIX: &str = "held/";
 pub use unit::Unit;
-pub use write::{Commit, MAX_FILE_LENGTH, Transaction, Writer};
+pub use write::{Commit, MAX_FILE_LENGTH, Transaction, Writer, has_actor_tag};

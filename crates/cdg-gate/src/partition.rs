@@ -11,8 +11,10 @@ use crate::changes::{Change, get_touching_blocks, list_changes};
 use crate::composition::split_blocks;
 use crate::dependencies::{EarlierHold, hold_moves};
 use crate::history::{History, Segment, has_received_change};
+use crate::inheritance::rebase_segments;
 use crate::reason::HoldReason;
 use crate::received::ReceivedChanges;
+use crate::reformatting::is_reformatting;
 
 /// A change whose exact old and new text a successful edit call, an editor buffer or a cdg command
 /// has stated. `old` counts bytes of the previous text on disk, and `new` of the saved text.
@@ -23,6 +25,8 @@ pub type Proof = Replacement;
 pub struct Protection<'a> {
     /// The file at the directory's base, without holds. The visible segments form the base text.
     pub segments: &'a [Segment],
+    /// The file in each earlier thread in which the directory received a change of it.
+    pub earlier_histories: &'a [Vec<Segment>],
     /// The previous text on disk, if the file has a hold. Otherwise that is the base text.
     pub held_text: Option<&'a str>,
     /// Texts to which published text may not return. While another directory follows the branch,
@@ -88,8 +92,16 @@ pub fn partition_hunks(saved: &str, protection: &Protection, proofs: &[Proof]) -
             || (!proofs.is_empty()
                 && proven_blocks.get(&change.lines.old) == Some(&change.new_text))
     };
-    let received = has_received_change(protection.segments)
-        .then(|| ReceivedChanges::new(&history, saved, &changes));
+    let is_reformatted = LazyCell::new(|| is_reformatting(base, saved));
+    let rebased = (protection.earlier_histories.iter())
+        .filter(|earlier| !*is_reformatted || is_reformatting(&History::new(earlier).base, base))
+        .map(|earlier| rebase_segments(earlier, base));
+    let rebased = Vec::from_iter(rebased);
+    let earlier_histories = Vec::from_iter(rebased.iter().map(|segments| History::new(segments)));
+    let histories = has_received_change(protection.segments).then_some(&history);
+    let histories = histories.into_iter().chain(&earlier_histories);
+    let received =
+        Vec::from_iter(histories.map(|history| ReceivedChanges::new(history, saved, &changes)));
     let baselines = LazyCell::new(|| {
         let mut texts = protection.baselines.to_vec();
         texts.dedup();
@@ -97,9 +109,7 @@ pub fn partition_hunks(saved: &str, protection: &Protection, proofs: &[Proof]) -
         Vec::from_iter((texts.into_iter()).map(|text| Baseline::new(text, base, saved, &changes)))
     });
     let find_observed_reason = |index: usize, change: &Change| {
-        let reason = received
-            .as_ref()
-            .and_then(|received| received.find_reason(index));
+        let reason = (received.iter()).find_map(|received| received.find_reason(index));
         if reason.is_some() {
             reason
         } else if (baselines.iter()).any(|baseline| baseline.is_restored_by(change)) {

@@ -29,6 +29,7 @@ fn check_stale_save(name: &str, item_count: usize, format_item: fn(usize, &str) 
     let held_text = base[..base.len() / 2].to_owned();
     let protection = Protection {
         segments: &segments,
+        earlier_histories: &[],
         held_text: Some(&held_text),
         baselines: &[&held_text],
         is_after_restart: true,

@@ -53,6 +53,7 @@ fn check_cases(context: &Context, cases: &[Case]) {
     for &(markup, saved, expected) in cases {
         let protection = Protection {
             segments: &parse_segments(markup),
+            earlier_histories: &[],
             held_text: context.held_text,
             baselines: context.baselines,
             is_after_restart: context.is_after_restart,
@@ -146,6 +147,7 @@ fn reversing_received_whitespace_or_order_is_held() {
     for (markup, saved) in [("«-a\n»b\n«+a\n»", "a\nb\n"), ("«+b\n»a\n«-b\n»", "a\nb\n")] {
         let protection = Protection {
             segments: &parse_segments(markup),
+            earlier_histories: &[],
             ..Protection::default()
         };
         let partition = partition_hunks(saved, &protection, &[]);
@@ -308,5 +310,30 @@ fn file_changes_are_held_only_by_the_facts_that_concern_them() {
                 "{change:?} with {facts:?}"
             );
         }
+    }
+}
+
+#[test]
+fn a_change_that_an_earlier_thread_received_is_protected_in_a_base_that_has_changed_since() {
+    let earlier_histories = [parse_segments("a\n«+one two\n»b\n«-old\n»c\n")];
+    for (base, saved, expected) in [
+        ("a\none two\nb\nc\n", "a\nb\nc\n", Some(DeletesReceivedText)),
+        ("é\none own\nb\n", "é\nown\nb\n", Some(DeletesReceivedText)),
+        ("é\none own\nb\n", "é\none\nb\n", None),
+        ("b\nc\none two\n", "b\nc\n", Some(DeletesReceivedText)),
+        (
+            "b\nc\nlast\n",
+            "b\nold\nc\nlast\n",
+            Some(RestoresDeletedText),
+        ),
+        ("", "own\n", None),
+    ] {
+        let protection = Protection {
+            segments: &[Segment::from_local_text(base)],
+            earlier_histories: &earlier_histories,
+            ..Protection::default()
+        };
+        let reason = partition_hunks(saved, &protection, &[]).find_hold_reason();
+        assert_eq!(reason, expected, "{base:?} to {saved:?}");
     }
 }

@@ -8,6 +8,7 @@
 mod commits;
 mod file_history;
 mod files;
+mod held_commits;
 mod ignored_files;
 mod overlays;
 mod redacted_lines;
@@ -28,6 +29,7 @@ use crate::git::{CommitBuilder, Conversion, Repository, Settings};
 use crate::worktree::Worktree;
 use commits::{SharedHistory, check_no_later_export};
 use files::{FileSides, read_file_sides};
+use held_commits::OmittedHolds;
 use ignored_files::{IGNORED_FILES_TRAILER, list_creations, list_ignored_paths};
 use overlays::ExportOverlays;
 use renames::list_divergent_renames;
@@ -116,7 +118,7 @@ fn merge_changes(
 ) -> Result<(Files, BTreeSet<String>)> {
     let settings = Settings::read(Some(repository))?;
     let (mut files, mut conflicted_paths) = (Files::new(), Vec::new());
-    let mut created_paths = BTreeSet::new();
+    let (mut created_paths, mut omitted_holds) = (BTreeSet::new(), None);
     let overlays = ExportOverlays::find(document, version, repository, parent)?;
     for mut sides in read_file_sides(document, version, history, repository, &settings, parent)? {
         overlays.adjust_bases(&mut sides, history.is_exported);
@@ -130,6 +132,20 @@ fn merge_changes(
                 normalize_files(repository, &settings, vec![(&sides.path, content)])?;
             }
             merged = merge_sides(repository, &sides)?;
+        }
+        if let Some(parent) = parent.filter(|_| merged.is_none()) {
+            let holds = match &omitted_holds {
+                Some(holds) => holds,
+                None => omitted_holds.insert(OmittedHolds::list(document, version)?),
+            };
+            let known_commits = history.start_commit.iter().chain(history.get_base_commit());
+            let range = repository.format_range(parent, known_commits)?;
+            if let Some(base) =
+                holds.find_base(document, version, (repository, &range), &sides.path)?
+            {
+                (sides.bases, sides.other_bases) = (vec![base], Vec::new());
+                merged = merge_sides(repository, &sides)?;
+            }
         }
         match merged {
             None => conflicted_paths.push(sides.path),

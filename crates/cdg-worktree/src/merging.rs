@@ -13,6 +13,7 @@ use cdg_graph::{DeltaId, Frontier};
 
 use crate::error::Result;
 use crate::layout::{Layout, LockKind};
+use crate::record::DeltaLists;
 use crate::record::state::RecorderState;
 use crate::worktree::Worktree;
 
@@ -182,10 +183,14 @@ impl Worktree {
         let _lock = self.get_layout().acquire_lock(LockKind::Record)?;
         self.is_checkout_requested = true;
         self.replica.refresh()?;
+        let mut head = Frontier::default();
         let (conflicts, merged) = self.replica.write_at(None, |transaction| {
+            head.clone_from(transaction.get_version());
             transaction.merge_branch_with_git(branch, git_bases)?;
             transaction.list_merge_conflicts(None, Unit::Scalar)
         })?;
+        let lists = DeltaLists::new(self.get_store(), self.get_layout(), &self.load_state()?);
+        lists.add_merged_deltas(self.replica.read()?, [&head, &merged])?;
         self.get_store().flush()?;
         Ok((conflicts, merged))
     }

@@ -100,6 +100,10 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     if let Some(previous) = &mut previous {
         worktree.continue_conversations(previous)?;
         worktree.inherit_quarantine(previous)?;
+        let earlier_files = previous.open_recorder()?.list_earlier_files()?;
+        worktree
+            .open_recorder()?
+            .inherit_protection(earlier_files)?;
         worktree.capture.inherit_ignore_rules(&previous.capture)?;
         worktree.capture.inherit_marked_files(&previous.capture)?;
         if !is_new {
@@ -113,10 +117,6 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     previous.iter_mut().try_for_each(Worktree::drop_index)?;
     drop(lock);
     let changed_count = worktree.record_changes()?.len();
-    if let Some(previous) = previous.as_mut().filter(|_| is_new && changed_count > 0) {
-        let paths = previous.open_recorder()?.list_received_paths()?;
-        worktree.open_recorder()?.protect_paths(&paths)?;
-    }
     if is_new && changed_count == 0 {
         (worktree.get_layout().get_local_thread()).set_inherited(false)?;
     }

@@ -20,8 +20,8 @@ use crate::migration::finish_migration;
 use crate::origins::OriginSources;
 use crate::record::state::RecorderState;
 use crate::record::{
-    BatchFilter, BlockedFile, BranchStatus, CheckoutReport, Recorder, Timeouts, find_first_import,
-    find_start_version,
+    BatchFilter, BlockedFile, BranchStatus, CheckoutReport, DeltaLists, Recorder, Timeouts,
+    find_first_import, find_start_version,
 };
 use crate::watch::removals::RemovalTracker;
 
@@ -393,6 +393,7 @@ impl Worktree {
         paths.extend(recorder.drain_spool(timeouts)?);
         recorder.resolve_unmarked_files()?;
         recorder.finish_copy()?;
+        recorder.activate_inheritance()?;
         recorder.collect_displaced_files(BatchFilter::All)?;
         recorder.save_checkpoint(true)?;
         Ok(Vec::from_iter(paths))
@@ -424,9 +425,13 @@ impl Worktree {
     ) -> Result<T> {
         self.open_recorder()?.create_deferred_branch()?;
         self.is_checkout_requested = true;
+        let lists = DeltaLists::new(self.get_store(), self.get_layout(), &self.load_state()?);
         let (value, _) =
-            self.replica
-                .write_batch_at(version, get_time_ms(), |transaction, _| build(transaction))?;
+            (self.replica).write_batch_at(version, get_time_ms(), |transaction, batch| {
+                let value = build(transaction)?;
+                lists.add_requested_writes(transaction, batch)?;
+                Ok::<_, Error>(value)
+            })?;
         self.get_store().flush()?;
         Ok(value)
     }

@@ -4,13 +4,17 @@ The owner's disk image is copied and mounted at the same path in another mount n
 machine that is cloned with its machine ID. `git stash -u` then runs in the copy.
 With `new_adapter`, the copy also sees another boot ID and network adapter.
 With `earlier`, the stash also discards a file that the owner shared before the copy.
+With `idle`, the original writes nothing after the cloning, so the copy has no evidence of it. The
+original then leaves the branch with its files, whether the copy runs `git stash` or `git clean`.
 With --control, the checkout is copied with `cp -a` instead.
 """
 
 # /// cases
 # new_adapter = { duration_s = 3, needs = ["loop devices"] }
 # default = { duration_s = 3, needs = ["loop devices"] }
-# earlier = { duration_s = 3, needs = ["loop devices"], failure = "got .*'main-" }
+# earlier = { duration_s = 3, needs = ["loop devices"] }
+# idle_stash = { duration_s = 3, needs = ["loop devices"] }
+# idle_clean = { duration_s = 3, needs = ["loop devices"] }
 # ///
 
 import shlex
@@ -43,7 +47,8 @@ def compute_results():
     disk, snapshot = Disk(), Disk("snapshot")
     owner, follower = create_repository("disk/checkout"), Directory("follower")
     owner.run_shell(f"cdg init --thread {THREAD}; cdg sync")
-    if "earlier" in sys.argv:
+    is_idle = "idle_stash" in sys.argv or "idle_clean" in sys.argv
+    if "earlier" in sys.argv or is_idle:
         owner.run_shell("echo 'earlier = 1' > earlier.py; cdg sync")
     if IS_CONTROL:
         owner.run_shell(f"cp -a . {snapshot.root}/checkout")
@@ -58,13 +63,26 @@ def compute_results():
         script = f"{create_machine('clone')}; {script}"
         Directory(".").run_shell(f"unshare --mount bash -ec {shlex.quote(script)}")
 
+    if is_idle:
+        command = "git stash -qu" if "idle_stash" in sys.argv else "git clean -qf"
+        run_in_copy(f"cdg sync; {command}; cdg sync")
+        output = owner.run_shell("cdg sync").stdout
+        return ("earlier = 1\n", not IS_CONTROL), (
+            owner.read_file("earlier.py"),
+            "a clone of this machine" in output and "cdg switch main" in output,
+        )
     owner.write_file("report.py", "total = 0\n")
     owner.replace_text("app.py", "compute(3)", "estimate(3)")
     owner.run_shell(f"cdg sync; cdg clone {THREAD} {follower.root}")
     run_in_copy("cdg sync; git stash -qu; cdg sync")
     owner.run_shell("cdg sync")
     follower.run_shell("cdg sync")
-    return {"owner_branch": "main", "follower_text": "total = 0\n"}, {
+    return {
+        "owner_branch": "main",
+        "follower_text": "total = 0\n",
+        "has_earlier": "earlier" in sys.argv,
+    }, {
+        "has_earlier": follower.read_file("earlier.py") is not None,
         "owner_branch": owner.read_json("cdg status")["branch"],
         "follower_text": follower.read_file("report.py"),
     }

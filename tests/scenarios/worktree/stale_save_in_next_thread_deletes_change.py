@@ -6,7 +6,7 @@ With `committed`, git has the line before that thread starts. --control stays in
 
 # /// cases
 # default = { duration_s = 2 }
-# committed = { duration_s = 2, failure = 'got False$' }
+# committed = { duration_s = 2 }
 # ///
 
 import sys

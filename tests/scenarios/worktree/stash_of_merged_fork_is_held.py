@@ -4,7 +4,7 @@ With --control, the engineer makes the edit in the checkout.
 """
 
 # /// cases
-# default = { duration_s = 1, failure = 'got .*list.txt' }
+# default = { duration_s = 1 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

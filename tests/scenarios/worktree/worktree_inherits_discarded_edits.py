@@ -19,7 +19,6 @@ import sys
 
 from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_fork, create_old_repository, create_subagent_worktree
-from support.holds import accept_holds
 
 
 def compute_results():
@@ -47,7 +46,6 @@ def compute_results():
     create_fork(owner, "fork").run_edit_call("app.py", "value_20 ", "attempt ")
     owner.run_shell("cdg merge fork")
     owner.run_shell_call("git stash")
-    accept_holds(owner)
     worktree = worktree or run_subagent()
     worktree.run_shell("cdg merge fork")
     if "earlier" in sys.argv and not IS_CONTROL:

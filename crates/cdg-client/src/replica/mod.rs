@@ -4,6 +4,7 @@
 //! whether this replica, the sync driver or another process wrote it. So a failed save leaves
 //! nothing to roll back.
 
+mod actor_tags;
 mod races;
 mod requests;
 mod snapshots;

@@ -230,6 +230,7 @@ impl Replica {
     ) -> Result<bool, Error> {
         let store = self.get_store().clone();
         batch.chunks = Chunk::encode_all(runs);
+        self.note_tagged_actors(runs, &mut batch);
         let mut batch = store.prepare_batch(batch)?;
         let commit = loop {
             let known_count = self.document.get_graph().get_delta_count();

@@ -7,4 +7,4 @@ mod writer;
 
 pub use files::MAX_FILE_LENGTH;
 pub use transaction::{Commit, Transaction};
-pub use writer::Writer;
+pub use writer::{Writer, has_actor_tag};

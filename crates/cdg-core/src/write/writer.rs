@@ -16,6 +16,10 @@ const MAX_ISSUED_COUNT: u32 = 1 << 30;
 #[derive(Debug)]
 pub struct Writer {
     actor: ActorId,
+    /// `actor` without its tag. The next one is derived from it.
+    untagged_actor: ActorId,
+    /// See [`has_actor_tag`].
+    tag: Option<u64>,
     /// The value from which the next redaction's actor is derived.
     redaction_actor: ActorId,
     /// The same for merges.
@@ -32,6 +36,8 @@ impl Writer {
     pub fn new(actor: ActorId, author: &str, branch: &str) -> Self {
         Self {
             actor: convert_to_user_actor(actor),
+            untagged_actor: convert_to_user_actor(actor),
+            tag: None,
             redaction_actor: actor,
             merge_actor: actor,
             issued_count: 0,
@@ -41,11 +47,22 @@ impl Writer {
         }
     }
 
-    /// Returns a writer on `branch` with the same author and the same default cause.
+    /// Returns a writer on `branch` with the same author, tag and default cause.
     pub fn fork(&self, actor: ActorId, branch: &str) -> Self {
-        Self {
-            default_cause: self.default_cause.clone(),
-            ..Self::new(actor, &self.author, branch)
+        let mut writer = Self::new(actor, &self.author, branch);
+        writer.default_cause.clone_from(&self.default_cause);
+        writer.set_tag(self.tag);
+        writer
+    }
+
+    pub fn get_tag(&self) -> Option<u64> {
+        self.tag
+    }
+
+    /// Continues with actors that carry `tag`, apart from those of merges and redactions.
+    pub fn set_tag(&mut self, tag: Option<u64>) {
+        if std::mem::replace(&mut self.tag, tag) != tag {
+            self.rotate_actor();
         }
     }
 
@@ -69,7 +86,9 @@ impl Writer {
     }
 
     pub fn rotate_actor(&mut self) -> ActorId {
-        self.actor = convert_to_user_actor(derive_actor("cdg actor rotation", self.actor));
+        let actor = convert_to_user_actor(derive_actor("cdg actor rotation", self.untagged_actor));
+        self.untagged_actor = actor;
+        self.actor = self.tag.map_or(actor, |tag| add_tag(actor, tag));
         self.issued_count = 0;
         self.actor
     }
@@ -97,6 +116,19 @@ impl Writer {
         }
         DeltaId::new(self.actor, self.issued_count)
     }
+}
+
+/// Returns whether a writer with `tag` can have used `actor`. Of other actors, one in 2^32 matches too.
+///
+/// Writers with one tag choose among 2^32 actors, and skip those that their graph already has.
+pub fn has_actor_tag(actor: ActorId, tag: u64) -> bool {
+    add_tag(actor, tag) == actor
+}
+
+/// Replaces the lower half of `actor` by a multiply-shift hash of its upper half, with the key `tag`.
+fn add_tag(actor: ActorId, tag: u64) -> ActorId {
+    let upper = actor.0 >> 32;
+    ActorId(upper << 32 | upper.wrapping_mul(tag | 1) >> 32)
 }
 
 fn convert_to_user_actor(actor: ActorId) -> ActorId {

@@ -142,10 +142,13 @@ impl<'a> History<'a> {
         let directory = &self.directories[index];
         let shown_text = self.weave.read_text(&directory.get_shown_version());
         if directory.disk != shown_text {
-            let segments = self.weave.list_segments(&directory.base, index);
+            let segments = self
+                .weave
+                .list_segments(&directory.base, index, &directory.disk);
             let has_follower = self.workload.checkout_count > 1 && self.workload.has_baselines;
             let protection = Protection {
                 segments: &segments,
+                earlier_histories: &[],
                 held_text: directory.hold.map(|_| shown_text.as_str()),
                 baselines: &[directory.scanned_commit.as_str()][..usize::from(has_follower)],
                 is_after_restart: directory.has_restarted,

@@ -65,7 +65,7 @@ fn needless_holds_are_rare() {
         (workloads::PAIR, 3.0),
         (workloads::PAIR_WITH_PLUGIN, 1.5),
     ] {
-        let percentage = check_workload(&workload).get_needless_percentage_without_formatter();
+        let percentage = check_workload(&workload).get_needless_percentage();
         assert!(
             percentage <= max_percentage,
             "{}: {percentage}%",
@@ -110,15 +110,15 @@ fn a_stale_buffer_of_repetitive_text_publishes_only_its_new_line() {
             }
             weave.write_text(&mut version, &lines.concat(), 1);
         }
-        let segments = weave.list_segments(&version, 0);
-        let protection = Protection {
-            segments: &segments,
-            ..Protection::default()
-        };
         for buffer in buffers {
             let mut edited = ledger::split_lines(&buffer);
             edited.insert(random.random_range(0..=edited.len()), NEW_LINE.to_owned());
             for saved in [buffer, edited.concat()] {
+                let segments = weave.list_segments(&version, 0, &saved);
+                let protection = Protection {
+                    segments: &segments,
+                    ..Protection::default()
+                };
                 let published_text = partition_hunks(&saved, &protection, &[]).published_text;
                 assert_eq!(
                     published_text.replace(NEW_LINE, ""),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cdg_diff::diff_text;
-use cdg_gate::{Provenance, Segment};
+use cdg_gate::{Provenance, Segment, is_reformatting};
 
 /// The writer of the file's first text.
 pub const IMPORT_WRITER: usize = usize::MAX;
@@ -31,6 +31,8 @@ pub struct Weave {
     characters: Vec<Character>,
     /// The directory that wrote each delta.
     writers: Vec<usize>,
+    /// The version that each delta was written at.
+    ancestors: Vec<Version>,
 }
 
 impl Weave {
@@ -43,6 +45,7 @@ impl Weave {
     pub fn write_text(&mut self, version: &mut Version, new: &str, writer: usize) -> usize {
         let delta = self.writers.len();
         self.writers.push(writer);
+        self.ancestors.push(version.clone());
         let indexes = 0..self.characters.len();
         let indexes =
             Vec::from_iter(indexes.filter(|&index| self.characters[index].is_visible(version)));
@@ -64,10 +67,18 @@ impl Weave {
         delta
     }
 
-    /// Lists the segments of `version` as `directory` sees them.
-    pub fn list_segments(&self, version: &Version, directory: usize) -> Vec<Segment> {
-        let is_received =
-            |delta: &usize| ![directory, IMPORT_WRITER].contains(&self.writers[*delta]);
+    /// Lists the segments of `version` with which the gate compares `saved` in `directory`.
+    pub fn list_segments(&self, version: &Version, directory: usize, saved: &str) -> Vec<Segment> {
+        let mut received = version.clone();
+        received.retain(|delta| ![directory, IMPORT_WRITER].contains(&self.writers[*delta]));
+        if is_reformatting(&self.read_text(version), saved) {
+            received.retain(|delta| {
+                let mut earlier = version.clone();
+                earlier.retain(|other| other != delta && !self.ancestors[*other].contains(delta));
+                is_reformatting(&self.read_text(&earlier), saved)
+            });
+        }
+        let is_received = |delta: &usize| received.contains(delta);
         let convert_flag = |is_received| match is_received {
             true => Provenance::Received,
             false => Provenance::Local,

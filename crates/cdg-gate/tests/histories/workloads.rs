@@ -143,7 +143,7 @@ impl Counts {
     }
 
     /// The model's formatter toggles indentation, so it often reverses another directory's exactly.
-    pub fn get_needless_percentage_without_formatter(&self) -> f64 {
+    fn get_needless_percentage_without_formatter(&self) -> f64 {
         self.get_edit_percentage(self.needless_count - self.formatter_hold_count)
     }
 

@@ -8,7 +8,7 @@ use crate::admission::scan_time::ScanTime;
 use crate::admission::state::{AdmissionState, HiddenLines, SeenFiles};
 use crate::disk::content::FileChange;
 use crate::disk::index::DirectoryRecord;
-use crate::git::GitSnapshot;
+use crate::git::{GitSnapshot, UnscannedCommits};
 
 /// What the admission rule has decided in a scan. It is saved together with the scan.
 #[derive(Default)]
@@ -75,6 +75,7 @@ pub struct DiskState {
     /// `None` in a new database.
     pub(super) old_git: Option<GitSnapshot>,
     pub(super) new_git: GitSnapshot,
+    pub(super) unscanned_commits: Option<UnscannedCommits>,
 }
 
 impl DiskState {

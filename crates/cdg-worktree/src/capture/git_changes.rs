@@ -14,7 +14,7 @@ use crate::disk::split_path;
 use crate::error::Result;
 use crate::git::{
     DETACHED_HEAD, DiskFile, GitBaseline, GitBlob, GitLabels, GitSnapshot, Movement, MovementKind,
-    PathBlobs, Repository, compute_object_id,
+    PathBlobs, Repository, UnscannedCommits, compute_object_id,
 };
 use crate::renames::ProvenMoves;
 
@@ -39,6 +39,9 @@ pub struct GitChange {
     pub matches_commit: bool,
     /// Whether the last movement of `HEAD` is a reset, and there is no new stash.
     pub ends_with_reset: bool,
+    /// The commits that have been created, stashes and their parents included.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    new_commits: Vec<String>,
     /// By path, the lines of edits that git stashed, or committed and replaced, before a scan saw them.
     pub unscanned_edits: BTreeMap<String, Vec<String>>,
     /// Releases up to 0.3.1: the files that only resemble an edit of the same path in the next entry.
@@ -72,6 +75,16 @@ impl GitChange {
                 .filter(|name| *name != DETACHED_HEAD)
                 .map(Into::into),
         }
+    }
+
+    /// Lists the commits that may have the files as they were before this change.
+    pub fn list_source_commits(&self) -> Vec<String> {
+        Vec::from_iter(
+            self.previous_commit
+                .iter()
+                .chain(&self.new_commits)
+                .cloned(),
+        )
     }
 
     /// Returns `false` for a file that an earlier release has spooled by its similarity alone.
@@ -124,6 +137,7 @@ impl Capture {
         Ok(Some(GitBaseline {
             commit: (state.old_git.as_ref().unwrap_or(&state.new_git).head).clone(),
             staged_blobs: (changes.filter_map(|change| blobs.remove_entry(&change.path))).collect(),
+            unscanned_commits: state.unscanned_commits.clone(),
         }))
     }
 
@@ -152,6 +166,19 @@ impl Capture {
         if let Some(labels) = self.label_files(repository, state, &movements, moves)? {
             change.matches_commit = labels.matches_head;
             files = self.take_labelled_files(repository, state, &labels.blobs)?;
+            change.new_commits = labels.new_commits;
+            let has_commit = movements
+                .iter()
+                .any(|movement| movement.kind == MovementKind::Commit);
+            if has_commit && !labels.unlabelled_paths.is_empty() {
+                let commits = movements
+                    .into_iter()
+                    .flat_map(|movement| movement.new_commits);
+                state.unscanned_commits = Some(UnscannedCommits {
+                    commits: commits.chain([change.commit.clone()]).collect(),
+                    paths: labels.unlabelled_paths,
+                });
+            }
         }
         let is_needed = has_new_branch || !files.is_empty() || !change.unscanned_edits.is_empty();
         Ok(is_needed.then_some((change, files)))

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cdg_delta::FileMode;
 use serde::{Deserialize, Serialize};
 
+use super::unmerged_lines::UnscannedCommits;
 use super::{Repository, TreeEntry, split_fields};
 use crate::disk::content::{FileContent, decode_mode, encode_mode};
 use crate::error::Result;
@@ -47,6 +48,9 @@ pub struct GitBaseline {
     pub commit: Option<String>,
     /// The changed paths at which the index differed from `commit`.
     pub staged_blobs: PathBlobs,
+    /// `None` unless `git commit` has run since the previous scan.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unscanned_commits: Option<UnscannedCommits>,
 }
 
 /// A content is `None` if git lacks the path, or no longer has the object.

@@ -8,7 +8,7 @@ use crate::digest::compute_digest;
 use crate::error::Result;
 
 const MAX_REFLOG_ENTRY_COUNT: usize = 200;
-const MAX_RECENT_COMMITS_OPTION: &str = "-n300";
+pub(super) const MAX_RECENT_COMMITS_OPTION: &str = "-n300";
 /// Reflog entries have no ID and can repeat, so a position is the digests of this many.
 const REFLOG_POSITION_LENGTH: usize = 8;
 
@@ -130,9 +130,8 @@ impl Repository {
         excluded_commits: &[String],
         paths: &[&str],
     ) -> Result<HashMap<String, Vec<[String; 2]>>> {
-        let mut changes = HashMap::<_, Vec<_>>::new();
         if paths.is_empty() {
-            return Ok(changes);
+            return Ok(HashMap::new());
         }
         let commits = self.list_recent_commits(&[&["--all"], revisions].concat())?;
         let is_included = |line: &&[u8]| {
@@ -146,6 +145,17 @@ impl Repository {
                 .filter(is_included),
         )
         .concat();
+        self.list_commit_changes(&commits, paths)
+    }
+
+    /// Lists the old and the new object of each change in `commits`, which has one on each line. Empty
+    /// `paths` select all files.
+    pub(super) fn list_commit_changes(
+        &self,
+        commits: &[u8],
+        paths: &[&str],
+    ) -> Result<HashMap<String, Vec<[String; 2]>>> {
+        let mut changes = HashMap::<_, Vec<_>>::new();
         let mut arguments = vec![
             "diff-tree",
             "--stdin",
@@ -161,10 +171,10 @@ impl Repository {
             arguments.extend(paths);
         }
         let selected_paths: HashSet<_> = paths.iter().collect();
-        let output = self.diff_each_commit(&arguments, &commits)?;
+        let output = self.diff_each_commit(&arguments, commits)?;
         for fields in split_fields(&output).chunks_exact(2) {
             if let [Some(description), Some(path)] = fields
-                && selected_paths.contains(path)
+                && (paths.is_empty() || selected_paths.contains(path))
                 && let [_, _, old, new, _] = Vec::from_iter(description.split(' '))[..]
             {
                 changes
@@ -215,6 +225,11 @@ impl Repository {
         let fetched = Vec::from_iter(output.lines().filter_map(|line| line.strip_prefix("tree ")));
         Ok(String::from_iter(fetched.windows(2).map(|pair| pair.join(" ") + "\n")).into_bytes())
     }
+}
+
+/// Returns whether `object` is the ID that a diff shows for an absent file.
+pub(super) fn is_null_object(object: &str) -> bool {
+    object.bytes().all(|digit| digit == b'0')
 }
 
 /// Lists the commit and the subject of each entry of `reflog` after `old`, oldest first. Returns `None`

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::SystemTime;
 
 use super::baseline::GitBlob;
-use super::history::{Movement, MovementKind};
+use super::history::{Movement, MovementKind, is_null_object};
 use super::index_entries::IndexedFile;
 use super::merged_blobs::CommittedBlob;
 use super::{GitSnapshot, PathBlobs, Repository, TreeEntry};
@@ -27,6 +27,10 @@ pub struct GitLabels {
     pub blobs: PathBlobs,
     /// Whether each of `blobs` is that of `HEAD`.
     pub matches_head: bool,
+    /// The commits that have been created, stashes and their parents included.
+    pub new_commits: Vec<String>,
+    /// The inspected files that have no label.
+    pub unlabelled_paths: BTreeSet<String>,
 }
 
 /// What the reflog, the new stashes and the last merge say that git has done.
@@ -158,11 +162,6 @@ fn map_blobs(entries: Vec<TreeEntry>) -> PathBlobs {
         .into_iter()
         .map(|entry| (GitBlob::from_entry(&entry), entry.path));
     blobs.map(|(blob, path)| (path, blob)).collect()
-}
-
-/// Returns whether `object` is the ID that a diff shows for an absent file.
-fn is_null_object(object: &str) -> bool {
-    object.bytes().all(|digit| digit == b'0')
 }
 
 fn find_blob<'a>(blobs: &'a PathBlobs, path: &str) -> Option<Option<&'a GitBlob>> {
@@ -315,9 +314,12 @@ impl Repository {
         let matches_head = current.head.is_some()
             && (blobs.iter())
                 .all(|(path, blob)| blob.as_ref() == find_blob(&head_blobs, path).flatten());
+        let unlabelled_paths = paths.into_iter().filter(|path| !blobs.contains_key(*path));
         Ok(GitLabels {
+            unlabelled_paths: unlabelled_paths.map(str::to_owned).collect(),
             blobs,
             matches_head,
+            new_commits: writes.new_commits.clone(),
         })
     }
 

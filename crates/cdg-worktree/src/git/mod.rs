@@ -14,6 +14,7 @@ mod objects;
 mod scratch;
 mod settings;
 mod snapshot;
+mod unmerged_lines;
 
 use std::fs;
 use std::io::Write;
@@ -29,6 +30,7 @@ pub(crate) use labels::{DiskFile, GitLabels};
 pub(crate) use objects::{TreeEntry, compute_object_id};
 pub(crate) use settings::Settings;
 pub(crate) use snapshot::{DETACHED_HEAD, GitSnapshot};
+pub(crate) use unmerged_lines::{UnmergedLines, UnscannedCommits};
 
 use crate::disk::handle::Metadata;
 use crate::error::{Error, IoContext, Result};

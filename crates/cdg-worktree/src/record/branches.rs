@@ -62,21 +62,39 @@ pub struct Departure {
     pub left_branch: String,
     /// Whether git ran in this directory, rather than in the owner's.
     pub is_local: bool,
+    /// Whether the cause is a change by a clone of this directory, rather than by git.
+    #[serde(default)]
+    pub is_cloned: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum DepartureCause {
+    LocalGit,
+    OwnerGit,
+    Clone,
+}
+
+impl Departure {
+    fn new(left_branch: String, cause: DepartureCause) -> Self {
+        Self {
+            left_branch,
+            is_local: cause == DepartureCause::LocalGit,
+            is_cloned: cause == DepartureCause::Clone,
+        }
+    }
 }
 
 impl fmt::Display for Departure {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (branch, location) = (
-            &self.left_branch,
-            if self.is_local {
-                "here"
-            } else {
-                "in its owner's checkout"
-            },
-        );
+        let branch = &self.left_branch;
+        let cause = match (self.is_cloned, self.is_local) {
+            (true, _) => "a clone of this machine or its disk also writes as this directory",
+            (_, true) => "git changed files here",
+            (_, false) => "git changed files in its owner's checkout",
+        };
         write!(
             formatter,
-            "Left branch {branch}, because git changed files {location} (use `cdg switch {branch}` to return)"
+            "Left branch {branch}, because {cause} (use `cdg switch {branch}` to return)"
         )
     }
 }
@@ -115,7 +133,7 @@ impl BranchState {
     /// Notes that the directory has recorded changes up to `version`.
     pub(super) fn note_change(&mut self, origin: &Origin<'_>, version: &Frontier) {
         match origin {
-            Origin::Git(_) => {
+            Origin::Git(..) => {
                 self.accepted = self
                     .accepted
                     .iter()
@@ -340,13 +358,10 @@ impl Recorder<'_> {
         self.fork_branch(name, &Frontier::default())
     }
 
-    fn leave_branch(&mut self, version: &Frontier, is_local: bool) -> Result<()> {
+    pub(super) fn leave_branch(&mut self, version: &Frontier, cause: DepartureCause) -> Result<()> {
         let left_branch = self.replica.get_branch().to_owned();
         self.fork_branch(&self.format_own_name(&left_branch), version)?;
-        self.state.branches.departure = Some(Departure {
-            left_branch,
-            is_local,
-        });
+        self.state.branches.departure = Some(Departure::new(left_branch, cause));
         Ok(())
     }
 

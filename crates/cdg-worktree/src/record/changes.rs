@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_delta::{BlobId, GitRecord};
-use cdg_graph::{DeltaId, Frontier};
+use cdg_graph::Frontier;
 
 use super::attribution::Attribution;
 use super::branches::{begin_git_change, create_git_cause};
 use super::files::plan_updates;
 use super::holds::{ScanFacts, list_candidates};
 use super::origins::ChangeGroup;
-use super::provenance::{Provenance, RecordedDeltas};
+use super::provenance::{DeltaLists, ProtectedOrigins, Provenance};
 use super::state::add_tips;
 use super::{Cause, FileUpdate, Recorder, list_suffixed_paths, write_updates};
 use crate::capture::index_editor::IndexEditor;
@@ -22,7 +22,8 @@ use crate::renames::ProvenMoves;
 
 /// What explains the files of one spool entry.
 pub(super) enum Origin<'a> {
-    Git(&'a GitRecord),
+    /// With the commits in which git may have kept the files that it has replaced.
+    Git(&'a GitRecord, &'a [String]),
     Disk(&'a DiskChanges<'a>),
 }
 
@@ -50,7 +51,7 @@ impl Origin<'_> {
     fn get_moves(&self) -> &ProvenMoves {
         match self {
             // Git replaces files, and moves none.
-            Self::Git(_) => const { &ProvenMoves::new() },
+            Self::Git(..) => const { &ProvenMoves::new() },
             Self::Disk(disk) => &disk.moves,
         }
     }
@@ -59,7 +60,7 @@ impl Origin<'_> {
         ChangeGroup {
             base,
             time_ms,
-            is_checkout: matches!(self, Self::Git(_)),
+            is_checkout: matches!(self, Self::Git(..)),
         }
     }
 }
@@ -82,7 +83,7 @@ impl Recorder<'_> {
     ) -> Result<()> {
         self.adopt_accepted_holds()?;
         // Before the grouping, because the two halves of a move can have different bases.
-        let is_git = matches!(origin, Origin::Git(_));
+        let is_git = matches!(origin, Origin::Git(..));
         let changes = self.mask_quarantined_text(changes, origin.get_moves(), is_git)?;
         let mut groups: BTreeMap<Option<Frontier>, Vec<FileChange>> = BTreeMap::new();
         for change in changes {
@@ -124,7 +125,7 @@ impl Recorder<'_> {
                 && redaction_count == self.state.redaction_count;
             let (old_blobs, is_git) = match origin {
                 Origin::Disk(disk) => (&disk.old_blobs, false),
-                Origin::Git(_) => (&BTreeMap::new(), true),
+                Origin::Git(..) => (&BTreeMap::new(), true),
             };
             masked = Some(self.mask_redacted_text(
                 shown,
@@ -150,7 +151,7 @@ impl Recorder<'_> {
                 assign_causes(&mut updates);
                 self.assign_overlaid_causes(&mut updates, assign_causes)?;
             }
-            Origin::Git(_) => self.assign_unscanned_causes(&mut updates)?,
+            Origin::Git(..) => self.assign_unscanned_causes(&mut updates)?,
         }
         Ok(updates)
     }
@@ -175,11 +176,17 @@ impl Recorder<'_> {
             return Ok(());
         }
         let candidates = list_candidates(self.replica.get_document(), [&base, &shown], updates)?;
-        let git_facts = ScanFacts::default();
+        let git_facts;
         let facts = match origin {
             // Nobody else follows a branch that was created for this change.
-            Origin::Git(_) if self.has_created_branch => None,
-            Origin::Git(_) => Some(&git_facts),
+            Origin::Git(..) if self.has_created_branch => None,
+            Origin::Git(_, source_commits) => {
+                git_facts = ScanFacts {
+                    source_commits,
+                    ..ScanFacts::default()
+                };
+                Some(&git_facts)
+            }
             Origin::Disk(disk) => Some(&disk.facts),
         };
         let mut split = self.split_candidates(&base, candidates, facts)?;
@@ -207,7 +214,7 @@ impl Recorder<'_> {
             (version, git_cause) =
                 self.publish_updates(kind, &group, changes, split.published, origin)?;
         }
-        if let Origin::Git(record) = origin {
+        if let Origin::Git(record, _) = origin {
             let cause = git_cause.unwrap_or_else(|| create_git_cause(record));
             let updates = split.holds.iter_mut().flat_map(|hold| &mut hold.updates);
             updates.for_each(|update| update.cause = Some(cause.clone()));
@@ -236,22 +243,22 @@ impl Recorder<'_> {
         let paths = BTreeSet::from_iter(paths.map(str::to_owned));
         let suffixed_paths =
             list_suffixed_paths(self.replica.get_document(), group.base, &updates)?;
-        let received_origins = self.list_received_origins(group.base, &updates)?;
+        let origins = self.list_protected_origins(group.base, &updates)?;
         let time_ms = match origin {
             Origin::Disk(disk) => disk.attribution.write_time_ms.unwrap_or(group.time_ms),
-            Origin::Git(_) => group.time_ms,
+            Origin::Git(..) => group.time_ms,
         };
         let (layout, mut state) = (self.capture.get_layout(), self.state.clone());
-        let recorded = RecordedDeltas::new(self.replica.get_store(), layout, &state);
+        let recorded = DeltaLists::new(self.replica.get_store(), layout, &state);
         let mut git_cause = None;
         let (refusals, version) =
             (self.replica).write_batch_at(Some(group.base), time_ms, |transaction, batch| {
-                if let Origin::Git(record) = origin {
+                if let Origin::Git(record, _) = origin {
                     git_cause = Some(begin_git_change(transaction, record)?);
                     (updates.iter_mut()).for_each(|update| update.cause = git_cause.clone());
                 }
                 let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
-                recorded.add_writes(transaction, &received_origins, batch)?;
+                recorded.add_recorded_writes(transaction, &origins, batch)?;
                 let version = transaction.get_version();
                 state.branches.note_change(origin, version);
                 match kind {
@@ -271,30 +278,30 @@ impl Recorder<'_> {
         Ok((version, git_cause))
     }
 
-    /// Lists the received deltas whose text `updates` move or restore. That text stays protected.
-    pub(super) fn list_received_origins(
+    /// Lists the requested and received deltas whose text `updates` move or restore. That text stays protected.
+    pub(super) fn list_protected_origins(
         &mut self,
         base: &Frontier,
         updates: &[FileUpdate],
-    ) -> Result<BTreeSet<DeltaId>> {
+    ) -> Result<ProtectedOrigins> {
         let hunks = updates.iter().filter_map(|update| update.hunks.as_ref());
         let origins = hunks.flatten().filter_map(|hunk| hunk.origin.as_ref());
         let origins = origins.filter(|origin| origin.thread.is_none());
         let deltas = BTreeSet::from_iter(origins.map(|origin| origin.character.delta));
-        let mut received = BTreeSet::new();
+        let mut protected = ProtectedOrigins::new();
         if !deltas.is_empty() {
             let (layout, document) = (self.capture.get_layout(), self.replica.get_document());
             let mut provenance = Provenance::load(document, layout, &self.state, base)?;
             for delta in deltas {
                 // Git may bring text from a branch that no checkout has written here.
                 if document.contains_version(base, &[delta])?
-                    && provenance.is_received(Some(delta))?
+                    && let Some(is_requested) = provenance.classify_origin(delta)?
                 {
-                    received.insert(delta);
+                    protected.insert(delta, is_requested);
                 }
             }
         }
-        Ok(received)
+        Ok(protected)
     }
 
     /// Removes refused files from the index, so that no checkout takes them for recorded.

@@ -4,6 +4,7 @@
 //! atomic, so its first recording holds each deletion. It also holds the changes that predate the
 //! copy, which the original may record too.
 
+mod clones;
 mod pruning;
 
 use std::collections::{BTreeMap, HashSet};
@@ -17,6 +18,7 @@ use cdg_delta::Operation;
 use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
+use super::branches::DepartureCause;
 use super::checkout_rules::is_initially_forced;
 use super::holds::Reason;
 use super::location::Location;
@@ -170,17 +172,21 @@ impl Recorder<'_> {
         self.migrate_filtered_files()?;
         self.correct_migrated_ownership()?;
         let (checkpoint, is_copy) = (self.load_checkpoint()?, self.is_copy()?);
+        let has_clone = !is_copy && self.has_clone()?;
         if self.state.branches.current.is_none() {
             self.restore_branch(checkpoint.as_ref())?;
         } else if !is_copy
+            && !has_clone
             && !self.reset_restored_fork(checkpoint.as_ref())?
             && checkpoint
                 .as_ref()
                 .is_some_and(|checkpoint| checkpoint.has_index)
         {
-            return Ok(());
+            return self.tag_actors();
         }
-        if let Some(checkpoint) = checkpoint.filter(|_| is_copy) {
+        if is_copy || has_clone {
+            self.state.actor_tag = None;
+            self.replica.set_actor_tag(None);
             self.state.branches.owned.clear();
             self.state.is_source_name_shared = true;
             self.state.directory_id = Some(generate_id());
@@ -189,6 +195,11 @@ impl Recorder<'_> {
             // entry that predates the copy, and must be held again.
             let holds = std::mem::take(&mut self.state.holds);
             (self.state.inherited_hold_paths).extend(holds.into_iter().flat_map(|hold| hold.paths));
+        }
+        if has_clone && !self.state.branches.is_deferred() {
+            self.leave_branch(&Frontier::default(), DepartureCause::Clone)?;
+        }
+        if let Some(checkpoint) = checkpoint.filter(|_| is_copy) {
             // A store that was only replaced has no original directory.
             let identity = identify_directory(self.capture.get_layout().get_thread_directory())?;
             let creation_time = identity
@@ -203,6 +214,7 @@ impl Recorder<'_> {
         let paths = self.list_outdated_paths(&head)?;
         self.update_state(|state| state.unverified_paths = paths)?;
         self.rebuild_index()?;
+        self.tag_actors()?;
         self.save_checkpoint(true)
     }
 

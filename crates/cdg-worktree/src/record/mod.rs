@@ -20,6 +20,7 @@ mod duplicates;
 mod files;
 mod holds;
 mod identity;
+mod inheritance;
 mod journal;
 mod location;
 mod markers;
@@ -54,6 +55,7 @@ pub use holds::ACCEPTED_BRANCH_PREFIX;
 pub use identity::find_start_version;
 pub use journal::BatchFilter;
 pub use overlays::Overlays;
+pub use provenance::DeltaLists;
 pub use sessions::PendingInputs;
 pub use stashes::is_stash_branch;
 pub use untracked_files::read_untracked_content;
@@ -66,7 +68,6 @@ use crate::layout::LockKind;
 use crate::origins::OriginSources;
 use changes::{BaseKind, DiskChanges, Origin};
 use holds::ScanFacts;
-use provenance::RecordedDeltas;
 use state::RecorderState;
 
 /// How long a spool entry may wait for information that would improve its link.
@@ -242,6 +243,7 @@ impl<'a> Recorder<'a> {
                 let facts = ScanFacts {
                     proven_paths: paths.filter(is_proven).cloned().collect(),
                     git_baseline: git_baseline.as_ref(),
+                    source_commits: &[],
                     is_after_restart: *is_after_restart
                         || self.is_after_copy(entry.time_ms)
                         || !refilled_paths.is_empty(),
@@ -285,14 +287,14 @@ impl<'a> Recorder<'a> {
     ) -> Result<T> {
         let layout = self.capture.get_layout();
         let mut state = self.state.clone();
-        let recorded = RecordedDeltas::new(self.replica.get_store(), layout, &state);
+        let recorded = DeltaLists::new(self.replica.get_store(), layout, &state);
         let (value, _) = self.replica.write_batch_at(
             Some(&self.state.base),
             time_ms,
             |transaction, batch| {
                 let value = build(transaction, &mut state)?;
                 // Without its messages, the list of an actor's deltas would have a range for each edit.
-                recorded.add_writes(transaction, &BTreeSet::new(), batch)?;
+                recorded.add_recorded_writes(transaction, &Default::default(), batch)?;
                 state.base = transaction.get_version().clone();
                 state.add_to_batch(layout, batch);
                 Ok::<_, crate::Error>(value)

@@ -192,7 +192,7 @@ impl Recorder<'_> {
         }
         // The state is saved with the change.
         (changes.iter()).for_each(|change| self.state.overlays.remove_path(&change.path));
-        self.record_changes(changes, &Origin::Git(&record), time_ms)?;
+        self.record_changes(changes, &Origin::Git(&record, &[]), time_ms)?;
         self.update_state(|_| {})
     }
 

@@ -1,11 +1,13 @@
 //! Which deltas a directory has received.
 //!
-//! A delta is *local* if the directory recorded it from its disk, or started from a version that
-//! has it. Every other delta of its base is *received*: a checkout wrote it over the files. That
-//! includes the results of this directory's own merges and restores.
+//! | A delta of its base is | If | It is protected against |
+//! | --- | --- | --- |
+//! | local | the directory recorded it from its disk, or started from a version that has it | nothing |
+//! | requested | the directory's own command, such as a merge, wrote it over the files | what may be a stale save |
+//! | received | any other checkout wrote it | every change without a proof |
 //!
-//! The store's metadata lists the recorded deltas by actor, and commits with them. If that list is
-//! lost, more changes are held, and none is lost.
+//! The store's metadata lists the recorded and the requested deltas by actor. If those lists are lost,
+//! more changes are held, and none is lost.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,13 +29,23 @@ use crate::layout::Layout;
 /// Ascending ranges of sequence numbers that do not touch.
 type Sequences = Vec<Range<u32>>;
 
-/// The deltas that one directory has recorded from its disk.
-pub(super) struct RecordedDeltas {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ListKind {
+    Recorded,
+    Requested,
+}
+
+/// The deltas that are not local, and in which moved or restored text originates, each with whether it
+/// is requested.
+pub type ProtectedOrigins = BTreeMap<DeltaId, bool>;
+
+/// The deltas that one directory has recorded from its disk, and those that it has requested.
+pub struct DeltaLists {
     store: Store,
     directory: String,
 }
 
-impl RecordedDeltas {
+impl DeltaLists {
     pub fn new(store: &Store, layout: &Layout, state: &RecorderState) -> Self {
         Self {
             store: store.clone(),
@@ -41,77 +53,135 @@ impl RecordedDeltas {
         }
     }
 
-    fn format_key(&self, actor: ActorId) -> String {
-        format!("{}{:016x}", self.format_prefix(), actor.0)
+    fn format_key(&self, kind: ListKind, actor: ActorId) -> String {
+        format!("{}{:016x}", self.format_prefix(kind), actor.0)
     }
 
-    fn format_prefix(&self) -> String {
-        format!("recorded/{}/", self.directory)
+    fn format_prefix(&self, kind: ListKind) -> String {
+        match kind {
+            ListKind::Recorded => format!("recorded/{}/", self.directory),
+            ListKind::Requested => format!("requested/{}/", self.directory),
+        }
     }
 
-    /// Lists the keys and values of the store's metadata that hold the list.
+    /// Lists the keys and values of the store's metadata that hold the lists.
     pub fn list_entries(&self) -> Result<Vec<(String, Vec<u8>)>> {
-        Ok(self.store.list_metadata(&self.format_prefix())?)
+        let mut entries = Vec::new();
+        for kind in [ListKind::Recorded, ListKind::Requested] {
+            entries.extend(self.store.list_metadata(&self.format_prefix(kind))?);
+        }
+        Ok(entries)
     }
 
-    fn load_sequences(&self, actor: ActorId) -> Result<Sequences> {
-        let key = self.format_key(actor);
+    fn load_sequences(&self, kind: ListKind, actor: ActorId) -> Result<Sequences> {
+        let key = self.format_key(kind, actor);
         let bytes = self.store.get_metadata(&key)?;
         bytes.map_or(Ok(Vec::new()), |bytes| decode_json(&bytes, key))
     }
 
-    /// Makes the deltas of `actor` in the ranges `removed` received, when `batch` commits.
+    /// Removes the deltas of `actor` in `removed` from the recorded ones, when `batch` commits.
     fn remove_sequences(
         &self,
         actor: ActorId,
-        removed: &[Range<u32>],
+        removed: Range<u32>,
         batch: &mut Batch,
     ) -> Result<()> {
-        let old = self.load_sequences(actor)?;
-        let new = removed
-            .iter()
-            .fold(old.clone(), |sequences, Range { start, end }| {
-                let parts = (sequences.into_iter()).flat_map(|range| {
-                    [
-                        range.start..range.end.min(*start),
-                        range.start.max(*end)..range.end,
-                    ]
-                });
-                parts.filter(|range| !range.is_empty()).collect()
-            });
+        let old = self.load_sequences(ListKind::Recorded, actor)?;
+        let parts = old.iter().flat_map(|range| {
+            [
+                range.start..range.end.min(removed.start),
+                range.start.max(removed.end)..range.end,
+            ]
+        });
+        let new = Vec::from_iter(parts.filter(|range| !range.is_empty()));
         if new != old {
-            (batch.metadata).push((self.format_key(actor), Some(encode_json(&new))));
+            let key = self.format_key(ListKind::Recorded, actor);
+            batch.metadata.push((key, Some(encode_json(&new))));
+        }
+        Ok(())
+    }
+
+    fn add_ranges(
+        &self,
+        ranges: impl Iterator<Item = (ListKind, ActorId, Range<u32>)>,
+        batch: &mut Batch,
+    ) -> Result<()> {
+        let mut lists = BTreeMap::<_, Vec<_>>::new();
+        ranges.for_each(|(kind, actor, range)| lists.entry((kind, actor)).or_default().push(range));
+        for ((kind, actor), mut sequences) in lists {
+            sequences.append(&mut self.load_sequences(kind, actor)?);
+            sequences.sort_by_key(|range| range.start);
+            sequences.dedup_by(|next, last| {
+                let is_joined = next.start <= last.end;
+                if is_joined {
+                    last.end = last.end.max(next.end);
+                }
+                is_joined
+            });
+            (batch.metadata).push((self.format_key(kind, actor), Some(encode_json(&sequences))));
         }
         Ok(())
     }
 
     /// Adds the writes of `transaction`, which `batch` must commit with. Text that originates in one
-    /// of `received_origins` is left out, so that it stays protected where it was moved to.
-    pub fn add_writes(
+    /// of `origins` keeps the protection of that delta where it was moved to.
+    pub fn add_recorded_writes(
         &self,
         transaction: &Transaction<'_>,
-        received_origins: &BTreeSet<DeltaId>,
+        origins: &ProtectedOrigins,
         batch: &mut Batch,
     ) -> Result<()> {
-        let runs = transaction.get_runs();
-        for runs in runs.chunk_by(|left, right| left.header.id.actor == right.header.id.actor) {
-            let actor = runs[0].header.id.actor;
-            let mut sequences = self.load_sequences(actor)?;
-            for Run { header, .. } in runs {
-                let origin = (header.attribution.as_ref()).and_then(|found| found.origin.as_ref());
-                if origin.is_some_and(|origin| received_origins.contains(&origin.character.delta)) {
-                    continue;
-                }
-                let range = header.id.sequence..header.get_end_sequence();
-                match sequences.last_mut() {
-                    Some(last) if last.end == range.start => last.end = range.end,
-                    _ => sequences.push(range),
-                }
-            }
-            (batch.metadata).push((self.format_key(actor), Some(encode_json(&sequences))));
-        }
+        let ranges = (transaction.get_runs().iter()).filter_map(|Run { header, .. }| {
+            let origin = (header.attribution.as_ref()).and_then(|found| found.origin.as_ref());
+            let kind = match origin.and_then(|origin| origins.get(&origin.character.delta)) {
+                None => ListKind::Recorded,
+                Some(true) => ListKind::Requested,
+                Some(false) => return None,
+            };
+            let sequences = header.id.sequence..header.get_end_sequence();
+            Some((kind, header.id.actor, sequences))
+        });
+        self.add_ranges(ranges, batch)
+    }
+
+    /// Makes the writes of `transaction` requested, when `batch` commits with them.
+    pub fn add_requested_writes(
+        &self,
+        transaction: &Transaction<'_>,
+        batch: &mut Batch,
+    ) -> Result<()> {
+        let ranges = transaction.get_runs().iter().map(|Run { header, .. }| {
+            let sequences = header.id.sequence..header.get_end_sequence();
+            (ListKind::Requested, header.id.actor, sequences)
+        });
+        self.add_ranges(ranges, batch)
+    }
+
+    /// Makes the deltas requested that the merge which ends at `merged` adds to `head`.
+    pub fn add_merged_deltas(
+        &self,
+        document: &mut Document,
+        [head, merged]: [&Frontier; 2],
+    ) -> Result<()> {
+        let ranges = list_missing_ranges(document, head, merged)?.into_iter();
+        let ranges = ranges.map(|(actor, range)| (ListKind::Requested, actor, range));
+        let mut batch = Batch::default();
+        self.add_ranges(ranges, &mut batch)?;
+        self.store.commit_unsynced(batch)?;
         Ok(())
     }
+}
+
+/// Lists the deltas of `target` that `base` lacks.
+fn list_missing_ranges(
+    document: &mut Document,
+    base: &Frontier,
+    target: &Frontier,
+) -> Result<Vec<(ActorId, Range<u32>)>> {
+    let base_counts = document.count_actor_deltas(base)?;
+    let ranges = (document.count_actor_deltas(target)?.into_iter())
+        .map(|(actor, end)| (actor, base_counts.get(&actor).copied().unwrap_or(0)..end));
+    Ok(ranges.filter(|(_, range)| !range.is_empty()).collect())
 }
 
 /// The deltas that have changed each path since the thread's import, with their actors.
@@ -137,8 +207,8 @@ impl Recorder<'_> {
         Ok(paths)
     }
 
-    /// Lists the paths at which the directory's base has a received change.
-    pub fn list_received_paths(&mut self) -> Result<BTreeSet<Arc<str>>> {
+    /// Lists the paths at which the directory's base has a requested or received change.
+    pub(super) fn list_received_paths(&mut self) -> Result<BTreeSet<Arc<str>>> {
         let path_writes = self.list_path_writes()?;
         let (document, layout) = (self.replica.get_document(), self.capture.get_layout());
         let mut provenance = Provenance::load(document, layout, &self.state, &self.state.base)?;
@@ -154,39 +224,14 @@ impl Recorder<'_> {
         Ok(paths)
     }
 
-    /// Makes all changes at `paths` received. A new thread records the uncommitted work of the previous
-    /// one again, and a buffer may still predate the part of it that was received.
-    pub fn protect_paths(&mut self, paths: &BTreeSet<Arc<str>>) -> Result<()> {
-        let mut removed = BTreeMap::<ActorId, Sequences>::new();
-        for (_, writes) in
-            (self.list_path_writes()?.into_iter()).filter(|(path, _)| paths.contains(path))
-        {
-            for (actor, sequences) in writes {
-                removed.entry(actor).or_default().push(sequences);
-            }
-        }
-        let (store, mut batch) = (self.replica.get_store(), Batch::default());
-        let recorded = RecordedDeltas::new(store, self.capture.get_layout(), &self.state);
-        for (actor, sequences) in removed {
-            recorded.remove_sequences(actor, &sequences, &mut batch)?;
-        }
-        store.commit(batch)?;
-        Ok(())
-    }
-
     /// Makes the deltas of `target` that the directory's base lacks received, even if it has recorded
     /// them: a switch writes them over files that an editor may have read.
     pub(super) fn receive_missing_deltas(&mut self, target: &Frontier) -> Result<()> {
         let store = self.replica.get_store().clone();
-        let recorded = RecordedDeltas::new(&store, self.capture.get_layout(), &self.state);
+        let lists = DeltaLists::new(&store, self.capture.get_layout(), &self.state);
         let (document, mut batch) = (self.replica.get_document(), Batch::default());
-        let base_counts = document.count_actor_deltas(&self.state.base)?;
-        for (actor, end) in document.count_actor_deltas(target)? {
-            let start = base_counts.get(&actor).copied().unwrap_or(0);
-            if start >= end {
-                continue;
-            }
-            recorded.remove_sequences(actor, &[Range { start, end }], &mut batch)?;
+        for (actor, sequences) in list_missing_ranges(document, &self.state.base, target)? {
+            lists.remove_sequences(actor, sequences, &mut batch)?;
         }
         self.state.start_version =
             document.intersect_versions(&self.state.start_version, &self.state.base)?;
@@ -197,10 +242,13 @@ impl Recorder<'_> {
 
 /// Classifies the deltas of one directory's base.
 pub(super) struct Provenance {
-    recorded: RecordedDeltas,
+    /// Whether a requested delta counts as received. Otherwise it counts as local.
+    pub protects_requested: bool,
+    lists: DeltaLists,
     start_counts: FxHashMap<ActorId, u32>,
     imports: Vec<DeltaId>,
-    sequences: FxHashMap<ActorId, Sequences>,
+    /// The recorded and the requested ones.
+    sequences: FxHashMap<ActorId, [Sequences; 2]>,
 }
 
 impl Provenance {
@@ -212,7 +260,8 @@ impl Provenance {
     ) -> Result<Self> {
         let imports = document.list_imports(base)?.into_iter();
         Ok(Self {
-            recorded: RecordedDeltas::new(document.get_source(), layout, state),
+            protects_requested: true,
+            lists: DeltaLists::new(document.get_source(), layout, state),
             start_counts: document.count_actor_deltas(&state.start_version)?,
             imports: imports.map(|(delta, _)| delta).collect(),
             sequences: FxHashMap::default(),
@@ -222,7 +271,10 @@ impl Provenance {
     /// Returns whether any of the deltas of `actor` with `sequences` is received.
     fn has_received_delta(&mut self, actor: ActorId, sequences: Range<u32>) -> Result<bool> {
         if let Entry::Vacant(entry) = self.sequences.entry(actor) {
-            entry.insert(self.recorded.load_sequences(actor)?);
+            entry.insert([
+                self.lists.load_sequences(ListKind::Recorded, actor)?,
+                self.lists.load_sequences(ListKind::Requested, actor)?,
+            ]);
         }
         Ok(!self.is_local(actor, sequences))
     }
@@ -243,6 +295,20 @@ impl Provenance {
         Ok(has_received)
     }
 
+    /// Returns whether a received change has created the file of `writes`, edited its text or set its blob.
+    pub fn has_received_content(&mut self, writes: &FileWrites) -> Result<bool> {
+        Ok(self.has_received_splice(writes)?
+            || self.is_received(writes.creation)?
+            || self.is_received(writes.blob)?)
+    }
+
+    /// Returns `None` for a local delta, and otherwise whether `delta` is requested.
+    pub fn classify_origin(&mut self, delta: DeltaId) -> Result<Option<bool>> {
+        let is_received = self.is_received(Some(delta))?;
+        let sequences = delta.sequence..delta.sequence + 1;
+        Ok(is_received.then(|| self.is_listed(ListKind::Requested, delta.actor, sequences)))
+    }
+
     /// Returns whether `delta`, which inserted or deleted text, is received.
     pub fn is_received_splice(&self, delta: DeltaId) -> bool {
         !self.imports.contains(&delta)
@@ -252,10 +318,16 @@ impl Provenance {
     fn is_local(&self, actor: ActorId, sequences: Range<u32>) -> bool {
         let start = (self.start_counts.get(&actor))
             .map_or(sequences.start, |count| sequences.start.max(*count));
-        let recorded = self.sequences.get(&actor).map_or(&[][..], Vec::as_slice);
-        let index = recorded.partition_point(|range| range.end <= start);
-        start >= sequences.end
-            || (recorded.get(index))
-                .is_some_and(|range| range.start <= start && sequences.end <= range.end)
+        let sequences = start..sequences.end;
+        sequences.is_empty()
+            || self.is_listed(ListKind::Recorded, actor, sequences.clone())
+            || (!self.protects_requested && self.is_listed(ListKind::Requested, actor, sequences))
+    }
+
+    fn is_listed(&self, kind: ListKind, actor: ActorId, sequences: Range<u32>) -> bool {
+        let listed = (self.sequences.get(&actor)).map_or(&[][..], |lists| &lists[kind as usize]);
+        let index = listed.partition_point(|range| range.end <= sequences.start);
+        (listed.get(index))
+            .is_some_and(|range| range.start <= sequences.start && sequences.end <= range.end)
     }
 }

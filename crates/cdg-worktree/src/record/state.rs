@@ -26,11 +26,14 @@ pub struct RecorderState {
     pub path_bases: BTreeMap<String, Frontier>,
     /// The version from which cdg created the directory. No buffer predates it, so it is not received.
     pub start_version: Frontier,
+    pub inheritance: Inheritance,
     /// The number of `holds` that are in the log beside this state, and not yet in the state itself.
     #[serde(skip)]
     logged_hold_count: usize,
     /// Identifies the directory in its holds and its recorded deltas. `None` stands for the layout's ID.
     pub directory_id: Option<String>,
+    /// Marks the actors with which the directory writes.
+    pub actor_tag: Option<u64>,
     /// The directory's holds that were open at its last checkout.
     pub holds: Vec<ShownHold>,
     /// The files that differ between a nested git worktree and its base.
@@ -65,6 +68,17 @@ pub struct RecorderState {
     pub recorded_nonce: Option<i64>,
     #[serde(flatten)]
     pub sessions: Sessions,
+}
+
+/// Whether the changes that the directory has received in earlier threads are protected.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub enum Inheritance {
+    #[default]
+    None,
+    /// The files with which the directory has entered this thread are not recorded yet.
+    Pending,
+    /// This version has those files.
+    Active(Frontier),
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

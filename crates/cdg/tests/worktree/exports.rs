@@ -153,7 +153,6 @@ fn deleting_the_work_of_an_exported_fork_is_exported() {
     checkout.run_cdg("merge first");
     checkout.run_cdg("merge second");
     record_script(&checkout, "rm first.txt");
-    checkout.run_cdg("resolve first.txt");
     assert_eq!(
         export_changes(&checkout),
         "0\t1\tfirst.txt\n delete mode 100644 first.txt\n"

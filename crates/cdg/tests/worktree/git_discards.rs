@@ -314,11 +314,21 @@ fn a_new_blob_that_is_committed_before_a_scan_is_shared_like_its_edit() {
         // These have the size of a merge of `origin/side`.
         "sed -i 14s/$/edit/ list.txt; git commit -qam x",
         "sed -i 15s/$/side/ list.txt; git commit -qam x",
+        // Git writes into no file.
+        "printf 'zero\\nfirst\\ntopic\\n' > notes.txt; git commit -qam x",
+    ];
+    check_commands(GUEST_COMMITS, &cases.map(|command| (command, Shared)));
+}
+
+#[test]
+fn a_committed_change_that_shares_a_line_with_an_unmerged_commit_is_held_like_its_edit() {
+    let cases = [
+        "git merge -q --squash origin/removal; git branch -qrD origin/removal; git commit -qm x",
         "git branch -qrD origin/removal; git rm -q notes.txt; git commit -qm x",
         "git checkout -q origin/topic -- notes.txt; sed -i '1i zero' notes.txt; git commit -qam x",
         "printf 'zero\\nfirst\\ntopic\\n' > saving; mv saving notes.txt; git commit -qam x",
     ];
-    check_commands(GUEST_COMMITS, &cases.map(|command| (command, Shared)));
+    check_commands(GUEST_COMMITS, &cases.map(|command| (command, Hold(""))));
 }
 
 #[test]

@@ -1,7 +1,5 @@
 //! The life cycle of holds: how they start, change and end.
 
-use std::fs;
-
 use serde_json::Value;
 
 use crate::fixture::{BINARY, Checkout, THREAD};
@@ -395,6 +393,18 @@ fn own_published_work_is_protected_only_while_another_directory_follows() {
 }
 
 #[test]
+fn a_discard_of_published_work_is_held_although_its_file_is_then_renamed() {
+    let (_cluster, owner) = start_host();
+    owner.run_cdg("sync");
+    let guest = owner.clone_thread("guest");
+    owner.run_steps("cdg sync; echo '# end' >> tax.py; cdg sync");
+    owner.run_steps("git diff tax.py | git apply -R; mv tax.py moved.py");
+    sync_checkouts([&owner, &guest]);
+    assert!(guest.read_file("moved.py").ends_with("# end\n"));
+    assert_hold(&owner, &guest, true);
+}
+
+#[test]
 fn a_directory_does_not_receive_the_version_that_it_was_created_from() {
     let (_cluster, owner) = start_host();
     owner.run_steps("echo first > list; cdg sync");
@@ -418,11 +428,12 @@ fn a_checkout_that_joins_protects_all_that_it_receives() {
 fn recording_that_is_killed_among_many_holds_opens_each_once() {
     const FILE_COUNT: usize = 300;
     let checkout = Checkout::create_thread();
-    let script = format!("mkdir files; for i in $(seq {FILE_COUNT}); do echo $i > files/$i; done");
+    let script =
+        format!("mkdir -p files; for i in $(seq {FILE_COUNT}); do echo $i > files/$i; done");
     checkout.create_fork("fork").run_shell(&script);
     checkout.run_cdg("merge fork");
     let mut replica = checkout.open_replica();
-    fs::remove_dir_all(checkout.root.join("files")).unwrap();
+    checkout.run_shell("sed -i s/./edit/ files/*");
     let mut count_branches = || replica.read().unwrap().list_branches().len();
     let initial_count = count_branches();
     for branch_count in [10, 100] {

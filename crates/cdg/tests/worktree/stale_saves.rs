@@ -236,7 +236,7 @@ fn a_merged_change_is_kept_whatever_git_has_done_around_the_save() {
         "save ../list; mv ../list list; git add list",
         "save ../list; mv ../list list; git commit -qam work",
         "git restore list; edit s/^2$/typed/",
-        "git stash -q; sed -i s/^2$/typed/ list; git add list",
+        "save; git stash -q",
         "git reset -q --hard; sed -i s/^2$/typed/ list; git commit -qam work",
     ] {
         assert_held_word(&format!("cdg merge fork; {steps}"), "list", "merged_line");
@@ -244,8 +244,12 @@ fn a_merged_change_is_kept_whatever_git_has_done_around_the_save() {
 }
 
 #[test]
-fn a_stale_save_keeps_an_uncommitted_merged_change_in_later_threads() {
+fn a_stale_save_keeps_a_merged_change_in_later_threads() {
     for steps in [
+        "git commit -qam work; cdg init --thread shop/second",
+        "git commit -qam work; cdg init --thread shop/second; edit 5d; git commit -qam more; cdg init --thread shop/third",
+        "git commit -qam work; thread=$(cdg status --json | grep -o 'shop/[a-z-]*' | head -1)
+         cdg init --thread shop/second; cdg init --thread $thread; cdg init --thread shop/second",
         "cdg init --thread shop/second",
         "cdg init --thread shop/second; edit 5d; cdg init --thread shop/third",
     ] {
@@ -254,6 +258,118 @@ fn a_stale_save_keeps_an_uncommitted_merged_change_in_later_threads() {
             "list",
             "merged_line",
         );
+    }
+}
+
+#[test]
+fn a_merged_change_of_an_earlier_thread_follows_the_renames_of_its_file() {
+    let [commit, init] = [
+        "git add -A; git commit -qm work",
+        "cdg init --thread shop/second",
+    ];
+    for steps in [
+        format!("mv list moved; {init}"),
+        format!("{commit}; {init}; mv list moved; cdg status"),
+        format!("{commit}; {init}; mv list moved; {commit}; cdg init --thread shop/third"),
+    ] {
+        let steps = format!("cdg merge fork; {steps}; save moved");
+        assert_held_word(&steps, "moved", "merged_line");
+    }
+}
+
+#[test]
+fn a_stale_save_of_a_whole_file_is_held_in_the_next_thread() {
+    for (merged, saved) in [
+        ("rm list", "save"),
+        ("sed -i /merged_line/d list; sed -i 9d list", "save"),
+        (r"printf '\377new' > list", r"printf '\377old' > list"),
+    ] {
+        let checkout = run_beside_fork(&format!(
+            "(cd ../fork; {merged}); cdg merge fork; git commit -qam work
+             cdg init --thread shop/next; {saved}"
+        ));
+        assert_eq!(checkout.list_held_paths(), ["list"], "{merged}");
+    }
+}
+
+#[test]
+fn an_unreadable_earlier_thread_holds_an_edit_and_a_deleted_one_protects_nothing() {
+    for (command, expected) in [
+        ("sed -i '1s/^..../bad!/' $store/*.log", &["list"][..]),
+        ("rm -r $store", &[]),
+    ] {
+        let checkout = run_beside_fork("cdg merge fork; git commit -qam work");
+        let store = checkout.run_json("status")["store"].clone();
+        checkout.run_steps(&format!(
+            "cdg init --thread shop/next; store={store}; {command}; sed -i /merged/d list"
+        ));
+        assert_eq!(checkout.list_held_paths(), expected, "{command}");
+    }
+}
+
+#[test]
+fn a_merged_change_is_removed_without_a_hold_by_what_cannot_be_a_lossy_save() {
+    for thread_step in [":", "cdg init --thread shop/next"] {
+        for steps in [
+            "rm list",
+            "git stash -q",
+            "sed -i s/^2$/typed/ list; git stash -q",
+            "git stash -q; sed -i s/^2$/typed/ list; git add list",
+            "git stash -q; cdg status; git stash pop -q; cdg status; git stash -q",
+            "git commit -qam work; cdg status; git restore --source HEAD~ list",
+            "git commit -qam work; git reset -q --hard HEAD~",
+        ] {
+            let checkout = run_beside_fork(&format!("cdg merge fork; {thread_step}; {steps}"));
+            assert_eq!(
+                checkout.list_held_paths(),
+                [""; 0],
+                "{thread_step}; {steps}"
+            );
+            checkout.run_steps("! cdg show HEAD:list | grep merged_line");
+        }
+    }
+}
+
+/// Each pair leaves the same files, index and reflog, and git has no copy of the merged line.
+#[test]
+fn a_discard_of_an_uncommitted_merged_change_is_held_like_its_stale_twin() {
+    let save = "seq 20 > ../buffer; mv ../buffer list";
+    for steps in [
+        "git reset -q --hard".to_owned(),
+        format!("{save}; git reset -q"),
+        "git restore list".to_owned(),
+        format!("{save}; git status"),
+    ] {
+        assert_held_word(&format!("cdg merge fork; {steps}"), "list", "merged_line");
+    }
+}
+
+#[test]
+fn a_formatter_may_reverse_merged_whitespace_only_after_a_later_change_of_words() {
+    let indent = "sed -i 's/^9$/  9/' ../fork/list; cdg merge fork";
+    for (steps, is_held) in [
+        (format!("cdg merge fork; {indent}"), true),
+        (format!("cdg merge fork; edit 3d; {indent}"), true),
+        (
+            format!("cdg merge fork; {indent}; edit '3a own'; edit /own/d"),
+            true,
+        ),
+        (
+            format!("cdg merge fork; {indent}; cdg init --thread shop/next"),
+            true,
+        ),
+        (format!("cdg merge fork; {indent}; edit 3d"), false),
+        (
+            format!("cdg merge fork; {indent}; echo later >> ../fork/list; cdg merge fork"),
+            false,
+        ),
+        (
+            format!("cdg merge fork; {indent}; cdg init --thread shop/next; edit 3d"),
+            false,
+        ),
+    ] {
+        let checkout = run_beside_fork(&format!("{steps}; edit 's/^ *//'"));
+        assert_eq!(!checkout.list_holds().is_empty(), is_held, "{steps}");
     }
 }
 
@@ -322,7 +438,7 @@ fn a_save_that_keeps_the_merged_change_is_published() {
         "edit 's/^/  /'",
         "mv list moved; cdg status; mv moved list; edit 3d",
         "git commit -qam work; cdg init --thread shop/next; edit 's/^merged_line$/merged_line = 5/'",
-        "git commit -qam work; cdg init --thread shop/next; edit /merged_line/d; edit '15a limit = 5'",
+        "git commit -qam work; cdg init --thread shop/next; edit 5d; edit '/merged/a limit = 5'",
         "edit s/^9$/own/; cdg switch fork; cdg switch main; edit s/^2$/two/",
     ] {
         let checkout = run_beside_fork(&format!("cdg merge fork; {steps}"));

@@ -6,6 +6,7 @@ mod fresh_clone;
 mod ledger;
 mod other_threads;
 mod recording;
+mod teammates;
 
 use std::collections::{BTreeMap, HashMap};
 use std::num::NonZeroUsize;
@@ -61,6 +62,10 @@ pub struct Arguments {
     /// Blame in a clone without cdg, which has squashed each task. Every task has a decoy thread
     #[arg(long, conflicts_with_all = ["watch", "forks", "tasks_per_thread"])]
     fresh_clone: bool,
+    /// Count the holds of two teammates who share a branch, and replay the commits in turn. This
+    /// percentage of their edits are saves by an editor without a plugin
+    #[arg(long, value_parser = clap::value_parser!(u32).range(..=100), conflicts_with_all = ["watch", "forks", "fresh_clone"])]
+    teammates: Option<u32>,
     /// Add this many small threads to the project before the blames, and also time `cdg search`
     #[arg(long, requires = "fresh_clone")]
     other_threads: Option<NonZeroUsize>,
@@ -107,6 +112,15 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         .next()
         .context("the repository needs at least two commits")?;
     checkout.run_git(&format!("checkout -f -B main {first}^"))?;
+    if let Some(editor_percentage) = arguments.teammates {
+        let (commits, task_count) = (
+            Vec::from_iter(commits.lines()),
+            arguments.tasks_per_thread.get(),
+        );
+        let report =
+            teammates::replay_commits(&mut checkout, &commits, task_count, editor_percentage)?;
+        return print_report("commit-links", report);
+    }
     if arguments.fresh_clone {
         return check_report(fresh_clone::replay_commits(
             &mut checkout,

@@ -63,8 +63,10 @@ fn separate_renamed_files(groups: &mut [FileGroup]) {
             && let Some(&replacement) = indexes_by_path[side].get(&group.path)
         {
             (group.path, group.is_copy) = (path, true);
-            if let Some(base) = group.states[2].take() {
-                groups[replacement].states[2].get_or_insert(base);
+            match group.states[2].take() {
+                Some(base) => _ = groups[replacement].states[2].get_or_insert(base),
+                // Git's write that created the renamed file, as after a stash, is in the other group.
+                None => groups[replacement].is_copy = true,
             }
         }
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cdg_delta::GitRecord;
 use cdg_graph::Frontier;
 
-use super::{DeferredBranch, LeftBranch};
+use super::{DeferredBranch, DepartureCause, LeftBranch};
 use crate::capture::git_changes::GitChange;
 use crate::capture::spool::SpoolEntry;
 use crate::clock::get_time_ms;
@@ -79,7 +79,7 @@ impl Recorder<'_> {
             _ if files.is_empty() => {}
             _ => self.create_deferred_branch()?,
         }
-        self.record_git_files(files, &record, entry.time_ms)?;
+        self.record_git_files(files, &record, &change.list_source_commits(), entry.time_ms)?;
         self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
     }
 
@@ -203,7 +203,7 @@ impl Recorder<'_> {
     /// Creates the directory's branch, if it does not exist yet.
     pub fn create_deferred_branch(&mut self) -> Result<()> {
         if let Some(version) = self.state.branches.pinned_version.take() {
-            self.leave_branch(&version, false)?;
+            self.leave_branch(&version, DepartureCause::OwnerGit)?;
             return self.update_state(|_| {});
         }
         let Some(record) = self
@@ -218,14 +218,20 @@ impl Recorder<'_> {
         let mut files = Files::new();
         self.add_deferred_files(&mut files)?;
         self.fork_branch(&self.format_git_branch_name(&record), &Frontier::default())?;
-        self.record_git_files(files, &record, get_time_ms())?;
+        self.record_git_files(files, &record, &[], get_time_ms())?;
         self.write_at_base(get_time_ms(), |transaction, _| {
             Ok(transaction.add_git_record(record, None).map(drop)?)
         })
     }
 
     /// Saves the state together with the first change, so that no crash leaves the base without them.
-    fn record_git_files(&mut self, files: Files, record: &GitRecord, time_ms: u64) -> Result<()> {
+    fn record_git_files(
+        &mut self,
+        files: Files,
+        record: &GitRecord,
+        source_commits: &[String],
+        time_ms: u64,
+    ) -> Result<()> {
         let files = files.into_iter();
         let mut files = Vec::from_iter(files.map(|(path, content)| FileChange { path, content }));
         self.apply_overlays(&mut files, Some(&record.commit), time_ms)?;
@@ -245,9 +251,9 @@ impl Recorder<'_> {
         }
         self.index_replaced_versions(&changes)?;
         if has_new_change && !self.is_owner() {
-            self.leave_branch(&Frontier::default(), true)?;
+            self.leave_branch(&Frontier::default(), DepartureCause::LocalGit)?;
         }
-        self.record_changes(changes, &Origin::Git(record), time_ms)?;
+        self.record_changes(changes, &Origin::Git(record, source_commits), time_ms)?;
         self.state.branches.accepted = self.join_versions([&self.state.branches.accepted.clone()]);
         Ok(())
     }

@@ -4,7 +4,7 @@ use cdg_core::{HistoryFilter, MAIN_BRANCH};
 use cdg_delta::Operation;
 use cdg_graph::Frontier;
 
-use super::Departure;
+use super::{Departure, DepartureCause};
 use crate::error::Result;
 use crate::git_records::{find_first_import, list_git_changes};
 use crate::record::Recorder;
@@ -14,6 +14,10 @@ use crate::state_files::generate_id;
 impl Recorder<'_> {
     /// Returns the version that the disk should show, or `None` if it follows no branch.
     pub(in crate::record) fn prepare_target(&mut self) -> Result<Option<Frontier>> {
+        // Its delta has arrived since the last recording. The next one leaves the branch.
+        if self.has_clone()? {
+            return Ok(None);
+        }
         self.finish_copy()?;
         if std::mem::take(&mut self.state.is_source_name_shared) {
             self.update_state(|state| state.source_name = Some(generate_id()))?;
@@ -34,10 +38,8 @@ impl Recorder<'_> {
             let left_branch = self.replica.get_branch().to_owned();
             self.update_state(|state| {
                 state.branches.pinned_version = Some(version);
-                state.branches.departure = Some(Departure {
-                    left_branch,
-                    is_local: false,
-                });
+                state.branches.departure =
+                    Some(Departure::new(left_branch, DepartureCause::OwnerGit));
             })?;
         }
         let local_version = self.merge_path_bases()?;

@@ -15,7 +15,7 @@ use crate::clock::get_time_ms;
 use crate::disk::content::FileChange;
 use crate::error::{Error, Result};
 use crate::record::origins::ChangeGroup;
-use crate::record::provenance::RecordedDeltas;
+use crate::record::provenance::DeltaLists;
 use crate::record::state::{ShownHold, add_tips};
 use crate::record::{
     FileUpdate, Recorder, find_claimed_path, list_suffixed_paths, read_content, write_updates,
@@ -188,8 +188,8 @@ impl Recorder<'_> {
             false => Vec::new(),
         };
         let layout = self.capture.get_layout();
-        let recorded = RecordedDeltas::new(self.replica.get_store(), layout, &self.state);
-        let received_origins = self.list_received_origins(group.base, &updates)?;
+        let recorded = DeltaLists::new(self.replica.get_store(), layout, &self.state);
+        let origins = self.list_protected_origins(group.base, &updates)?;
         let mut hold = ShownHold {
             branch: self.generate_held_branch(),
             paths: if is_shown { paths } else { BTreeSet::new() },
@@ -204,7 +204,7 @@ impl Recorder<'_> {
             |transaction, batch| {
                 append_reason(transaction, &name, reason)?;
                 let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
-                recorded.add_writes(transaction, &received_origins, batch)?;
+                recorded.add_recorded_writes(transaction, &origins, batch)?;
                 hold.tip = transaction.get_version().clone();
                 state.log_hold(layout, &hold, batch);
                 Ok::<_, Error>(refusals)

@@ -51,7 +51,7 @@ pub fn list_file_changes(update: &FileUpdate) -> Vec<FileChange> {
 }
 
 impl Candidate {
-    fn from_update(update: FileUpdate) -> Self {
+    pub fn from_update(update: FileUpdate) -> Self {
         let (hunks, proofs) = (update.get_hunks().into_owned(), update.list_proofs());
         Self {
             is_proven: !hunks.is_empty() && hunks.iter().all(|hunk| hunk.is_proven),

@@ -2,20 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Range;
 
+use cdg_client::Document;
+use cdg_delta::FileId;
 use cdg_gate::{
     FileChange, FileProtection, HoldReason, Protection, Segment, decide_file_change,
-    partition_hunks,
+    is_reformatting, partition_hunks,
 };
-use cdg_graph::{DeltaId, Frontier};
+use cdg_graph::{ActorId, DeltaId, Frontier};
 
 use super::candidates::{Candidate, is_binary, list_file_changes};
 use super::paths::{PathMap, compute_collision_key, remove_collision_suffix};
+use super::reformatting::list_seen_runs;
 use crate::diff::{Replacement, read_segments};
 use crate::disk::content::FileContent;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::file_update::FileUpdate;
-use crate::git::{BaselineFile, GitBaseline};
+use crate::git::{BaselineFile, GitBaseline, UnmergedLines};
+use crate::record::inheritance::{EarlierThreads, InheritedChanges};
 use crate::record::provenance::Provenance;
 use crate::record::{Recorder, read_content};
 
@@ -23,6 +28,8 @@ use crate::record::{Recorder, read_content};
 #[derive(Default)]
 pub struct ScanFacts<'a> {
     pub git_baseline: Option<&'a GitBaseline>,
+    /// If git has made the changes, the commits in which it may have kept the files that it has replaced.
+    pub source_commits: &'a [String],
     /// Whether a restart or a copy may have lost writes since the previous scan.
     pub is_after_restart: bool,
     /// The files whose change a cdg command has asked for, or whose bytes on disk are the recorded ones.
@@ -35,6 +42,10 @@ pub struct ScanFacts<'a> {
 pub enum Reason {
     /// The original of this copied directory may record the same change.
     Copy,
+    /// The store of an earlier thread, which has received a change of the file, cannot be read.
+    UnreadableHistory,
+    /// It was committed before a scan, and shares lines with a commit that `HEAD` lacks.
+    PossibleMerge,
     Gate(HoldReason),
 }
 
@@ -42,6 +53,10 @@ impl fmt::Display for Reason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Copy => formatter.write_str("predates a copy of its directory"),
+            Self::UnreadableHistory => {
+                formatter.write_str("cannot be compared with an earlier thread")
+            }
+            Self::PossibleMerge => formatter.write_str("may be git's merge of another git branch"),
             Self::Gate(reason) => reason.fmt(formatter),
         }
     }
@@ -99,8 +114,11 @@ struct GateContext<'a> {
     base: &'a Frontier,
     facts: &'a ScanFacts<'a>,
     provenance: Provenance,
+    earlier_threads: EarlierThreads,
     /// Empty unless another directory follows the branch.
     baseline_files: BTreeMap<String, BaselineFile>,
+    /// `None` unless another directory follows the branch, and git may have committed a merge.
+    unmerged_lines: Option<UnmergedLines>,
     /// For each new path, the deltas by which files have left it.
     vacating_deltas: BTreeMap<String, Vec<DeltaId>>,
 }
@@ -129,7 +147,15 @@ impl Recorder<'_> {
         if let Some(facts) = facts {
             let mut context = self.load_gate_context(base, &candidates, facts)?;
             for (candidate, decision) in candidates.iter().zip(&mut decisions) {
+                // An editor's save removes no file, unless it moves another to that path.
+                let update = &candidate.update;
+                context.provenance.protects_requested = update.new.is_some()
+                    || (update.list_paths()).any(|path| context.vacating_deltas.contains_key(path));
                 *decision = self.decide_candidate(candidate, &mut context)?;
+            }
+            for index in self.select_kept_candidates(&candidates, &decisions, &mut context)? {
+                context.provenance.protects_requested = false;
+                decisions[index] = self.decide_candidate(&candidates[index], &mut context)?;
             }
         }
         let groups = hold_dependent_paths(&candidates, &mut decisions);
@@ -156,15 +182,20 @@ impl Recorder<'_> {
         facts: &'a ScanFacts<'a>,
     ) -> Result<GateContext<'a>> {
         let updates = candidates.iter().map(|candidate| &candidate.update);
-        let mut baseline_files = BTreeMap::new();
+        let (mut baseline_files, mut unmerged_lines) = (BTreeMap::new(), None);
         if let Some(baseline) = facts.git_baseline
             && self.has_other_follower()
             && let Some(repository) = self.capture.get_checkout()
         {
             let observed = candidates.iter().filter(|candidate| !candidate.is_proven);
             let paths = observed.flat_map(|candidate| candidate.update.list_paths());
-            baseline_files =
-                repository.read_baseline_files(baseline, &paths.map(str::to_owned).collect())?;
+            let paths = BTreeSet::from_iter(paths.map(str::to_owned));
+            baseline_files = repository.read_baseline_files(baseline, &paths)?;
+            if let Some(unscanned) = &baseline.unscanned_commits
+                && !unscanned.paths.is_disjoint(&paths)
+            {
+                unmerged_lines = Some(repository.read_unmerged_lines(unscanned)?);
+            }
         }
         let (layout, document) = (self.capture.get_layout(), self.replica.get_document());
         let claimed_paths = updates.filter_map(get_claimed_path);
@@ -179,11 +210,88 @@ impl Recorder<'_> {
         }
         Ok(GateContext {
             provenance: Provenance::load(document, layout, &self.state, base)?,
+            earlier_threads: EarlierThreads::default(),
             base,
             facts,
             baseline_files,
+            unmerged_lines,
             vacating_deltas,
         })
+    }
+
+    /// Returns the indexes of the held `candidates` in which git has replaced a file that one of its
+    /// commits or stashes has, with all protected changes. Even if the label is wrong, the disk then has
+    /// no content of its own, and one git command brings the file back.
+    fn select_kept_candidates(
+        &mut self,
+        candidates: &[Candidate],
+        decisions: &[Decision],
+        context: &mut GateContext<'_>,
+    ) -> Result<Vec<usize>> {
+        let held_indexes = (0..candidates.len()).filter(|&index| decisions[index].reason.is_some());
+        let (mut held_indexes, mut kept_indexes) = (Vec::from_iter(held_indexes), Vec::new());
+        let Some(repository) = self.capture.get_checkout() else {
+            return Ok(kept_indexes);
+        };
+        let get_path = |index: usize| {
+            candidates[index]
+                .update
+                .list_paths()
+                .next()
+                .unwrap_or_default()
+        };
+        context.provenance.protects_requested = true;
+        for commit in context.facts.source_commits {
+            // The commit may have been garbage collected.
+            if held_indexes.is_empty() || repository.resolve_commit(commit)?.is_none() {
+                continue;
+            }
+            let paths = held_indexes.iter().map(|&index| get_path(index).to_owned());
+            let mut files = repository.read_paths(commit, &paths.collect())?;
+            for index in std::mem::take(&mut held_indexes) {
+                let update = &candidates[index].update;
+                let is_kept = match files.remove_entry(get_path(index)) {
+                    Some((path, Some(content))) if update.old.is_some() => {
+                        let kept = Candidate::from_update(FileUpdate {
+                            old: update.old.clone(),
+                            new: Some((path, content)),
+                            was_blob: update.was_blob,
+                            ..FileUpdate::default()
+                        });
+                        self.decide_candidate(&kept, context)?.reason.is_none()
+                    }
+                    Some((_, None)) => update.old.is_none(),
+                    _ => false,
+                };
+                match is_kept {
+                    true => kept_indexes.push(index),
+                    false => held_indexes.push(index),
+                }
+            }
+        }
+        Ok(kept_indexes)
+    }
+
+    /// Returns `None`, with a warning, if an earlier thread cannot be read.
+    fn read_inherited_changes(
+        &mut self,
+        candidate: &Candidate,
+        file: Option<FileId>,
+        context: &mut GateContext<'_>,
+    ) -> Result<Option<InheritedChanges>> {
+        let is_proven = candidate.is_proven && candidate.earlier_hold.is_none();
+        if is_proven || !context.provenance.protects_requested {
+            return Ok(Some(InheritedChanges::default()));
+        }
+        let files = self.select_earlier_files(&candidate.update, file)?;
+        match (context.earlier_threads).read_changes(self.capture.get_layout(), &files) {
+            Ok(changes) => Ok(Some(changes)),
+            Err(error) => {
+                let message = format!("cannot read an earlier thread: {}", error.format_chain());
+                self.capture.get_database().add_warning(&message, 1)?;
+                Ok(None)
+            }
+        }
     }
 
     fn decide_candidate(
@@ -205,6 +313,21 @@ impl Recorder<'_> {
                 None => Decision::default(),
             });
         }
+        if let Some(lines) = context
+            .unmerged_lines
+            .as_ref()
+            .filter(|_| !candidate.is_proven)
+            && (update.list_paths()).any(|path| lines.shares_line(path, update.get_texts().into()))
+        {
+            return Ok(Decision::hold_all(update, Reason::PossibleMerge));
+        }
+        let document = self.replica.get_document();
+        let entry = (update.old.as_ref()).map(|(path, _)| document.find_file(context.base, path));
+        let entry = entry.transpose()?.flatten();
+        let file = entry.as_ref().map(|entry| entry.file);
+        let Some(inherited) = self.read_inherited_changes(candidate, file, context)? else {
+            return Ok(Decision::hold_all(update, Reason::UnreadableHistory));
+        };
         let dropped = (self.find_dropped_version(path)?)
             .map(|version| read_content(self.replica.get_document(), &version, path))
             .transpose()?;
@@ -216,8 +339,6 @@ impl Recorder<'_> {
         let baselines = Vec::from_iter(git_contents.chain(&dropped).map(Option::as_ref));
 
         let (document, provenance) = (self.replica.get_document(), &mut context.provenance);
-        let entry = (update.old.as_ref()).map(|(path, _)| document.find_file(context.base, path));
-        let entry = entry.transpose()?.flatten();
         let writes =
             (entry.as_ref()).map(|entry| document.list_file_writes(context.base, entry.file));
         let writes = writes.transpose()?.unwrap_or_default();
@@ -226,9 +347,9 @@ impl Recorder<'_> {
         let is_after_restart = facts.is_after_restart
             || (update.list_paths()).any(|path| self.state.inherited_hold_paths.contains(path));
         let mut protection = FileProtection {
-            has_received_content: has_received_splice
-                || provenance.is_received(writes.creation)?
-                || provenance.is_received(writes.blob)?,
+            has_received_content: inherited.has_content
+                || provenance.has_received_content(&writes)?,
+            has_received_removal: inherited.has_removal,
             has_received_path: provenance.is_received(writes.rename)?,
             has_received_mode: provenance.is_received(writes.mode)?,
             is_after_restart,
@@ -256,27 +377,46 @@ impl Recorder<'_> {
         }
 
         let (old, new) = update.get_texts();
-        let baselines = baselines.into_iter().flatten();
+        // Git may have restored the file before it was renamed.
+        let old_paths = update.list_paths().filter(|other| *other != path);
+        let old_files = old_paths.filter_map(|path| context.baseline_files.get(path));
+        let old_contents =
+            old_files.flat_map(|file| [file.committed.as_ref(), file.staged.as_ref()]);
+        let baselines = baselines.into_iter().chain(old_contents).flatten();
         let baselines = Vec::from_iter(baselines.filter_map(FileContent::as_mergeable_text));
         let has_hunks = update.new.is_some() && !is_binary(update);
         let is_unprotected = !has_received_splice
+            && inherited.histories.is_empty()
             && !is_after_restart
             && baselines.is_empty()
             && candidate.earlier_hold.is_none();
         if let Some(entry) = entry.filter(|_| has_hunks && !is_unprotected) {
-            let segments = match entry.imported_blob {
-                Some(_) => vec![Segment::from_local_text(old)],
-                None => read_segments(document, context.base, &entry.path, |delta| {
-                    provenance.is_received_splice(delta)
-                })?,
+            let is_received = |delta| provenance.is_received_splice(delta);
+            let partition_text = |document: &mut Document, seen_runs: &[(ActorId, Range<u32>)]| {
+                let is_protected = |delta: DeltaId| {
+                    let has_delta = |(actor, sequences): &(_, Range<u32>)| {
+                        *actor == delta.actor && sequences.contains(&delta.sequence)
+                    };
+                    is_received(delta) && !seen_runs.iter().any(has_delta)
+                };
+                let segments = match entry.imported_blob {
+                    Some(_) => vec![Segment::from_local_text(old)],
+                    None => read_segments(document, context.base, &entry.path, is_protected)?,
+                };
+                let protection = Protection {
+                    segments: &segments,
+                    earlier_histories: &inherited.histories,
+                    held_text: candidate.earlier_hold.as_ref().map(|hold| &*hold.text),
+                    baselines: &baselines,
+                    is_after_restart,
+                };
+                Ok::<_, Error>(partition_hunks(new, &protection, &candidate.proofs))
             };
-            let protection = Protection {
-                segments: &segments,
-                held_text: candidate.earlier_hold.as_ref().map(|hold| &*hold.text),
-                baselines: &baselines,
-                is_after_restart,
-            };
-            let partition = partition_hunks(new, &protection, &candidate.proofs);
+            let mut partition = partition_text(document, &[])?;
+            if partition.has_held_hunks() && is_reformatting(old, new) {
+                let seen_runs = list_seen_runs(document, entry.file, &writes, new, is_received)?;
+                partition = partition_text(document, &seen_runs)?;
+            }
             if let Some(reason) = partition.find_hold_reason() {
                 decision.add_reason(Reason::Gate(reason));
             }

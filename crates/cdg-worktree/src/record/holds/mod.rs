@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `candidates` | restates a save as a change of the base |
 //! | `gate` | splits that change into a published and a held part |
+//! | `reformatting` | exempts the received changes that a formatter has seen |
 //! | `causes` | keeps the cause of each hunk in both parts |
 //! | `branches` | opens, supersedes and ends held branches |
 //! | `checkout` | selects the holds that a checkout shows |
@@ -14,6 +15,7 @@ mod causes;
 mod checkout;
 mod gate;
 mod paths;
+mod reformatting;
 
 pub(super) use candidates::list_candidates;
 pub use checkout::ACCEPTED_BRANCH_PREFIX;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
 use crate::record::Recorder;
-use crate::record::provenance::RecordedDeltas;
+use crate::record::provenance::DeltaLists;
 use crate::record::state::RecorderState;
 
 const PRUNED_STATE_KEY: &str = "pruned_state";
@@ -16,7 +16,7 @@ const PRUNED_STATE_KEY: &str = "pruned_state";
 #[derive(Serialize, Deserialize)]
 struct PrunedState {
     state: RecorderState,
-    /// The store's metadata that lists the deltas which the directory has recorded.
+    /// The store's metadata that lists the deltas which the directory has recorded or requested.
     recorded_entries: Vec<(String, Vec<u8>)>,
 }
 
@@ -25,9 +25,10 @@ impl Recorder<'_> {
     pub fn save_pruned_state(&self) -> Result<()> {
         let (store, layout) = (self.replica.get_store(), self.capture.get_layout());
         let mut state = self.state.clone();
-        (state.sessions, state.displaced_bases) = Default::default();
+        // The next store does not know which actors this one has written.
+        (state.sessions, state.displaced_bases, state.actor_tag) = Default::default();
         let pruned = PrunedState {
-            recorded_entries: RecordedDeltas::new(store, layout, &state).list_entries()?,
+            recorded_entries: DeltaLists::new(store, layout, &state).list_entries()?,
             state,
         };
         (self.capture.get_database()).set_value(PRUNED_STATE_KEY, &pruned)

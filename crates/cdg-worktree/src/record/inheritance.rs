@@ -1,0 +1,213 @@
+//! Keeps the changes that a directory has received protected in its later threads.
+//!
+//! An editor's buffer outlives `cdg init`, whereas the new thread imports the files without their
+//! history. So that thread lists, for each path, the earlier threads that have received a change of it.
+//! The gate reads those histories from their own stores, which redactions reach, until they are pruned.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use cdg_client::{Batch, Replica, Store};
+use cdg_delta::FileId;
+use cdg_gate::Segment;
+use serde::{Deserialize, Serialize};
+
+use super::Recorder;
+use super::provenance::Provenance;
+use super::state::{Inheritance, RecorderState};
+use crate::diff::read_segments;
+use crate::error::Result;
+use crate::file_update::FileUpdate;
+use crate::json::{decode_json, encode_json};
+use crate::layout::Layout;
+
+/// A path at which an earlier thread has a received change.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EarlierFile {
+    thread_key: String,
+    path: String,
+}
+
+/// By the path in the next thread.
+pub type EarlierFiles = BTreeMap<String, BTreeSet<EarlierFile>>;
+
+fn format_key(layout: &Layout, path: &str) -> String {
+    format!("inherited/{}/{path}", layout.get_id())
+}
+
+/// Returns the state of the directory of `layout` in the thread with `key`, unless that has been pruned.
+fn find_earlier_layout(layout: &Layout, key: &str) -> Result<Option<Layout>> {
+    let earlier =
+        (layout.directory).load_layout(&layout.get_thread_directory().with_file_name(key))?;
+    Ok(earlier.filter(|earlier| Store::exists(&earlier.get_store_directory())))
+}
+
+impl Recorder<'_> {
+    /// Lists the files of this thread, and of the earlier ones, that the next thread must protect.
+    pub fn list_earlier_files(&mut self) -> Result<EarlierFiles> {
+        let (layout, mut files) = (self.capture.get_layout(), EarlierFiles::new());
+        let (prefix, mut new_paths) = (format_key(layout, ""), BTreeMap::new());
+        if let Inheritance::Active(version) = &self.state.inheritance {
+            let diffs =
+                (self.replica.get_document()).list_changed_files(version, &self.state.base)?;
+            let renames = diffs.into_iter().filter_map(|diff| diff.old.zip(diff.new));
+            new_paths.extend(renames.map(|(old, new)| (old.path, new.path)));
+        }
+        for (key, value) in self.replica.get_store().list_metadata(&prefix)? {
+            let (path, earlier) = (&key[prefix.len()..], decode_json::<Vec<_>>(&value, &key)?);
+            for path in new_paths
+                .get(path)
+                .map(|new| &**new)
+                .into_iter()
+                .chain([path])
+            {
+                (files.entry(path.to_owned()).or_default()).extend(earlier.iter().cloned());
+            }
+        }
+        for path in self.list_received_paths()? {
+            files
+                .entry(path.to_string())
+                .or_default()
+                .insert(EarlierFile {
+                    thread_key: layout.get_local_thread().get_key().to_owned(),
+                    path: path.to_string(),
+                });
+        }
+        Ok(files)
+    }
+
+    /// Protects `files` from the end of the next complete recording, which brings this thread to the
+    /// state in which the previous one has left the disk.
+    pub fn inherit_protection(&mut self, mut files: EarlierFiles) -> Result<()> {
+        let (layout, store) = (self.capture.get_layout(), self.replica.get_store());
+        let keys = files.values().flatten().map(|file| file.thread_key.clone());
+        let mut stored_keys = BTreeSet::new();
+        for key in BTreeSet::from_iter(keys) {
+            if key != layout.get_local_thread().get_key()
+                && find_earlier_layout(layout, &key)?.is_some()
+            {
+                stored_keys.insert(key);
+            }
+        }
+        files.retain(|_, earlier| {
+            earlier.retain(|file| stored_keys.contains(&file.thread_key));
+            !earlier.is_empty()
+        });
+        if files.is_empty() && self.state.inheritance == Inheritance::None {
+            return Ok(());
+        }
+        let old_entries = store.list_metadata(&format_key(layout, ""))?.into_iter();
+        let mut entries = BTreeMap::from_iter(old_entries.map(|(key, _)| (key, None)));
+        for (path, earlier) in files {
+            entries.insert(format_key(layout, &path), Some(encode_json(&earlier)));
+        }
+        let mut batch = Batch::default();
+        batch.metadata.extend(entries);
+        self.state.inheritance = Inheritance::Pending;
+        self.state.add_to_batch(layout, &mut batch);
+        store.commit_unsynced(batch)?;
+        Ok(())
+    }
+
+    /// Call this after a complete scan has been recorded.
+    pub fn activate_inheritance(&mut self) -> Result<()> {
+        if self.state.inheritance == Inheritance::Pending {
+            self.update_state(|state| state.inheritance = Inheritance::Active(state.base.clone()))?;
+        }
+        Ok(())
+    }
+
+    /// Lists the earlier files at the paths of `update`, and at the path at which `file` entered this thread.
+    pub(super) fn select_earlier_files(
+        &mut self,
+        update: &FileUpdate,
+        file: Option<FileId>,
+    ) -> Result<BTreeSet<EarlierFile>> {
+        let mut files = BTreeSet::new();
+        let Inheritance::Active(version) = &self.state.inheritance else {
+            return Ok(files);
+        };
+        let first_entry = file.map(|file| self.replica.get_document().find_entry(version, file));
+        let first_entry = first_entry.transpose()?.flatten();
+        let first_path = first_entry.as_ref().map(|entry| &*entry.path);
+        for path in BTreeSet::from_iter(update.list_paths().chain(first_path)) {
+            let key = format_key(self.capture.get_layout(), path);
+            if let Some(value) = self.replica.get_store().get_metadata(&key)? {
+                files.append(&mut decode_json(&value, key)?);
+            }
+        }
+        Ok(files)
+    }
+}
+
+/// What the earlier threads have received in one file.
+#[derive(Default)]
+pub struct InheritedChanges {
+    /// The segments of the text in each thread.
+    pub histories: Vec<Vec<Segment>>,
+    pub has_content: bool,
+    pub has_removal: bool,
+}
+
+/// An earlier thread, as the directory has left it.
+struct EarlierThread {
+    replica: Replica,
+    state: RecorderState,
+    provenance: Provenance,
+}
+
+impl EarlierThread {
+    fn open(layout: &Layout, key: &str) -> Result<Option<Self>> {
+        let Some(layout) = &find_earlier_layout(layout, key)? else {
+            return Ok(None);
+        };
+        let store = Store::open_existing(&layout.get_store_directory())?;
+        let state = RecorderState::load(&store, layout)?;
+        let mut replica = Replica::from_store(store, "")?;
+        Ok(Some(Self {
+            provenance: Provenance::load(replica.get_document(), layout, &state, &state.base)?,
+            replica,
+            state,
+        }))
+    }
+
+    fn add_changes(&mut self, path: &str, changes: &mut InheritedChanges) -> Result<()> {
+        let (document, base) = (self.replica.get_document(), self.state.get_base(path));
+        let Some(entry) = document.find_file(base, path)? else {
+            // The path is listed, so a received change has vacated it.
+            changes.has_removal = true;
+            return Ok(());
+        };
+        let writes = document.list_file_writes(base, entry.file)?;
+        changes.has_content |= self.provenance.has_received_content(&writes)?;
+        if entry.blob.or(entry.imported_blob).is_none() {
+            let is_received = |delta| self.provenance.is_received_splice(delta);
+            (changes.histories).push(read_segments(document, base, path, is_received)?);
+        }
+        Ok(())
+    }
+}
+
+/// Opens each earlier thread once, by its key.
+#[derive(Default)]
+pub struct EarlierThreads(BTreeMap<String, Option<EarlierThread>>);
+
+impl EarlierThreads {
+    pub fn read_changes(
+        &mut self,
+        layout: &Layout,
+        files: &BTreeSet<EarlierFile>,
+    ) -> Result<InheritedChanges> {
+        let mut changes = InheritedChanges::default();
+        for EarlierFile { thread_key, path } in files {
+            let thread = match self.0.entry(thread_key.clone()) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(EarlierThread::open(layout, thread_key)?),
+            };
+            if let Some(thread) = thread {
+                thread.add_changes(path, &mut changes)?;
+            }
+        }
+        Ok(changes)
+    }
+}
