@@ -46,3 +46,17 @@ One run listed 199 of 200 redacted threads. A report lived only in the memory of
 that thread found nothing: after a retry, on a new leader, or after the background scan. Selecting past redactions by author and time
 would also list those of another text. So 24 bits of a redaction's actor are now a hash of its text under the cluster secret, and a search adds the
 redactions with its tag that are newer than its start. A checkpoint no longer lets a search skip a thread that has a redaction. The comparison uses two nodes' clocks.
+
+## Checking uploads again
+
+A pasted copy reached other replicas before the scan. These options were compared on paper:
+
+| Option | Problem |
+| --- | --- |
+| Deliver nothing until the scan | Up to 10 minutes for each save of the project, for 90 days |
+| Stop serving a thread after a match, until the scan | A thread whose scan fails would stay unavailable |
+| Refuse the upload, and let the client redact | Earlier clients would never sync again |
+| The host redacts whole copies before it appends them, and the scan finds the rest (chosen) | The host sees no later replacement, so it also erases the characters that one reuses. Its author's directory then quarantines them. The scan no longer sees that copy, so it cannot find the prefixes that were typed and deleted before it. |
+
+The check finds the same encodings as the scan. A loaded thread shares its project's fingerprints, only as a filter: a match reads them
+again, because a removal can arrive from a replica without a write of the fingerprint.

@@ -31,7 +31,15 @@ threads that were already acknowledged, and an honest copy only made both unavai
 | --- | --- |
 | The redacting client records the hash of its result | A dishonest writer redacts first and records the hash of its own content. The first record would then also lock out honest copies. |
 | Every redacted copy needs an administrator | Redacting a committed secret before the first sync is the common case, and that file would reach nobody. |
-| The node records a keyed hash when it redacts a verified copy (chosen) | A restore changes the key, so there the comparison above remains. |
+| The node records a keyed hash when it redacts a verified copy (chosen) | The first key was that of the receipts, which a restore changes. |
 
 The hash is stored as the erasure of a reserved ID, like the removal of a fingerprint. So it needs no new frame, reaches every shard and
 store, and returns with the first store that syncs. It costs one more write in every shard for each redaction of a blob.
+
+## Keeping results across a restore
+
+| Option | Problem |
+| --- | --- |
+| Key the result by the cluster ID, as fingerprints are | Every client knows that ID, so a writer could record a result for its own content. |
+| Store a key in a shard | A backup from before its creation lacks it, and a forced recovery can lose it. |
+| The restore inherits the key from the previous directory, and the blob's part of the ID has no key (chosen) | Without that directory, an honest copy needs an administrator. A writer can make an unverified blob need one, as a differing copy already can. |

@@ -10,4 +10,4 @@
 - Proof: Take one user who types the secret, and one who types a harmless text that differs only in its last character. Until that keystroke their uploads are equal, and `sync` must deliver the second user's. So all but one character reaches the replicas in both cases. Two offline users can also each write a half, which a replica joins before any node has both. No check at upload therefore keeps a secret from the replicas. One could only catch a copy that a single run holds whole, and the scan replaced such a check because it missed blobs, encodings and assembled text.
 - Safe outcome: The copy is erased on the nodes by the scan that follows its upload, and in each replica at its next sync. The harmless text stays.
 - Test: `crates/cdg/tests/rpc/redaction.rs::thread_only_erases_later_copies_in_its_thread_until_any_thread_allows_them`, `crates/cdg-host/tests/protocol/erasure.rs::a_removal_ends_the_fingerprint_of_a_thread_despite_a_delayed_request_or_a_backup`, and the scenario, whose case `typed` runs both twins
-- Review: accepted by a model that did not write it: for typed and assembled copies only. Their uploads are equal until the last character, and the case `typed` runs both. A copy that one upload holds whole has no twin, and is [open](whole_copy_of_secret_is_distributed.md).
+- Review: accepted by a model that did not write it: for typed and assembled copies only. Their uploads are equal until the last character, and the case `typed` runs both. A copy that one upload holds whole has no twin, and is [a separate bug](whole_copy_of_secret_is_distributed.md).

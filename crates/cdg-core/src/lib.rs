@@ -35,11 +35,11 @@ pub use error::{Error, ErrorKind, Result};
 pub use memory::MemorySource;
 pub use options::Options;
 pub use query::{
-    BlameOrigin, BlameSpan, BlobPatterns, ChangeSpan, CharacterPosition, CharacterSpan,
-    CharacterTrace, Comment, Conflict, ConflictDetail, ConflictKind, ConflictPaths, ConflictSide,
-    FileDiff, FileReader, FileWrites, GitBases, GitChange, HistoryFilter, LineDeletion, MarkedText,
-    Message, MessageEdit, Occurrences, OriginSpan, Redaction, Remnant, RemovedFile, SearchGap,
-    SearchedBlobs, StateHash, TextBounds, TextFragment, Timeline,
+    BlameOrigin, BlameSpan, ChangeSpan, CharacterPosition, CharacterSpan, CharacterTrace, Comment,
+    Conflict, ConflictDetail, ConflictKind, ConflictPaths, ConflictSide, FileDiff, FileReader,
+    FileWrites, GitBases, GitChange, HistoryFilter, LineDeletion, MarkedText, Message, MessageEdit,
+    Occurrences, OriginSpan, Redaction, Remnant, RemovedFile, SearchGap, SearchedBlobs, StateHash,
+    TextBounds, TextFragment, Timeline,
 };
 pub use source::Source;
 pub use tree::{FileEntry, MAX_NAME_BYTES};

@@ -26,3 +26,15 @@ pub struct BlobRange {
     pub offset: u32,
     pub length: u32,
 }
+
+/// Sorts `ranges`, and joins those that overlap or touch.
+pub fn join_ranges<T: Ord + Copy>(ranges: &mut Vec<std::ops::Range<T>>) {
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.dedup_by(|next, range| {
+        let is_touching = next.start <= range.end;
+        if is_touching {
+            range.end = range.end.max(next.end);
+        }
+        is_touching
+    });
+}

@@ -7,6 +7,8 @@ pub struct HostConfig {
     pub shard_count: u32,
     /// The secret keys that authenticate blob receipts.
     pub receipt_keys: ReceiptKeys,
+    /// The secret key that authenticates the results of blob redactions. It outlasts rotations and restores.
+    pub result_key: [u8; 32],
     /// Reads the Unix time, which may jump. Without it, that is the monotonic time of
     /// [`crate::Host::handle_tick`].
     pub get_unix_ms: Option<fn() -> u64>,
@@ -49,6 +51,7 @@ impl Default for HostConfig {
         Self {
             shard_count: 256,
             receipt_keys: ReceiptKeys::default(),
+            result_key: [0; 32],
             get_unix_ms: None,
             max_pending_bytes: 128 << 20,
             thread_cache_bytes: 128 << 20,
@@ -74,6 +77,7 @@ impl HostConfig {
         Self {
             shard_count,
             receipt_keys: ReceiptKeys::default(),
+            result_key: [0; 32],
             get_unix_ms: None,
             max_pending_bytes: 8 << 10,
             thread_cache_bytes: 2 << 10,

@@ -19,8 +19,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
+use cdg_delta::encodings::visit_decodings;
 use cdg_delta::limits::check_limit;
-use cdg_delta::{BlobId, DecodeError};
+use cdg_delta::{BlobId, DecodeError, REDACTION_PLACEHOLDER};
 use cdg_wire::blobs::REMOVAL_ID_PREFIX;
 use cdg_wire::{ClusterId, ClusterIdentity, FINGERPRINT_TEXT_BYTES, Refusal, ShardId, ThreadName};
 use serde::{Deserialize, Serialize};
@@ -231,6 +232,7 @@ fn read_fingerprints(
     reader: &mut dyn ShardReader,
     shard: ShardId,
     project: &str,
+    needs_removal_ids: bool,
 ) -> Result<(Vec<Fingerprint>, BTreeSet<BlobId>), ReadError> {
     let mut results = Vec::new();
     reader.scan(
@@ -243,6 +245,9 @@ fn read_fingerprints(
         },
     )?;
     let mut fingerprints = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+    if fingerprints.is_empty() && !needs_removal_ids {
+        return Ok(Default::default());
+    }
     let removal_ids = read_removal_ids(reader, shard, project)?;
     for fingerprint in &mut fingerprints {
         let id = fingerprint.list_removal_ids(project)[0];
@@ -285,9 +290,20 @@ impl FingerprintSet {
         thread: &ThreadName,
         unix_ms: u64,
     ) -> Result<Self, ReadError> {
-        let (mut fingerprints, _) = read_fingerprints(reader, shard, thread.get_project())?;
-        fingerprints
-            .retain(|stored| (stored.thread.as_ref()).is_none_or(|name| name == thread.as_str()));
+        Self::read_scope(reader, shard, thread.get_project(), Some(thread), unix_ms)
+    }
+
+    /// Reads the fingerprints of the whole `project`, and those of `thread`.
+    pub(crate) fn read_scope(
+        reader: &mut dyn ShardReader,
+        shard: ShardId,
+        project: &str,
+        thread: Option<&ThreadName>,
+        unix_ms: u64,
+    ) -> Result<Self, ReadError> {
+        let (mut fingerprints, _) = read_fingerprints(reader, shard, project, false)?;
+        let thread = thread.map(ThreadName::as_str);
+        fingerprints.retain(|stored| stored.thread.is_none() || stored.thread.as_deref() == thread);
         let [unexpired_digest, digest] = [0, unix_ms].map(|time_ms| {
             fingerprints.retain(|fingerprint| fingerprint.expiry_ms > time_ms);
             compute_digest(&fingerprints)
@@ -347,6 +363,10 @@ impl FingerprintSet {
         self.fingerprints.iter().any(|stored| stored.hash == hash)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.fingerprints.is_empty()
+    }
+
     /// Returns `None` if the set is empty.
     pub fn get_max_text_bytes(&self) -> Option<usize> {
         (self.fingerprints.iter().map(|stored| stored.byte_count)).max()
@@ -366,6 +386,24 @@ impl FingerprintSet {
         self.fingerprints.iter().all(|stored| stored.is_ascii)
     }
 
+    /// Returns each fingerprinted text that `content` has in some encoding, with the user who
+    /// redacted it. With `is_text`, `content` is UTF-8.
+    pub(crate) fn recover_texts(
+        &self,
+        cluster: &ClusterId,
+        content: &[u8],
+        is_text: bool,
+    ) -> BTreeMap<String, Arc<str>> {
+        let mut texts = BTreeMap::new();
+        if (self.fingerprints.iter()).any(|stored| stored.byte_count <= 3 * content.len()) {
+            let mut matcher = self.create_matcher(cluster, &mut texts);
+            visit_decodings(content, is_text || self.is_ascii(), &mut matcher);
+        }
+        // Placeholders would be found again after their redaction.
+        texts.retain(|text, _| !text.trim_matches(REDACTION_PLACEHOLDER).is_empty());
+        texts
+    }
+
     /// Returns a function that adds each fingerprinted text in its argument to `texts`, with the
     /// user who redacted it.
     pub fn create_matcher(
@@ -373,11 +411,12 @@ impl FingerprintSet {
         cluster: &ClusterId,
         texts: &mut BTreeMap<String, Arc<str>>,
     ) -> impl FnMut(&[u8]) {
-        let mut has_code = vec![false; 1 << u16::BITS];
+        let mut code_bits = [0u64; (1 << u16::BITS) / 64];
         let (short, long): (Vec<_>, Vec<_>) = (self.fingerprints.iter())
             .partition(|stored| stored.byte_count <= MAX_PREFIX_CODED_BYTES);
         for fingerprint in &short {
-            has_code[usize::from(fingerprint.prefix_code)] = true;
+            code_bits[usize::from(fingerprint.prefix_code / 64)] |=
+                1 << (fingerprint.prefix_code % 64);
         }
         move |bytes| {
             let mut check_candidate = |start: usize, fingerprint: &Fingerprint| {
@@ -402,7 +441,7 @@ impl FingerprintSet {
             }
             for (start, prefix) in bytes.windows(PREFIX_BYTES).enumerate() {
                 let code = compute_prefix_code(prefix.as_chunks().0[0]);
-                if !has_code[usize::from(code)] {
+                if code_bits[usize::from(code / 64)] & (1 << (code % 64)) == 0 {
                     continue;
                 }
                 let index = short.partition_point(|stored| stored.prefix_code < code);
@@ -459,7 +498,7 @@ impl FingerprintChange {
                 .expect("the text is one window"),
         };
         let hash = compute_text_hash(&cluster.id, text.as_bytes());
-        let (stored, used_ids) = read_fingerprints(reader, shard, &project)?;
+        let (stored, used_ids) = read_fingerprints(reader, shard, &project, true)?;
         let of_text = || stored.iter().filter(|other| other.hash == hash);
         let revision = of_text().map(|other| other.revision).max().unwrap_or(0);
         let removed = of_text().filter(|other| !is_active && other.thread != thread);

@@ -47,6 +47,7 @@ mod revision;
 mod rewrite;
 mod router;
 mod scan_state;
+mod secret_check;
 mod shard_host;
 mod shards;
 pub mod store;

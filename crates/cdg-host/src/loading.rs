@@ -12,6 +12,7 @@ use cdg_wire::{
 use super::catalog::{self, ThreadStatus};
 use super::deletion::{create_deletion_refusal, read_first_actors};
 use super::entry::{Content, ItemNumber};
+use super::fingerprints::FingerprintSet;
 use super::index::LogIndex;
 use super::items::ItemState;
 use super::keys::{ThreadKey, WORK_BOUNDS};
@@ -31,6 +32,8 @@ pub(super) struct Records {
     pub reader_version: Version,
     pub summary: Option<ThreadSummary>,
     pub blob_erasure_offsets: Vec<u64>,
+    /// Only a leader reads them.
+    pub fingerprints: FingerprintSet,
 }
 
 impl Records {
@@ -93,6 +96,7 @@ pub(super) fn read_records(log: &mut LogReader<'_>) -> Result<Records, ReadError
 pub(crate) fn read_thread(
     log: &mut LogReader<'_>,
     is_leader: bool,
+    unix_ms: u64,
 ) -> Result<(Option<LogIndex>, Box<Records>), Refusal> {
     let summary = match catalog::read_status(log.reader, log.shard, &log.name)? {
         ThreadStatus::Deleted => {
@@ -113,6 +117,7 @@ pub(crate) fn read_thread(
     };
     if is_leader && index.is_some() {
         mark_unreferenced_items(log, &mut records.items)?;
+        records.fingerprints = FingerprintSet::read(log.reader, log.shard, &log.name, unix_ms)?;
     }
     Ok((index, records.into()))
 }

@@ -36,7 +36,11 @@ pub(crate) enum Completion {
     /// Commit the thread's oldest pending write.
     Thread(ThreadId),
     /// Answer request `id`, for a fingerprint.
-    Fingerprint { connection: ConnectionId, id: u64 },
+    Fingerprint {
+        connection: ConnectionId,
+        id: u64,
+        project: String,
+    },
     /// Answer request `id`, for the shard's oldest pending deletion of a thread.
     Deletion { connection: ConnectionId, id: u64 },
     /// End a task of a blob request.

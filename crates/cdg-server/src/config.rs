@@ -11,7 +11,7 @@ use cdg_node::{NodeConfig, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{read_text_file, write_private_file};
-use crate::secret::{ClusterSecret, MemberSecrets, TokenHash};
+use crate::secret::{ClusterSecret, MemberSecrets, ResultKey, TokenHash};
 use crate::{ClusterId, NodeAddress, RestoreId, ServerError};
 
 pub(crate) const MIB: usize = 1 << 20;
@@ -33,8 +33,10 @@ pub struct Config {
     /// A drill serves only clients whose token has [`crate::DRILL_TOKEN_PREFIX`].
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_drill: bool,
-    /// After a rotation, it only keys blob receipts and fingerprints, and gives no access.
+    /// After a rotation, it only keys the results of blob redactions, and gives no access.
     pub cluster_secret: ClusterSecret,
+    /// After a restore, it keys those results instead, as it did in the previous cluster.
+    pub result_key: Option<ResultKey>,
     /// The content of [`SECRET_FILE`].
     #[serde(skip)]
     pub rotated_secrets: Option<MemberSecrets>,
@@ -209,6 +211,7 @@ impl Config {
         replication.restore_id = u64::from_le_bytes(self.restore_id.0);
         let mut config = NodeConfig::new(replication);
         config.host.receipt_keys = self.get_member_secrets().derive_receipt_keys();
+        config.host.result_key = self.cluster_secret.select_result_key(self.result_key).0;
         config.host.get_unix_ms =
             Some(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         for (size_mib, size_bytes) in [

@@ -31,7 +31,7 @@ use crate::config::{
 };
 use crate::descriptors::raise_descriptor_limit;
 use crate::files::{create_private_directory, read_text_file, write_private_file};
-use crate::secret::{MemberSecrets, append_certificate_pin, generate_token_secret};
+use crate::secret::{MemberSecrets, ResultKey, append_certificate_pin, generate_token_secret};
 use crate::server::open_disk;
 use crate::site::SiteConfig;
 use crate::tls::read_certificate_pin;
@@ -95,7 +95,7 @@ pub enum InitialContent {
     /// `previous_directory` supplies the authority and the administrator token of the lost cluster.
     Restored {
         backup: Box<Backup>,
-        previous_directory: Option<ClusterDirectory>,
+        previous_directory: Option<Box<ClusterDirectory>>,
         /// A drill takes a new cluster ID, so no store, backup or node takes it for the real cluster.
         is_drill: bool,
     },
@@ -112,6 +112,7 @@ struct ClusterRecord {
     shard_count: u32,
     tls_mode: TlsMode,
     cluster_secret: ClusterSecret,
+    result_key: Option<ResultKey>,
     /// Node IDs are never reused, because removed nodes may still have data under theirs.
     last_node_id: NodeId,
     /// The value of [`ClusterDirectory::list_node_ids`] when the last rotation of the secret began.
@@ -150,7 +151,11 @@ impl ClusterDirectory {
                 backup,
                 previous_directory,
                 ..
-            } => (backup.get_shard_count(), Some(*backup), previous_directory),
+            } => (
+                backup.get_shard_count(),
+                Some(*backup),
+                previous_directory.map(|directory| *directory),
+            ),
         };
         let nodes: Vec<_> = (1..)
             .zip(spec.nodes)
@@ -188,6 +193,10 @@ impl ClusterDirectory {
             shard_count,
             tls_mode: spec.tls_mode,
             cluster_secret: ClusterSecret::generate(),
+            // Whoever reads a drill's directory must not be able to forge results for the real cluster.
+            result_key: (previous_directory.as_ref().filter(|_| !is_drill)).map(
+                |Self { record, .. }| record.cluster_secret.select_result_key(record.result_key),
+            ),
             last_node_id: nodes.len() as NodeId,
             rotation_node_ids: None,
             nodes,
@@ -603,6 +612,7 @@ impl ClusterDirectory {
             restore_id: self.record.restore_id,
             is_drill: self.record.is_drill,
             cluster_secret: self.record.cluster_secret.clone(),
+            result_key: self.record.result_key,
             admin_token_hash: TokenHash::compute(&self.read_admin_token()?),
             allow_plaintext: self.record.tls_mode == TlsMode::Plaintext,
             nodes: self.record.nodes.clone(),

@@ -20,12 +20,22 @@ impl ClusterSecret {
         Self(rand::random())
     }
 
+    /// Returns `inherited_key`, or else the key of a cluster that was created with this secret.
+    pub(crate) fn select_result_key(&self, inherited_key: Option<ResultKey>) -> ResultKey {
+        inherited_key
+            .unwrap_or_else(|| ResultKey(blake3::derive_key("cdg blob result key", &self.0)))
+    }
+
     /// The ID of a cluster that was created with format 1, whose configuration has no `cluster_id`.
     pub(crate) fn derive_format1_cluster_id(&self) -> ClusterId {
         let key = blake3::derive_key("cdg cluster id v1", &self.0);
         ClusterId(*key.first_chunk().expect("the key has 32 bytes"))
     }
 }
+
+/// Authenticates the recorded results of blob redactions.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ResultKey(#[serde(with = "hex")] pub(crate) [u8; 32]);
 
 /// The secrets that prove membership. During a rotation a node presents and accepts both, so it works
 /// with nodes that have only the old one and with nodes that have only the new one.

@@ -22,7 +22,8 @@ import sys
 from pathlib import Path
 
 from support.case import IS_CONTROL, ROOT, run_comparison
-from support.local_cluster import Cluster, RpcError
+from support.local_cluster import Cluster
+from support.replicas import RpcError
 
 THREAD, STORE_COUNT = "web/task", 16
 

@@ -13,7 +13,7 @@ every synced replica. If it is another character, the text must stay.
 
 # /// cases
 # default = { duration_s = 5 }
-# immediate = { duration_s = 2, failure = 'got .*: True', intermittent = true }
+# immediate = { duration_s = 2 }
 # typed = { duration_s = 8 }
 # ///
 

@@ -4,7 +4,7 @@
 """
 
 # /// cases
-# default = { duration_s = 4, failure = 'got .*a fingerprint needs' }
+# default = { duration_s = 4 }
 # ///
 
 import random

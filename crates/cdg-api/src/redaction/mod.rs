@@ -6,6 +6,7 @@ mod redactor;
 mod report;
 mod request;
 mod syncing;
+mod text_parts;
 
 use anyhow::{Context, Result, ensure};
 use cdg_client::{Replica, Store, get_default_author};
@@ -19,6 +20,7 @@ use self::redactor::Redactor;
 pub use self::report::{MatchedThread, Report};
 pub use self::request::{Request, Target};
 use self::syncing::StoredThread;
+use self::text_parts::split_text;
 use crate::NoticeHandler;
 
 /// Erases the target of `request` in `store`, which belongs to the working directory `layout`, if any.
@@ -76,7 +78,10 @@ impl Redactor<'_> {
             (self.report.failures).push(format!("the files were not updated: {error:#}"));
         }
         if let Some(text) = project_text {
-            self.redact_remote_threads(&text, name.get_project(), &threads);
+            for part in split_text(&text) {
+                self.redact_remote_threads(part, name.get_project(), &threads);
+            }
+            self.report.failures.dedup();
         } else if let Some(thread) = threads.first() {
             self.add_thread_fingerprint(thread)?;
         }

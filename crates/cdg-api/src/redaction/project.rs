@@ -18,6 +18,7 @@ use cdg_worktree::Layout;
 use super::redactor::Redactor;
 use super::request::Target;
 use super::syncing::{DownloadStatus, StoredThread};
+use super::text_parts::split_text;
 
 fn describe_fingerprint_error(error: anyhow::Error) -> String {
     format!("later uploads will not be searched: {error:#}")
@@ -82,25 +83,27 @@ impl Redactor<'_> {
             return Ok(());
         };
         let name: ThreadName = store.get_thread().parse()?;
-        let (search, mut client) = (
-            Search::new(name.get_project(), text, true),
-            self.connect_client()?,
-        );
-        let receive_report = |report: ThreadReport| {
+        let (text, mut client) = (text.clone(), self.connect_client()?);
+        let mut receive_report = |report: ThreadReport| {
             if !report.reused_blob_ranges.is_empty() {
                 self.reused_blob_ranges.extend(&report.reused_blob_ranges);
                 self.report.add_thread(report);
             }
         };
-        search_project(
-            &mut client,
-            &search,
-            &[name],
-            [].into(),
-            || (),
-            receive_report,
-        )
-        .context("the cluster was not searched for replacements of the text")
+        for part in split_text(&text) {
+            let search = Search::new(name.get_project(), part, true);
+            let skipped_threads = std::slice::from_ref(&name);
+            search_project(
+                &mut client,
+                &search,
+                skipped_threads,
+                [].into(),
+                || (),
+                &mut receive_report,
+            )
+            .context("the cluster was not searched for replacements of the text")?;
+        }
+        Ok(())
     }
 
     /// Has the nodes redact `text` in the threads of which this disk has no complete copy.
@@ -204,10 +207,10 @@ impl Redactor<'_> {
         thread: Option<&ThreadName>,
         text: &str,
     ) -> Result<()> {
-        let (min_bytes, max_bytes) = FINGERPRINT_TEXT_BYTES.into_inner();
+        let min_bytes = *FINGERPRINT_TEXT_BYTES.start();
         ensure!(
-            FINGERPRINT_TEXT_BYTES.contains(&text.len()),
-            "the text has {} bytes, and a fingerprint needs {min_bytes} to {max_bytes}; \
+            text.len() >= min_bytes,
+            "the text has {} bytes, and a fingerprint needs {min_bytes}; \
              an unsynced copy stays until you repeat the command after its upload",
             text.len()
         );
@@ -216,9 +219,11 @@ impl Redactor<'_> {
             Some(thread) => client.add_thread_fingerprint(thread, text)?,
             None => client.set_fingerprint(project, text, true)?,
         }
-        (self.notify)(
-            "For 90 days the cluster erases the text in later uploads; --allow ends that",
-        );
+        if (self.request.get_text()).is_none_or(|whole| whole.ends_with(text)) {
+            (self.notify)(
+                "For 90 days the cluster erases the text in later uploads; --allow ends that",
+            );
+        }
         Ok(())
     }
 
@@ -237,7 +242,8 @@ impl Redactor<'_> {
             && !self.request.is_dry_run
         {
             let name: ThreadName = thread.store.get_thread().parse()?;
-            let result = self.add_fingerprint(name.get_project(), Some(&name), text);
+            let result = (split_text(text).into_iter())
+                .try_for_each(|part| self.add_fingerprint(name.get_project(), Some(&name), part));
             (self.report.failures).extend(result.err().map(describe_fingerprint_error));
         }
         Ok(())
@@ -245,7 +251,10 @@ impl Redactor<'_> {
 
     /// Stops the cluster from erasing `text` in the later uploads of any thread of `project`.
     pub(super) fn remove_fingerprints(&self, project: &str, text: &str) -> Result<()> {
-        if FINGERPRINT_TEXT_BYTES.contains(&text.len()) {
+        // Release 0.3.1 gives a text of up to 256 KiB one fingerprint.
+        let mut texts = BTreeSet::from_iter(split_text(text).into_iter().chain([text]));
+        texts.retain(|text| FINGERPRINT_TEXT_BYTES.contains(&text.len()));
+        for text in texts {
             (self.connect_client()?).set_fingerprint(project, text, false)?;
         }
         (self.notify)("Later uploads may contain the text");

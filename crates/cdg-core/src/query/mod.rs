@@ -30,6 +30,7 @@ mod timeline;
 mod transcript;
 
 pub use blame::{BlameOrigin, BlameSpan, ChangeSpan};
+use cdg_delta::join_ranges;
 pub use characters::{CharacterPosition, CharacterSpan, CharacterTrace};
 pub use comments::Comment;
 pub use conflicts::{Conflict, ConflictKind, ConflictPaths};
@@ -42,24 +43,10 @@ pub(crate) use merge_plan::MergeCheck;
 pub(crate) use merge_writes::{MIN_USER_ACTOR, encode_replacement};
 pub use message_edits::MessageEdit;
 pub use path_merge::{GitBases, GitChange};
-pub use redaction::{
-    BlobPatterns, Occurrences, Redaction, Remnant, SearchGap, SearchedBlobs, TextBounds,
-};
+pub use redaction::{Occurrences, Redaction, Remnant, SearchGap, SearchedBlobs, TextBounds};
 pub use removed_files::RemovedFile;
 pub use state_hash::StateHash;
 pub use text_conflicts::{ConflictDetail, ConflictSide, MarkedText};
 pub use text_fragments::TextFragment;
 pub use timeline::Timeline;
 pub use transcript::Message;
-
-/// Sorts `ranges`, and joins those that touch.
-fn join_ranges<T: Ord + Copy>(ranges: &mut Vec<std::ops::Range<T>>) {
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.dedup_by(|next, range| {
-        let is_touching = next.start <= range.end;
-        if is_touching {
-            range.end = range.end.max(next.end);
-        }
-        is_touching
-    });
-}

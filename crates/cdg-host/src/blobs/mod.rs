@@ -7,7 +7,9 @@ mod erasures;
 mod expiry;
 mod format1;
 mod piece_offsets;
+mod result_queries;
 mod results;
+mod secret_search;
 mod storage;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -16,8 +18,8 @@ use std::sync::Arc;
 use cdg_delta::BlobId;
 use cdg_wire::blobs::{collect_batch, get_blob_shard_key};
 use cdg_wire::{
-    AccessRole, BlobOperation, BlobRedaction, BlobResult, MAX_PIECE_BYTES, Refusal, Request,
-    Response, ShardId, get_project_shard,
+    AccessRole, BlobOperation, BlobResult, MAX_PIECE_BYTES, Refusal, Request, Response, ShardId,
+    get_project_shard,
 };
 use rustc_hash::FxHashMap;
 
@@ -25,6 +27,8 @@ pub(super) use self::erasures::check_stored_erasures;
 use self::erasures::{ErasureOperations, Erasures};
 use self::expiry::UnfinishedBlobs;
 use self::format1::{Migration, Step};
+use self::result_queries::ResultQueries;
+use self::results::ResultKeys;
 use self::storage::{BlobOutcome, BlobScope};
 pub use self::storage::{StoredBlob, is_blob_erasure_key, read_next_blobs};
 pub(super) use self::storage::{read_removal_ids, write_removal_id};
@@ -76,8 +80,11 @@ enum Requester {
     Migration,
     Expiry,
     Erasure(u64),
-    /// Records result IDs. After a failure, the blob only lacks that proof.
-    Results,
+    /// Records what an upload has found. After a failure, a blob lacks a result ID in some shard, or
+    /// the next attempt finds its secret again.
+    Redactions,
+    /// Lists the result IDs of this query ID in every shard.
+    ResultQuery(BlobId),
 }
 
 struct PendingRequest {
@@ -128,6 +135,7 @@ pub(super) struct BlobService {
     last_id: u64,
     migration: Migration,
     erasures: Erasures,
+    result_queries: ResultQueries,
     last_scan_ms: u64,
     /// The member that gets the operations of shards whose leader this node does not know.
     pub indirect_route: Option<String>,
@@ -460,8 +468,13 @@ impl BlobService {
             shard,
             shard_count: context.config.shard_count,
             project,
-            receipt_keys: context.config.receipt_keys,
-            timeline: cluster.timeline,
+            keys: ResultKeys {
+                result_key: context.config.result_key,
+                receipt_keys: context.config.receipt_keys,
+            },
+            cluster,
+            unix_ms: context.get_unix_ms(),
+            collected_results: self.result_queries.get_results(cluster.timeline),
             is_administrator: matches!(
                 requester,
                 Requester::Client {
@@ -499,13 +512,18 @@ impl BlobService {
                 .admit_migrated_bytes(shard, outcome.batch.get_byte_count()),
             _ => context.admission.check_bulk_capacity(shard),
         };
-        let (project, batch, result_ids);
-        (task.results, batch, result_ids) = match admission.and(outcome) {
+        let (project, batch, redactions, query_ids);
+        (task.results, batch, redactions, query_ids) = match admission.and(outcome) {
             Ok(outcome) if outcome.has_dropped_piece && task.access == Access::Shared => {
                 task.access = Access::Exclusive;
                 return self.requeue_task(context, shard, id);
             }
-            Ok(outcome) => (outcome.results, outcome.batch, outcome.result_ids),
+            Ok(outcome) => (
+                outcome.results,
+                outcome.batch,
+                outcome.redactions,
+                outcome.query_ids,
+            ),
             Err(refusal) => return self.fail_task(context, id, &refusal.to_string()),
         };
         (task.operations, project) = (Vec::new(), task.project.clone());
@@ -514,10 +532,12 @@ impl BlobService {
         } else {
             context.propose_batch(shard, batch, Completion::Blobs(id));
         }
-        if !result_ids.is_empty() {
-            let erasures = result_ids.into_iter().map(BlobRedaction::new_erasure);
-            let operations = erasures.map(Into::into).collect();
-            self.start_request(context, Requester::Results, project, operations);
+        for query_id in query_ids {
+            self.start_result_query(context, project.clone(), query_id);
+        }
+        if !redactions.is_empty() {
+            let operations = redactions.into_iter().map(Into::into).collect();
+            self.start_request(context, Requester::Redactions, project, operations);
         }
     }
 
@@ -569,7 +589,8 @@ impl BlobService {
                 context.answer_request(connection, id, Ok(Response::Blobs(request.results)))
             }
             Requester::Migration => self.handle_migration_results(context, &request.results),
-            Requester::Expiry | Requester::Results => {}
+            Requester::Expiry | Requester::Redactions => {}
+            Requester::ResultQuery(id) => self.result_queries.finish_query(id, request.results),
             Requester::Erasure(id) => self.handle_erasure_results(context, id, &request.results),
         }
     }

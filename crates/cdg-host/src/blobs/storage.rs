@@ -29,12 +29,17 @@ use cdg_wire::blobs::{
 };
 use cdg_wire::{
     BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobPiece, BlobReceipt, BlobRedaction, BlobResult,
-    MAX_PIECE_BYTES, ReceiptKeys, ShardId,
+    ClusterIdentity, MAX_PIECE_BYTES, ShardId,
 };
 
 use super::format1;
 use super::piece_offsets::PieceOffsets;
-use super::results::{BLOB_PREFIX_BYTES, compute_result_ids};
+use super::results::{
+    BLOB_PREFIX_BYTES, CollectedResults, ResultKeys, compute_query_id, compute_result_ids,
+    get_listed_prefix,
+};
+use super::secret_search::SecretSearch;
+use crate::fingerprints::FingerprintSet;
 use crate::store::{ReadError, ShardReader, WriteBatch};
 
 pub const UNFINISHED_BOUNDS: (&[u8], &[u8]) = (b"A", b"B");
@@ -100,9 +105,11 @@ pub struct BlobScope {
     pub shard: ShardId,
     pub shard_count: u32,
     pub project: Arc<str>,
-    pub receipt_keys: ReceiptKeys,
-    pub timeline: u64,
+    pub keys: ResultKeys,
+    pub cluster: ClusterIdentity,
+    pub unix_ms: u64,
     pub is_administrator: bool,
+    pub collected_results: Arc<CollectedResults>,
 }
 
 /// The effects of the operations of a job.
@@ -112,8 +119,10 @@ pub struct BlobOutcome {
     pub batch: WriteBatch,
     /// Whether a piece was not stored, because it can be redacted only after the preceding one.
     pub has_dropped_piece: bool,
-    /// The new result IDs, which all shards must record.
-    pub result_ids: Vec<BlobId>,
+    /// What all shards must record: new result IDs, and the ranges of secrets in refused uploads.
+    pub redactions: Vec<BlobRedaction>,
+    /// The query IDs of the blobs whose uploads wait for the result IDs of all shards.
+    pub query_ids: Vec<BlobId>,
 }
 
 /// What is stored about a piece of an unfinished blob, as it was uploaded.
@@ -158,7 +167,9 @@ impl BlobScope {
             batch: WriteBatch::default(),
             end_offsets: BTreeMap::new(),
             has_dropped_piece: false,
-            result_ids: Vec::new(),
+            redactions: Vec::new(),
+            query_ids: Vec::new(),
+            fingerprints: None,
         };
         let results = operations
             .into_iter()
@@ -167,7 +178,8 @@ impl BlobScope {
             results: results.collect::<Result<_, _>>()?,
             batch: storage.batch,
             has_dropped_piece: storage.has_dropped_piece,
-            result_ids: storage.result_ids,
+            redactions: storage.redactions,
+            query_ids: storage.query_ids,
         })
     }
 
@@ -191,7 +203,7 @@ impl BlobScope {
     }
 
     fn compute_receipt(&self, kind: BlobKind, id: BlobId) -> BlobReceipt {
-        BlobReceipt::compute(&self.receipt_keys, &self.project, kind, id)
+        BlobReceipt::compute(&self.keys.receipt_keys, &self.project, kind, id)
     }
 }
 
@@ -304,7 +316,10 @@ struct BlobStorage<'a> {
     /// The ends of the scalar ranges in `batch`, by blob and piece index.
     end_offsets: BTreeMap<(BlobId, u32), u64>,
     has_dropped_piece: bool,
-    result_ids: Vec<BlobId>,
+    redactions: Vec<BlobRedaction>,
+    query_ids: Vec<BlobId>,
+    /// `None` until an upload needs them.
+    fingerprints: Option<Arc<FingerprintSet>>,
 }
 
 /// What is known about the content of an upload.
@@ -315,11 +330,17 @@ enum Trust {
     Unverified,
     /// It differs from every recorded result.
     Rejected,
+    /// The shard may have lost a result that another shard has.
+    Undecided,
 }
 
 const MISSING: BlobResult = BlobResult::Missing {
     stored_piece_count: 0,
 };
+
+fn create_undecided_result() -> BlobResult {
+    BlobResult::Unavailable("the other shards are being asked about a redacted blob".into())
+}
 
 impl BlobStorage<'_> {
     fn execute_operation(&mut self, operation: BlobOperation) -> Result<BlobResult, ReadError> {
@@ -335,7 +356,8 @@ impl BlobStorage<'_> {
             }),
             BlobOperation::Check { id, kind } => {
                 let timeline = self.read_value(&self.scope.build_key(b'k', &id.0))?;
-                let is_certified = timeline.as_deref() == Some(&self.scope.timeline.to_le_bytes());
+                let is_certified =
+                    timeline.as_deref() == Some(&self.scope.cluster.timeline.to_le_bytes());
                 Ok(if is_certified {
                     self.issue_receipt(kind, id)
                 } else {
@@ -484,7 +506,7 @@ impl BlobStorage<'_> {
     /// Reads the result IDs of the blob `id`.
     fn read_result_ids(&mut self, id: BlobId) -> Result<BTreeSet<BlobId>, ReadError> {
         let (scope, mut ids) = (self.scope, BTreeSet::new());
-        for sample in compute_result_ids(&scope.receipt_keys, &scope.project, id, id) {
+        for sample in compute_result_ids(&scope.keys, &scope.project, id, id) {
             let start = scope.build_key(b'r', &sample.0[..BLOB_PREFIX_BYTES]);
             let end = [&start[..], &[u8::MAX; 32]].concat();
             self.reader
@@ -499,20 +521,30 @@ impl BlobStorage<'_> {
     /// Records that redacting the verified blob `id` has given content with `content_hash`.
     fn add_result(&mut self, id: BlobId, content_hash: BlobId) -> Result<(), ReadError> {
         let scope = self.scope;
-        let [result, _] = compute_result_ids(&scope.receipt_keys, &scope.project, id, content_hash);
+        let [result, ..] = compute_result_ids(&scope.keys, &scope.project, id, content_hash);
         if !self.read_result_ids(id)?.contains(&result) {
-            self.result_ids.push(result);
+            self.redactions.push(BlobRedaction::new_erasure(result));
         }
         Ok(())
     }
 
     /// `hashes` are those of a copy as it was uploaded, and with all of the blob's redactions applied.
     fn check_copy(&mut self, id: BlobId, hashes: [BlobId; 2]) -> Result<Trust, ReadError> {
-        let (scope, recorded_ids) = (self.scope, self.read_result_ids(id)?);
+        let (scope, mut recorded_ids) = (self.scope, self.read_result_ids(id)?);
+        let query_id = compute_query_id(&scope.project, id);
+        let collected_ids = scope.collected_results.get(&query_id);
+        recorded_ids.extend(collected_ids.into_iter().flatten());
         let mut ids = (hashes.into_iter())
-            .flat_map(|hash| compute_result_ids(&scope.receipt_keys, &scope.project, id, hash));
+            .flat_map(|hash| compute_result_ids(&scope.keys, &scope.project, id, hash));
         Ok(match () {
             _ if hashes[0] == id => Trust::Verified,
+            _ if recorded_ids.is_empty()
+                && scope.cluster.timeline != 0
+                && collected_ids.is_none() =>
+            {
+                self.query_ids.push(query_id);
+                Trust::Undecided
+            }
             _ if recorded_ids.is_empty() => Trust::Unverified,
             _ if scope.is_administrator || ids.any(|id| recorded_ids.contains(&id)) => {
                 Trust::Verified
@@ -539,6 +571,7 @@ impl BlobStorage<'_> {
                 let trust = self.check_copy(id, [BlobId(piece.hash), hash])?;
                 match (trust, state) {
                     (Trust::Verified, _) => self.add_result(id, hash)?,
+                    (Trust::Undecided, _) => return Ok(create_undecided_result()),
                     (Trust::Rejected, _) | (_, State::Conflicting) => {
                         return Ok(self.issue_receipt(BlobKind::File, id));
                     }
@@ -555,9 +588,62 @@ impl BlobStorage<'_> {
                 piece.compressed = compress_piece(&content);
             }
         }
+        if let Some(result) = self.check_secrets(id, 0..1, |_, _| Ok(piece.compressed.clone()))? {
+            return Ok(result);
+        }
         self.batch
             .put(self.scope.build_piece_key(id, 0), piece.compressed);
         Ok(self.complete_upload(id, record, 1, is_verified))
+    }
+
+    /// Returns the result of an upload whose compressed pieces at `indexes` have a fingerprinted text.
+    /// The client repeats it, and by then the blob's redactions cover that text.
+    fn check_secrets(
+        &mut self,
+        id: BlobId,
+        indexes: Range<u32>,
+        read_piece: impl Fn(&mut Self, u32) -> Result<Bytes, ReadError>,
+    ) -> Result<Option<BlobResult>, ReadError> {
+        let scope = self.scope;
+        let set = match self.fingerprints.clone() {
+            Some(set) => set,
+            None => FingerprintSet::read_scope(
+                self.reader,
+                scope.shard,
+                &scope.project,
+                None,
+                scope.unix_ms,
+            )?
+            .into(),
+        };
+        self.fingerprints = Some(set.clone());
+        if set.is_empty() {
+            return Ok(None);
+        }
+        let ranges = self.read_ranges(id)?;
+        let mut visit_pieces = |visit: &mut dyn FnMut(&[u8])| -> Result<(), ReadError> {
+            let mut offsets = PieceOffsets::default();
+            for index in indexes.clone() {
+                let content = decompress_piece(&read_piece(self, index)?)?;
+                visit(
+                    &offsets
+                        .redact_next_piece(id, &content, &ranges)
+                        .unwrap_or(content),
+                );
+            }
+            Ok(())
+        };
+        let (mut search, mut content) = (SecretSearch::new(&set, &scope.cluster.id), Vec::new());
+        visit_pieces(&mut |piece| search.add_piece(piece))?;
+        if !search.has_matches() {
+            return Ok(None);
+        }
+        visit_pieces(&mut |piece| content.extend(piece))?;
+        let redactions = search.list_redactions(id, &content);
+        let result = BlobResult::Unavailable("a redacted text is being erased in a blob".into());
+        let result = (!redactions.is_empty()).then_some(result);
+        self.redactions.extend(redactions);
+        Ok(result)
     }
 
     fn complete_upload(
@@ -608,7 +694,14 @@ impl BlobStorage<'_> {
         if record.is_final() {
             return Ok(self.issue_receipt(BlobKind::File, id));
         }
-        let hashes = self.read_piece_hashes(id)?;
+        let (hashes, start_index) = (self.read_piece_hashes(id)?, record.get_upload_index());
+        let read_piece = |storage: &mut Self, index| storage.read_piece(id, index);
+        if hashes.len() >= piece_count as usize
+            && let Some(result) =
+                self.check_secrets(id, start_index..start_index + piece_count, read_piece)?
+        {
+            return Ok(result);
+        }
         match hashes.get(..piece_count as usize) {
             Some(hashes) if piece_count < 2 || merge_piece_hashes(hashes) != content_hash => {
                 return Ok(MISSING);
@@ -647,6 +740,7 @@ impl BlobStorage<'_> {
             self.add_result(id, hash)?;
         }
         match (trust, record.state) {
+            (Trust::Undecided, _) => Ok(create_undecided_result()),
             (Trust::Rejected, _) | (Trust::Unverified, State::Conflicting) => {
                 self.erase_pieces(id, start_index);
                 Ok(self.issue_receipt(BlobKind::File, id))
@@ -701,7 +795,7 @@ impl BlobStorage<'_> {
         }
         self.batch.put(
             self.scope.build_key(b'k', &id.0),
-            self.scope.timeline.to_le_bytes().to_vec(),
+            self.scope.cluster.timeline.to_le_bytes().to_vec(),
         );
         Ok(self.issue_receipt(BlobKind::ManifestPart, id))
     }
@@ -824,7 +918,7 @@ impl BlobStorage<'_> {
         after: &[u8],
         page_bytes: usize,
     ) -> Result<(Vec<BlobRedaction>, Bytes), ReadError> {
-        let prefix = blob.as_ref().map_or(&[][..], |blob| &blob.0);
+        let prefix = blob.as_ref().map_or(&[][..], get_listed_prefix);
         let start = self
             .scope
             .build_key(b'r', prefix.max(&[after, &[0]].concat()));

@@ -53,7 +53,7 @@ impl Host {
         let refusal = context.shards[shard].create_redirect();
         for write in writes {
             context.admission.pending_bytes -= write.byte_count;
-            if let Completion::Fingerprint { connection, id }
+            if let Completion::Fingerprint { connection, id, .. }
             | Completion::Deletion { connection, id } = write.completion
             {
                 context.answer_request(connection, id, Err(refusal.clone()));
@@ -97,7 +97,12 @@ impl Host {
                         .commit_write(context, thread, write.byte_count)
                 }
                 Completion::Blobs(task) => self.blobs.finish_task(context, task),
-                Completion::Fingerprint { connection, id } => {
+                Completion::Fingerprint {
+                    connection,
+                    id,
+                    project,
+                } => {
+                    self.shard_host.invalidate_fingerprints(shard, &project);
                     context.answer_request(connection, id, Ok(Response::Done))
                 }
                 Completion::Deletion { connection, id } => {

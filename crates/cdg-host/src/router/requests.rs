@@ -35,8 +35,9 @@ enum RequestAction {
     },
     WriteFingerprint {
         batch: WriteBatch,
-        /// For a new fingerprint: its project, and the threads that store unfinished items.
-        staging_threads: Option<(String, Vec<ThreadName>)>,
+        project: String,
+        /// For a new fingerprint: the threads that store unfinished items.
+        staging_threads: Option<Vec<ThreadName>>,
     },
 }
 
@@ -147,9 +148,10 @@ impl Host {
                     if expected_revision.is_some_and(|expected| expected != revision) {
                         return Ok(RequestAction::Respond(Response::RevisionMismatch(revision)));
                     }
-                    let staging_threads = is_active.then_some((project, threads));
+                    let staging_threads = is_active.then_some(threads);
                     Ok(RequestAction::WriteFingerprint {
                         batch,
+                        project,
                         staging_threads,
                     })
                 }
@@ -194,13 +196,22 @@ impl Host {
             }
             Ok(RequestAction::WriteFingerprint {
                 batch,
+                project,
                 staging_threads,
             }) => {
-                if let Some((project, threads)) = staging_threads {
+                if let Some(threads) = staging_threads {
                     self.shard_host
                         .erase_project_items(context, shard, &project, &threads);
                 }
-                context.propose_batch(shard, batch, Completion::Fingerprint { connection, id });
+                context.propose_batch(
+                    shard,
+                    batch,
+                    Completion::Fingerprint {
+                        connection,
+                        id,
+                        project,
+                    },
+                );
             }
         }
     }

@@ -43,9 +43,10 @@ impl ShardHost {
 
     pub(super) fn load_thread(&mut self, context: &Context, id: ThreadId) {
         let is_leader = context.shards[self.threads[id].shard].is_leader;
+        let unix_ms = context.get_unix_ms();
         self.spawn_job(id, JobClass::Read, move |log| ThreadJobOutput::Loaded {
             is_leader,
-            result: read_thread(log, is_leader),
+            result: read_thread(log, is_leader, unix_ms),
         });
     }
 
@@ -100,6 +101,7 @@ impl ShardHost {
                 record.record_migration(&mut cleanup, thread.index.end_position, 0);
             }
             thread.rewrite.has_redaction_work = true;
+            self.cache_fingerprints(id, 0, records.fingerprints);
             self.install_items(context, id, records.items, &mut cleanup);
             if !cleanup.operations.is_empty() {
                 self.propose_write(context, id, cleanup, None);

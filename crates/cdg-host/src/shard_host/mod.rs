@@ -16,6 +16,7 @@ mod offers;
 mod pieces;
 mod reader_version;
 mod rewrites;
+mod secret_checks;
 mod sessions;
 mod steps;
 mod thread;
@@ -36,6 +37,7 @@ pub(crate) use self::events::{
 };
 use self::joins::JoinQueue;
 use self::migration_queue::MigrationQueue;
+use self::secret_checks::FingerprintSets;
 use self::sessions::Session;
 pub(crate) use self::sessions::SessionKind;
 pub(crate) use self::thread::Thread;
@@ -60,6 +62,7 @@ pub(crate) struct ShardHost {
     negotiating_threads: BTreeSet<ThreadId>,
     /// The threads that may have unfinished uploads in pieces.
     staging_threads: BTreeSet<ThreadId>,
+    fingerprint_sets: FingerprintSets,
     upload_slots: UploadSlots,
     join_queue: JoinQueue,
     migrations: MigrationQueue,

@@ -149,7 +149,7 @@ impl ShardHost {
                 self.validate_chunk(connection, chunk, proofs)
             }
             StepEvent::ChunkReadable(chunk, ChunkPurpose::Backfill(offset)) => {
-                self.queue_backfill(context, connection, offset, chunk)
+                self.check_backfill(context, connection, offset, chunk)
             }
             StepEvent::Validated {
                 item,
@@ -159,6 +159,16 @@ impl ShardHost {
             StepEvent::Validated { item, result, .. } => {
                 self.discard_item(context, connection, item)?;
                 result.and_then(|_| self.restart_negotiation(context, connection))
+            }
+            StepEvent::SecretsSearched {
+                upload,
+                fingerprint_version,
+                result,
+            } => {
+                self.finish_secret_check(context, connection, upload, fingerprint_version, result?)
+            }
+            StepEvent::RedactionsCommitted(upload, redactions) => {
+                self.append_redactions(context, connection, upload, redactions)
             }
             StepEvent::DigestChecked { hash, is_match } => {
                 self.answer_digest(context, connection, hash, is_match?)

@@ -13,6 +13,7 @@ use super::negotiation::Negotiation;
 use super::upload_state::StepEvent;
 use crate::catalog::CatalogRecord;
 use crate::entry::Entry;
+use crate::fingerprints::FingerprintSet;
 use crate::index::LogIndex;
 use crate::items::{ItemTable, StagedItem};
 use crate::jobs::{Job, JobClass};
@@ -22,6 +23,15 @@ use crate::redaction_records::Redactions;
 use crate::restorations::Restorations;
 use crate::store::WriteBatch;
 use crate::{ConnectionId, ThreadId};
+
+/// A superset of the active fingerprints of a thread.
+#[derive(Clone, Default)]
+pub(super) struct CachedFingerprints {
+    /// `None` if they must be read.
+    pub set: Option<Arc<FingerprintSet>>,
+    /// The number of the project's fingerprint writes since the thread began to load.
+    pub version: u64,
+}
 
 /// On a follower, only the redactions, the reader version and the sessions are used.
 pub(crate) struct Thread {
@@ -36,6 +46,7 @@ pub(crate) struct Thread {
     pub(super) reader_version: Version,
     /// The committed redactions.
     pub redactions: Redactions,
+    pub(super) fingerprints: CachedFingerprints,
     pub(super) items: ItemTable,
     /// The committed entries that lack their transcripts, by start offset.
     pub missing_transcripts: BTreeMap<u64, DeltaRanges>,
@@ -66,6 +77,7 @@ impl Thread {
             index: LogIndex::default(),
             reader_version: Version::V3,
             redactions: Redactions::default(),
+            fingerprints: CachedFingerprints::default(),
             items: ItemTable::default(),
             missing_transcripts: BTreeMap::new(),
             restorations: Restorations::default(),

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use cdg_delta::Run;
 use cdg_wire::{
     BlobReceipt, ContentHash, DeltaRange, Refusal, RunDigest, Upload, UploaderRecord, Uploaders,
     ValidUpload,
@@ -13,6 +14,7 @@ use crate::entry::ENTRY_OVERHEAD_BYTES;
 use crate::items::StagedItem;
 use crate::log_reader::Locator;
 use crate::pieces::UploadedChunk;
+use crate::secret_check::SecretMatches;
 
 /// What the frames before an upload say about it.
 #[derive(Default)]
@@ -80,6 +82,36 @@ pub(crate) struct Candidate {
     pub has_blob_receipt: bool,
 }
 
+impl Candidate {
+    /// Returns a candidate that names no blob and has no stored pieces.
+    pub fn new(upload: ValidUpload) -> Self {
+        Self {
+            upload,
+            item: None,
+            is_whole: true,
+            is_redacted: false,
+            former_uploaders: Vec::new(),
+            has_blob_receipt: true,
+        }
+    }
+}
+
+/// An upload that waits for the redaction of its secrets.
+pub(crate) enum CheckedUpload {
+    Append(Box<Candidate>),
+    /// It has the text of the entry at this offset.
+    Backfill(u64, UploadedChunk),
+}
+
+impl CheckedUpload {
+    pub fn get_item(&self) -> Option<StagedItem> {
+        match self {
+            Self::Append(candidate) => candidate.item,
+            Self::Backfill(_, chunk) => chunk.get_item(),
+        }
+    }
+}
+
 /// What a client's chunk is for.
 pub(crate) enum ChunkPurpose {
     Append(UploadProofs),
@@ -102,6 +134,14 @@ pub(crate) enum StepEvent {
         /// `None` if the pieces of the chunk were erased.
         result: Result<Option<Box<ValidUpload>>, Refusal>,
     },
+    SecretsSearched {
+        upload: CheckedUpload,
+        /// The version of the thread's cached fingerprints when the job was created.
+        fingerprint_version: u64,
+        result: Result<SecretMatches, Refusal>,
+    },
+    /// With the redactions that are not proposed yet.
+    RedactionsCommitted(CheckedUpload, Vec<Run>),
     DigestChecked {
         hash: [u8; 16],
         is_match: Result<bool, Refusal>,

@@ -95,11 +95,9 @@ impl ShardHost {
                 || proofs.blob_receipt.has_equal_code(receipts.collect()),
             item,
             former_uploaders,
-            upload,
-            is_whole: true,
-            is_redacted: false,
+            ..Candidate::new(upload)
         };
-        self.submit_candidate(context, connection, candidate)
+        self.check_candidate(context, connection, candidate)
     }
 
     /// Appends `candidate`, after a job has removed its known deltas and redacted text, if it has any.
@@ -169,7 +167,7 @@ impl ShardHost {
     }
 
     /// Proposes `candidate` as the next entry. Its commit acknowledges the upload of `connection`.
-    fn append_candidate(
+    pub(super) fn append_candidate(
         &mut self,
         context: &mut Context,
         id: ThreadId,

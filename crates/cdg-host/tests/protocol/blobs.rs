@@ -614,29 +614,60 @@ fn substituted_content_is_not_served() {
     }
 }
 
-/// An expected failure: see docs/known-issues.md. A restore changes the key of the recorded results.
+/// A restore changes the cluster secret, and without the previous directory also the result key.
 #[test]
-#[should_panic(expected = "the substituted content is served")]
 fn a_recorded_result_outlasts_a_change_of_the_cluster_secret() {
+    for is_key_lost in [false, true] {
+        let (mut world, content) = (World::new(), generate_bytes(100));
+        let id = BlobId::compute(&content);
+        let range = create_byte_range(id, 0);
+        assert!(upload_content(&mut world, id, &content));
+        send_redaction(&mut world, range);
+        let results = lose_blobs(&mut world);
+
+        let mut restored = World::with_config(HostConfig {
+            shard_count: SHARD_COUNT,
+            receipt_keys: [[1; 32]; 2],
+            result_key: [is_key_lost.into(); 32],
+            ..HostConfig::default()
+        });
+        send_redaction(&mut restored, range);
+        send_operations(&mut restored, results);
+        upload_content(&mut restored, id, &[7; 100]);
+        assert!(
+            read_stored_blob(&mut restored, id).is_none(),
+            "the substituted content is served"
+        );
+        let copy = redact_blob(id, &content, &[range]).unwrap();
+        upload_content(&mut restored, id, &copy);
+        let expected = (!is_key_lost).then_some(&copy[..]);
+        assert_eq!(read_stored_blob(&mut restored, id).as_deref(), expected);
+    }
+}
+
+#[test]
+fn a_shard_that_has_lost_a_result_gets_it_from_the_other_shards() {
     let (mut world, content) = (World::new(), generate_bytes(100));
     let id = BlobId::compute(&content);
     let range = create_byte_range(id, 0);
     assert!(upload_content(&mut world, id, &content));
     send_redaction(&mut world, range);
-    let results = lose_blobs(&mut world);
-
-    let mut restored = World::with_config(HostConfig {
-        shard_count: SHARD_COUNT,
-        receipt_keys: [[1; 32]; 2],
-        ..HostConfig::default()
-    });
-    send_redaction(&mut restored, range);
-    send_operations(&mut restored, results);
-    upload_content(&mut restored, id, &[7; 100]);
-    assert!(
-        read_stored_blob(&mut restored, id).is_none(),
-        "the substituted content is served"
+    world.advance_time(100);
+    let (mut shards, mut batch) = (world.nodes[0].shards.clone(), WriteBatch::default());
+    batch.delete_range("B", "C");
+    shards.apply(
+        cdg_wire::blobs::get_blob_shard_key(&id) % SHARD_COUNT,
+        &batch,
     );
+    world.restore_backup(&shards);
+    send_redaction(&mut world, range);
+    let copy = redact_blob(id, &content, &[range]).unwrap();
+    for (upload, expected) in [(&[7; 100][..], None), (&copy, Some(&copy[..]))] {
+        while !upload_content(&mut world, id, upload) {
+            world.advance_time(100);
+        }
+        assert_eq!(read_stored_blob(&mut world, id).as_deref(), expected);
+    }
 }
 
 #[test]

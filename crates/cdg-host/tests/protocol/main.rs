@@ -14,6 +14,7 @@ mod pieces;
 mod random;
 mod restore;
 mod round_trips;
+mod secrets;
 mod sessions;
 mod validation;
 mod versions;

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use cdg_core::BlobPatterns;
+use cdg_delta::encodings::BlobPatterns;
 use cdg_delta::{BlobId, BlobRange, REDACTION_PLACEHOLDER, decode_manifest_part};
 use cdg_host::{StoredBlob, read_next_blobs};
 use cdg_wire::{AccessRole, Identity, Refusal, ShardId, ThreadName};

@@ -108,7 +108,7 @@ pub fn restore_cluster(arguments: RestoreArguments) -> Result<()> {
         tls_mode,
         InitialContent::Restored {
             backup: backup.into(),
-            previous_directory,
+            previous_directory: previous_directory.map(Box::new),
             is_drill: arguments.drill,
         },
     )

@@ -1,100 +1,16 @@
 //! Searches imported and binary files for a text, in any common encoding.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 
+use cdg_delta::encodings::{
+    convert_to_scalars, find_byte_ranges, has_compression_signature, list_encodings,
+};
 use cdg_delta::{BlobId, BlobRange, FileId};
 
-use super::encodings::list_encodings;
 use super::selection::Selection;
 use super::{Occurrences, SearchGap, SearchedBlobs};
-use crate::query::join_ranges;
 use crate::{Document, Error, Result, Source};
-
-/// gzip, zip, zstd, xz, bzip2 and 7z.
-const COMPRESSION_SIGNATURES: [&[u8]; 6] = [
-    b"\x1f\x8b",
-    b"PK\x03\x04",
-    b"\x28\xb5\x2f\xfd",
-    b"\xfd7zXZ",
-    b"BZh",
-    b"7z\xbc\xaf",
-];
-
-fn has_compression_signature(content: &[u8]) -> bool {
-    (COMPRESSION_SIGNATURES.iter()).any(|signature| content.starts_with(signature))
-}
-
-/// Lists the bytes of `content` that match one of `patterns`. Zero bytes are left out, so that
-/// placeholders in UTF-16 and UTF-32 still decode as placeholders.
-fn find_byte_ranges(content: &[u8], patterns: &BTreeSet<Vec<u8>>) -> Vec<Range<usize>> {
-    let mut ranges = Vec::new();
-    for pattern in patterns {
-        for mut start in memchr::memmem::find_iter(content, pattern) {
-            for part in pattern.split(|&byte| byte == 0) {
-                ranges.extend((!part.is_empty()).then_some(start..start + part.len()));
-                start += part.len() + 1;
-            }
-        }
-    }
-    join_ranges(&mut ranges);
-    ranges
-}
-
-/// Converts sorted byte `ranges` of `text` to the scalars that they touch.
-pub(super) fn convert_to_scalars(
-    text: &str,
-    ranges: Vec<Range<usize>>,
-) -> impl Iterator<Item = Range<u32>> {
-    let (mut byte_offset, mut offset) = (0, 0);
-    ranges.into_iter().map(move |range| {
-        let start = text.floor_char_boundary(range.start);
-        offset += text[std::mem::replace(&mut byte_offset, start)..start]
-            .chars()
-            .count() as u32;
-        offset
-            ..offset
-                + text[start..text.ceil_char_boundary(range.end)]
-                    .chars()
-                    .count() as u32
-    })
-}
-
-/// The encodings of a text, for the search of a blob that no known file has.
-pub struct BlobPatterns(BTreeSet<Vec<u8>>);
-
-impl BlobPatterns {
-    pub fn new(text: &str) -> Self {
-        Self(list_encodings(text))
-    }
-
-    /// Returns whether `content` can hold the text without a match.
-    pub fn is_compressed(content: &[u8]) -> bool {
-        has_compression_signature(content) && str::from_utf8(content).is_err()
-    }
-
-    /// Lists the occurrences in the `content` of `blob`. In UTF-8 they count scalars, so that the
-    /// blob keeps its length as imported text.
-    pub fn find_ranges(&self, blob: BlobId, content: &[u8]) -> Vec<BlobRange> {
-        let ranges = find_byte_ranges(content, &self.0);
-        let text = str::from_utf8(content).ok();
-        let ranges = match text {
-            Some(text) => Vec::from_iter(convert_to_scalars(text, ranges)),
-            None => Vec::from_iter(
-                ranges
-                    .iter()
-                    .map(|range| range.start as u32..range.end as u32),
-            ),
-        };
-        Vec::from_iter(ranges.into_iter().map(|range| BlobRange {
-            blob,
-            is_text: text.is_some(),
-            offset: range.start,
-            length: range.len() as u32,
-        }))
-    }
-}
 
 /// A file that has a blob in some version.
 pub(super) struct BlobUse {

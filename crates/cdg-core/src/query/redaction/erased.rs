@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use cdg_delta::encodings::convert_to_scalars;
 use cdg_delta::{BlobId, FileId, Operation, TextRange, convert_to_byte_ranges};
 use cdg_graph::{ActorId, DeltaId};
 use rustc_hash::FxHashSet;
 
 use super::Occurrences;
-use super::blob_search::convert_to_scalars;
 use super::selection::Selection;
 use crate::query::join_ranges;
 use crate::tree::FileState;

@@ -1,7 +1,6 @@
 //! Finds the stored text behind what a user wants to erase, and the text that has been erased.
 
 mod blob_search;
-mod encodings;
 mod erased;
 mod history;
 mod history_search;
@@ -21,7 +20,6 @@ use std::sync::Arc;
 use cdg_delta::{BlobId, BlobRange, Run, TextRange};
 use cdg_graph::DeltaId;
 
-pub use self::blob_search::BlobPatterns;
 pub use self::remnants::Remnant;
 use self::replacements::SecretForms;
 use self::selection::Selection;

@@ -8,10 +8,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cdg_delta::FileId;
+use cdg_delta::encodings::list_encodings;
 use cdg_graph::Clock;
 use rustc_hash::FxHashSet;
 
-use super::encodings::list_encodings;
 use super::selection::{Selection, VisibleSpan};
 use super::{SearchGap, clip_ranges, find_occurrences, subtract_ranges};
 use crate::query::join_ranges;

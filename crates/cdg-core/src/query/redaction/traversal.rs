@@ -4,9 +4,9 @@
 
 use std::ops::Range;
 
+use cdg_delta::encodings::visit_decodings;
 use cdg_graph::{Clock, DeltaId};
 
-use super::encodings::visit_decodings;
 use super::history::{ChangeObserver, TextBuffer};
 use super::{Occurrences, SearchedBlobs};
 use crate::{Document, Result, Source};
