@@ -21,7 +21,9 @@ pub const TARGET_TRANSCRIPT_BYTES: usize = 3 << 20;
 /// The uncompressed size of all else at which [`crate::Chunk::encode_all`] starts a new chunk.
 pub const TARGET_CHUNK_BYTES: usize = 512 << 10;
 /// The largest blob.
-pub const MAX_BLOB_BYTES: usize = 64 << 20;
+pub const MAX_BLOB_BYTES: usize = 1 << 30;
+/// The largest blob of releases up to 0.3.1.
+pub const MAX_V3_BLOB_BYTES: usize = 64 << 20;
 /// The most parents of one delta.
 pub const MAX_PARENT_COUNT: usize = 65_536;
 /// The most manifest parts in an import, and the most blobs in a redaction delta.

@@ -467,8 +467,8 @@ impl ReplicaStore for MemoryStore {
         self.partial_download = bytes.map(<[u8]>::to_vec);
     }
 
-    fn read_partial_download(&mut self) -> Option<Vec<u8>> {
-        self.partial_download.clone()
+    fn read_partial_download(&mut self) -> Option<Bytes> {
+        self.partial_download.clone().map(Bytes::from)
     }
 
     fn replace_partial_upload(&mut self, bytes: Option<&[u8]>) {

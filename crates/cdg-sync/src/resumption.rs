@@ -5,8 +5,12 @@
 //! pieces = version reassembly blobs checksum
 //! ```
 
+use std::io::{self, Write};
+
+use bytes::Bytes;
+use cdg_buffer::SpillBuffer;
 use cdg_delta::DecodeError;
-use cdg_delta::binary::{Reader, append_checksum, verify_checksum};
+use cdg_delta::binary::{Reader, verify_checksum};
 
 use super::ReplicaStore;
 use super::blobs::BlobDownload;
@@ -64,11 +68,8 @@ impl Resumption {
         let is_due = now_ms >= *self.growth_start_ms.get_or_insert(now_ms) + SAVE_INTERVAL_MS
             && byte_count > self.byte_count + self.byte_count / GROWTH_DIVISOR;
         if is_due || is_stopping {
-            let mut output = vec![FORMAT_VERSION];
-            reassembly.encode(&mut output);
-            blobs.encode_pieces(&mut output);
-            append_checksum(&mut output, 0);
-            store.replace_partial_download(Some(&output));
+            let output = encode_pieces(reassembly, blobs, byte_count);
+            store.replace_partial_download(output.ok().as_deref());
             (self.is_saved, self.byte_count, self.growth_start_ms) = (true, byte_count, None);
         }
     }
@@ -80,11 +81,23 @@ impl Resumption {
     }
 }
 
-fn decode_pieces(bytes: &[u8]) -> Result<(Reassembly, BlobDownload), DecodeError> {
+fn encode_pieces(reassembly: &Reassembly, blobs: &BlobDownload, byte_count: usize) -> io::Result<Bytes> {
+    let (mut output, mut hasher) = (SpillBuffer::with_capacity(byte_count)?, crc32fast::Hasher::new());
+    let mut header = vec![FORMAT_VERSION];
+    reassembly.encode(&mut header);
+    for part in std::iter::once(header).chain(blobs.encode_pieces()) {
+        hasher.update(&part);
+        output.write_all(&part)?;
+    }
+    output.write_all(&hasher.finalize().to_le_bytes())?;
+    output.into_bytes()
+}
+
+fn decode_pieces(bytes: &Bytes) -> Result<(Reassembly, BlobDownload), DecodeError> {
     let reader = &mut Reader::new(verify_checksum(bytes)?);
     reader.expect_version(FORMAT_VERSION)?;
     Ok((
         Reassembly::decode(reader)?,
-        BlobDownload::decode_pieces(reader)?,
+        BlobDownload::decode_pieces(reader, bytes)?,
     ))
 }

@@ -174,7 +174,7 @@ pub trait ReplicaStore {
     /// be durable and may fail silently.
     fn replace_partial_download(&mut self, _bytes: Option<&[u8]>) {}
 
-    fn read_partial_download(&mut self) -> Option<Vec<u8>> {
+    fn read_partial_download(&mut self) -> Option<Bytes> {
         None
     }
 

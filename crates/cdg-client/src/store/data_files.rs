@@ -5,12 +5,13 @@
 //! was started before the last redaction, because its commit would fail.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cdg_buffer::{MAX_HEAP_BYTES, SpillBuffer};
 use serde::{Deserialize, Serialize};
 
 use super::disk::{Disk, DiskFile, LinkState, OpenMode, ignore_not_found};
@@ -37,6 +38,16 @@ pub(super) struct Extent {
     pub offset: u64,
     pub length: u32,
     checksum: u32,
+}
+
+impl Extent {
+    fn verify_content(&self, content: &[u8], path: &Path) -> Result<()> {
+        if crc32fast::hash(content) != self.checksum {
+            let reason = format!("checksum mismatch at offset {}", self.offset);
+            return Err(StoreError::new_corrupt(path.display(), reason));
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +92,9 @@ impl DataFiles {
     pub fn read_payload(&self, payload: &Payload) -> Result<Bytes> {
         match payload {
             Payload::Inline(bytes) => Ok(bytes.clone()),
+            Payload::Stored(extent) if extent.length as usize > MAX_HEAP_BYTES => {
+                self.read_large_extent(extent)
+            }
             Payload::Stored(_) => self.read_concatenated(&[payload]),
         }
     }
@@ -100,17 +114,33 @@ impl DataFiles {
     }
 
     fn read_extent(&self, extent: &Extent, buffer: &mut [u8]) -> Result<()> {
+        let (file, path) = self.open_extent(extent)?;
+        (file.read_at(buffer, extent.offset)).add_context("read", &path)?;
+        extent.verify_content(buffer, &path)
+    }
+
+    fn read_large_extent(&self, extent: &Extent) -> Result<Bytes> {
+        let (file, path) = self.open_extent(extent)?;
+        let copy_blocks = || {
+            let (mut output, mut block) = (SpillBuffer::create_file()?, vec![0; BUFFER_BYTES]);
+            let range = extent.offset..extent.offset + u64::from(extent.length);
+            for (start, byte_count) in list_blocks(range) {
+                file.read_at(&mut block[..byte_count], start)?;
+                output.write_all(&block[..byte_count])?;
+            }
+            output.into_bytes()
+        };
+        let bytes = copy_blocks().add_context("read", &path)?;
+        extent.verify_content(&bytes, &path).map(|()| bytes)
+    }
+
+    fn open_extent(&self, extent: &Extent) -> Result<(Arc<dyn DiskFile>, PathBuf)> {
         let path = self.get_path(extent.file);
         let file = ignore_not_found(self.disk.open(&path, OpenMode::Read));
-        let Some(file) = file.add_context("open", &path)? else {
-            return Err(StoreError::new_corrupt(path.display(), "missing"));
-        };
-        (file.read_at(buffer, extent.offset)).add_context("read", &path)?;
-        if crc32fast::hash(buffer) != extent.checksum {
-            let reason = format!("checksum mismatch at offset {}", extent.offset);
-            return Err(StoreError::new_corrupt(path.display(), reason));
+        match file.add_context("open", &path)? {
+            Some(file) => Ok((file, path)),
+            None => Err(StoreError::new_corrupt(path.display(), "missing")),
         }
-        Ok(())
     }
 
     /// Returns a writer for payloads that reflect `redaction_count` redactions.

@@ -392,8 +392,8 @@ impl ReplicaStore for Store {
         std::fs::read(self.get_directory().join(PARTIAL_UPLOAD_FILE)).ok()
     }
 
-    fn read_partial_download(&mut self) -> Option<Vec<u8>> {
-        std::fs::read(self.get_directory().join(PARTIAL_DOWNLOAD_FILE)).ok()
+    fn read_partial_download(&mut self) -> Option<Bytes> {
+        cdg_buffer::read_file(&self.get_directory().join(PARTIAL_DOWNLOAD_FILE)).ok()
     }
 
     fn contains_blob(&mut self, id: &BlobId) -> Result<bool> {

@@ -3,7 +3,7 @@
 //! A file's weave comes from the cache, else from its snapshot, else from its base text.
 //! [`super::replay`] adds the runs that it lacks when a read needs them.
 
-use cdg_delta::limits::MAX_BLOB_BYTES;
+use cdg_delta::limits::MAX_RUN_BYTES;
 use cdg_delta::{FileId, REDACTION_PLACEHOLDER};
 use cdg_graph::{Clock, DeltaId};
 use cdg_text::Weave;
@@ -216,7 +216,7 @@ impl<S: Source> Document<S> {
         Ok(match self.loader.read_blob(&self.index, base.blob)? {
             Some(bytes) => Weave::new(&String::from_utf8_lossy(&bytes)),
             None => {
-                let length = base.scalar_count.min(MAX_BLOB_BYTES as u32) as usize;
+                let length = base.scalar_count.min(MAX_RUN_BYTES as u32) as usize;
                 Weave::new(&REDACTION_PLACEHOLDER.to_string().repeat(length))
             }
         })

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_delta::binary::Reader;
-use cdg_delta::limits::MAX_BLOB_BYTES;
+use cdg_delta::limits::MAX_V3_BLOB_BYTES;
 use cdg_delta::{BlobId, DecodeError};
 use cdg_wire::blobs::{collect_batch, count_pieces};
 use cdg_wire::{
@@ -137,7 +137,7 @@ fn convert_blob(id: BlobId, value: &Bytes) -> Result<Vec<BlobOperation>, DecodeE
     if value.is_empty() {
         return Ok(vec![BlobRedaction::new_erasure(id).into()]);
     }
-    let content = Reader::new(value).read_compressed(MAX_BLOB_BYTES)?;
+    let content = Reader::new(value).read_compressed(MAX_V3_BLOB_BYTES)?;
     let pieces =
         (0..count_pieces(&content)).map(|index| BlobOperation::new_put(id, &content, index));
     Ok(pieces

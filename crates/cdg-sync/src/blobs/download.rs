@@ -4,9 +4,11 @@
 //! fits, and always the piece count, so a second round trip gets all the rest.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, Write};
 use std::mem;
 
 use bytes::Bytes;
+use cdg_buffer::{MAX_HEAP_BYTES, SpillBuffer};
 use cdg_delta::binary::{Reader, write_bytes, write_varint};
 use cdg_delta::{BlobId, BlobRange, DecodeError, RunHeader, redact_blob};
 use cdg_wire::blobs::{
@@ -21,19 +23,55 @@ use crate::{MemoryStore, ReplicaStore, SyncError};
 const PIECE_BYTES: u32 = MAX_ENCODED_PIECE_BYTES as u32;
 /// A manifest has no size for a binary file.
 const ESTIMATED_BINARY_BYTES: u32 = 8 << 10;
+/// 16 MiB.
+const SPILLED_PIECE_COUNT: usize = 256;
 
 #[derive(Default)]
 struct PartialBlob {
     is_manifest_part: bool,
     /// 0 until the first answer of this session.
     piece_count: u32,
-    pieces: BTreeMap<u32, Vec<u8>>,
+    pieces: BTreeMap<u32, Bytes>,
+    /// Those of `pieces` that are in heap memory.
+    heap_indexes: Vec<u32>,
     is_redacted: bool,
     /// Whether the store has an unverified copy.
     is_replacement: bool,
     ranges: Vec<BlobRange>,
     /// Whether the project was known to be migrated before the last request.
     is_absence_final: bool,
+}
+
+impl PartialBlob {
+    /// The pieces of a blob over [`MAX_HEAP_BYTES`] move to temporary files in groups.
+    fn insert_piece(&mut self, index: u32, piece: Vec<u8>) -> io::Result<()> {
+        self.pieces.insert(index, piece.into());
+        self.heap_indexes.push(index);
+        if self.piece_count as usize * BLOB_PIECE_BYTES <= MAX_HEAP_BYTES
+            || self.heap_indexes.len() < SPILLED_PIECE_COUNT
+        {
+            return Ok(());
+        }
+        let mut buffer = SpillBuffer::create_file()?;
+        (self.heap_indexes.iter()).try_for_each(|index| buffer.write_all(&self.pieces[index]))?;
+        let mut bytes = buffer.into_bytes()?;
+        for index in mem::take(&mut self.heap_indexes) {
+            let piece = bytes.split_to(self.pieces[&index].len());
+            self.pieces.insert(index, piece);
+        }
+        Ok(())
+    }
+
+    fn take_content(&mut self) -> io::Result<Bytes> {
+        let mut buffer = SpillBuffer::with_capacity(self.pieces.values().map(Bytes::len).sum())?;
+        self.heap_indexes.clear();
+        (mem::take(&mut self.pieces).into_values()).try_for_each(|piece| buffer.write_all(&piece))?;
+        buffer.into_bytes()
+    }
+}
+
+fn convert_io_error(error: io::Error) -> SyncError {
+    SyncError::Storage(error.to_string().into())
 }
 
 #[derive(Default)]
@@ -125,23 +163,25 @@ impl BlobDownload {
     }
 
     /// `blobs = (blob varint(index) bytes(piece))*`
-    pub fn encode_pieces(&self, output: &mut Vec<u8>) {
-        for (id, blob) in self.list_large_blobs() {
-            for (&index, piece) in &blob.pieces {
-                output.extend_from_slice(&id.0);
-                write_varint(output, index.into());
-                write_bytes(output, piece);
-            }
-        }
+    pub fn encode_pieces(&self) -> impl Iterator<Item = Vec<u8>> {
+        self.list_large_blobs().flat_map(|(id, blob)| {
+            blob.pieces.iter().map(|(&index, piece)| {
+                let mut output = id.0.to_vec();
+                write_varint(&mut output, index.into());
+                write_bytes(&mut output, piece);
+                output
+            })
+        })
     }
 
-    pub fn decode_pieces(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+    /// `reader` reads a part of `source`.
+    pub fn decode_pieces(reader: &mut Reader<'_>, source: &Bytes) -> Result<Self, DecodeError> {
         let mut download = Self::default();
         while !reader.is_empty() {
             let id = BlobId(reader.read_array()?);
             download.large.insert(id);
             let pieces = &mut download.interrupted.entry(id).or_default().pieces;
-            pieces.insert(reader.read_u32()?, reader.read_bytes()?.to_vec());
+            pieces.insert(reader.read_u32()?, source.slice_ref(reader.read_bytes()?));
         }
         Ok(download)
     }
@@ -278,7 +318,7 @@ impl BlobDownload {
                     Ok(compressed) => {
                         let piece = decompress_piece(&compressed)
                             .map_err(SyncError::from_protocol_violation)?;
-                        blob.pieces.insert(index, piece);
+                        blob.insert_piece(index, piece).map_err(convert_io_error)?;
                     }
                     Err(_) if blob.pieces.contains_key(&index) => {}
                     Err(byte_count) => self.operations.push_back(create_request(index, byte_count)),
@@ -342,19 +382,15 @@ impl BlobDownload {
             .missing
             .get_mut(&id)
             .expect("the blob is being downloaded");
-        let mut content = Vec::with_capacity(blob.pieces.values().map(Vec::len).sum());
-        mem::take(&mut blob.pieces)
-            .into_values()
-            .for_each(|piece| content.extend(piece));
+        let mut content = blob.take_content().map_err(convert_io_error)?;
         if !blob.ranges.is_empty() {
             store.erase_blobs(&[], &blob.ranges)?;
-            content = redact_blob(id, &content, &blob.ranges).unwrap_or(content);
+            content = redact_blob(id, &content, &blob.ranges).map_or(content, Bytes::from);
         } else if BlobId::compute(&content) != id {
             return Err(SyncError::from_protocol_violation(format!(
                 "the content of blob {id} has another hash"
             )));
         }
-        let content = Bytes::from(content);
         if blob.is_replacement {
             store.replace_unverified_blob(id, content.clone())?;
         }

@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use rusqlite::types::{ToSqlOutput, ValueRef};
 
 use super::checksum::{append_checksum, remove_checksum};
@@ -47,15 +48,15 @@ impl LargeValues {
         Ok(name.into())
     }
 
-    pub fn read_value(&self, key: &str, value: ValueRef<'_>) -> Result<Vec<u8>> {
+    pub fn read_value(&self, key: &str, value: ValueRef<'_>) -> Result<Bytes> {
         let Ok(name) = value.as_str() else {
             return remove_checksum(
                 key,
                 value.as_blob().map_err(rusqlite::Error::from)?.to_vec(),
-            );
+            ).map(Bytes::from);
         };
         let path = self.directory.join(name);
-        let bytes = fs::read(&path).add_context("read", &path)?;
+        let bytes = cdg_buffer::read_file(&path).add_context("read", &path)?;
         if !name.ends_with(&format_checksum(&bytes)) {
             return Err(Error::CorruptSpoolFile(path));
         }

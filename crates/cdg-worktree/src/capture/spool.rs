@@ -379,7 +379,7 @@ impl Database {
         let sql = "SELECT path, mode, bytes FROM spooled_files WHERE sequence = ? ORDER BY path";
         self.query_rows(sql, [sequence], |row| {
             let path: String = row.get(0)?;
-            let bytes = self.large_values.read_value(&path, row.get_ref(2)?)?.into();
+            let bytes = self.large_values.read_value(&path, row.get_ref(2)?)?;
             let content = decode_mode(row.get(1)?).map(|mode| FileContent { mode, bytes });
             Ok(FileChange { path, content })
         })

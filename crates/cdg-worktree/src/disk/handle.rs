@@ -235,19 +235,15 @@ impl DirectoryHandle {
                 .map_err(io::Error::other)
         };
         let bytes = if mode == FileMode::Symlink {
-            rustix::fs::readlinkat(self, name, Vec::new())?.into_bytes()
+            rustix::fs::readlinkat(self, name, Vec::new())?.into_bytes().into()
         } else {
-            check_size(metadata.0.st_size as usize)?;
-            let file = self.open_file(name)?;
-            let mut bytes = Vec::with_capacity(metadata.0.st_size as usize + 1);
-            file.take(limits::MAX_BLOB_BYTES as u64 + 1)
-                .read_to_end(&mut bytes)?;
+            let size = metadata.0.st_size as usize;
+            check_size(size)?;
+            let file = self.open_file(name)?.take(limits::MAX_BLOB_BYTES as u64 + 1);
+            let bytes = cdg_buffer::read_bytes(file, size + 1)?;
             check_size(bytes.len())?;
             bytes
         };
-        Ok(FileContent {
-            mode,
-            bytes: bytes.into(),
-        })
+        Ok(FileContent { mode, bytes })
     }
 }

@@ -288,10 +288,10 @@ impl Repository {
         self.run(&["checkout-index", &prefix, "-z", "--stdin"], &input)?;
         let paths = files.iter().map(|(path, _)| output_directory.join(path));
         let outputs = paths
-            .map(|path| fs::read(&path).add_context("read", &path))
+            .map(|path| cdg_buffer::read_file(&path).add_context("read", &path))
             .collect::<Result<Vec<_>>>()?;
         for ((_, content), bytes) in files.iter_mut().zip(outputs) {
-            content.bytes = bytes.into();
+            content.bytes = bytes;
         }
         Ok(())
     }

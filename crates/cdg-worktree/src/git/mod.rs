@@ -20,7 +20,7 @@ use std::fs;
 use std::io::Write;
 
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 
 pub(crate) use baseline::{BaselineFile, GitBaseline, GitBlob, PathBlobs};
 pub(crate) use conversion::{ATTRIBUTES_FILE_NAME, Conversion, ConversionReport};
@@ -138,18 +138,8 @@ impl Repository {
     }
 
     fn capture_output(&self, arguments: &[&str], input: &[u8]) -> Result<Output> {
-        let mut child = self
-            .create_command(arguments)
-            .spawn()
-            .add_context("run", "git")?;
-        let stdin = child.stdin.take().filter(|_| !input.is_empty());
-        std::thread::scope(|scope| {
-            if let Some(mut stdin) = stdin {
-                // The write fails only if git exits early, which its status reports.
-                scope.spawn(move || stdin.write_all(input).ok());
-            }
-            child.wait_with_output().add_context("run", "git")
-        })
+        let child = self.create_command(arguments).spawn();
+        wait_for_output(child.add_context("run", "git")?, input)
     }
 
     fn create_command(&self, arguments: &[&str]) -> Command {
@@ -182,6 +172,17 @@ impl Repository {
             .stderr(Stdio::piped());
         command
     }
+}
+
+fn wait_for_output(mut child: Child, input: &[u8]) -> Result<Output> {
+    let stdin = child.stdin.take().filter(|_| !input.is_empty());
+    std::thread::scope(|scope| {
+        if let Some(mut stdin) = stdin {
+            // The write fails only if git exits early, which its status reports.
+            scope.spawn(move || stdin.write_all(input).ok());
+        }
+        child.wait_with_output().add_context("run", "git")
+    })
 }
 
 /// Returns the directory that all worktrees of a repository share.

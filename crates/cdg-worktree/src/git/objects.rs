@@ -6,9 +6,9 @@ use bytes::Bytes;
 use cdg_delta::{FileMode, limits};
 use ring::digest::{Context, SHA1_FOR_LEGACY_USE_ONLY, SHA256};
 
-use super::{Repository, create_error, split_fields};
+use super::{Repository, check_status, create_error, split_fields, wait_for_output};
 use crate::disk::content::{FileContent, decode_mode};
-use crate::error::Result;
+use crate::error::{IoContext, Result};
 
 /// Keeps a command line below the operating system's limit.
 pub(super) const MAX_PATH_ARGUMENT_COUNT: usize = 100;
@@ -88,9 +88,7 @@ impl Repository {
         let input: String = files.flat_map(|entry| [&entry.object, "\n"]).collect();
         let mut output = Bytes::new();
         if !input.is_empty() {
-            output = self
-                .run(&["cat-file", "--batch", "--buffer"], input.as_bytes())?
-                .into();
+            output = self.read_objects(input.as_bytes())?;
         }
         let read_entry = |entry: &TreeEntry| {
             let Some(mode) = entry.mode else {
@@ -102,6 +100,20 @@ impl Repository {
             Ok(bytes.map(|bytes| FileContent { mode, bytes }))
         };
         entries.iter().map(read_entry).collect()
+    }
+
+    /// Returns the output of `git cat-file --batch`, which may exceed the available memory.
+    fn read_objects(&self, input: &[u8]) -> Result<Bytes> {
+        let arguments = ["cat-file", "--batch", "--buffer"];
+        let mut child = self.create_command(&arguments).spawn().add_context("run", "git")?;
+        let stdout = child.stdout.take().expect("stdout is piped");
+        std::thread::scope(|scope| {
+            let reader = scope.spawn(|| cdg_buffer::read_bytes(stdout, 0));
+            let output = wait_for_output(child, input)?;
+            let bytes = reader.join().expect("the reader does not panic");
+            let bytes = bytes.add_context("read the output of", "git")?;
+            check_status(&arguments, output).map(|_| bytes)
+        })
     }
 
     /// Lists the commit of each stash, and its Unix time in seconds.

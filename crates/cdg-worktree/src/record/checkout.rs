@@ -42,8 +42,8 @@ const RESULT_KEY: &str = "checkout";
 const MAX_BATCH_BYTES: usize = 256 << 20;
 /// The files that are read together. Edited ones share chunks, so each group may decode all of those.
 const MAX_GROUP_FILE_COUNT: usize = 16_384;
-/// Of those, the files whose content is a blob, which may be large.
-const MAX_GROUP_BLOB_COUNT: usize = 256;
+/// Bounds those of them whose content is a blob.
+const MAX_GROUP_BLOB_BYTES: usize = 64 << 20;
 
 /// A file that a checkout left as it was.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -609,8 +609,9 @@ fn read_next_contents<'a>(
     paths: &mut &[&'a String],
 ) -> Result<Vec<(&'a str, FileContent)>> {
     let (mut contents, mut edited_paths, mut modes) = (Vec::new(), Vec::new(), Vec::new());
+    let mut blob_bytes = 0;
     while edited_paths.len() < MAX_GROUP_FILE_COUNT
-        && contents.len() < MAX_GROUP_BLOB_COUNT
+        && blob_bytes < MAX_GROUP_BLOB_BYTES
         && let Some(&path) = paths.split_off_first()
     {
         match document.find_file(version, path)? {
@@ -618,9 +619,12 @@ fn read_next_contents<'a>(
                 edited_paths.push(path.as_str());
                 modes.push(entry.mode);
             }
-            _ => contents.extend(
-                read_content(document, version, path)?.map(|content| (path.as_str(), content)),
-            ),
+            _ => {
+                if let Some(content) = read_content(document, version, path)? {
+                    blob_bytes += content.bytes.len();
+                    contents.push((path.as_str(), content));
+                }
+            }
         }
     }
     let texts = document

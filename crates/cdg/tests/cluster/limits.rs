@@ -2,7 +2,7 @@
 
 use std::os::unix::process::CommandExt;
 
-use cdg_delta::limits::{MAX_BLOB_BYTES, MAX_PARENT_COUNT, MAX_RUN_BYTES};
+use cdg_delta::limits::{MAX_PARENT_COUNT, MAX_RUN_BYTES};
 use cdg_testkit::{Cluster, DEFAULT_TIMEOUT, run_command, wait_until};
 use cdg_wire::{
     BLOB_PIECE_BYTES, BlobOperation, BlobPiece, ClientFrame, MAX_FRAME_BYTES, MAX_HELLO_BYTES,
@@ -167,10 +167,11 @@ fn incomplete_frames_cannot_exhaust_memory() {
 
 #[test]
 fn concurrent_decompression_cannot_exhaust_memory() {
+    const UPLOAD_BYTES: usize = 64 << 20;
     let cluster = start_capped_node("");
     let upload =
-        encode_blob_upload(BLOB_PIECE_BYTES, 16).repeat(MAX_BLOB_BYTES / BLOB_PIECE_BYTES / 16);
-    let connection_count = 2 * MEMORY_CAP_BYTES as usize / MAX_BLOB_BYTES;
+        encode_blob_upload(BLOB_PIECE_BYTES, 16).repeat(UPLOAD_BYTES / BLOB_PIECE_BYTES / 16);
+    let connection_count = 2 * MEMORY_CAP_BYTES as usize / UPLOAD_BYTES;
     std::thread::scope(|scope| {
         for _ in 0..connection_count {
             scope.spawn(|| {
