@@ -36,14 +36,17 @@ impl SpillBuffer {
         let directory = std::env::var_os("TMPDIR").map_or(DEFAULT_DIRECTORY.into(), PathBuf::from);
         // A sandbox may allow only the standard directory.
         let file = tempfile::tempfile_in(directory).or_else(|_| tempfile::tempfile());
-        Ok(Self(Storage::File(BufWriter::new(file.map_err(add_context)?))))
+        Ok(Self(Storage::File(BufWriter::new(
+            file.map_err(add_context)?,
+        ))))
     }
 
     pub fn into_bytes(self) -> io::Result<Bytes> {
         match self.0 {
             Storage::Heap(bytes) => Ok(bytes.into()),
             Storage::File(writer) => {
-                let file = (writer.into_inner()).map_err(|error| add_context(error.into_error()))?;
+                let file =
+                    (writer.into_inner()).map_err(|error| add_context(error.into_error()))?;
                 // SAFETY: the file has no name, and its only descriptor is closed without another write.
                 let mapping = unsafe { memmap2::Mmap::map(&file) }.map_err(add_context)?;
                 Ok(Bytes::from_owner(mapping))
@@ -55,7 +58,9 @@ impl SpillBuffer {
 impl Write for SpillBuffer {
     fn write(&mut self, input: &[u8]) -> io::Result<usize> {
         match &mut self.0 {
-            Storage::Heap(bytes) if bytes.len() + input.len() <= MAX_HEAP_BYTES => bytes.write(input),
+            Storage::Heap(bytes) if bytes.len() + input.len() <= MAX_HEAP_BYTES => {
+                bytes.write(input)
+            }
             Storage::Heap(bytes) => {
                 let mut spilled = Self::create_file()?;
                 spilled.write_all(bytes)?;
@@ -85,7 +90,10 @@ pub fn read_bytes(mut reader: impl Read, expected_bytes: usize) -> io::Result<By
             return buffer.into_bytes();
         }
     }
-    io::copy(&mut io::BufReader::with_capacity(1 << 20, reader), &mut buffer)?;
+    io::copy(
+        &mut io::BufReader::with_capacity(1 << 20, reader),
+        &mut buffer,
+    )?;
     buffer.into_bytes()
 }
 

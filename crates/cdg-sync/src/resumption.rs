@@ -81,8 +81,15 @@ impl Resumption {
     }
 }
 
-fn encode_pieces(reassembly: &Reassembly, blobs: &BlobDownload, byte_count: usize) -> io::Result<Bytes> {
-    let (mut output, mut hasher) = (SpillBuffer::with_capacity(byte_count)?, crc32fast::Hasher::new());
+fn encode_pieces(
+    reassembly: &Reassembly,
+    blobs: &BlobDownload,
+    byte_count: usize,
+) -> io::Result<Bytes> {
+    let (mut output, mut hasher) = (
+        SpillBuffer::with_capacity(byte_count)?,
+        crc32fast::Hasher::new(),
+    );
     let mut header = vec![FORMAT_VERSION];
     reassembly.encode(&mut header);
     for part in std::iter::once(header).chain(blobs.encode_pieces()) {

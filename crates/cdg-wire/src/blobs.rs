@@ -8,11 +8,11 @@ use std::sync::Arc;
 use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 use bytes::Bytes;
 use cdg_delta::binary::{Reader, write_bytes, write_compressed, write_varint};
-use cdg_delta::limits::{MAX_BLOB_BYTES, MAX_REDACTED_RANGE_COUNT, check_limit};
+use cdg_delta::limits::{MAX_BLOB_BYTES, MAX_REDACTED_RANGE_COUNT, MAX_V3_BLOB_BYTES, check_limit};
 use cdg_delta::{BlobId, BlobRange, DecodeError, Operation, RunHeader};
 
 use crate::framing::{read_bool, write_list, write_str};
-use crate::{BlobKind, BlobReceipt, MAX_ITEM_COUNT, MAX_PIECE_BYTES, ShardId};
+use crate::{BlobKind, BlobReceipt, MAX_ITEM_COUNT, MAX_PIECE_BYTES, Refusal, ShardId, Version};
 
 /// The decompressed size of every piece but a blob's last.
 pub const BLOB_PIECE_BYTES: usize = 64 << 10;
@@ -132,6 +132,14 @@ pub enum BlobResult {
 /// Returns the number that selects the shard of a blob, modulo the shard count.
 pub fn get_blob_shard_key(id: &BlobId) -> u32 {
     u32::from_le_bytes(id.0.as_chunks().0[0])
+}
+
+/// Refuses a blob of `piece_count` pieces if the nodes of a cluster of `version` may not decode it.
+pub fn check_piece_count(piece_count: u32, version: Version) -> Result<(), Refusal> {
+    match piece_count as usize > MAX_V3_BLOB_BYTES / BLOB_PIECE_BYTES {
+        true => version.require(Version::V4, "a file over 64 MiB"),
+        false => Ok(()),
+    }
 }
 
 /// Returns the hash of the blob whose pieces, two or more, have the chaining `values`.
@@ -282,6 +290,15 @@ impl BlobOperation {
             piece_count: count_pieces(content),
             content_hash: BlobId::compute(content),
         })
+    }
+
+    /// Returns a lower bound for the piece count of the blob that the operation uploads.
+    pub fn get_min_piece_count(&self) -> u32 {
+        match self {
+            Self::Put { piece, .. } => piece.index.unwrap_or(0) + 1,
+            Self::Finish { piece_count, .. } => *piece_count,
+            _ => 0,
+        }
     }
 
     pub fn is_write(&self) -> bool {

@@ -25,7 +25,7 @@ use cdg_graph::DeltaId;
 use crate::disk::content::FileContent;
 use crate::disk::list_ancestors;
 use crate::error::{Error, Result};
-use crate::git::{CommitBuilder, Conversion, Repository, Settings};
+use crate::git::{CommitBuilder, Conversion, Repository, Settings, is_in_submodule};
 use crate::worktree::Worktree;
 use commits::{SharedHistory, check_no_later_export};
 use files::{FileSides, read_file_sides};
@@ -44,6 +44,8 @@ pub struct Export {
     pub commit: String,
     /// The new files that it omits, because git ignores them and does not track them.
     pub ignored_paths: BTreeSet<String>,
+    /// The changed files that it omits, because they are in a submodule.
+    pub submodule_paths: BTreeSet<String>,
 }
 
 /// Commits the changes of `version` to the git branch `branch` of the checkout at `root`, and
@@ -70,7 +72,11 @@ pub fn export_commit(
     if let Some(target) = target {
         check_no_later_export(document, version, &repository, target)?;
     }
-    let (files, ignored_paths) = merge_changes(document, version, &history, &repository, target)?;
+    let MergedChanges {
+        files,
+        ignored_paths,
+        submodule_paths,
+    } = merge_changes(document, version, &history, &repository, target)?;
     let ignored_files = list_creations(document, version, &ignored_paths)?;
 
     let thread = worktree.get_layout().get_thread();
@@ -97,6 +103,7 @@ pub fn export_commit(
     Ok(Export {
         commit: builder.finish(&message)?,
         ignored_paths,
+        submodule_paths,
     })
 }
 
@@ -107,22 +114,34 @@ fn format_trailer(key: &str, version: &[DeltaId]) -> String {
 
 type Files = BTreeMap<String, Option<FileContent>>;
 
-/// Returns the files in which the merge of `version` differs from the commit `parent`, and
-/// [`Export::ignored_paths`].
+/// The omitted paths are those of [`Export`].
+struct MergedChanges {
+    /// The files in which the merge differs from the parent commit.
+    files: Files,
+    ignored_paths: BTreeSet<String>,
+    submodule_paths: BTreeSet<String>,
+}
+
 fn merge_changes(
     document: &mut Document,
     version: &[DeltaId],
     history: &SharedHistory,
     repository: &Repository,
     parent: Option<&str>,
-) -> Result<(Files, BTreeSet<String>)> {
+) -> Result<MergedChanges> {
     let settings = Settings::read(Some(repository))?;
     let (mut files, mut conflicted_paths) = (Files::new(), Vec::new());
     let (mut created_paths, mut omitted_holds) = (BTreeSet::new(), None);
+    let (submodules, mut submodule_paths) = (settings.list_submodule_states(), BTreeSet::new());
     let overlays = ExportOverlays::find(document, version, repository, parent)?;
     for mut sides in read_file_sides(document, version, history, repository, &settings, parent)? {
         overlays.adjust_bases(&mut sides, history.is_exported);
         if !sides.bases.is_empty() && sides.bases.iter().all(|base| *base == sides.own) {
+            continue;
+        }
+        if is_in_submodule(&sides.path, submodules.keys()) {
+            submodule_paths
+                .extend((sides.target.as_ref() != Some(&sides.own)).then_some(sides.path));
             continue;
         }
         let mut merged = merge_sides(repository, &sides)?;
@@ -184,7 +203,11 @@ fn merge_changes(
         .filter_map(|(path, content)| Some((path.as_str(), content.as_mut()?)));
     match normalize_files(repository, &settings, contents.collect())?.pop_first() {
         Some((path, reason)) => Err(Error::Conversion { path, reason }),
-        None => Ok((files, ignored_paths)),
+        None => Ok(MergedChanges {
+            files,
+            ignored_paths,
+            submodule_paths,
+        }),
     }
 }
 

@@ -84,7 +84,7 @@ pub use other_threads::OtherThreads;
 pub use paused_processes::{PauseChecks, run_resuming_holders};
 pub use quarantine::QUARANTINE_ADVICE;
 pub use record::{
-    BlockedFile, BranchStatus, CheckoutReport, Departure, PendingInputs, is_stash_branch,
+    BlockedFile, BranchStatus, CheckoutReport, Departure, PendingInputs, is_saved_commit_branch,
 };
 pub use setup::{InitOutcome, clone_thread, find_checkout, fork_worktree, init_worktree};
 pub use threads::LocalThread;

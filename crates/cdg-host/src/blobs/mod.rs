@@ -16,6 +16,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cdg_delta::BlobId;
+use cdg_wire::Version;
+use cdg_wire::blobs::check_piece_count;
 use cdg_wire::blobs::{collect_batch, get_blob_shard_key};
 use cdg_wire::{
     AccessRole, BlobOperation, BlobResult, MAX_PIECE_BYTES, Refusal, Request, Response, ShardId,
@@ -219,6 +221,17 @@ struct ShardBlobs {
     unfinished: UnfinishedBlobs,
 }
 
+/// Refuses `results` if a client of `client_version` cannot decode them.
+fn check_readable(results: &[BlobResult], client_version: Version) -> Result<(), Refusal> {
+    results.iter().try_for_each(|result| match result {
+        BlobResult::Piece { piece_count, .. } => check_piece_count(*piece_count, client_version)
+            .map_err(|_| {
+                Refusal::Invalid("this thread has a file over 64 MiB: upgrade cdg".into())
+            }),
+        _ => Ok(()),
+    })
+}
+
 fn get_access(operation: &BlobOperation, shard: ShardId, shard_count: u32) -> Access {
     match operation {
         BlobOperation::Finish { .. } | BlobOperation::Discard { .. } => Access::Exclusive,
@@ -282,7 +295,13 @@ impl BlobService {
             is_node: state.identity.is_node(),
             is_administrator: state.identity.has_role(&project, AccessRole::Admin),
         };
-        match state.identity.check_role(&project, role) {
+        let piece_count = operations
+            .iter()
+            .map(BlobOperation::get_min_piece_count)
+            .max();
+        let permission = (state.identity.check_role(&project, role))
+            .and_then(|()| check_piece_count(piece_count.unwrap_or(0), context.cluster_version));
+        match permission {
             Ok(()) => self.start_request(context, requester, project, operations),
             Err(refusal) => context.answer_request(connection, id, Err(refusal)),
         }
@@ -586,7 +605,16 @@ impl BlobService {
         match request.requester {
             _ if request.task_count > 0 => drop(self.requests.insert(task.request, request)),
             Requester::Client { connection, id, .. } => {
-                context.answer_request(connection, id, Ok(Response::Blobs(request.results)))
+                let version = context
+                    .connections
+                    .get(&connection)
+                    .map(|state| state.client_version);
+                let result = check_readable(&request.results, version.unwrap_or_default());
+                context.answer_request(
+                    connection,
+                    id,
+                    result.map(|()| Response::Blobs(request.results)),
+                )
             }
             Requester::Migration => self.handle_migration_results(context, &request.results),
             Requester::Expiry | Requester::Redactions => {}

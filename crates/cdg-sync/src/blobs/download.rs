@@ -65,7 +65,8 @@ impl PartialBlob {
     fn take_content(&mut self) -> io::Result<Bytes> {
         let mut buffer = SpillBuffer::with_capacity(self.pieces.values().map(Bytes::len).sum())?;
         self.heap_indexes.clear();
-        (mem::take(&mut self.pieces).into_values()).try_for_each(|piece| buffer.write_all(&piece))?;
+        (mem::take(&mut self.pieces).into_values())
+            .try_for_each(|piece| buffer.write_all(&piece))?;
         buffer.into_bytes()
     }
 }

@@ -188,6 +188,7 @@ impl BlobPipeline {
         project: &str,
         transfers: &mut Transfers<'_>,
     ) -> Result<(), SyncError> {
+        transfers.upload.version = socket.version;
         let was_uploading = !transfers.upload.is_finished();
         for (purpose, window_bytes, batch_bytes) in [
             (Purpose::RedactionCheck, usize::MAX, BLOB_PIECE_BYTES),

@@ -9,8 +9,8 @@ use std::mem;
 
 use bytes::Bytes;
 use cdg_delta::{BlobId, RunHeader};
-use cdg_wire::blobs::count_pieces;
-use cdg_wire::{BlobKind, BlobOperation, BlobReceipt, BlobRedaction, BlobResult};
+use cdg_wire::blobs::{check_piece_count, count_pieces};
+use cdg_wire::{BlobKind, BlobOperation, BlobReceipt, BlobRedaction, BlobResult, Version};
 use rustc_hash::FxHashMap;
 
 use super::{create_result_error, read_manifest_part};
@@ -60,6 +60,8 @@ pub struct BlobUpload {
     /// Whether the host has accepted the session. A node stores content without knowing its thread,
     /// which may be deleted, so none is sent before that.
     pub is_session_open: bool,
+    /// The negotiated version, once the session is open.
+    pub(super) version: Version,
     /// The results of earlier uploads.
     pub known_results: BlobResults,
     /// Whether a receipt may be invalid, as after a rotation of the cluster secret.
@@ -196,6 +198,7 @@ impl BlobUpload {
             // Another client has finished the blob.
             Step::Put { id, .. } if self.get_file_state(id).receipt.is_some() => None,
             Step::Put { id, content, index } => {
+                check_piece_count(count_pieces(&content), self.version)?;
                 let operation = BlobOperation::new_put(id, &content, index);
                 if index + 1 < count_pieces(&content) {
                     self.steps.push_front(Step::Put {

@@ -24,6 +24,7 @@ use crate::agents::Agent;
 use crate::capture::Capture;
 use crate::clock::get_time_ms;
 use crate::error::{Error, IoContext, Result};
+use crate::git::Repository;
 use crate::hooks::{install_user_hooks, uninstall_hooks};
 use crate::json::{read_json_file, write_json_file};
 use crate::layout::{Layout, get_repository_directory};
@@ -258,7 +259,9 @@ fn find_recording(start: &Path) -> Result<Option<(PathBuf, Recording)>> {
     for root in crate::layout::resolve_path(start)?.ancestors() {
         let repository_directory = match crate::layout::Directory::find(root)? {
             Some(directory) => directory.repository_directory,
-            None if root.join(".git").exists() => get_repository_directory(root)?,
+            None if root.join(".git").exists() && !is_recorded_submodule(root)? => {
+                get_repository_directory(root)?
+            }
             None => continue,
         };
         return Ok(
@@ -266,6 +269,16 @@ fn find_recording(start: &Path) -> Result<Option<(PathBuf, Recording)>> {
         );
     }
     Ok(None)
+}
+
+/// Returns whether the checkout at `root` is a part of the one around it, and has no settings of its own.
+fn is_recorded_submodule(root: &Path) -> Result<bool> {
+    for outer in root.ancestors().skip(1).filter_map(Repository::open) {
+        if outer.records_submodule(root)? {
+            return Ok(Recording::load(&get_repository_directory(root)?)?.is_none());
+        }
+    }
+    Ok(false)
 }
 
 impl Layout {

@@ -17,7 +17,7 @@ use crate::disk::content::FileContent;
 use crate::disk::ignore_rules::{IGNORE_FILE_NAME, IgnoreRules, update_ignore_texts};
 use crate::disk::{is_recordable_path, list_ancestors, split_path};
 use crate::error::{IoContext, Result};
-use crate::git::{ATTRIBUTES_FILE_NAME, Conversion, ConversionReport, Settings};
+use crate::git::{Conversion, ConversionReport, Settings};
 use crate::layout::LockKind;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -54,10 +54,7 @@ impl Capture {
                 .iter()
                 .chain(&tracked.skip_worktree)
                 .chain(&tracked.assume_unchanged);
-            settings.tracked_attribute_paths = paths
-                .filter(|path| split_path(path).1 == ATTRIBUTES_FILE_NAME)
-                .cloned()
-                .collect();
+            settings.note_attribute_files(paths);
             if repository.is_borrowed() && settings.is_sparse {
                 // A fork has all files of the thread.
                 tracked.skip_worktree.clear();
@@ -97,6 +94,7 @@ impl Capture {
                 index.remove_entry(path)?;
             }
         }
+        self.remove_absent_submodules(&mut index, &rules.settings)?;
         self.note_filtered_files(&mut index, &rules.settings)?;
         self.add_sparse_ignore_rules(&mut index, &listing.absent_paths)?;
         let filtered_paths = &self.list_filtered_paths()? & &listing.visible_paths;
@@ -156,16 +154,23 @@ impl Capture {
     }
 
     pub(crate) fn create_ignore_rules(&self, settings: &Settings) -> Result<Arc<IgnoreRules>> {
-        let user_file = settings
-            .excludes_file
-            .iter()
-            .map(|path| self.layout.get_root().join(path));
-        let repository_file = self
-            .repository
-            .iter()
-            .map(|repository| repository.get_exclude_path());
+        let user_file =
+            (settings.excludes_file.iter()).map(|path| self.layout.get_root().join(path));
+        let repository_file =
+            (self.repository.iter()).map(|repository| repository.get_exclude_path());
+        let submodules =
+            (self.repository.iter()).flat_map(|repository| settings.open_submodules(repository));
+        let submodule_files = submodules.map(|submodule| {
+            let directory = submodule.get_submodule_path().to_owned();
+            let own_file = (settings.select_repository(&submodule).excludes_file.iter())
+                .filter(|path| Some(*path) != settings.excludes_file.as_ref())
+                .map(|path| self.layout.get_root().join(&directory).join(path));
+            let files = own_file.chain([submodule.get_exclude_path()]).collect();
+            (directory, files)
+        });
         Ok(IgnoreRules::create_base(
             user_file.chain(repository_file).collect(),
+            submodule_files.collect(),
             settings.ignores_case,
         ))
     }
@@ -183,6 +188,18 @@ impl Capture {
             }
             _ => Ok(false),
         }
+    }
+
+    /// As [`Self::is_ignored`], for the stored form of a file, which its filter has produced.
+    pub(super) fn is_excluded(&self, path: &str) -> Result<bool> {
+        let (rules, _) = self.load_rules()?;
+        let has_lost_filter = match &self.repository {
+            Some(repository) if self.list_filtered_paths()?.contains(path) => {
+                !repository.has_filter(&rules.settings, path)?
+            }
+            _ => false,
+        };
+        Ok(has_lost_filter || self.is_skipped(&rules, path)?)
     }
 
     fn is_skipped(&self, rules: &FileRules, path: &str) -> Result<bool> {

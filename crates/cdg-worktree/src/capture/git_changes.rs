@@ -14,7 +14,7 @@ use crate::disk::split_path;
 use crate::error::Result;
 use crate::git::{
     DETACHED_HEAD, DiskFile, GitBaseline, GitBlob, GitLabels, GitSnapshot, Movement, MovementKind,
-    PathBlobs, Repository, UnscannedCommits, compute_object_id,
+    PathBlobs, Repository, RepositoryChange, UnscannedCommits, compute_object_id,
 };
 use crate::renames::ProvenMoves;
 
@@ -163,7 +163,7 @@ impl Capture {
             && (movements.last()).is_some_and(|last| last.kind == MovementKind::Reset);
         change.unscanned_edits = self.list_unscanned_edits(repository, [old, new], &movements)?;
         let mut files = Vec::new();
-        if let Some(labels) = self.label_files(repository, state, &movements, moves)? {
+        if let Some(labels) = self.label_all_files(repository, state, &movements, moves)? {
             change.matches_commit = labels.matches_head;
             files = self.take_labelled_files(repository, state, &labels.blobs)?;
             change.new_commits = labels.new_commits;
@@ -184,28 +184,56 @@ impl Capture {
         Ok(is_needed.then_some((change, files)))
     }
 
-    /// Returns `None`, and starts no process, if git cannot have written any changed file.
-    fn label_files(
+    /// Adds the labels of the submodules to those of `repository`, whose `HEAD` has had `movements`.
+    fn label_all_files(
         &self,
         repository: &Repository,
         state: &DiskState,
         movements: &[Movement],
         moves: &ProvenMoves,
     ) -> Result<Option<GitLabels>> {
-        let (Some(old), new) = (&state.old_git, &state.new_git) else {
+        let (Some(old), mut all_labels) = (&state.old_git, None) else {
             return Ok(None);
         };
-        let mut files = self.list_replaced_files(repository, state, moves)?;
-        let has_creations = !state.created_paths.is_empty();
-        if files.is_empty() && !(has_creations && state.has_git_activity()) {
+        for change in repository.list_repository_changes([old, &state.new_git]) {
+            let inner = &change.repository;
+            if !inner.is_submodule() {
+                all_labels = self.label_files(&change, state, movements, moves)?;
+                continue;
+            }
+            let movements = inner.list_movements(change.old, change.new)?;
+            let labels = self.label_files(&change, state, &movements, moves)?;
+            for (path, blob) in labels.into_iter().flat_map(|labels| labels.blobs) {
+                let labels = all_labels.get_or_insert_default();
+                labels.blobs.insert(inner.add_prefix(&path), blob);
+                labels.matches_head = false;
+            }
+        }
+        Ok(all_labels)
+    }
+
+    /// Returns `None`, and starts no process, if git cannot have written any changed file.
+    fn label_files(
+        &self,
+        change: &RepositoryChange<'_>,
+        state: &DiskState,
+        movements: &[Movement],
+        moves: &ProvenMoves,
+    ) -> Result<Option<GitLabels>> {
+        let (repository, old, new) = (&change.repository, change.old, change.new);
+        let mut files = self.list_replaced_files(change, state, moves)?;
+        let may_have_moved_files = !state.created_paths.is_empty() && old != new;
+        if files.is_empty() && !may_have_moved_files {
             return Ok(None);
         }
         let writes = repository.list_writes([old, new], movements)?;
         // A file that git has added may have moved to a created path before any scan saw it.
-        if has_creations && state.has_git_activity() && !self.get_settings()?.is_sparse {
+        if may_have_moved_files && !self.get_settings()?.is_sparse {
             let mut index = IndexEditor::new(&self.database);
             for path in writes.list_written_paths() {
-                if index.get_entry(path)?.is_none() && !repository.has_file(path) {
+                if index.get_entry(&repository.add_prefix(path))?.is_none()
+                    && !repository.has_file(path)
+                {
                     files.entry(path).or_insert(DiskFile::Absent);
                 }
             }
@@ -213,29 +241,27 @@ impl Capture {
         if files.is_empty() {
             return Ok(None);
         }
-        (repository.label_paths([old, new], &self.load_staged_blobs()?, &writes, &files)).map(Some)
+        let staged_blobs = (self.load_staged_blobs()?.into_iter())
+            .filter_map(|(path, blob)| Some((repository.strip_prefix(&path)?.to_owned(), blob)));
+        (repository.label_paths([old, new], &staged_blobs.collect(), &writes, &files)).map(Some)
     }
 
     /// Lists the changes that git can have made. It never moves a file or writes into one.
     fn list_replaced_files<'s>(
         &self,
-        repository: &Repository,
+        change: &RepositoryChange<'_>,
         state: &'s DiskState,
         moves: &ProvenMoves,
     ) -> Result<BTreeMap<&'s str, DiskFile>> {
-        let (mut files, has_activity) = (BTreeMap::new(), state.has_git_activity());
-        let Some(old) = &state.old_git else {
-            return Ok(files);
-        };
-        let Some(digit_count) =
-            (state.new_git.head.as_ref().or(old.head.as_ref())).map(String::len)
-        else {
+        let (repository, old, new) = (&change.repository, change.old, change.new);
+        let (mut files, has_activity) = (BTreeMap::new(), old != new);
+        let Some(digit_count) = (new.head.as_ref().or(old.head.as_ref())).map(String::len) else {
             return Ok(files);
         };
         let (root, mut index) = (self.open_root()?, IndexEditor::new(&self.database));
-        let mut is_replaced = |path: &String| -> Result<bool> {
-            if !(has_activity || repository.has_run_since_write(path))
-                || !repository.is_created_since(path, old)
+        let mut is_replaced = |path: &String, own_path: &str| -> Result<bool> {
+            if !(has_activity || repository.has_run_since_write(own_path))
+                || !repository.is_created_since(own_path, old)
                 || moves.old_paths.contains_key(path)
                 || state.reconverted_paths.contains(path)
             {
@@ -248,19 +274,24 @@ impl Capture {
         };
         let moved_paths = BTreeSet::from_iter(moves.old_paths.values());
         for FileChange { path, content } in &state.changes {
+            let Some(own_path) = change.select_path(path, &state.new_git) else {
+                continue;
+            };
             let file = match content {
-                Some(content) if is_replaced(path)? => {
+                Some(content) if is_replaced(path, own_path)? => {
                     DiskFile::Blob(compute_blob(content, digit_count))
                 }
                 None if has_activity && !moved_paths.contains(path) => DiskFile::Absent,
                 _ => continue,
             };
-            files.insert(path.as_str(), file);
+            files.insert(own_path, file);
         }
         // The evidence is gone at the next scan, and no later edit may be recorded before git's change.
         for path in state.unsettled_paths.iter().filter(|_| has_activity) {
-            if is_replaced(path)? {
-                files.insert(path, DiskFile::Unsettled);
+            if let Some(own_path) = change.select_path(path, &state.new_git)
+                && is_replaced(path, own_path)?
+            {
+                files.insert(own_path, DiskFile::Unsettled);
             }
         }
         Ok(files)

@@ -53,7 +53,8 @@ impl LargeValues {
             return remove_checksum(
                 key,
                 value.as_blob().map_err(rusqlite::Error::from)?.to_vec(),
-            ).map(Bytes::from);
+            )
+            .map(Bytes::from);
         };
         let path = self.directory.join(name);
         let bytes = cdg_buffer::read_file(&path).add_context("read", &path)?;

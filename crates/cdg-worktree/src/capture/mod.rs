@@ -26,9 +26,10 @@ mod private_files;
 mod provenance;
 mod removed_files;
 pub(crate) mod restarts;
+mod saved_commits;
 pub mod scanning;
 pub mod spool;
-mod stashes;
+mod submodules;
 mod temporary_copies;
 mod unimported_files;
 mod unrecorded_writes;
@@ -45,7 +46,7 @@ use crate::diff::mentions_name;
 use crate::disk::durability::sync_files;
 use crate::disk::handle::{DirectoryHandle, Metadata};
 use crate::disk::scan::Scope;
-use crate::disk::{list_ancestors, split_path};
+use crate::disk::split_path;
 use crate::error::{IoContext, Result};
 use crate::git::Repository;
 use crate::hooks::event::{EventKind, HookEvent, ToolEffect};
@@ -192,7 +193,7 @@ impl Capture {
         let git_change = self.extract_git_change(&mut state, &moves)?;
         moves.duplicated_paths = self.list_duplicated_paths(&state, &moves)?;
         let git_files = git_change.as_ref().map_or(&[][..], |(_, files)| files);
-        let stashes = self.list_unscanned_stashes(&state, git_files)?;
+        let saved_commits = self.list_saved_commits(&state, git_files)?;
         (state.inspected_paths).retain(|path| !state.unsettled_paths.contains(path));
         sync_files(&self.open_root()?, &state.inspected_paths)
             .add_context("sync the changed files in", self.layout.get_root())?;
@@ -218,8 +219,8 @@ impl Capture {
                 database.append_entry(time_ms, &observation, &[])?;
             }
             self.spool_commits(time_ms, commits.before_git_change)?;
-            for (commit, files) in stashes {
-                database.append_entry(time_ms, &Observation::Stash(commit), &files)?;
+            for (commit, files) in saved_commits {
+                database.append_entry(time_ms, &Observation::SavedCommit(commit), &files)?;
             }
             if let Some((change, files)) = git_change {
                 database.append_entry(time_ms, &Observation::Git(change), &files)?;
@@ -265,22 +266,6 @@ impl Capture {
     /// Call this when scans stop for long. The directory's changes meanwhile have no known time.
     pub(crate) fn remove_scan_times(&self) -> Result<()> {
         self.database.remove_value(MOUNT_KEY)
-    }
-
-    /// Adds a warning, and returns `true`, if `path` is in a submodule or another nested checkout.
-    pub fn report_nested_checkout(&self, path: &str) -> Result<bool> {
-        let root = self.layout.get_root();
-        let mut directories = list_ancestors(path).skip(1);
-        let Some(directory) =
-            directories.find(|directory| root.join(directory).join(".git").exists())
-        else {
-            return Ok(false);
-        };
-        let message = format!(
-            "an agent's edits in the nested checkout {directory} are not recorded; run `cdg init` there"
-        );
-        self.database.add_warning(&message, 1)?;
-        Ok(true)
     }
 
     pub fn open_root(&self) -> Result<DirectoryHandle> {

@@ -169,6 +169,7 @@ impl Capture {
             let exclusions = Exclusions {
                 ignore_rules: self.create_ignore_rules(&rules.settings)?,
                 paths: admission.listed_paths.keys().cloned().collect(),
+                submodules: self.list_submodule_states(&rules.settings),
             };
             let mut scan = scan_tree(
                 self.layout.get_root(),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use cdg_delta::{BlobId, REDACTION_PLACEHOLDER};
 use rusqlite::params;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::checksum::ENTRY_KEY;
 use super::database::Database;
@@ -13,7 +13,7 @@ use super::git_changes::GitChange;
 use super::large_values::remove_files;
 use crate::disk::content::{FileChange, FileContent, decode_mode, encode_mode};
 use crate::error::{Error, Result};
-use crate::git::GitBaseline;
+use crate::git::{GitBaseline, PathBlobs};
 use crate::hooks::event::{EventKind, HookEvent, StatedEdit};
 use crate::json::{decode_json, encode_json};
 use crate::renames::ProvenMoves;
@@ -50,9 +50,42 @@ pub enum Observation {
     Git(GitChange),
     /// These commits were created in the checkout.
     Commits(Vec<String>),
-    /// The stash with this commit ID has files that no scan has seen, and that are not on disk.
-    Stash(String),
+    #[serde(alias = "stash", deserialize_with = "deserialize_saved_commit")]
+    SavedCommit(SavedCommit),
     Hook(Box<HookEvent>),
+}
+
+/// A commit or stash with files that no scan has seen, and that are not on disk.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct SavedCommit {
+    pub id: String,
+    pub is_stash: bool,
+    /// All paths that it changes.
+    pub paths: BTreeSet<String>,
+    /// Its parent, if that was not `HEAD` at the previous scan.
+    pub unscanned_parent: Option<String>,
+    /// The files of `unscanned_parent`, at the paths of the spool entry.
+    pub parent_blobs: PathBlobs,
+}
+
+/// Also accepts the ID of a stash, which is all that earlier versions stored.
+fn deserialize_saved_commit<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<SavedCommit, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Stored {
+        Commit(SavedCommit),
+        Stash(String),
+    }
+    Ok(match Stored::deserialize(deserializer)? {
+        Stored::Commit(commit) => commit,
+        Stored::Stash(id) => SavedCommit {
+            id,
+            is_stash: true,
+            ..SavedCommit::default()
+        },
+    })
 }
 
 pub struct SpoolEntry {

@@ -235,11 +235,15 @@ impl DirectoryHandle {
                 .map_err(io::Error::other)
         };
         let bytes = if mode == FileMode::Symlink {
-            rustix::fs::readlinkat(self, name, Vec::new())?.into_bytes().into()
+            rustix::fs::readlinkat(self, name, Vec::new())?
+                .into_bytes()
+                .into()
         } else {
             let size = metadata.0.st_size as usize;
             check_size(size)?;
-            let file = self.open_file(name)?.take(limits::MAX_BLOB_BYTES as u64 + 1);
+            let file = self
+                .open_file(name)?
+                .take(limits::MAX_BLOB_BYTES as u64 + 1);
             let bytes = cdg_buffer::read_bytes(file, size + 1)?;
             check_size(bytes.len())?;
             bytes

@@ -3,6 +3,7 @@
 //! Recording is automatic, so checking out a commit from before the rule for `.env`, or receiving
 //! a remote edit that removes it, would otherwise upload the file.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -30,6 +31,8 @@ pub struct IgnoreRules {
     directory: String,
     source: RuleSource,
     case: Case,
+    /// The `core.excludesFile` and `info/exclude` of each submodule, by its path.
+    submodule_files: Arc<BTreeMap<String, Vec<PathBuf>>>,
     matchers: OnceLock<Vec<Vec<Pattern>>>,
     is_directory_ignored: OnceLock<bool>,
 }
@@ -40,12 +43,17 @@ enum RuleSource {
         files: Vec<PathBuf>,
         read_failure: OnceLock<(PathBuf, String)>,
     },
-    Versions(Vec<String>),
+    /// The versions of a `.gitignore`, after the files of the submodule whose root this is.
+    Versions(Vec<PathBuf>, Vec<String>),
 }
 
 impl IgnoreRules {
     /// Returns the rules that have a lower priority than the root's `.gitignore`.
-    pub fn create_base(files: Vec<PathBuf>, ignores_case: bool) -> Arc<Self> {
+    pub fn create_base(
+        files: Vec<PathBuf>,
+        submodule_files: BTreeMap<String, Vec<PathBuf>>,
+        ignores_case: bool,
+    ) -> Arc<Self> {
         let case = if ignores_case {
             Case::Fold
         } else {
@@ -55,15 +63,22 @@ impl IgnoreRules {
             files,
             read_failure: OnceLock::new(),
         };
-        Self::new(None, "", source, case)
+        Self::new(None, "", source, case, submodule_files.into())
     }
 
     pub fn enter_directory(self: &Arc<Self>, directory: &str, texts: &[String]) -> Arc<Self> {
         Self::new(
             Some(self.clone()),
             directory,
-            RuleSource::Versions(texts.to_vec()),
+            RuleSource::Versions(
+                self.submodule_files
+                    .get(directory)
+                    .cloned()
+                    .unwrap_or_default(),
+                texts.to_vec(),
+            ),
             self.case,
+            self.submodule_files.clone(),
         )
     }
 
@@ -82,12 +97,14 @@ impl IgnoreRules {
         directory: &str,
         source: RuleSource,
         case: Case,
+        submodule_files: Arc<BTreeMap<String, Vec<PathBuf>>>,
     ) -> Arc<Self> {
         Arc::new(Self {
             parent,
             directory: directory.to_owned(),
             source,
             case,
+            submodule_files,
             matchers: OnceLock::new(),
             is_directory_ignored: OnceLock::new(),
         })
@@ -147,36 +164,45 @@ impl IgnoreRules {
 impl RuleSource {
     fn compile(&self) -> Vec<Vec<Pattern>> {
         match self {
-            Self::Versions(texts) => texts.iter().map(|text| compile_rules(text)).collect(),
+            Self::Versions(files, texts) => {
+                // An unreadable file may ignore any path.
+                let excluded =
+                    (!files.is_empty()).then(|| read_rule_files(files).unwrap_or("*".to_owned()));
+                Vec::from_iter(excluded.iter().chain(texts).map(|text| compile_rules(text)))
+            }
             Self::Base {
                 files,
                 read_failure,
-            } => {
-                let mut text = DEFAULT_RULES.to_owned();
-                for file in files {
-                    match std::fs::read(file) {
-                        Ok(bytes) => text.push_str(
-                            String::from_utf8_lossy(&bytes).trim_start_matches('\u{feff}'),
-                        ),
-                        // Git applies no such file either.
-                        Err(error)
-                            if matches!(
-                                error.kind(),
-                                ErrorKind::NotFound
-                                    | ErrorKind::NotADirectory
-                                    | ErrorKind::PermissionDenied
-                            ) => {}
-                        Err(error) => {
-                            read_failure.get_or_init(|| (file.clone(), error.to_string()));
-                            return vec![compile_rules("*")];
-                        }
-                    }
-                    text.push('\n');
+            } => match read_rule_files(files) {
+                Ok(text) => vec![compile_rules(&(DEFAULT_RULES.to_owned() + &text))],
+                Err(failure) => {
+                    read_failure.get_or_init(|| failure);
+                    vec![compile_rules("*")]
                 }
-                vec![compile_rules(&text)]
-            }
+            },
         }
     }
+}
+
+/// Concatenates `files`. The error has the path of one that cannot be read, and the reason.
+fn read_rule_files(files: &[PathBuf]) -> Result<String, (PathBuf, String)> {
+    let mut text = String::new();
+    for file in files {
+        match std::fs::read(file) {
+            Ok(bytes) => {
+                text.push_str(String::from_utf8_lossy(&bytes).trim_start_matches('\u{feff}'))
+            }
+            // Git applies no such file either.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::PermissionDenied
+                ) => {}
+            Err(error) => return Err((file.clone(), error.to_string())),
+        }
+        text.push('\n');
+    }
+    Ok(text)
 }
 
 fn compile_rules(text: &str) -> Vec<Pattern> {
@@ -267,7 +293,7 @@ mod tests {
 
     #[test]
     fn nested_rules_override_outer_rules_but_not_ignored_directories() {
-        let base = IgnoreRules::create_base(Vec::new(), false);
+        let base = IgnoreRules::create_base(Vec::new(), BTreeMap::new(), false);
         let root = base.enter_directory("", &["\u{feff}*.log\r\n/build/\r\n".into()]);
         let source = root.enter_directory("src", &["!keep.log".into()]);
         let build = root.enter_directory("build", &["!keep.log".into()]);

@@ -4,7 +4,7 @@
 //! is listed, and a file read, only when its fingerprint has changed. A file that cannot be read
 //! is skipped, never removed, and so are the files of a file system that has been unmounted.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -25,7 +25,8 @@ use crate::error::{IoContext, Result};
 const INDEX_BYTES_PER_THREAD: usize = 100_000;
 const MAX_RETAINED_FILE_BYTES: usize = 256 << 10;
 const RESERVED_DESCRIPTOR_COUNT: i32 = 512;
-const NESTED_CHECKOUT_REASON: &str = "it is a submodule or another checkout; run `cdg init` there";
+const NESTED_CHECKOUT_REASON: &str =
+    "it is another checkout, or a submodule that git ignores; run `cdg init` there";
 const CHANGED_MOUNT_REASON: &str =
     "a file system was mounted or unmounted there; `cdg add` records the removal of its files";
 
@@ -147,6 +148,8 @@ impl Scan {
 pub struct Exclusions {
     pub ignore_rules: Arc<IgnoreRules>,
     pub paths: BTreeSet<String>,
+    /// The path of each submodule, and whether its files are recorded.
+    pub submodules: BTreeMap<String, bool>,
 }
 
 /// Scans `scope`. `records` holds the encoded record of each directory in it.
@@ -175,7 +178,7 @@ pub fn scan_tree(
         is_parallel: pool.is_some(),
         scope,
         records,
-        excluded_paths: &exclusions.paths,
+        exclusions,
         time_ms: get_time_ms(),
         scan: Mutex::default(),
     };
@@ -204,7 +207,7 @@ struct Scanner<'a> {
     root: &'a Path,
     scope: &'a Scope,
     records: &'a HashMap<String, Vec<u8>>,
-    excluded_paths: &'a BTreeSet<String>,
+    exclusions: &'a Exclusions,
     time_ms: u64,
     is_parallel: bool,
     scan: Mutex<Scan>,
@@ -280,7 +283,11 @@ impl Scanner<'_> {
             scan.has_new_rules |= has_new_rules;
             scan.rename_time_ms = scan.rename_time_ms.max(metadata.get_change_time_ms());
         }
-        if record.is_nested_checkout && !is_parent_nested {
+        // The directory of a submodule that is not checked out is empty.
+        if record.is_nested_checkout
+            && !is_parent_nested
+            && !handle.list_names().is_ok_and(|names| names.is_empty())
+        {
             self.skip_path(path.to_owned(), NESTED_CHECKOUT_REASON);
         }
 
@@ -336,10 +343,14 @@ impl Scanner<'_> {
                     .symlink_metadata()
                     .is_ok()
             };
-            if has_entry(STATE_DIRECTORY_NAME)
-                || has_entry(".git")
-                    && (has_entry(".git/cdg") || !self.has_forced_file(directory)?)
-            {
+            let is_other_repository = match self.exclusions.submodules.get(directory) {
+                Some(is_recorded) => !is_recorded,
+                None => {
+                    has_entry(".git")
+                        && (has_entry(".git/cdg") || !self.has_forced_file(directory)?)
+                }
+            };
+            if is_other_repository || has_entry(STATE_DIRECTORY_NAME) {
                 return Ok(true);
             }
         }
@@ -554,7 +565,7 @@ impl DirectoryScanner<'_> {
         let Some(metadata) = self.handle.get_child_metadata(name)? else {
             return Ok(());
         };
-        let is_excluded = !metadata.is_directory() && self.scanner.excluded_paths.contains(&path);
+        let is_excluded = !metadata.is_directory() && self.scanner.exclusions.paths.contains(&path);
         if is_excluded || self.rules.is_ignored(&path, metadata.is_directory()) {
             self.scanner.scan.lock().ignored_paths.push(path.clone());
             if !is_excluded && self.rules.is_negated(&path, metadata.is_directory()) {

@@ -42,6 +42,10 @@ pub enum WriteError {
     InUse,
     #[error("a file system was mounted or unmounted at a parent directory")]
     ChangedMount,
+    #[error(
+        "its submodule is not checked out, or not recorded here; `git submodule update --init` checks it out"
+    )]
+    AbsentSubmodule,
     #[error("it has conflict markers; remove them, or run `cdg resolve`")]
     Marked,
     #[error("{0}")]

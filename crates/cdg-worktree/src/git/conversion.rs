@@ -12,12 +12,13 @@ use cdg_delta::FileMode;
 use tempfile::TempDir;
 
 use super::export::quote_path;
-use super::{Repository, Settings, TreeEntry, create_error, join_fields, split_fields};
+use super::{
+    ATTRIBUTES_FILE_NAME, Repository, Settings, TreeEntry, create_error, join_fields, split_fields,
+};
 use crate::disk::content::FileContent;
 use crate::disk::{is_recordable_path, join_path, list_ancestors};
 use crate::error::{IoContext, Result};
 
-pub const ATTRIBUTES_FILE_NAME: &str = ".gitattributes";
 /// The first three can change a file that has no carriage return.
 const ATTRIBUTE_NAMES: [&str; 6] = [
     "filter",
@@ -97,32 +98,62 @@ impl Repository {
     pub(crate) fn select_filtered_paths(
         &self,
         settings: &Settings,
-        mut paths: Vec<String>,
+        paths: Vec<String>,
     ) -> Result<Vec<String>> {
-        paths.retain(|path| self.may_transform(settings, path));
-        let mut attributes = self
-            .list_attributes(paths.iter().map(String::as_str))?
-            .into_iter();
-        paths.retain(|_| {
-            attributes
-                .next()
-                .is_some_and(|attributes| attributes.has_filter)
-        });
-        Ok(paths)
+        self.select_paths(
+            settings.open_submodules(self),
+            paths,
+            |repository, paths| {
+                paths.retain(|path| {
+                    repository.may_transform(settings.select_repository(repository), path)
+                });
+                let mut attributes = repository
+                    .list_attributes(paths.iter().copied())?
+                    .into_iter();
+                paths.retain(|_| {
+                    attributes
+                        .next()
+                        .is_some_and(|attributes| attributes.has_filter)
+                });
+                Ok(())
+            },
+        )
+    }
+
+    /// Lets each repository `retain` some of its own `paths`.
+    fn select_paths(
+        &self,
+        submodules: Vec<Repository>,
+        paths: Vec<String>,
+        retain: impl Fn(&Repository, &mut Vec<&str>) -> Result<()>,
+    ) -> Result<Vec<String>> {
+        let mut selected_paths = Vec::new();
+        for (repository, paths) in self.group_by_repository(submodules, paths, |path| path) {
+            let mut paths = Vec::from_iter(
+                paths
+                    .iter()
+                    .filter_map(|path| repository.strip_prefix(path)),
+            );
+            retain(&repository, &mut paths)?;
+            selected_paths.extend(paths.into_iter().map(|path| repository.add_prefix(path)));
+        }
+        Ok(selected_paths)
     }
 
     /// Returns those of `paths` that have no filter, by the attributes of the disk and of the index.
-    pub(crate) fn select_unfiltered_paths(&self, mut paths: Vec<String>) -> Result<Vec<String>> {
-        for options in [&[][..], &["--cached"]] {
-            if paths.is_empty() {
-                break;
+    pub(crate) fn select_unfiltered_paths(&self, paths: Vec<String>) -> Result<Vec<String>> {
+        self.select_paths(self.open_submodules()?, paths, |repository, paths| {
+            for options in [&[][..], &["--cached"]] {
+                if paths.is_empty() {
+                    break;
+                }
+                let arguments = [&["check-attr", "-z", "--stdin"], options, &["filter"]].concat();
+                let output = repository.run(&arguments, &join_fields(paths.iter().copied()))?;
+                let mut values = split_fields(&output).into_iter().skip(2).step_by(3);
+                paths.retain(|_| matches!(values.next(), Some(Some("unspecified" | "unset"))));
             }
-            let arguments = [&["check-attr", "-z", "--stdin"], options, &["filter"]].concat();
-            let output = self.run(&arguments, &join_fields(paths.iter().map(String::as_str)))?;
-            let mut values = split_fields(&output).into_iter().skip(2).step_by(3);
-            paths.retain(|_| matches!(values.next(), Some(Some("unspecified" | "unset"))));
-        }
-        Ok(paths)
+            Ok(())
+        })
     }
 
     /// Gives `path`, the side of a path collision, the filter of `claimed_path`. The rule is in
@@ -130,6 +161,13 @@ impl Repository {
     pub(crate) fn copy_filter_attribute(&self, claimed_path: &str, path: &str) -> Result<()> {
         if !is_recordable_path(claimed_path) {
             return Ok(());
+        }
+        for submodule in self.open_submodules()?.iter().rev() {
+            if let [Some(claimed_path), Some(path)] =
+                [claimed_path, path].map(|path| submodule.strip_prefix(path))
+            {
+                return submodule.copy_filter_attribute(claimed_path, path);
+            }
         }
         let input = join_fields([claimed_path, path]);
         let output = self.run(&["check-attr", "-z", "--stdin", "filter"], &input)?;
@@ -162,6 +200,31 @@ impl Repository {
 
     /// Converts the bytes of `files` in place.
     pub(crate) fn convert_files(
+        &self,
+        settings: &Settings,
+        conversion: Conversion,
+        files: Vec<NamedContent<'_>>,
+    ) -> Result<ConversionReport> {
+        let (submodules, mut report) =
+            (settings.open_submodules(self), ConversionReport::default());
+        for (repository, files) in self.group_by_repository(submodules, files, |file| file.0) {
+            let files = (files.into_iter())
+                .filter_map(|(path, content)| Some((repository.strip_prefix(path)?, content)));
+            let own_settings = settings.select_repository(&repository);
+            let own = repository.convert_own_files(own_settings, conversion, files.collect())?;
+            (report.filtered_paths).extend(
+                own.filtered_paths
+                    .iter()
+                    .map(|path| repository.add_prefix(path)),
+            );
+            let failures = own.failures.into_iter();
+            (report.failures)
+                .extend(failures.map(|(path, reason)| (repository.add_prefix(&path), reason)));
+        }
+        Ok(report)
+    }
+
+    fn convert_own_files(
         &self,
         settings: &Settings,
         conversion: Conversion,

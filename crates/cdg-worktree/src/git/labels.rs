@@ -23,6 +23,7 @@ pub enum DiskFile {
     Unsettled,
 }
 
+#[derive(Default)]
 pub struct GitLabels {
     pub blobs: PathBlobs,
     /// Whether each of `blobs` is that of `HEAD`.

@@ -14,6 +14,7 @@ mod objects;
 mod scratch;
 mod settings;
 mod snapshot;
+mod submodules;
 mod unmerged_lines;
 
 use std::fs;
@@ -21,19 +22,25 @@ use std::io::Write;
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 
 pub(crate) use baseline::{BaselineFile, GitBaseline, GitBlob, PathBlobs};
-pub(crate) use conversion::{ATTRIBUTES_FILE_NAME, Conversion, ConversionReport};
+pub(crate) use conversion::{Conversion, ConversionReport};
 pub(crate) use export::CommitBuilder;
 pub(crate) use history::{Movement, MovementKind};
 pub(crate) use labels::{DiskFile, GitLabels};
 pub(crate) use objects::{TreeEntry, compute_object_id};
 pub(crate) use settings::Settings;
-pub(crate) use snapshot::{DETACHED_HEAD, GitSnapshot};
+pub(crate) use snapshot::{DETACHED_HEAD, GitSnapshot, RepositoryChange};
+pub(crate) use submodules::is_in_submodule;
 pub(crate) use unmerged_lines::{UnmergedLines, UnscannedCommits};
 
 use crate::disk::handle::Metadata;
 use crate::error::{Error, IoContext, Result};
+
+pub const ATTRIBUTES_FILE_NAME: &str = ".gitattributes";
 
 #[derive(Clone, Default)]
 pub struct Repository {
@@ -47,6 +54,10 @@ pub struct Repository {
     object_directory: Option<PathBuf>,
     /// `KEY=VALUE` items that override git's configuration.
     overrides: Vec<String>,
+    /// Relative to the root of the outermost repository, for which it is empty.
+    submodule_path: String,
+    /// The last result of [`Self::list_submodules`], after the fingerprint of its sources.
+    submodule_cache: Arc<Mutex<(u64, Vec<submodules::Submodule>)>>,
 }
 
 impl Repository {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use cdg_delta::{FileMode, limits};
 use ring::digest::{Context, SHA1_FOR_LEGACY_USE_ONLY, SHA256};
 
+use super::export::quote_path;
 use super::{Repository, check_status, create_error, split_fields, wait_for_output};
 use crate::disk::content::{FileContent, decode_mode};
 use crate::error::{IoContext, Result};
@@ -38,9 +39,45 @@ impl TreeEntry {
 }
 
 impl Repository {
-    /// Lists the files and symlinks of `commit` that have UTF-8 paths. `paths`, unless it is empty,
-    /// is a hint: the result holds at least those of them that exist.
+    /// Lists the files and symlinks of `commit` that have UTF-8 paths, with those of the commits that it
+    /// names in the open submodules. `paths`, unless it is empty, is a hint: the result holds at least
+    /// those of them that exist.
     pub(crate) fn list_tree(&self, commit: &str, paths: &[&str]) -> Result<Vec<TreeEntry>> {
+        let mut submodules = self.open_submodules()?;
+        submodules.retain(|submodule| {
+            paths.is_empty()
+                || paths
+                    .iter()
+                    .any(|path| submodule.strip_prefix(path).is_some())
+        });
+        let gitlink_paths = submodules
+            .iter()
+            .map(|submodule| submodule.submodule_path.as_str());
+        let paths = Vec::from_iter(
+            paths
+                .iter()
+                .copied()
+                .chain(gitlink_paths.filter(|_| !paths.is_empty())),
+        );
+        let mut entries = self.list_own_tree(commit, &paths)?;
+        for submodule in &submodules {
+            let gitlink = (entries.iter())
+                .find(|entry| entry.mode.is_none() && entry.path == submodule.submodule_path);
+            // A shallow submodule may lack the commit.
+            if let Some(gitlink) = gitlink
+                && let Some(commit) = submodule.resolve_commit(&gitlink.object)?
+            {
+                let paths =
+                    Vec::from_iter(paths.iter().filter_map(|path| submodule.strip_prefix(path)));
+                let inner_entries = submodule.list_own_tree(&commit, &paths)?.into_iter();
+                entries.extend(inner_entries.map(|entry| submodule.add_entry_prefix(entry)));
+            }
+        }
+        entries.retain(|entry| entry.mode.is_some());
+        Ok(entries)
+    }
+
+    fn list_own_tree(&self, commit: &str, paths: &[&str]) -> Result<Vec<TreeEntry>> {
         let mut arguments = vec!["ls-tree", "-r", "-z", commit, "--"];
         if paths.len() <= MAX_PATH_ARGUMENT_COUNT {
             arguments.extend(paths);
@@ -50,8 +87,7 @@ impl Repository {
         let parse_field = |field: Option<&str>| {
             let (description, path) = field?.split_once('\t')?;
             let mut words = description.split(' ');
-            let entry = TreeEntry::parse(path, words.next()?, words.nth(1)?)?;
-            entry.mode.is_some().then_some(entry)
+            TreeEntry::parse(path, words.next()?, words.nth(1)?)
         };
         Ok(split_fields(&output)
             .into_iter()
@@ -59,11 +95,33 @@ impl Repository {
             .collect())
     }
 
+    pub(crate) fn add_entry_prefix(&self, entry: TreeEntry) -> TreeEntry {
+        let path = self.add_prefix(&entry.path);
+        TreeEntry { path, ..entry }
+    }
+
     /// Lists the entries of git's index at `paths`. That of an unmerged path is the one of `HEAD`.
     pub(crate) fn list_index_entries(&self, paths: &BTreeSet<&str>) -> Result<Vec<TreeEntry>> {
         if paths.is_empty() {
             return Ok(Vec::new());
         }
+        let (submodules, mut entries) = (self.open_submodules()?, Vec::new());
+        if submodules.is_empty() {
+            return self.list_own_index_entries(paths);
+        }
+        for (repository, paths) in self.group_by_repository(submodules, paths, |path| path) {
+            let paths = paths
+                .iter()
+                .filter_map(|path| repository.strip_prefix(path));
+            let own_entries = repository
+                .list_own_index_entries(&paths.collect())?
+                .into_iter();
+            entries.extend(own_entries.map(|entry| repository.add_entry_prefix(entry)));
+        }
+        Ok(entries)
+    }
+
+    fn list_own_index_entries(&self, paths: &BTreeSet<&str>) -> Result<Vec<TreeEntry>> {
         let mut arguments = vec!["ls-files", "--stage", "-z", "--"];
         if paths.len() <= MAX_PATH_ARGUMENT_COUNT {
             arguments.extend(paths);
@@ -105,7 +163,19 @@ impl Repository {
     /// Returns the output of `git cat-file --batch`, which may exceed the available memory.
     fn read_objects(&self, input: &[u8]) -> Result<Bytes> {
         let arguments = ["cat-file", "--batch", "--buffer"];
-        let mut child = self.create_command(&arguments).spawn().add_context("run", "git")?;
+        let mut command = self.create_command(&arguments);
+        let directories = Vec::from_iter(self.open_submodules()?.iter().map(|submodule| {
+            quote_path(
+                &submodule
+                    .get_common_directory()
+                    .join("objects")
+                    .to_string_lossy(),
+            )
+        }));
+        if !directories.is_empty() {
+            command.env("GIT_ALTERNATE_OBJECT_DIRECTORIES", directories.join(":"));
+        }
+        let mut child = command.spawn().add_context("run", "git")?;
         let stdout = child.stdout.take().expect("stdout is piped");
         std::thread::scope(|scope| {
             let reader = scope.spawn(|| cdg_buffer::read_bytes(stdout, 0));

@@ -1,13 +1,16 @@
 //! The parts of git's configuration and index that decide which files are recorded, and how.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::process::Command;
 
 use cdg_delta::FileMode;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Repository, compute_fingerprint, split_fields};
+use super::submodules::{MODULES_FILE_NAME, Submodule};
+use super::{ATTRIBUTES_FILE_NAME, Repository, compute_fingerprint, split_fields};
+use crate::disk::split_path;
 use crate::error::Result;
 
 const SETTING_PATTERN: &str = r"^(core\.(ignorecase|filemode|symlinks|autocrlf|eol|sparsecheckout)|filter\..*\.(clean|process))$";
@@ -32,6 +35,9 @@ pub struct Settings {
     /// The files that git's configuration includes. They need not exist.
     #[serde(default)]
     included_files: Vec<PathBuf>,
+    /// Each with its own settings, if it is checked out and recorded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    submodules: Vec<(Submodule, Option<Settings>)>,
 }
 
 impl Settings {
@@ -74,6 +80,16 @@ impl Settings {
             let origin = root.join(fields[0].strip_prefix("file:").unwrap_or_default());
             Some(origin.parent()?.join(fields[1].split_once('\n')?.1))
         });
+        let mut submodules = Vec::new();
+        if let Some(repository) = repository.filter(|found| found.may_have_submodules()) {
+            let read_submodule = |submodule: Submodule| {
+                let settings = (submodule.open(repository)).map(|inner| Self::read(Some(&inner)));
+                Ok((submodule, settings.transpose()?))
+            };
+            let listed = repository.list_submodules()?.into_par_iter();
+            submodules = listed.map(read_submodule).collect::<Result<_>>()?;
+        }
+        let mut inner_settings = submodules.iter().flat_map(|(_, settings)| settings);
         Ok(Self {
             included_files: included_files.collect(),
             attribute_files: repository.and_then(Repository::list_attribute_files),
@@ -85,11 +101,53 @@ impl Settings {
                 || has_value("core.autocrlf", "input")
                 || has_value("core.eol", "crlf"),
             is_sparse: has_value("core.sparsecheckout", "true"),
-            has_filters: values.keys().any(|key| key.starts_with("filter.")),
+            has_filters: values.keys().any(|key| key.starts_with("filter."))
+                || inner_settings.any(|settings| settings.has_filters),
             excludes_file: excludes_file
                 .map(PathBuf::from)
                 .or_else(|| get_user_file("ignore")),
+            submodules,
         })
+    }
+
+    /// Lists the path of each submodule, and whether it is checked out and recorded.
+    pub fn list_submodule_states(&self) -> BTreeMap<String, bool> {
+        let submodules = self.submodules.iter();
+        BTreeMap::from_iter(
+            submodules.map(|(submodule, settings)| (submodule.path.clone(), settings.is_some())),
+        )
+    }
+
+    /// As [`Repository::open_submodules`], but starts no process.
+    pub fn open_submodules(&self, outermost: &Repository) -> Vec<Repository> {
+        let submodules = self
+            .submodules
+            .iter()
+            .filter(|(_, settings)| settings.is_some());
+        Vec::from_iter(submodules.filter_map(|(submodule, _)| submodule.open(outermost)))
+    }
+
+    /// Returns the settings of `repository`, which is the outermost one or one of its submodules.
+    pub fn select_repository(&self, repository: &Repository) -> &Settings {
+        let mut submodules = self.submodules.iter();
+        let found = submodules.find(|(submodule, _)| submodule.path == repository.submodule_path);
+        found
+            .and_then(|(_, settings)| settings.as_ref())
+            .unwrap_or(self)
+    }
+
+    /// Sets [`Self::tracked_attribute_paths`] from all `tracked_paths`, which include those of submodules.
+    pub fn note_attribute_files<'a>(&mut self, tracked_paths: impl Iterator<Item = &'a String>) {
+        let paths = tracked_paths.filter(|path| split_path(path).1 == ATTRIBUTES_FILE_NAME);
+        self.tracked_attribute_paths = paths.cloned().collect();
+        for (submodule, settings) in &mut self.submodules {
+            if let Some(settings) = settings {
+                let paths = self.tracked_attribute_paths.iter();
+                let paths =
+                    paths.filter_map(|path| path.strip_prefix(&submodule.path)?.strip_prefix('/'));
+                settings.tracked_attribute_paths = paths.map(str::to_owned).collect();
+            }
+        }
     }
 
     /// Returns the mode that git commits for a file that has `disk_mode`, and had `stored_mode`.
@@ -105,6 +163,17 @@ impl Settings {
 
     /// Returns a value that changes with git's configuration and index. Starts no process.
     pub fn get_fingerprint(&self, repository: Option<&Repository>) -> u64 {
+        let Some(repository) = repository else {
+            return self.get_own_fingerprint(None);
+        };
+        let submodules = self.submodules.iter().map(|(submodule, _)| submodule);
+        repository.combine_fingerprints(submodules, |inner| {
+            self.select_repository(inner)
+                .get_own_fingerprint(Some(inner))
+        })
+    }
+
+    fn get_own_fingerprint(&self, repository: Option<&Repository>) -> u64 {
         let user_files = [
             std::env::home_dir().map(|home| home.join(".gitconfig")),
             get_user_file("config"),
@@ -117,9 +186,10 @@ impl Settings {
         let repository_files = repository.into_iter().flat_map(|repository| {
             let own_files = ["index", "config.worktree", "HEAD"]
                 .map(|name| repository.git_directory.join(name));
-            own_files
-                .into_iter()
-                .chain([repository.get_common_directory().join("config")])
+            own_files.into_iter().chain([
+                repository.get_common_directory().join("config"),
+                repository.root.join(MODULES_FILE_NAME),
+            ])
         });
         compute_fingerprint(
             user_files
@@ -169,13 +239,15 @@ impl Repository {
 
     pub(crate) fn list_tracked_paths(&self) -> Result<TrackedPaths> {
         let mut paths = TrackedPaths::default();
-        for line in self.list_files(&["-v"])? {
-            match line.split_once(' ') {
-                Some(("S", path)) => paths.skip_worktree.insert(path.to_owned()),
-                Some(("h" | "s", path)) => paths.assume_unchanged.insert(path.to_owned()),
-                Some((_, path)) => paths.visible.insert(path.to_owned()),
-                None => continue,
-            };
+        for (repository, lines) in self.run_file_listings(&["-v"])? {
+            for (tag, path) in lines.iter().filter_map(|line| line.split_once(' ')) {
+                let set = match tag {
+                    "S" => &mut paths.skip_worktree,
+                    "h" | "s" => &mut paths.assume_unchanged,
+                    _ => &mut paths.visible,
+                };
+                set.insert(repository.add_prefix(path));
+            }
         }
         Ok(paths)
     }
@@ -195,11 +267,24 @@ impl Repository {
     }
 
     fn list_files(&self, options: &[&str]) -> Result<BTreeSet<String>> {
-        let output = self.run(&[&["ls-files", "-z"], options].concat(), b"")?;
-        Ok(split_fields(&output)
-            .into_iter()
-            .flatten()
-            .map(str::to_owned)
-            .collect())
+        let listings = self.run_file_listings(options)?.into_iter();
+        Ok(BTreeSet::from_iter(listings.flat_map(
+            |(repository, paths)| {
+                paths
+                    .into_iter()
+                    .map(move |path| repository.add_prefix(&path))
+            },
+        )))
+    }
+
+    /// Runs `git ls-files` in this repository and in its open submodules.
+    fn run_file_listings(&self, options: &[&str]) -> Result<Vec<(Repository, Vec<String>)>> {
+        let repositories = [self.clone()].into_iter().chain(self.open_submodules()?);
+        let run_listing = |repository: Repository| {
+            let output = repository.run(&[&["ls-files", "-z"], options].concat(), b"")?;
+            let fields = split_fields(&output).into_iter().flatten();
+            Ok((repository, fields.map(str::to_owned).collect()))
+        };
+        repositories.map(run_listing).collect()
     }
 }

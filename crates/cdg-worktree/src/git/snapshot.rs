@@ -1,10 +1,12 @@
 //! The state of a repository at a scan. Two snapshots tell what git has done between them.
 
 use std::path::Path;
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
+use super::submodules::{MODULES_FILE_NAME, Submodule, is_in_submodule};
 use super::{PathBlobs, Repository, compute_fingerprint};
 use crate::clock::get_time_ms;
 use crate::error::Result;
@@ -50,6 +52,33 @@ pub struct GitSnapshot {
     /// Where the index differs from `head`. It can be large, so only a newly read snapshot has it.
     #[serde(skip)]
     pub staged_blobs: Option<PathBlobs>,
+    /// `None` if they are unknown.
+    submodules: Option<Vec<SubmoduleSnapshot>>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct SubmoduleSnapshot {
+    submodule: Submodule,
+    /// The default if the submodule is not open.
+    snapshot: GitSnapshot,
+    staged_blobs: PathBlobs,
+}
+
+/// The outermost repository or an open submodule, at the previous scan and at this one.
+pub struct RepositoryChange<'a> {
+    pub repository: Repository,
+    pub old: &'a GitSnapshot,
+    pub new: &'a GitSnapshot,
+}
+
+impl RepositoryChange<'_> {
+    /// Converts a path of the outermost repository. Returns `None` unless this repository has it itself.
+    pub fn select_path<'p>(&self, path: &'p str, outermost: &GitSnapshot) -> Option<&'p str> {
+        let mut paths = outermost.list_submodules().map(|submodule| &submodule.path);
+        let innermost = paths.rfind(|directory| is_in_submodule(path, [*directory]));
+        (innermost.map_or("", String::as_str) == self.repository.submodule_path)
+            .then(|| self.repository.strip_prefix(path))?
+    }
 }
 
 impl GitSnapshot {
@@ -59,6 +88,17 @@ impl GitSnapshot {
             head: commit.map(str::to_owned),
             ..Self::default()
         }
+    }
+
+    fn list_submodules(&self) -> impl DoubleEndedIterator<Item = &Submodule> {
+        self.submodules
+            .iter()
+            .flatten()
+            .map(|known| &known.submodule)
+    }
+
+    fn find_submodule(&self, path: &str) -> Option<&SubmoduleSnapshot> {
+        (self.submodules.iter().flatten()).find(|known| known.submodule.path == path)
     }
 
     /// Returns the tree of the last merge, if that is known to have followed `previous`.
@@ -77,13 +117,72 @@ impl GitSnapshot {
 }
 
 impl Repository {
-    fn get_activity_fingerprint(&self) -> u64 {
-        compute_fingerprint(ACTIVITY_FILES.map(|name| self.git_directory.join(name)))
+    fn get_activity_fingerprint<'a>(
+        &self,
+        submodules: impl IntoIterator<Item = &'a Submodule>,
+    ) -> u64 {
+        self.combine_fingerprints(submodules, |repository| {
+            compute_fingerprint(ACTIVITY_FILES.map(|name| repository.git_directory.join(name)))
+        })
     }
 
     /// Starts no process.
     pub(crate) fn matches_snapshot(&self, snapshot: &GitSnapshot) -> bool {
-        snapshot.format == FORMAT_VERSION && self.get_activity_fingerprint() == snapshot.fingerprint
+        snapshot.format == FORMAT_VERSION
+            && (snapshot.submodules.is_some() || !self.has_file(MODULES_FILE_NAME))
+            && self.get_activity_fingerprint(snapshot.list_submodules()) == snapshot.fingerprint
+    }
+
+    /// Lists this repository, and then each open submodule whose state at `old` is known.
+    pub(crate) fn list_repository_changes<'a>(
+        &self,
+        [old, new]: [&'a GitSnapshot; 2],
+    ) -> Vec<RepositoryChange<'a>> {
+        static NOT_CHECKED_OUT: LazyLock<GitSnapshot> = LazyLock::new(GitSnapshot::default);
+        let submodules = new.submodules.iter().flatten().filter_map(|current| {
+            old.submodules.as_ref()?;
+            let previous = old.find_submodule(&current.submodule.path);
+            Some(RepositoryChange {
+                repository: current.submodule.open(self)?,
+                old: previous.map_or(&*NOT_CHECKED_OUT, |previous| &previous.snapshot),
+                new: &current.snapshot,
+            })
+        });
+        let repository = self.clone();
+        Vec::from_iter(
+            [RepositoryChange {
+                repository,
+                old,
+                new,
+            }]
+            .into_iter()
+            .chain(submodules),
+        )
+    }
+
+    fn refresh_submodule(
+        &self,
+        submodule: Submodule,
+        known: &GitSnapshot,
+    ) -> Result<SubmoduleSnapshot> {
+        let (mut snapshot, mut staged_blobs) = Default::default();
+        if let Some(repository) = submodule.open(self) {
+            if let Some(known) = known.find_submodule(&submodule.path) {
+                (snapshot, staged_blobs) = (known.snapshot.clone(), known.staged_blobs.clone());
+            }
+            snapshot = repository.refresh_snapshot(&snapshot)?;
+            if let Some(blobs) = snapshot.staged_blobs.take() {
+                let blobs = blobs.into_iter();
+                staged_blobs = blobs
+                    .map(|(path, blob)| (repository.add_prefix(&path), blob))
+                    .collect();
+            }
+        }
+        Ok(SubmoduleSnapshot {
+            submodule,
+            snapshot,
+            staged_blobs,
+        })
     }
 
     /// Runs git only if the repository has changed since `known`.
@@ -95,7 +194,11 @@ impl Repository {
         if known.format < FORMAT_VERSION {
             self.remove_time_markers();
         }
-        let fingerprint = self.get_activity_fingerprint();
+        let submodules = self.list_submodules()?;
+        let fingerprint = self.get_activity_fingerprint(&submodules);
+        let submodules =
+            (submodules.into_iter()).map(|submodule| self.refresh_submodule(submodule, known));
+        let submodules = submodules.collect::<Result<Vec<_>>>()?;
         let [head, merge_tree, merge_head, stash] = self.resolve_objects([
             "HEAD^{commit}",
             "AUTO_MERGE^{tree}",
@@ -112,6 +215,12 @@ impl Repository {
             ])?,
             None => None,
         };
+        let mut staged_blobs = self.list_staged_blobs(head.as_deref())?;
+        staged_blobs.extend(
+            submodules
+                .iter()
+                .flat_map(|inner| inner.staged_blobs.clone()),
+        );
         Ok(GitSnapshot {
             format: FORMAT_VERSION,
             fingerprint,
@@ -125,7 +234,8 @@ impl Repository {
             merge_tree,
             is_merging: merge_head.is_some(),
             index_time: get_modification_time(&self.git_directory.join("index")),
-            staged_blobs: Some(self.list_staged_blobs(head.as_deref())?),
+            staged_blobs: Some(staged_blobs),
+            submodules: Some(submodules),
             head,
         })
     }
@@ -188,6 +298,8 @@ impl Repository {
         self.is_index_locked()
             || self.is_newer_than("HEAD.lock", MAX_LOCK_AGE)
             || self.is_newer_than("index", HEAD_UPDATE_DELAY)
+            // The scan reports an error.
+            || self.open_submodules().is_ok_and(|inner| inner.iter().any(Self::is_busy))
     }
 
     /// Git replaces a file instead of writing into it, so it has not written one that is older than

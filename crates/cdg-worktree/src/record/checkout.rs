@@ -209,6 +209,10 @@ impl Recorder<'_> {
             report.block_file(&path, &WriteError::ChangedMount);
             redaction_count = self.state.redaction_count;
         }
+        for path in self.capture.select_absent_submodule_paths(&paths)? {
+            paths.remove(&path);
+            report.block_file(&path, &WriteError::AbsentSubmodule);
+        }
         let checkout = PendingCheckout {
             nonce: rand::random(),
             target,
@@ -403,7 +407,14 @@ impl Recorder<'_> {
             }
         }
         self.install_batch(removals, progress)?;
-        let settings = self.capture.get_settings()?;
+        let has_file = |path: &str| {
+            Ok(self
+                .replica
+                .get_document()
+                .find_file(target, path)?
+                .is_some())
+        };
+        let settings = self.capture.prepare_submodules(paths, has_file)?;
         // Attributes come before the files whose conversion they select.
         let (attribute_paths, other_paths): (Vec<_>, Vec<_>) = paths
             .iter()

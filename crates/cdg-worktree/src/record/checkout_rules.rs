@@ -76,8 +76,10 @@ pub(super) fn list_ignored_imports(
 ) -> Result<BTreeSet<String>> {
     let mut paths = BTreeSet::new();
     if let Some((import, _)) = find_first_import(document, version)? {
-        let mut rules =
-            ImportRules::new(import.into(), IgnoreRules::create_base(Vec::new(), false));
+        let mut rules = ImportRules::new(
+            import.into(),
+            IgnoreRules::create_base(Vec::new(), Default::default(), false),
+        );
         for file in document.list_files(&rules.version)? {
             paths.extend(
                 rules

@@ -32,8 +32,8 @@ mod overlays;
 mod provenance;
 mod redactions;
 mod replaced_versions;
+mod saved_commits;
 mod sessions;
-mod stashes;
 pub mod state;
 mod tracked_paths;
 mod unscanned_edits;
@@ -56,8 +56,8 @@ pub use identity::find_start_version;
 pub use journal::BatchFilter;
 pub use overlays::Overlays;
 pub use provenance::DeltaLists;
+pub use saved_commits::is_saved_commit_branch;
 pub use sessions::PendingInputs;
-pub use stashes::is_stash_branch;
 pub use untracked_files::read_untracked_content;
 
 use crate::capture::Capture;
@@ -193,7 +193,7 @@ impl<'a> Recorder<'a> {
         match &entry.observation {
             Observation::Hook(event) => self.record_event(entry, event, later)?,
             Observation::Commits(commits) => self.record_commits(entry, commits)?,
-            Observation::Stash(commit) => self.record_stash(entry, commit, later)?,
+            Observation::SavedCommit(commit) => self.record_saved_commit(entry, commit, later)?,
             Observation::Git(change) => {
                 self.note_unscanned_edits(entry, &change.unscanned_edits, later)?;
                 self.localize_unscanned_edits(entry)?;

@@ -83,6 +83,11 @@ pub fn run_export(command: ExportCommand) -> Result<()> {
                     "warning: {path:?} is not exported, because git ignores it; `git add -f` includes it"
                 );
             }
+            for path in &export.submodule_paths {
+                eprintln!(
+                    "warning: {path:?} is not exported, because it is in a submodule; commit it there"
+                );
+            }
             let commit = export.commit;
             let result = json!({ "commit": commit, "branch": branch, "version": version });
             arguments.format.print_result(&result, |printer| {

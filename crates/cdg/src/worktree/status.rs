@@ -9,7 +9,7 @@ use anyhow::Result;
 use cdg_graph::Frontier;
 use cdg_worktree::{
     BlockedFile, BranchStatus, Error, HoldStatus, LocalThread, QUARANTINE_ADVICE, UnrecordedFile,
-    Warning, find_enabled_project, is_held_branch, is_stash_branch, list_setup_warnings,
+    Warning, find_enabled_project, is_held_branch, is_saved_commit_branch, list_setup_warnings,
     record_removed_directories,
 };
 use serde::Serialize;
@@ -102,7 +102,7 @@ pub fn run_status(arguments: StatusArguments) -> Result<()> {
     let version = worktree.get_recorded_head()?;
     let paths = worktree.get_document().check_paths(&version, |_| true)?;
     let mut unmerged_branches = worktree.get_document().list_unmerged_branches(&version)?;
-    unmerged_branches.retain(|name| !is_held_branch(name) && !is_stash_branch(name));
+    unmerged_branches.retain(|name| !is_held_branch(name) && !is_saved_commit_branch(name));
     let commit = worktree.find_last_commit(&version)?;
     // A watcher may turn those changes into deltas, so the counts are read afterwards.
     let unrecorded_directories = worktree.list_unrecorded_directories()?;

@@ -17,15 +17,11 @@ fn has_changed(path: &Path, start_time_ms: u64) -> bool {
     Metadata::read(path).is_ok_and(|metadata| metadata.get_change_time_ms() >= start_time_ms)
 }
 
-/// Returns the innermost checkout below `root` that contains `path`.
-fn find_nested_root<'a>(root: &Path, path: &'a Path) -> Option<&'a Path> {
+/// Lists the checkouts below `root` that contain `path`, innermost first.
+fn list_nested_roots<'a>(root: &Path, path: &'a Path) -> impl Iterator<Item = &'a Path> {
     path.ancestors()
-        .take_while(|directory| directory.starts_with(root) && *directory != root)
-        .find(|directory| directory.join(".git").exists())
-}
-
-fn is_scanned(layout: &Layout, path: &Path) -> bool {
-    path.starts_with(layout.get_root()) && find_nested_root(layout.get_root(), path).is_none()
+        .take_while(move |directory| directory.starts_with(root) && *directory != root)
+        .filter(|directory| directory.join(".git").exists())
 }
 
 /// Lists the files of the checkout at `root` that have changed since `start_time_ms`.
@@ -45,6 +41,20 @@ fn list_changed_files(root: &Path, start_time_ms: u64) -> Vec<PathBuf> {
 }
 
 impl Capture {
+    /// Returns the innermost checkout that contains `path`, and that this directory does not record.
+    fn find_nested_root<'a>(&self, path: &'a Path) -> Option<&'a Path> {
+        let root = self.layout.get_root();
+        // After an error, the submodule counts as private.
+        list_nested_roots(root, path).find(|directory| {
+            let relative = directory.strip_prefix(root).ok().and_then(Path::to_str);
+            !relative.is_some_and(|relative| self.is_recorded_submodule(relative).unwrap_or(false))
+        })
+    }
+
+    fn is_scanned(&self, path: &Path) -> bool {
+        path.starts_with(self.layout.get_root()) && self.find_nested_root(path).is_none()
+    }
+
     /// Returns whether another directory of the thread records the file at the resolved `path`.
     pub fn is_recorded_elsewhere(&self, path: &Path) -> Result<bool> {
         match self.open_linked_capture(path)? {
@@ -55,13 +65,18 @@ impl Capture {
 
     /// Opens the other directory of the thread whose scans cover `path`.
     fn open_linked_capture(&self, path: &Path) -> Result<Option<Capture>> {
-        if is_scanned(&self.layout, path) {
+        if self.is_scanned(path) {
             return Ok(None);
         }
-        let mut layouts = Layout::list_active(self.layout.get_repository_directory())?.into_iter();
-        let found =
-            layouts.find(|other| other.is_linked_to(&self.layout) && is_scanned(other, path));
-        found.map(Capture::open).transpose()
+        for other in Layout::list_active(self.layout.get_repository_directory())? {
+            if other.is_linked_to(&self.layout) && path.starts_with(other.get_root()) {
+                let capture = Capture::open(other)?;
+                if capture.is_scanned(path) {
+                    return Ok(Some(capture));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Returns such a file that has changed since `start_time_ms`.
@@ -76,7 +91,7 @@ impl Capture {
         let may_remove_files = call.background_task.is_none();
         let mut paths = BTreeSet::new();
         for base in list_directories(root.join(&call.directory), input) {
-            let is_base_scanned = is_scanned(&self.layout, &base);
+            let is_base_scanned = self.is_scanned(&base);
             for candidate in &candidates {
                 let (has_directory, path) =
                     (candidate.iter().nth(1).is_some(), base.join(candidate));
@@ -98,7 +113,7 @@ impl Capture {
             paths.insert(base);
         }
         let mut searched_roots = BTreeSet::new();
-        for path in paths.iter().filter(|path| !is_scanned(&self.layout, path)) {
+        for path in paths.iter().filter(|path| !self.is_scanned(path)) {
             // An empty file, such as that of `touch`, holds no part of the input.
             let is_written = path.metadata().ok().is_none_or(|metadata| {
                 metadata.is_file() && metadata.len() > 0 && has_changed(path, start_time_ms)
@@ -111,7 +126,7 @@ impl Capture {
                 if searched_roots.insert(other_root.to_owned()) {
                     found = other.find_private_change(start_time_ms, input)?;
                 }
-            } else if let Some(nested_root) = find_nested_root(root, path)
+            } else if let Some(nested_root) = self.find_nested_root(path)
                 && get_creation_time_ms(nested_root) < start_time_ms
                 && searched_roots.insert(nested_root.to_owned())
             {
@@ -129,7 +144,7 @@ impl Capture {
     /// noted the files that it created, so this reads the whole directory.
     fn find_private_change(&self, start_time_ms: u64, input: &str) -> Result<Option<PathBuf>> {
         for path in list_changed_files(self.layout.get_root(), start_time_ms) {
-            if is_scanned(&self.layout, &path)
+            if self.is_scanned(&path)
                 && !path.starts_with(
                     self.layout
                         .get_root()

@@ -97,6 +97,18 @@ impl Recorder<'_> {
         }
     }
 
+    /// As [`Self::mask_redacted_text`], for files that are not on disk.
+    pub(super) fn mask_saved_files(
+        &mut self,
+        base: &[DeltaId],
+        changes: &[FileChange],
+    ) -> Result<Vec<FileChange>> {
+        match self.replica.get_document().get_redaction_count() {
+            0 => Ok(changes.to_vec()),
+            _ => Ok(self.mask_changes(base, false, changes, &BTreeMap::new())?.0),
+        }
+    }
+
     /// As [`Self::mask_redacted_text`], but returns the refused paths instead of reporting them.
     fn mask_changes(
         &mut self,

@@ -1,0 +1,153 @@
+//! Finds the edits that git has stashed or committed, and that have left the disk before a scan saw them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Capture;
+use super::disk_state::DiskState;
+use super::index_editor::IndexEditor;
+use super::spool::SavedCommit;
+use crate::disk::content::FileChange;
+use crate::disk::index::IndexEntry;
+use crate::error::Result;
+use crate::git::{GitBlob, MovementKind, RepositoryChange, TreeEntry};
+
+/// Lists the new commits that have taken files from the disk, and then the new stashes, oldest first.
+/// Each says whether it is a stash.
+fn list_new_commits(change: &RepositoryChange<'_>) -> Result<Vec<(String, bool)>> {
+    let movements = change
+        .repository
+        .list_movements(change.old, change.new)?
+        .into_iter();
+    let movements = movements.filter(|movement| movement.kind == MovementKind::Commit);
+    let commits = movements
+        .flat_map(|movement| movement.new_commits)
+        .map(|commit| (commit, false));
+    let stashes = change.new.list_new_stashes(change.old).iter().rev();
+    Ok(Vec::from_iter(
+        commits.chain(stashes.map(|stash| (stash.clone(), true))),
+    ))
+}
+
+impl Capture {
+    /// Lists each new commit and stash with those of its files that no scan has seen. `git_files` are
+    /// what git has written, and the file index must still be that of the previous scan.
+    pub(super) fn list_saved_commits(
+        &self,
+        state: &DiskState,
+        git_files: &[FileChange],
+    ) -> Result<Vec<(SavedCommit, Vec<FileChange>)>> {
+        let mut commits = Vec::new();
+        if let Some((repository, old)) = self.get_checkout().zip(state.old_git.as_ref())
+            && state.has_git_activity()
+        {
+            for change in repository.list_repository_changes([old, &state.new_git]) {
+                for (id, is_stash) in list_new_commits(&change)? {
+                    let commit = SavedCommit {
+                        id,
+                        is_stash,
+                        ..SavedCommit::default()
+                    };
+                    commits.extend(self.read_saved_commit(&change, commit, state, git_files)?);
+                }
+            }
+        }
+        Ok(commits)
+    }
+
+    fn read_saved_commit(
+        &self,
+        change: &RepositoryChange<'_>,
+        mut commit: SavedCommit,
+        state: &DiskState,
+        git_files: &[FileChange],
+    ) -> Result<Option<(SavedCommit, Vec<FileChange>)>> {
+        let (repository, mut index) = (&change.repository, IndexEditor::new(&self.database));
+        // The parents of a stash are `HEAD`, the index and the untracked files.
+        let parents = repository.list_parents(&commit.id)?;
+        let mut entries =
+            repository.diff_commits(parents.first().map(String::as_str), &commit.id)?;
+        if let Some(untracked) = parents.get(2).filter(|_| commit.is_stash) {
+            // Nothing proves that another untracked file is new, and so not private.
+            for entry in repository.list_tree(untracked, &[])? {
+                entries.extend(
+                    index
+                        .get_entry(&repository.add_prefix(&entry.path))?
+                        .map(|_| entry),
+                );
+            }
+        }
+        commit.paths = entries
+            .iter()
+            .map(|entry| repository.add_prefix(&entry.path))
+            .collect();
+        // The index of any other file may be staged in part, but its disk is as the previous scan saw it.
+        let inspected_paths = BTreeSet::from_iter(&state.inspected_paths);
+        let mut touched_entries = Vec::new();
+        for entry in entries {
+            let path = repository.add_prefix(&entry.path);
+            if commit.is_stash
+                || inspected_paths.contains(&path)
+                || index.get_entry(&path)?.is_none()
+            {
+                touched_entries.push(entry);
+            }
+        }
+        let files =
+            self.read_unscanned_files(change, touched_entries, commit.is_stash, state, git_files)?;
+        if files.is_empty() {
+            return Ok(None);
+        }
+        if let Some(parent) = parents
+            .first()
+            .filter(|parent| Some(*parent) != change.old.head.as_ref())
+        {
+            let paths = Vec::from_iter(
+                files
+                    .iter()
+                    .filter_map(|file| repository.strip_prefix(&file.path)),
+            );
+            commit
+                .parent_blobs
+                .extend(files.iter().map(|file| (file.path.clone(), None)));
+            for entry in repository.list_tree(parent, &paths)? {
+                (commit
+                    .parent_blobs
+                    .entry(repository.add_prefix(&entry.path)))
+                .and_modify(|blob| *blob = GitBlob::from_entry(&entry));
+            }
+            commit.unscanned_parent = Some(parent.clone());
+        }
+        Ok(Some((commit, files)))
+    }
+
+    /// Reads those of `entries` that differ from the previous scan and from this one.
+    fn read_unscanned_files(
+        &self,
+        RepositoryChange { repository, .. }: &RepositoryChange<'_>,
+        entries: Vec<TreeEntry>,
+        is_stash: bool,
+        state: &DiskState,
+        git_files: &[FileChange],
+    ) -> Result<Vec<FileChange>> {
+        let [written_files, changed_files] = [git_files, &state.changes]
+            .map(|files| BTreeMap::from_iter(files.iter().map(|file| (&file.path, &file.content))));
+        let (mut index, mut files) = (IndexEditor::new(&self.database), Vec::new());
+        for (content, entry) in repository.read_files(&entries)?.into_iter().zip(entries) {
+            let path = repository.add_prefix(&entry.path);
+            let is_scanned = match (index.get_entry(&path)?, &content) {
+                (Some(known), Some(content)) => known.has_same_content(&IndexEntry::new(content)),
+                (known, content) => known.is_none() && content.is_none(),
+            };
+            let is_on_disk = match (written_files.get(&path), changed_files.get(&path)) {
+                // Git has stashed only some hunks, which the disk had.
+                (None, Some(_)) if is_stash => true,
+                (written, changed) => [written, changed].contains(&Some(&&content)),
+            };
+            let is_readable = content.is_some() || entry.mode.is_none();
+            if is_readable && !is_scanned && !is_on_disk && !self.is_excluded(&path)? {
+                files.push(FileChange { path, content });
+            }
+        }
+        Ok(files)
+    }
+}

@@ -1,0 +1,106 @@
+//! The submodules of a git checkout that are not checked out or not recorded. The thread's files there
+//! are not on this disk, so they have no index entries.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Capture;
+use super::index_editor::IndexEditor;
+use crate::disk::{is_within_path, list_ancestors};
+use crate::error::Result;
+use crate::git::{Settings, is_in_submodule};
+
+impl Capture {
+    /// Lists the path of each submodule, and whether it is recorded. In a fork, each is an ordinary directory.
+    pub(super) fn list_submodule_states(&self, settings: &Settings) -> BTreeMap<String, bool> {
+        (self.get_checkout()).map_or_else(BTreeMap::new, |_| settings.list_submodule_states())
+    }
+
+    pub(super) fn is_recorded_submodule(&self, path: &str) -> Result<bool> {
+        Ok(self.list_submodule_states(&self.get_settings()?).get(path) == Some(&true))
+    }
+
+    fn list_absent_submodules(&self, settings: &Settings) -> Vec<String> {
+        let states = self.list_submodule_states(settings).into_iter();
+        Vec::from_iter(states.filter_map(|(path, is_recorded)| (!is_recorded).then_some(path)))
+    }
+
+    pub(super) fn remove_absent_submodules(
+        &self,
+        index: &mut IndexEditor<'_>,
+        settings: &Settings,
+    ) -> Result<()> {
+        let absent_paths = self.list_absent_submodules(settings);
+        if absent_paths.is_empty() {
+            return Ok(());
+        }
+        for directory in self.database.list_directories()? {
+            if absent_paths
+                .iter()
+                .any(|path| is_within_path(&directory, path))
+            {
+                let record = index.get_directory(&directory)?;
+                record.files.clear();
+                record.fingerprint = Default::default();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns those of `paths` that a checkout must not write. Git clones a submodule only into an empty directory.
+    pub fn select_absent_submodule_paths(&self, paths: &BTreeSet<String>) -> Result<Vec<String>> {
+        let absent_paths = self.list_absent_submodules(&self.get_settings()?);
+        let paths = paths
+            .iter()
+            .filter(|path| is_in_submodule(path, &absent_paths));
+        Ok(paths.cloned().collect())
+    }
+
+    /// Returns the settings with which a checkout writes the files for which `has_file` is true, among
+    /// `paths`. In a fork, it creates their submodules' directories, without which git converts nothing.
+    pub fn prepare_submodules(
+        &self,
+        paths: &BTreeSet<String>,
+        mut has_file: impl FnMut(&str) -> Result<bool>,
+    ) -> Result<Settings> {
+        loop {
+            let (settings, mut has_new_directory) = (self.get_settings()?, false);
+            let states = settings.list_submodule_states().into_iter();
+            for (directory, _) in
+                states.filter(|(_, is_open)| !is_open && self.get_checkout().is_none())
+            {
+                let root = self.open_root()?;
+                for path in paths
+                    .iter()
+                    .filter(|path| is_in_submodule(path, [&directory]))
+                {
+                    // The write reports a directory that cannot be created.
+                    if !matches!(root.open_descendant(&directory, false), Ok(None)) {
+                        break;
+                    }
+                    has_new_directory |= has_file(path)?
+                        && matches!(root.open_descendant(&directory, true), Ok(Some(_)));
+                }
+            }
+            if !has_new_directory {
+                return Ok(settings);
+            }
+        }
+    }
+
+    /// Adds a warning, and returns `true`, if `path` is in a nested checkout that is not recorded.
+    pub fn report_nested_checkout(&self, path: &str) -> Result<bool> {
+        let root = self.layout.get_root();
+        for directory in list_ancestors(path).skip(1) {
+            if root.join(directory).join(".git").exists()
+                && !self.is_recorded_submodule(directory)?
+            {
+                let message = format!(
+                    "an agent's edits in the nested checkout {directory} are not recorded; run `cdg init` there"
+                );
+                self.database.add_warning(&message, 1)?;
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

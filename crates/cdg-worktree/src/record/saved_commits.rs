@@ -1,0 +1,159 @@
+//! Records the edits that only a stash or a commit has on a branch of their own, which no disk follows.
+
+use std::collections::BTreeSet;
+
+use cdg_delta::GitRecord;
+use cdg_graph::Frontier;
+
+use super::branches::create_git_cause;
+use super::files::plan_updates;
+use super::{FileUpdate, Recorder, list_suffixed_paths, write_updates};
+use crate::capture::spool::{SavedCommit, SpoolEntry};
+use crate::disk::content::FileChange;
+use crate::error::Result;
+use crate::renames::ProvenMoves;
+
+/// For a commit and for a stash. The start of its ID follows.
+const BRANCH_PREFIXES: [&str; 2] = ["commit/", "stash/"];
+
+pub fn is_saved_commit_branch(name: &str) -> bool {
+    // The branch of a git branch with such a prefix has a `-` before its suffix.
+    (BRANCH_PREFIXES
+        .iter()
+        .filter_map(|prefix| name.strip_prefix(prefix)))
+    .any(|id| id.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
+impl Recorder<'_> {
+    pub(super) fn record_saved_commit(
+        &mut self,
+        entry: &SpoolEntry,
+        commit: &SavedCommit,
+        later: &[SpoolEntry],
+    ) -> Result<()> {
+        let name = format!(
+            "{}{:.10}",
+            BRANCH_PREFIXES[usize::from(commit.is_stash)],
+            commit.id
+        );
+        if self.replica.get_document().get_head(&name).is_err() {
+            self.complete_base()?;
+            let (base, database) = (self.state.base.clone(), self.capture.get_database());
+            let changes = database.read_changes(entry.sequence)?;
+            let paths = changes
+                .iter()
+                .map(|change| &change.path)
+                .chain(&commit.paths);
+            if let Some(path) = self.find_redacted_path(&base, paths.collect())? {
+                let message = format!(
+                    "{name} is not recorded until git writes its files, because {path} may hold redacted text"
+                );
+                database.add_warning(&message, 1)?;
+            } else {
+                let (parent_updates, mut updates) =
+                    self.plan_saved_updates(&base, commit, &changes)?;
+                self.prepare_attribution(entry, false, later)?
+                    .assign_causes(&mut updates);
+                let document = self.replica.get_document();
+                let suffixed_paths = list_suffixed_paths(document, &base, &updates)?;
+                let (refusals, _) = (self.replica).write_fork_batch(
+                    &name,
+                    &base,
+                    entry.time_ms,
+                    |transaction, _| {
+                        let refusals = write_updates(transaction, &parent_updates, &[])?;
+                        match refusals.is_empty() {
+                            true => write_updates(transaction, &updates, &suffixed_paths),
+                            false => Ok(refusals),
+                        }
+                    },
+                )?;
+                for (path, error) in refusals {
+                    database
+                        .add_warning(&format!("{path} in {name} is not recorded: {error}"), 1)?;
+                }
+            }
+        }
+        self.update_state(|state| state.recorded_nonce = Some(entry.nonce))
+    }
+
+    /// Returns one of `paths` that has a redaction. Only a file on disk can be quarantined.
+    fn find_redacted_path(
+        &mut self,
+        base: &Frontier,
+        paths: BTreeSet<&String>,
+    ) -> Result<Option<String>> {
+        let redacted_paths = self.replica.get_document().list_redacted_paths(base)?;
+        let redacted_paths = redacted_paths.iter().map(ToString::to_string);
+        Ok((redacted_paths.chain(self.state.quarantine.list_paths()))
+            .find(|path| paths.contains(path)))
+    }
+
+    /// Returns git's changes from `base` to the parent of `commit`, and the edits from there to `changes`.
+    fn plan_saved_updates(
+        &mut self,
+        base: &Frontier,
+        commit: &SavedCommit,
+        changes: &[FileChange],
+    ) -> Result<(Vec<FileUpdate>, Vec<FileUpdate>)> {
+        let changes = self.mask_saved_files(base, changes)?;
+        let (Some(parent), Some(repository)) = (
+            &commit.unscanned_parent,
+            self.capture.get_layout().open_repository(),
+        ) else {
+            let updates = plan_updates(
+                self.replica.get_document(),
+                base,
+                &changes,
+                &ProvenMoves::new(),
+            )?;
+            return Ok((Vec::new(), updates));
+        };
+        let cause = create_git_cause(&GitRecord {
+            commit: parent.as_str().into(),
+            previous_commit: None,
+            git_branch: None,
+        });
+        let mut parent_files = Vec::new();
+        for FileChange { path, .. } in &changes {
+            let blob = commit.parent_blobs.get(path).and_then(Option::as_ref);
+            let entries = Vec::from_iter(blob.map(|blob| blob.create_entry(path)));
+            let content = repository.read_files(&entries)?.pop().flatten();
+            parent_files.push(FileChange {
+                path: path.clone(),
+                content,
+            });
+        }
+        let parent_files = self.mask_saved_files(base, &parent_files)?;
+        let (document, mut parent_updates, mut updates) =
+            (self.replica.get_document(), Vec::new(), Vec::new());
+        for FileChange { path, content } in changes {
+            let mut update = FileUpdate::read(
+                document,
+                base,
+                &path,
+                content.map(|content| (path.clone(), content)),
+            )?;
+            if let Some(file) = parent_files.iter().find(|file| file.path == path)
+                && let old = file.content.clone().map(|content| (path.clone(), content))
+                && old != update.old
+            {
+                let parent_update = FileUpdate::read(document, base, &path, old.clone())?;
+                parent_updates.push(FileUpdate {
+                    cause: Some(cause.clone()),
+                    ..parent_update
+                });
+                if update.old.as_ref().map(|file| &file.1.bytes)
+                    != old.as_ref().map(|file| &file.1.bytes)
+                {
+                    update.was_blob = old
+                        .as_ref()
+                        .is_some_and(|file| file.1.as_mergeable_text().is_none());
+                }
+                update.old = old;
+            }
+            updates.extend((update.old != update.new).then_some(update));
+        }
+        Ok((parent_updates, updates))
+    }
+}

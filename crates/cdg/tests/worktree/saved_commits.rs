@@ -1,0 +1,142 @@
+//! An edit that git stashes, or commits and replaces, before a scan is recorded on a branch of its own.
+
+use serde_json::json;
+
+use crate::fixture::{Checkout, TAX_SOURCE};
+use crate::git_rules::{PLAINTEXT, assert_not_stored};
+use crate::owners::{create_origin, create_pair, read_files, sync_all};
+
+fn get_stash_branch(checkout: &Checkout) -> String {
+    format!("stash/{:.10}", checkout.run_git("rev-parse stash"))
+}
+
+#[test]
+fn a_stashed_edit_syncs_with_its_call_and_changes_no_disk() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "tax");
+    let [owner, guest] = &checkouts;
+    let expected = checkouts.each_ref().map(read_files);
+    let command = "echo stashed >> notes.txt; git stash push -q notes.txt";
+    guest.start_agent("claude").run_shell("t1", command);
+    sync_all(&checkouts);
+    assert_eq!(checkouts.each_ref().map(read_files), expected);
+    assert_eq!(guest.get_branch(), "main");
+    assert_eq!(owner.run_json("status")["unmerged_branches"], json!([]));
+    let branch = get_stash_branch(guest);
+    assert_eq!(
+        owner.run_cdg(&format!("show {branch}:notes.txt")),
+        "first\nstashed\n"
+    );
+    assert_eq!(
+        owner.list_causes(&format!("notes.txt:2:1 -r {branch}")),
+        ["tool: Bash"]
+    );
+}
+
+#[test]
+fn a_stash_has_no_branch_if_a_scan_or_the_disk_has_its_files() {
+    for script in [
+        "echo edit >> tax.py; cdg status; git stash",
+        "echo edit >> tax.py; git stash; git stash apply",
+        "seq 20 >> tax.py; git commit -qam lines; sed -i '1d; $d' tax.py; cdg status
+         printf 'y\\nn\\n' | git stash -p",
+    ] {
+        let checkout = Checkout::create_thread();
+        checkout.run_steps(script);
+        checkout.run_failing(&format!("show {}:tax.py", get_stash_branch(&checkout)));
+    }
+}
+
+#[test]
+fn the_branch_of_a_stash_has_no_private_file() {
+    let checkout = Checkout::create_repository();
+    checkout.write_file("older.txt", PLAINTEXT);
+    checkout.init_thread();
+    checkout
+        .run_shell("cp older.txt .env; mv older.txt moved.txt; echo edit >> tax.py; git stash -qa");
+    let text = checkout.run_cdg(&format!("show {}:tax.py", get_stash_branch(&checkout)));
+    assert_eq!(text, format!("{TAX_SOURCE}edit\n"));
+    assert_not_stored(&checkout);
+}
+
+#[test]
+fn a_committed_edit_that_is_replaced_has_a_branch() {
+    for (name, replacement) in [
+        ("edit", "sed -i /marker/d tax.py; echo later >> tax.py"),
+        ("reset", "git reset -q --hard HEAD~"),
+        (
+            "amend",
+            "git checkout -q HEAD~ tax.py; git commit -q --amend --allow-empty -m none",
+        ),
+        ("switch", "git switch -q --detach HEAD~"),
+    ] {
+        let checkout = Checkout::create_thread();
+        let command = format!(
+            "echo marker >> tax.py; echo new > new.txt; git add .; git commit -qm edit
+             git tag saved; git rm -qf new.txt; {replacement}"
+        );
+        checkout.start_agent("claude").run_shell("t1", &command);
+        let branch = format!("commit/{:.10}", checkout.run_git("rev-parse saved"));
+        let text = checkout.run_cdg(&format!("show {branch}:tax.py"));
+        assert_eq!(text, format!("{TAX_SOURCE}marker\n"), "{name}");
+        assert_eq!(checkout.run_cdg(&format!("show {branch}:new.txt")), "new\n");
+        let causes = checkout.list_causes(&format!("new.txt:1:1 -r {branch}"));
+        assert_eq!(causes, ["tool: Bash"], "{name}");
+        assert!(!checkout.run_cdg("show HEAD:tax.py").contains("marker"));
+        assert_eq!(checkout.run_json("status")["unmerged_branches"], json!([]));
+    }
+}
+
+#[test]
+fn a_commit_has_no_branch_if_a_scan_or_the_disk_has_its_files() {
+    for script in [
+        "echo edit >> tax.py; git commit -qam edit",
+        "echo edit >> tax.py; cdg status; git commit -qam edit; echo later >> tax.py",
+        "seq 20 >> tax.py; git commit -qam lines; sed -i '1d; $d' tax.py; sleep 0.1; cdg status
+         printf 'y\\nn\\n' | git commit -qpm part",
+    ] {
+        let checkout = Checkout::create_thread();
+        checkout.run_steps(script);
+        checkout.run_failing(&format!(
+            "show commit/{:.10}:tax.py",
+            checkout.run_git("rev-parse @")
+        ));
+    }
+}
+
+#[test]
+fn a_stash_after_a_checkout_leaves_the_checked_out_lines_to_git() {
+    let (_cluster, origin) = create_origin();
+    origin.init_thread();
+    let command =
+        "git switch -q topic; echo stashed >> notes.txt; git stash -q; git switch -q main";
+    origin.start_agent("claude").run_shell("t1", command);
+    let branch = get_stash_branch(&origin);
+    let text = origin.run_cdg(&format!("show {branch}:notes.txt"));
+    assert_eq!(text, "first\ntopic\nstashed\n");
+    let list_causes = |line: u32| origin.list_causes(&format!("notes.txt:{line}:1 -r {branch}"));
+    assert_ne!(list_causes(2), ["tool: Bash"]);
+    assert_eq!(list_causes(3), ["tool: Bash"]);
+}
+
+#[test]
+fn only_a_redaction_of_its_own_files_keeps_a_stash_out_of_the_thread() {
+    let checkout = Checkout::create_repository();
+    checkout.write_file("config", format!("key = {PLAINTEXT}\n"));
+    checkout.commit_all();
+    checkout.init_thread();
+    checkout.run_steps(&format!(
+        "cdg redact --text {PLAINTEXT} --thread-only; cdg status"
+    ));
+    checkout.run_shell("echo edit >> tax.py; git stash push -q tax.py");
+    let text = checkout.run_cdg(&format!("show {}:tax.py", get_stash_branch(&checkout)));
+    assert_eq!(text, format!("{TAX_SOURCE}edit\n"));
+
+    checkout.run_shell("git checkout -q config; echo edit >> config; git stash -q");
+    assert!(
+        checkout
+            .run_cdg("status")
+            .contains("config may hold redacted text")
+    );
+    assert_not_stored(&checkout);
+}
