@@ -195,7 +195,7 @@ fn status_sync_and_merge_print_the_list() {
     run_script(
         &checkout,
         "echo old | tee ../old ../older; scan; cdg merge fork; mv ../old .; mv ../older ../fork
-         truncate -s 65M large; git init -q library; touch \"$(printf 'name\\377')\"",
+         truncate -s 2G large; git init -q library; touch \"$(printf 'name\\377')\"",
     );
     let expected = ["large", "library", "name\u{fffd}", "old"];
     for command in ["status", "sync", "merge fork"] {

@@ -164,7 +164,7 @@ fn a_file_that_grows_past_the_limit_is_reported_and_not_removed() {
         .write(true)
         .open(checkout.root.join("tax.py"))
         .unwrap();
-    file.set_len(1 << 30).unwrap();
+    file.set_len(2 << 30).unwrap();
     assert!(
         checkout
             .run_cdg("status")
