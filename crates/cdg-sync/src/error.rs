@@ -68,6 +68,10 @@ pub enum Cause {
     UntrustedCertificate { address: String, reason: String },
     #[error("{address} did not respond within {timeout_ms} ms")]
     SilentServer { address: String, timeout_ms: u64 },
+    #[error(
+        "{address} has reached max_connections; this client is at position {position} in its queue"
+    )]
+    Queued { address: String, position: u32 },
     #[error("no server responded within {timeout_ms} ms")]
     RequestTimeout { timeout_ms: u64 },
     #[error("follower {address} is behind")]

@@ -421,6 +421,27 @@ impl SyncClient {
         if let Some(session) = &mut self.session {
             session.flush_output(&mut self.transport, !self.requests.is_empty());
         }
+        self.yield_connection();
+    }
+
+    /// Closes the session if other clients wait for its node, once the syncs that had started by then
+    /// have ended. Later ones reconnect, and wait behind those clients.
+    fn yield_connection(&mut self) {
+        let Some(socket) = (self.session.as_mut().map(|session| &mut session.socket))
+            .filter(|socket| socket.is_close_requested)
+        else {
+            return;
+        };
+        let last_id = *socket
+            .last_admitted_request
+            .get_or_insert(self.requests.get_last_id());
+        if self.live_until.is_none()
+            && !self.has_background_download
+            && !self.requests.has_pending_up_to(last_id)
+            && let Some(socket) = self.end_session()
+        {
+            self.dialer.close_socket(&mut self.transport, socket);
+        }
     }
 
     fn save_partial_download(&mut self, store: &mut dyn ReplicaStore, is_stopping: bool) {

@@ -125,6 +125,11 @@ impl SyncRequests {
         self.pending.is_empty()
     }
 
+    /// Returns whether a request up to `last_id` is pending.
+    pub fn has_pending_up_to(&self, last_id: u64) -> bool {
+        self.pending.iter().any(|request| request.id <= last_id)
+    }
+
     pub fn get_last_id(&self) -> u64 {
         self.last_id
     }

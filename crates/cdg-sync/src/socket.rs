@@ -130,6 +130,13 @@ pub struct Socket {
     pub version: Version,
     /// Whether the node has offered [`Self::restart`].
     pub is_restartable: bool,
+    /// Whether other clients wait for the node's connections.
+    pub is_close_requested: bool,
+    /// The last sync that had started when the client learned that.
+    pub last_admitted_request: Option<u64>,
+    /// `Some` while the connection waits in the queue of a full node. The node then counts as silent,
+    /// so that the dialer probes the others.
+    queue_position: Option<u32>,
     /// The error that closed the socket. It is reported after the buffered frames.
     pub error: Option<SyncError>,
     /// The start of the next frame.
@@ -188,6 +195,9 @@ impl Socket {
             cluster_hash: None,
             version: Version::V3,
             is_restartable: false,
+            is_close_requested: false,
+            last_admitted_request: None,
+            queue_position: None,
             error: None,
             input: BytesMut::new(),
             frames: VecDeque::new(),
@@ -243,9 +253,18 @@ impl Socket {
 
     fn add_frame(&mut self, frame: ServerFrame) {
         use ServerFrame::{Item, Piece, Pong, Progress, Refused, Relayed};
+        if let ServerFrame::Queued { position } = frame {
+            let previous = self.queue_position.replace(position);
+            self.has_progress |= previous.is_some_and(|previous| position < previous);
+            return;
+        }
+        if self.queue_position.take().is_some() {
+            // The wait in the queue is no sample of the round trip.
+            self.keepalive = Keepalive::Probing;
+        }
         self.has_answered |= !matches!(
             frame,
-            Refused(_) | Relayed { .. } | ServerFrame::ClusterHash(_)
+            Refused(_) | Relayed { .. } | ServerFrame::ClusterHash(_) | ServerFrame::CloseWhenIdle
         );
         // After an outage, TCP can take as long again to retransmit. Other replicas' edits arrive
         // meanwhile, so they do not show that the host receives this client's frames.
@@ -254,6 +273,7 @@ impl Socket {
         self.has_progress_report |= matches!(frame, Progress);
         match frame {
             Pong | Progress => {}
+            ServerFrame::CloseWhenIdle => self.is_close_requested = true,
             Relayed { host: None } => self.is_only_route = true,
             Relayed { host } => self.host_hint = host,
             ServerFrame::ClusterHash(hash) => self.cluster_hash = Some(hash),
@@ -390,6 +410,10 @@ impl Socket {
     }
 
     pub fn get_silence_error(&self) -> Option<SyncError> {
+        if let Some(position) = self.queue_position {
+            let address = self.address.clone();
+            return Some(SyncError::Unavailable(Cause::Queued { address, position }));
+        }
         let create_error = || {
             SyncError::Unavailable(Cause::SilentServer {
                 address: self.address.clone(),

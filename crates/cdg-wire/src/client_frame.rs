@@ -332,8 +332,18 @@ impl ServerDecoder {
     /// Returns whether `frame`, with its length prefix, is a request. Requests use no codec state,
     /// so a node can answer them and relay the other frames.
     pub fn is_request(frame: &[u8]) -> bool {
+        Self::read_tag(frame) == Some(tag::REQUEST)
+    }
+
+    /// Returns whether the encoded `frame` is a [`ClientFrame::Open`].
+    pub fn is_open(frame: &[u8]) -> bool {
+        Self::read_tag(frame) == Some(tag::OPEN)
+    }
+
+    /// Returns `None` if `frame` ends before its tag, or has an invalid length.
+    pub fn read_tag(frame: &[u8]) -> Option<u8> {
         let mut reader = Reader::new(frame);
-        reader.read_u32().and_then(|_| reader.read_u8()) == Ok(tag::REQUEST)
+        reader.read_u32().and_then(|_| reader.read_u8()).ok()
     }
 
     fn take_preface(&mut self, input: &mut BytesMut) -> Result<bool, Refusal> {

@@ -47,6 +47,8 @@ mod tag {
     pub const RELAYED: u8 = 33;
     pub const CLUSTER_HASH: u8 = 34;
     pub const CLUSTER_VERSION: u8 = 35;
+    pub const QUEUED: u8 = 36;
+    pub const CLOSE_WHEN_IDLE: u8 = 37;
     pub const PIECE: u8 = 18;
     pub const PIECE_STORED: u8 = 19;
     pub const TRANSCRIPT_OFFSET: u8 = 20;
@@ -173,6 +175,14 @@ pub enum ServerFrame {
     /// The negotiated version of a session, if it is above 3. It precedes [`Self::Opened`], and is sent
     /// again when it grows.
     ClusterVersion(Version),
+    /// The node is at `max_connections`, and this connection has this position in its queue, from 1.
+    /// It is repeated until the connection is served. Clients of version 4 and later get it.
+    Queued {
+        position: u32,
+    },
+    /// Other clients wait for a connection, so the client should close this one after its current
+    /// syncs, unless it syncs live. Clients of version 4 and later get it.
+    CloseWhenIdle,
     /// Another replica reported a different state hash for the same key.
     StateHashMismatch,
     Response {
@@ -361,6 +371,11 @@ impl ServerEncoder {
             ServerFrame::ClusterVersion(version) => {
                 output.extend([tag::CLUSTER_VERSION, version.0])
             }
+            ServerFrame::Queued { position } => {
+                output.push(tag::QUEUED);
+                write_varint(output, (*position).into());
+            }
+            ServerFrame::CloseWhenIdle => output.push(tag::CLOSE_WHEN_IDLE),
             ServerFrame::Pong => output.push(tag::PONG),
             ServerFrame::StateHashMismatch => output.push(tag::STATE_HASH_MISMATCH),
             ServerFrame::Response { id, result } => {
@@ -501,6 +516,10 @@ impl ClientDecoder {
             },
             tag::CLUSTER_HASH => ServerFrame::ClusterHash(ClusterHash(reader.read_array()?)),
             tag::CLUSTER_VERSION => ServerFrame::ClusterVersion(Version(reader.read_u8()?)),
+            tag::QUEUED => ServerFrame::Queued {
+                position: reader.read_u32()?,
+            },
+            tag::CLOSE_WHEN_IDLE => ServerFrame::CloseWhenIdle,
             tag::PONG => ServerFrame::Pong,
             tag::STATE_HASH_MISMATCH => ServerFrame::StateHashMismatch,
             tag::RESPONSE => ServerFrame::Response {

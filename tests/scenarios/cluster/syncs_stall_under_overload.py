@@ -5,7 +5,7 @@ limit is high enough for both clients.
 """
 
 # /// cases
-# default = { duration_s = 32, failure = 'no progress .* max_connections' }
+# default = { duration_s = 2 }
 # ///
 
 from concurrent.futures import ThreadPoolExecutor, wait

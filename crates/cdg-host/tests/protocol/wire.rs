@@ -268,6 +268,8 @@ fn list_server_frames() -> Vec<ServerFrame> {
         ServerFrame::CreditRequest(4),
         ServerFrame::DigestMismatch { accepted_count: 2 },
         ServerFrame::Recall,
+        ServerFrame::Queued { position: 300 },
+        ServerFrame::CloseWhenIdle,
         ServerFrame::Pong,
         ServerFrame::ClusterHash(ClusterHash::compute(&[7; 16])),
         ServerFrame::StateHashMismatch,

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cdg_host::ConnectionId;
@@ -11,8 +12,10 @@ use cdg_wire::negotiation::{
     CLUSTER_HASH_REQUEST, GREETING, GREETING_REPLY, RELAY_PROTOCOL_NAME, RESTART_MARKER,
 };
 use cdg_wire::{
-    ALL_PROJECTS, AccessRole, BlobResult, Identity, Refusal, Response, ServerEncoder, ServerFrame,
+    ALL_PROJECTS, AccessRole, BlobResult, Identity, Refusal, Response, ServerDecoder,
+    ServerEncoder, ServerFrame, Version,
 };
+use parking_lot::Mutex;
 use rustls::server::Acceptor;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest, WriteHalf};
 use tokio::net::TcpStream;
@@ -44,11 +47,11 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct Connection {
     pub(super) id: ConnectionId,
     pub(super) remote_address: SocketAddr,
-    /// False when the node already has `max_connections` connections.
-    pub(super) is_admitted: bool,
+    /// False while the connection is beyond `max_connections`.
+    pub(super) is_admitted: AtomicBool,
     pub(super) context: Arc<ClientContext>,
     pub(super) outbox: Arc<Outbox>,
-    pub(super) slot: Option<OwnedSemaphorePermit>,
+    pub(super) slot: Mutex<Option<OwnedSemaphorePermit>>,
     /// The link of which this connection is a stream.
     pub(super) link: Option<Arc<LinkAdmission>>,
 }
@@ -160,7 +163,7 @@ impl Connection {
     }
 
     async fn serve_link(&mut self, link: Stream, is_encrypted: bool) -> io::Result<()> {
-        let admission = LinkAdmission::new(self.slot.take());
+        let admission = LinkAdmission::new(self.slot.get_mut().take());
         let link = admission.limit_input(link, self.context.slots.link_extensions.clone());
         let start_connection = |stream, payloads| {
             let (context, address, admission) =
@@ -242,7 +245,7 @@ impl Connection {
                 Box::pin(upstream.report_wait(&self.outbox, upstream.verify_token(&hello.token)))
                     .await?;
                 let is_admin =
-                    !self.is_admitted && Box::pin(upstream.has_admin_role(&hello.token)).await?;
+                    !self.is_admitted() && Box::pin(upstream.has_admin_role(&hello.token)).await?;
                 Grant::new_permanent(Arc::new(match is_admin {
                     true => Identity::new_admin(""),
                     false => Identity {
@@ -255,10 +258,18 @@ impl Connection {
         if let Some(link) = &self.link {
             link.mark_verified(&context.slots.links);
         }
-        // Nodes have this role too, so a full node does not stop the others from verifying tokens.
-        if !self.is_admitted && !grant.identity.has_role(ALL_PROJECTS, AccessRole::Admin) {
-            return Err(context.create_full_refusal().into());
+        let is_queueable = self.link.is_none() && hello.version >= Version::V4;
+        if !self.is_admitted() {
+            // Nodes have this role too, so a full node does not stop the others from verifying tokens.
+            let is_admin = grant.identity.has_role(ALL_PROJECTS, AccessRole::Admin);
+            Box::pin(self.admit_excess_client(reader, is_admin, is_queueable)).await?;
         }
+        let _registration = (is_queueable && self.is_admitted()).then(|| {
+            context
+                .slots
+                .admitted
+                .register_holder(self.id, &self.outbox)
+        });
         let mut forwarder =
             RequestForwarder::new(context.links.clone(), context.routes.clone(), hello);
         forwarder.client_outbox = Some(self.outbox.clone());
@@ -268,7 +279,7 @@ impl Connection {
             identity: grant.identity.clone(),
             outbox: self.outbox.clone(),
             forwarder: forwarder.into(),
-            is_admitted: self.is_admitted,
+            is_admitted: self.is_admitted(),
         };
         tokio::select! {
             biased;
@@ -276,6 +287,37 @@ impl Connection {
             () = grant.wait_until_invalid() => Err(create_retry_refusal("the token must be verified again").into()),
             result = client.exchange_frames(reader) => result,
         }
+    }
+
+    fn is_admitted(&self) -> bool {
+        self.is_admitted.load(Ordering::Relaxed)
+    }
+
+    /// Lets a client beyond `max_connections` continue as an administrator, wait for a slot, or fail.
+    /// Probes and fetches never wait: their client has another connection, which may hold a slot.
+    async fn admit_excess_client(
+        &self,
+        reader: &mut FrameReader,
+        is_admin: bool,
+        is_queueable: bool,
+    ) -> Result<(), ReadError> {
+        let slots = &self.context.slots;
+        let mut should_wait =
+            is_queueable && !(is_admin && slots.excess_sessions.available_permits() > 0);
+        if should_wait {
+            let frame = timeout(HANDSHAKE_TIMEOUT, reader.peek_frame())
+                .await
+                .unwrap_or(Err(ReadError::Closed))?;
+            should_wait =
+                ServerDecoder::is_open(frame) || (!is_admin && ServerDecoder::is_request(frame));
+        }
+        if should_wait && let Some(slot) = slots.admitted.wait_for_slot(&self.outbox).await {
+            *self.slot.lock() = Some(slot);
+            self.is_admitted.store(true, Ordering::Relaxed);
+        } else if !is_admin {
+            return Err(self.context.create_full_refusal().into());
+        }
+        Ok(())
     }
 
     fn refuse_connection(&self, refusal: Refusal) {

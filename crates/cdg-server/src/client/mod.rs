@@ -3,6 +3,7 @@
 
 mod admission;
 mod connection;
+mod connection_queue;
 mod link_admission;
 mod outbox;
 mod rate_limiter;
@@ -25,6 +26,7 @@ use tokio::sync::Semaphore;
 pub(crate) use websocket::upgrade_connection;
 
 use self::connection::Connection;
+use self::connection_queue::ConnectionQueue;
 use self::link_admission::{LinkAdmission, MAX_EXTENSION_COUNT};
 use self::reader::ReceiveBudgets;
 use crate::admin::AdminService;
@@ -38,7 +40,7 @@ use crate::tls::Tls;
 use crate::transport::accept_socket;
 
 /// This many connections beyond `max_connections` are authenticated, so that operators get through
-/// and others get a refusal. Further ones are only closed.
+/// and others wait or get a refusal. Further ones are only closed.
 const MAX_EXCESS_CONNECTIONS: usize = 256;
 /// This many of those may have a session, so that the others remain for requests.
 const MAX_EXCESS_SESSION_COUNT: usize = 32;
@@ -74,7 +76,7 @@ pub(crate) struct ClientContext {
 }
 
 struct ConnectionSlots {
-    admitted: Arc<Semaphore>,
+    admitted: ConnectionQueue,
     excess: Arc<Semaphore>,
     excess_sessions: Semaphore,
     links: Arc<Semaphore>,
@@ -91,7 +93,7 @@ impl ConnectionSlots {
 
     fn new(limits: &Limits) -> Self {
         Self {
-            admitted: Semaphore::new(limits.max_connections.get() as usize).into(),
+            admitted: ConnectionQueue::new(limits.max_connections.get() as usize),
             excess: Semaphore::new(MAX_EXCESS_CONNECTIONS).into(),
             excess_sessions: Semaphore::new(MAX_EXCESS_SESSION_COUNT),
             links: Semaphore::new(MAX_LINK_COUNT).into(),
@@ -128,7 +130,7 @@ impl ClientContext {
 
     /// Each client within `max_connections` holds one permit.
     pub fn get_connection_slots(&self) -> Arc<Semaphore> {
-        self.slots.admitted.clone()
+        self.slots.admitted.slots.clone()
     }
 
     /// Returns `None` if the connection must be closed without a reply.
@@ -140,7 +142,7 @@ impl ClientContext {
         let slots = if link.is_some() {
             &self.slots.streams
         } else {
-            &self.slots.admitted
+            &self.slots.admitted.slots
         };
         let slot = slots.clone().try_acquire_owned();
         let is_admitted = slot.is_ok();
@@ -154,10 +156,10 @@ impl ClientContext {
         Some(Connection {
             id: self.slots.allocate_id(),
             remote_address,
-            is_admitted,
+            is_admitted: is_admitted.into(),
             context: self.clone(),
             outbox: Arc::default(),
-            slot: Some(slot),
+            slot: Mutex::new(Some(slot)),
             link,
         })
     }
@@ -169,7 +171,7 @@ impl ClientContext {
             *next_warning_time = Instant::now() + EXCESS_WARNING_INTERVAL;
             tracing::warn!(
                 max_connections = self.limits.max_connections,
-                "refusing clients: raise max_connections and the open file limit, or add a node"
+                "clients wait or are refused: raise max_connections and the open file limit, or add a node"
             );
         }
     }

@@ -128,6 +128,16 @@ impl FrameReader {
         }
     }
 
+    /// Returns the start of the next frame, up to its tag or beyond, without consuming it.
+    pub async fn peek_frame(&mut self) -> Result<&[u8], ReadError> {
+        while ServerDecoder::read_tag(&self.buffer).is_none()
+            && self.buffer.len() <= MAX_LENGTH_PREFIX_BYTES
+        {
+            self.fill_buffer().await?;
+        }
+        Ok(&self.buffer)
+    }
+
     /// With `is_relaying`, only requests are decoded. A frame that arrives slowly is reported as
     /// [`ClientFrame::Progress`], because the client's pings wait behind it.
     pub async fn read_frames(
