@@ -4,11 +4,13 @@
 pub mod blame;
 pub mod download_only_store;
 pub mod history;
+pub mod links;
 pub mod locations;
 pub mod messages;
 pub mod patch;
 pub mod redaction;
 pub mod revisions;
+pub mod transcripts;
 
 /// Receives a line of text for the user that is not part of a result. It may quote other people's
 /// text, which the front end must escape.

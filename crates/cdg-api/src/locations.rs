@@ -146,6 +146,46 @@ impl Location {
     }
 }
 
+/// `START,END:FILE`, `START,+COUNT:FILE` or `LINE:FILE`.
+pub struct LineRange {
+    pub first: Location,
+    pub last: Location,
+}
+
+impl LineRange {
+    /// `parse_location` parses `FILE:LINE`.
+    pub fn parse(
+        argument: &str,
+        parse_location: impl Fn(&str) -> Result<Location>,
+    ) -> Result<Self> {
+        let split_argument = || {
+            let (numbers, path) = argument.split_once(':')?;
+            let (start, end) = numbers.split_once(',').unwrap_or((numbers, numbers));
+            let (start, number) = (start.parse::<usize>().ok()?, end.parse::<usize>().ok()?);
+            let end = if end.starts_with('+') {
+                start.checked_add(number)?.checked_sub(1)?
+            } else {
+                number
+            };
+            (1..=end).contains(&start).then_some((path, start, end))
+        };
+        let (path, start, end) = split_argument().with_context(|| {
+            format!("invalid range {argument:?}: expected START,END:FILE or START,+COUNT:FILE, with 1 <= START <= END")
+        })?;
+        Ok(Self {
+            first: parse_location(&format!("{path}:{start}"))?,
+            last: parse_location(&format!("{path}:{end}"))?,
+        })
+    }
+
+    /// Returns the offset and the length of the lines in `text`.
+    pub fn find_characters(&self, text: &str) -> Result<(u64, u64)> {
+        let lines = self.first.find_line(text)?.zip(self.last.find_line(text)?);
+        let (first, last) = lines.context("the range names no line")?;
+        Ok((first.offset, last.offset + last.length - first.offset))
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Line<'a> {
     pub number: usize,

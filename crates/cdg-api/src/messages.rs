@@ -62,7 +62,11 @@ impl MessageView {
             .collect()
     }
 
-    fn new(document: &Document, inputs: &PendingInputs, mut message: Message) -> Result<Self> {
+    pub(crate) fn new(
+        document: &Document,
+        inputs: &PendingInputs,
+        mut message: Message,
+    ) -> Result<Self> {
         message
             .text
             .extend(inputs.get(&message.message).map(String::as_str));

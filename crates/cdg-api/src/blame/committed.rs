@@ -22,15 +22,16 @@ use super::git_history::{
     Finding, GitCheckout, GitFile, HistoryTracer, list_positions, map_to_old_text,
 };
 use super::options::BlameOptions;
+use super::prompts::{PromptList, PromptView};
 use super::results::{
     Blame, CommittedCharacterBlame, CommittedFileBlame, CommittedLineBlame, CommittedSpanBlame,
     LinkView, find_prompt,
 };
 use crate::NoticeHandler;
-use crate::locations::{Line, Location, list_lines};
+use crate::locations::{Line, LineRange, Location, list_lines};
 use crate::messages::MessageView;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// In a thread, blame has an answer without the cluster.
 const OPTIONAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_QUERY_MESSAGE_COUNT: usize = 64;
@@ -48,6 +49,56 @@ struct GitBlame<'a> {
     coverage: Coverage,
 }
 
+pub(super) fn select_project(checkout: &GitCheckout, options: &BlameOptions<'_>) -> Result<String> {
+    Ok(options.project.map_or_else(
+        || find_project(&checkout.root),
+        |project| Ok(project.to_owned()),
+    )?)
+}
+
+pub(super) fn report_empty_project(project: &str, warn: NoticeHandler<'_>) {
+    warn(&format!(
+        "project {project:?} has no indexed threads; --project names another"
+    ));
+}
+
+/// Traces the characters of `path` that `select_range` finds in its text, and returns that text too.
+fn trace_in_clone<'a>(
+    checkout: GitCheckout,
+    config: ServerConfig,
+    path: &'a str,
+    options: &BlameOptions<'a>,
+    select_range: impl FnOnce(&str) -> Result<(u64, u64)>,
+) -> Result<(GitBlame<'a>, String)> {
+    let commit = options
+        .revision
+        .map(|revision| checkout.resolve_commit(revision));
+    let file = GitFile {
+        commit: commit.transpose()?,
+        path: path.to_owned(),
+    };
+    let (text, project) = (
+        checkout.read_file(&file)?,
+        select_project(&checkout, options)?,
+    );
+    let mut tracer = HistoryTracer::new(
+        checkout,
+        AdminClient::new(config, REQUEST_TIMEOUT)?,
+        project,
+    );
+    let (offset, length) = select_range(&text)?;
+    let positions = (list_positions(&text).into_iter().skip(offset as usize)).take(length as usize);
+    let positions = positions.map(|(position, _)| Some(position)).collect();
+    let findings = tracer.trace_positions(file, &text, positions)?;
+    if tracer.is_project_empty {
+        report_empty_project(&tracer.project, options.warn);
+    }
+    Ok((
+        GitBlame::load(tracer, options, path, offset, findings)?,
+        text,
+    ))
+}
+
 /// Traces a character, a line or a file of `checkout`, which needs no thread.
 pub fn blame_in_clone(
     checkout: GitCheckout,
@@ -55,49 +106,37 @@ pub fn blame_in_clone(
     location: &Location,
     options: &BlameOptions<'_>,
 ) -> Result<Blame> {
-    let commit = options
-        .revision
-        .map(|revision| checkout.resolve_commit(revision));
-    let file = GitFile {
-        commit: commit.transpose()?,
-        path: location.path.clone(),
-    };
-    let text = checkout.read_file(&file)?;
-    let project = options.project.map_or_else(
-        || find_project(&checkout.root),
-        |project| Ok(project.to_owned()),
-    )?;
-    let mut tracer = HistoryTracer::new(
-        checkout,
-        AdminClient::new(config, REQUEST_TIMEOUT)?,
-        project,
-    );
-    let line = location.find_line(&text)?;
-    let (offset, length) = line.map_or((0, u64::MAX), |line| location.get_range(&line));
-    let is_character = location.column.is_some();
-    let positions = list_positions(&text)
-        .into_iter()
-        .skip(offset as usize)
-        .take(length as usize);
-    let mut findings = tracer.trace_positions(
-        file,
-        &text,
-        positions.map(|(position, _)| Some(position)).collect(),
-    )?;
-    if is_character {
-        findings[0].line_deletion = None;
+    let (mut blame, text) = trace_in_clone(checkout, config, &location.path, options, |text| {
+        Ok((location.find_line(text)?).map_or((0, u64::MAX), |line| location.get_range(&line)))
+    })?;
+    if location.column.is_some() {
+        blame.findings[0].line_deletion = None;
     }
-    if tracer.is_project_empty {
-        (options.warn)(&format!(
-            "project {:?} has no indexed threads; --project names another",
-            tracer.project
-        ));
-    }
-    let blame = GitBlame::load(tracer, options, &location.path, offset, findings)?;
-    Ok(match line {
+    Ok(match location.find_line(&text)? {
         Some(line) => Blame::CommittedCharacter(Box::new(blame.describe_character(&line))),
         None => Blame::CommittedFile(blame.describe_file(&text)),
     })
+}
+
+/// Lists the prompts behind the present text of `range`, and behind the deletions from its lines.
+pub fn list_prompts_in_clone(
+    checkout: GitCheckout,
+    config: ServerConfig,
+    range: &LineRange,
+    options: &BlameOptions<'_>,
+) -> Result<Vec<PromptView>> {
+    let (blame, _) = trace_in_clone(checkout, config, &range.first.path, options, |text| {
+        range.find_characters(text)
+    })?;
+    let mut prompts = PromptList::new(options.web_url);
+    for (link, certainty) in blame.findings.iter().flat_map(Finding::list_certain_links) {
+        prompts.add_chain(
+            &link.cause.thread,
+            blame.list_messages(link).into_iter(),
+            certainty,
+        );
+    }
+    Ok(prompts.into_newest_first())
 }
 
 /// A git checkout, and the project index of the configured cluster.
@@ -389,7 +428,7 @@ pub fn is_from_git(span: &TracedSpan) -> bool {
 }
 
 /// Also warns if any answer to `tracer` may have been incomplete.
-fn fetch_messages(
+pub(super) fn fetch_messages(
     tracer: &mut HistoryTracer,
     keys: BTreeSet<MessageKey>,
     warn: NoticeHandler<'_>,
@@ -460,7 +499,7 @@ pub fn list_message_chain<'a>(
     chain.take(messages.len()).collect()
 }
 
-fn get_message_key(link: &CharacterLink) -> MessageKey {
+pub(super) fn get_message_key(link: &CharacterLink) -> MessageKey {
     (link.cause.thread.clone(), link.cause.message)
 }
 

@@ -69,7 +69,7 @@ impl GitCheckout {
     }
 
     /// Reads `file` and its `parent` concurrently, because starting git takes most of the time.
-    fn read_versions(&self, file: &GitFile, parent: Option<&GitFile>) -> Result<[String; 2]> {
+    pub fn read_versions(&self, file: &GitFile, parent: Option<&GitFile>) -> Result<[String; 2]> {
         std::thread::scope(|scope| {
             let old_text =
                 scope.spawn(|| parent.map_or(Ok(String::new()), |parent| self.read_file(parent)));
@@ -132,6 +132,17 @@ pub struct Finding {
 }
 
 impl Finding {
+    /// Lists the links of the character and of its line's deletion. One of several is `unknown`.
+    pub fn list_certain_links(&self) -> impl Iterator<Item = (&CharacterLink, Certainty)> {
+        let findings = [self].into_iter().chain(self.line_deletion.as_deref());
+        findings.flat_map(|finding| {
+            finding.links.iter().map(|link| match finding.links.len() {
+                1 => (link, link.cause.certainty),
+                _ => (link, Certainty::Unknown),
+            })
+        })
+    }
+
     pub fn list_links(&self) -> impl Iterator<Item = &CharacterLink> {
         let deletion_links = self
             .line_deletion
@@ -185,7 +196,7 @@ fn select_lines(
 }
 
 /// Lists the indexes of the lines of `text` from which more than whitespace was deleted.
-fn list_shortened_lines(old_text: &str, text: &str) -> BTreeSet<usize> {
+pub fn list_shortened_lines(old_text: &str, text: &str) -> BTreeSet<usize> {
     let (mut line_indexes, mut line_index, mut offset) = (BTreeSet::new(), 0, 0);
     for Replacement { old, new } in diff_text(old_text, text) {
         line_index += text[offset..new.start].matches('\n').count();
@@ -488,14 +499,16 @@ impl HistoryTracer {
 
     pub fn run_query(&mut self, query: &Query) -> Result<Answer> {
         let answer = self.client.query_index(query)?;
-        self.coverage
-            .missing_shards
-            .extend(&answer.coverage.missing_shards);
-        self.coverage.pending_thread_count = self
-            .coverage
-            .pending_thread_count
-            .max(answer.coverage.pending_thread_count);
+        self.add_coverage(&answer.coverage);
         Ok(answer)
+    }
+
+    pub fn add_coverage(&mut self, other: &Coverage) {
+        let coverage = &mut self.coverage;
+        coverage.missing_shards.extend(&other.missing_shards);
+        coverage.pending_thread_count = coverage
+            .pending_thread_count
+            .max(other.pending_thread_count);
     }
 }
 

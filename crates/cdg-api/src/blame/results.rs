@@ -125,11 +125,15 @@ pub struct LinkView {
     pub link: String,
 }
 
-/// Returns the nearest user message of `chain`, or else its root.
+/// Returns the outermost user message of `chain`, or else its root.
 pub fn find_prompt<'a>(
     chain: impl Iterator<Item = &'a MessageView> + Clone,
 ) -> Option<&'a MessageView> {
-    (chain.clone().find(|message| message.role == Role::User)).or(chain.last())
+    (chain
+        .clone()
+        .filter(|message| message.role == Role::User)
+        .last())
+    .or(chain.last())
 }
 
 #[derive(Serialize)]

@@ -1,6 +1,6 @@
 //! Blame in a working directory's thread.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -14,10 +14,11 @@ use cdg_worktree::{OtherThreads, PendingInputs, TracedSpan, Worktree, read_with_
 
 use super::committed::{ImportTracer, IndexedMessages, is_from_git, list_message_chain};
 use super::options::BlameOptions;
+use super::prompts::{PromptList, PromptView};
 use super::results::{
     Blame, CandidateView, CauseView, CharacterBlame, FileBlame, FileSpans, LineBlame, SpanBlame,
 };
-use crate::locations::{Location, list_lines};
+use crate::locations::{LineRange, Location, list_lines};
 use crate::messages::MessageView;
 
 /// A range of a file at one version.
@@ -62,12 +63,7 @@ pub fn blame_in_thread(
     options: &BlameOptions<'_>,
 ) -> Result<Blame> {
     let (version, text) = location.read_text(worktree, options.revision)?;
-    let mut threads = Threads {
-        inputs: worktree.list_pending_inputs()?.into(),
-        indexed_messages: IndexedMessages::new(),
-        others: OtherThreads::new(worktree.get_layout()),
-        worktree,
-    };
+    let mut threads = Threads::open(worktree)?;
     let path = location.path.as_str();
     let Some(line) = location.find_line(&text)? else {
         return blame_file(&mut threads, &version, path, &text, options).map(Blame::File);
@@ -133,6 +129,78 @@ pub fn blame_in_thread(
         version,
         coverage,
     })))
+}
+
+/// Lists the prompts that wrote the text of `range`, and those that wrote or deleted earlier text there.
+pub fn list_prompts_in_thread(
+    worktree: &mut Worktree,
+    mut range: LineRange,
+    options: &BlameOptions<'_>,
+) -> Result<Vec<PromptView>> {
+    range.last.read_text(worktree, options.revision)?;
+    let (version, text) = range.first.read_text(worktree, options.revision)?;
+    let (path, (offset, length)) = (&range.first.path, range.find_characters(&text)?);
+    let selection = String::from_iter(text.chars().skip(offset as usize).take(length as usize));
+    let mut traced = TracedText::load(worktree, &version, path, offset, Some(length))?;
+    traced.load_deletions(worktree, &version, path, offset, &selection)?;
+    let mut threads = Threads::open(worktree)?;
+    let complete_spans = |tracer: ImportTracer<'_>| {
+        tracer.complete_spans(&mut traced.origins, &traced.thread, options.warn)
+    };
+    threads.indexed_messages = ImportTracer::run_optional(
+        options,
+        threads.worktree,
+        &version,
+        path,
+        &text,
+        complete_spans,
+    )
+    .unwrap_or_default();
+    let mut prompts = PromptList::new(options.web_url);
+    let spans = traced.origins.iter().chain(&traced.deletions);
+    for span in threads.select_message_spans(spans) {
+        let cause = threads.load_origin(span)?;
+        if cause.add_to_prompts(&mut prompts).is_none() {
+            (options.warn)(&format!(
+                "message {} is in thread {:?}, which is not on this disk",
+                span.origin.message, cause.thread
+            ));
+        }
+    }
+    let document = threads.worktree.get_document();
+    let writers = HashSet::<_>::from_iter(traced.insertions.iter().map(|span| span.message));
+    let mut earlier_edits = HashMap::new();
+    for (span, deleters) in document.list_fragments(&version, path)? {
+        if deleters.is_empty() || !(offset..=offset + length).contains(&span.offset) {
+            continue;
+        }
+        let deltas = deleters.iter().chain([&span.character.delta]);
+        let edits: Vec<_> = (deltas.map(|&delta| Ok((document.get_cause(delta)?.0, delta))))
+            .collect::<Result<_>>()?;
+        // Deleted text at an end of the range belongs to it only if its present text replaced that.
+        let is_replaced = edits[..deleters.len()]
+            .iter()
+            .any(|(message, _)| writers.contains(message));
+        if is_replaced || (offset < span.offset && span.offset < offset + length) {
+            earlier_edits.extend(edits);
+        }
+    }
+    for (message, delta) in earlier_edits {
+        load_cause(document, &threads.inputs, delta, message)?.add_to_prompts(&mut prompts);
+    }
+    Ok(prompts.into_newest_first())
+}
+
+impl CauseView {
+    /// Returns `None` if no message of the cause is known.
+    fn add_to_prompts(&self, prompts: &mut PromptList<'_>) -> Option<usize> {
+        let candidates = self.candidates.iter().map(|candidate| {
+            let chain = [&candidate.call].into_iter().chain(&candidate.prompt);
+            prompts.add_chain(&self.thread, chain, Certainty::Unknown)
+        });
+        let last_candidate = candidates.fold(None, Option::or);
+        (prompts.add_chain(&self.thread, self.messages.iter(), self.certainty)).or(last_candidate)
+    }
 }
 
 impl TracedText {
@@ -201,7 +269,16 @@ impl TracedText {
     }
 }
 
-impl Threads<'_> {
+impl<'worktree> Threads<'worktree> {
+    fn open(worktree: &'worktree mut Worktree) -> Result<Self> {
+        Ok(Self {
+            inputs: worktree.list_pending_inputs()?.into(),
+            indexed_messages: IndexedMessages::new(),
+            others: OtherThreads::new(worktree.get_layout()),
+            worktree,
+        })
+    }
+
     fn open_document(&mut self, thread: &str) -> Result<Option<&mut Document>> {
         if self.worktree.get_layout().get_thread() == thread {
             return Ok(Some(self.worktree.get_document()));

@@ -6,17 +6,15 @@ use std::io;
 use anyhow::Result;
 use cdg_api::blame::{
     Blame, BlameOptions, CharacterBlame, CommittedCharacterBlame, CommittedFileBlame, FileBlame,
-    GitCheckout, LinkView, blame_in_clone, blame_in_thread, find_prompt,
+    LinkView, find_prompt,
 };
-use cdg_api::locations::Location;
 use cdg_api::messages::{MessageView, truncate_text};
-use cdg_client::sync::ServerConfig;
 use cdg_delta::Certainty;
-use cdg_worktree::Worktree;
 
-use super::arguments::LinkArguments;
+use super::arguments::TraceArguments;
 use super::messages::{MAX_PREVIEW_LINE_LENGTH, print_message};
-use super::output::{FormatArguments, Printer, Style, escape_controls, format_time, print_warning};
+use super::output::{FormatArguments, Printer, Style, escape_controls, format_time};
+use super::sources::Source;
 
 const DELETION_NOTE: &str = "The last change of this line deleted text here.";
 
@@ -28,44 +26,30 @@ pub struct BlameArguments {
     /// Blame this version instead of the file on disk
     #[arg(short, long)]
     revision: Option<String>,
-    /// The project whose threads wrote the committed text [default: that of the thread, of `cdg enable`, or the name of the remote]
-    #[arg(long, env = "CDG_PROJECT")]
-    project: Option<String>,
     #[command(flatten)]
-    links: LinkArguments,
+    trace: TraceArguments,
     #[command(flatten)]
     format: FormatArguments,
 }
 
 pub fn run_blame(arguments: BlameArguments) -> Result<()> {
+    let mut source = Source::open_current()?;
+    let web_url = arguments.trace.links.get_web_url(source.get_config());
     let options = BlameOptions {
-        revision: arguments.revision.as_deref(),
-        project: arguments.project.as_deref(),
-        web_url: &arguments.links.web_url,
         has_spans: arguments.format.json,
-        warn: &print_warning,
+        ..arguments
+            .trace
+            .create_options(&web_url, arguments.revision.as_deref())
     };
-    let print_blame = |blame: Blame| {
-        arguments
-            .format
-            .print_result(&blame, |printer| match &blame {
-                Blame::Character(blame) => print_character_blame(printer, blame),
-                Blame::File(blame) => print_file_blame(printer, blame),
-                Blame::CommittedCharacter(blame) => print_committed_character(printer, blame),
-                Blame::CommittedFile(blame) => print_committed_file(printer, blame),
-            })
-    };
-    let worktree = super::open_worktree_for_reading(Worktree::record_changes);
-    if let Err(cdg_worktree::Error::NotInitialized(_)) = worktree
-        && let Ok(checkout) = GitCheckout::find(".".as_ref())
-        && let Some(config) = ServerConfig::find(None)?
-    {
-        let location = Location::parse_in_checkout(&checkout.root, &arguments.location)?;
-        return print_blame(blame_in_clone(checkout, config, &location, &options)?);
-    }
-    let mut worktree = worktree?;
-    let location = Location::parse(&worktree, &arguments.location)?;
-    print_blame(blame_in_thread(&mut worktree, location, &options)?)
+    let blame = source.blame_location(&arguments.location, &options)?;
+    arguments
+        .format
+        .print_result(&blame, |printer| match &blame {
+            Blame::Character(blame) => print_character_blame(printer, blame),
+            Blame::File(blame) => print_file_blame(printer, blame),
+            Blame::CommittedCharacter(blame) => print_committed_character(printer, blame),
+            Blame::CommittedFile(blame) => print_committed_file(printer, blame),
+        })
 }
 
 fn get_certainty_name(certainty: Certainty) -> &'static str {

@@ -107,7 +107,7 @@ pub fn run_export(command: ExportCommand) -> Result<()> {
                     message: Some(message),
                     ..Link::default()
                 };
-                link.format_url(&arguments.links.web_url)
+                link.format_url(&arguments.links.get_web_url(None))
             };
             let record = build_agent_trace(
                 &mut worktree,

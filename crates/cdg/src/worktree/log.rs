@@ -9,9 +9,11 @@ use cdg_api::revisions::split_revisions;
 use cdg_delta::Certainty;
 use cdg_worktree::Worktree;
 
+use super::arguments::TraceArguments;
 use super::blame::format_certainty;
 use super::messages::print_message;
 use super::output::{FormatArguments, Style, format_count};
+use super::sources::Source;
 
 const MAX_PRINTED_PATH_COUNT: usize = 10;
 
@@ -23,6 +25,11 @@ pub struct LogArguments {
     /// Only messages that changed these files and directories, following renames
     #[arg(last = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
+    /// List the prompts behind these lines instead: START,END:FILE or START,+COUNT:FILE
+    #[arg(short = 'L', value_name = "RANGE", conflicts_with_all = ["paths", "all", "grep"])]
+    line_range: Option<String>,
+    #[command(flatten)]
+    trace: TraceArguments,
     /// Print at most this many messages
     #[arg(short = 'n', long, value_name = "COUNT")]
     max_count: Option<usize>,
@@ -42,7 +49,46 @@ pub struct LogArguments {
     format: FormatArguments,
 }
 
+fn print_range_prompts(arguments: &LogArguments, range: &str) -> Result<()> {
+    anyhow::ensure!(
+        arguments.revisions.len() <= 1,
+        "-L takes at most one revision"
+    );
+    let mut source = Source::open_current()?;
+    let web_url = arguments.trace.links.get_web_url(source.get_config());
+    let revision = arguments.revisions.first().map(String::as_str);
+    let mut prompts =
+        source.list_prompts(range, &arguments.trace.create_options(&web_url, revision))?;
+    prompts.truncate(arguments.max_count.unwrap_or(usize::MAX));
+    if arguments.reverse {
+        prompts.reverse();
+    }
+    arguments
+        .format
+        .print_result(&HashMap::from([("prompts", &prompts)]), |printer| {
+            for view in &prompts {
+                let certainty = format_certainty(view.certainty);
+                if arguments.oneline {
+                    printer.print_line(view.prompt.format_summary() + &certainty)?;
+                    continue;
+                }
+                print_message(printer, &view.prompt, false)?;
+                let count = format_count(view.causes.len(), "message");
+                printer.print_styled(
+                    Style::Cyan,
+                    format!("  through {count} of {}{certainty}", view.thread),
+                )?;
+                printer.print_line(format!("  {}", view.link))?;
+                printer.print_line("")?;
+            }
+            Ok(())
+        })
+}
+
 pub fn run_log(arguments: LogArguments) -> Result<()> {
+    if let Some(range) = &arguments.line_range {
+        return print_range_prompts(&arguments, range);
+    }
     let mut worktree = super::open_worktree_for_reading(Worktree::record_settled_changes)?;
     let (versions, filter) = split_revisions(&mut worktree, &arguments.revisions, arguments.paths)?;
     let version = if arguments.all {

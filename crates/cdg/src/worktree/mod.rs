@@ -13,13 +13,16 @@ mod hook;
 mod log;
 mod lsp;
 mod lsp_diagnostics;
+mod mcp;
 mod merge;
 mod messages;
 pub(crate) mod output;
 mod patch_output;
+mod review;
 mod run;
 mod setup;
 mod show;
+mod sources;
 mod status;
 mod sync;
 mod unrecorded;
@@ -63,6 +66,10 @@ pub enum Command {
     Blame(blame::BlameArguments),
     /// List messages, newest first, with the files that each changed
     Log(log::LogArguments),
+    /// Map the hunks of a pull request to the prompts that wrote them
+    Review(review::ReviewArguments),
+    /// Serve an agent over the Model Context Protocol: blame, search and transcripts
+    Mcp(arguments::TraceArguments),
     /// Show a message with its edits, or a file at a version
     Show(show::ShowArguments),
     /// Show the changes between two versions
@@ -92,7 +99,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let result = match command {
         // A hook has its own timeout, after which it leaves its event to a later scan.
         Command::Hook(_) => dispatch_command(command),
-        Command::Watch(_) | Command::Lsp => {
+        Command::Watch(_) | Command::Lsp | Command::Mcp(_) => {
             run_resuming_holders(PauseChecks::WhileWaiting, || dispatch_command(command))
         }
         _ => run_resuming_holders(PauseChecks::Always, || {
@@ -123,6 +130,8 @@ fn dispatch_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(arguments) => status::run_status(arguments),
         Command::Blame(arguments) => blame::run_blame(arguments),
         Command::Log(arguments) => log::run_log(arguments),
+        Command::Review(arguments) => review::run_review(arguments),
+        Command::Mcp(arguments) => mcp::run_mcp_server(arguments),
         Command::Show(arguments) => show::run_show(arguments),
         Command::Diff(arguments) => diff::run_diff(arguments),
         Command::Restore(arguments) => diff::run_restore(arguments),

@@ -54,7 +54,7 @@ pub fn run_show(arguments: ShowArguments) -> Result<()> {
         message: Some(message),
         ..Link::default()
     };
-    let link = link.format_url(&arguments.links.web_url);
+    let link = link.format_url(&arguments.links.get_web_url(None));
     arguments.format.print_result(
         &json!({ "messages": messages, "edits": edits, "link": link }),
         |printer| {

@@ -5,7 +5,7 @@ use crate::fixture::Checkout;
 const GUARDED_LINE: &str = "allowed = is_admin and is_active\n";
 
 /// Returns a checkout in which each of `edits` is a prompt, and the old and the new text of its call.
-fn run_prompts(edits: &[(&str, &str, &str)]) -> Checkout {
+pub fn run_prompts(edits: &[(&str, &str, &str)]) -> Checkout {
     let checkout = Checkout::create_repository();
     checkout.write_file("auth.py", "pass\n");
     checkout.commit_all();

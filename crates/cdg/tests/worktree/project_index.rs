@@ -8,10 +8,10 @@ use serde_json::{Value, json};
 
 use crate::fixture::{BINARY, Checkout, TAX_SOURCE};
 
-const RETRY_SOURCE: &str =
+pub const RETRY_SOURCE: &str =
     "def retry(request):\n    attempt_count = 3\n\n    return send(request, attempt_count)\n";
 
-fn start_project(node_count: usize) -> (Cluster, Checkout) {
+pub fn start_project(node_count: usize) -> (Cluster, Checkout) {
     let (cluster, mut upstream) = (
         Cluster::start(BINARY, node_count).unwrap(),
         Checkout::create_repository(),
@@ -21,7 +21,7 @@ fn start_project(node_count: usize) -> (Cluster, Checkout) {
 }
 
 /// In a new clone and thread, an agent puts `text` at the start of `tax.py`. The result is committed.
-fn run_task(upstream: &Checkout, thread: &str, prompt: &str, text: &str) -> Checkout {
+pub fn run_task(upstream: &Checkout, thread: &str, prompt: &str, text: &str) -> Checkout {
     let checkout = upstream.clone_repository(&thread.replace('/', "-"), "--quiet");
     checkout.run_cdg(&format!("init --thread {thread}"));
     let agent = checkout.start_agent("claude");
@@ -33,19 +33,19 @@ fn run_task(upstream: &Checkout, thread: &str, prompt: &str, text: &str) -> Chec
     checkout
 }
 
-fn squash_task(upstream: &Checkout, task: &Checkout) {
+pub fn squash_task(upstream: &Checkout, task: &Checkout) {
     upstream.run_git(&format!("fetch {}", task.root.display()));
     upstream.run_git("merge --squash FETCH_HEAD");
     upstream.commit_all();
 }
 
-fn wait_until_indexed(checkout: &Checkout) {
+pub fn wait_until_indexed(checkout: &Checkout) {
     let complete = json!({"missing_shards": [], "pending_thread_count": 0});
     let probe = || (checkout.run_json("search")["coverage"] == complete).then_some(());
     wait_until("the index is complete", 2 * DEFAULT_TIMEOUT, probe).unwrap();
 }
 
-fn list_values(array: &Value, field: &str) -> Vec<String> {
+pub fn list_values(array: &Value, field: &str) -> Vec<String> {
     array
         .as_array()
         .unwrap()

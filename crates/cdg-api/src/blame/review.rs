@@ -1,0 +1,264 @@
+//! Maps the hunks between two git commits to the prompts that wrote them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use cdg_client::sync::ServerConfig;
+use cdg_delta::Certainty;
+use cdg_index::Coverage;
+use cdg_server::admin::AdminClient;
+use cdg_worktree::diff::{Replacement, diff_lines, diff_text};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::committed::{
+    REQUEST_TIMEOUT, fetch_messages, get_message_key, list_message_chain, report_empty_project,
+    select_project,
+};
+use super::git_history::{
+    Finding, GitCheckout, GitFile, HistoryTracer, list_positions, list_shortened_lines,
+};
+use super::options::BlameOptions;
+use super::prompts::{PromptList, PromptView};
+
+/// The work for a file mostly waits for git and the cluster.
+const THREAD_COUNT: usize = 16;
+const SUBMODULE_MODE: &str = "160000";
+
+#[derive(Serialize)]
+pub struct Review {
+    /// The merge base of the two revisions.
+    pub base: String,
+    pub head: String,
+    pub files: Vec<FileReview>,
+    /// In the order of their first hunks.
+    pub prompts: Vec<PromptView>,
+    pub coverage: Coverage,
+}
+
+#[derive(Serialize)]
+pub struct FileReview {
+    pub path: String,
+    /// Set if the file was renamed.
+    pub old_path: Option<String>,
+    /// `added`, `modified`, `renamed`, `deleted`, `binary` or `submodule`. The last three have no hunks.
+    pub status: &'static str,
+    pub hunks: Vec<HunkReview>,
+}
+
+#[derive(Serialize)]
+pub struct HunkReview {
+    /// The first line in the head, from 1. Without lines, it is the one that follows the removed ones.
+    pub line: usize,
+    pub line_count: usize,
+    pub removed_line_count: usize,
+    pub prompts: Vec<HunkPrompt>,
+    /// Whether no recorded edit explains a change other than of whitespace.
+    pub has_unrecorded_text: bool,
+}
+
+#[derive(Serialize)]
+pub struct HunkPrompt {
+    /// An index of [`Review::prompts`].
+    pub index: usize,
+    /// The highest of its edits in the hunk.
+    pub certainty: Certainty,
+}
+
+/// A hunk, and the findings for its changed characters.
+type TracedHunk = (Replacement, Vec<Finding>);
+
+/// `range` is `BASE..HEAD`, `BASE...HEAD` or `BASE`. As in a pull request, the changes start at their merge base.
+pub fn review_commits(
+    checkout: &GitCheckout,
+    config: &ServerConfig,
+    range: &str,
+    options: &BlameOptions<'_>,
+) -> Result<Review> {
+    let (base, head) = (range.split_once("...").or(range.split_once(".."))).unwrap_or((range, ""));
+    let [base, head] = [base, head]
+        .map(|name| checkout.resolve_commit(if name.is_empty() { "HEAD" } else { name }));
+    let (base, head) = (base?, head?);
+    let base = (checkout.run_git(&["merge-base", &base, &head]))
+        .with_context(|| format!("the revisions of {range:?} have no common ancestor; a shallow clone needs `git fetch --unshallow`"))?
+        .trim()
+        .to_owned();
+    let project = select_project(checkout, options)?;
+    let open_tracer = || -> Result<_> {
+        let client = AdminClient::new(config.clone(), REQUEST_TIMEOUT)?;
+        Ok(HistoryTracer::new(
+            checkout.clone(),
+            client,
+            project.clone(),
+        ))
+    };
+    let mut files = list_changed_files(checkout, &base, &head)?;
+    let group_length = files.len().div_ceil(THREAD_COUNT).max(1);
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(THREAD_COUNT)
+        .build()?;
+    let groups: Vec<_> = pool.install(|| {
+        let trace_group = |group: &mut [FileReview]| {
+            let mut tracer = open_tracer()?;
+            let hunks = group
+                .iter_mut()
+                .map(|file| trace_file(checkout, &mut tracer, [&base, &head], file));
+            Ok((
+                hunks.collect::<Result<Vec<_>>>()?,
+                tracer.coverage,
+                tracer.is_project_empty,
+            ))
+        };
+        files
+            .par_chunks_mut(group_length)
+            .map(trace_group)
+            .collect::<Result<_>>()
+    })?;
+
+    let (mut tracer, mut traced_files) = (open_tracer()?, Vec::new());
+    for (hunks, coverage, is_project_empty) in groups {
+        traced_files.extend(hunks);
+        tracer.add_coverage(&coverage);
+        tracer.is_project_empty |= is_project_empty;
+    }
+    if tracer.is_project_empty {
+        report_empty_project(&project, options.warn);
+    }
+    let findings = traced_files
+        .iter()
+        .flatten()
+        .flat_map(|(_, findings)| findings);
+    let keys = findings.flat_map(Finding::list_links).map(get_message_key);
+    let messages = fetch_messages(&mut tracer, keys.collect(), options.warn)?;
+    let mut prompts = PromptList::new(options.web_url);
+    for (file, hunks) in files.iter_mut().zip(traced_files) {
+        for (lines, findings) in hunks {
+            let links = findings.iter().flat_map(Finding::list_certain_links);
+            let causes = BTreeSet::from_iter(
+                links.map(|(link, certainty)| (certainty, get_message_key(link))),
+            );
+            let mut certainties = BTreeMap::new();
+            for (certainty, (thread, message)) in causes {
+                let chain = list_message_chain(&messages, &thread, message);
+                let index = (prompts.add_chain(&thread, chain.into_iter(), certainty))
+                    .with_context(|| format!("the project index has no message {message} of thread {thread:?}; try again"))?;
+                certainties.entry(index).or_insert(certainty);
+            }
+            file.hunks.push(HunkReview {
+                line: lines.new.start + 1,
+                line_count: lines.new.len(),
+                removed_line_count: lines.old.len(),
+                prompts: Vec::from_iter(
+                    certainties
+                        .into_iter()
+                        .map(|(index, certainty)| HunkPrompt { index, certainty }),
+                ),
+                has_unrecorded_text: findings
+                    .iter()
+                    .any(|finding| finding.list_links().next().is_none()),
+            });
+        }
+    }
+    Ok(Review {
+        base,
+        head,
+        files,
+        prompts: prompts.prompts,
+        coverage: tracer.coverage,
+    })
+}
+
+fn list_changed_files(checkout: &GitCheckout, base: &str, head: &str) -> Result<Vec<FileReview>> {
+    let output = checkout.run_git(&["diff-tree", "-r", "-z", "-M", base, head])?;
+    let (mut fields, mut files) = (output.split_terminator('\0'), Vec::new());
+    while let Some(header) = fields.next() {
+        let mut read_path = || Some(fields.next()?.to_owned());
+        let mut parse_entry = || {
+            let change = header.rsplit(' ').next()?.chars().next()?;
+            let old_path = if change == 'R' { read_path() } else { None };
+            let status = match change {
+                'D' => "deleted",
+                _ if header[1..]
+                    .split(' ')
+                    .take(2)
+                    .any(|mode| mode == SUBMODULE_MODE) =>
+                {
+                    "submodule"
+                }
+                'A' => "added",
+                'R' => "renamed",
+                _ => "modified",
+            };
+            Some(FileReview {
+                path: read_path()?,
+                old_path,
+                status,
+                hunks: Vec::new(),
+            })
+        };
+        files.push(parse_entry().context("cannot parse the output of `git diff-tree`")?);
+    }
+    Ok(files)
+}
+
+fn trace_file(
+    checkout: &GitCheckout,
+    tracer: &mut HistoryTracer,
+    [base, head]: [&str; 2],
+    review: &mut FileReview,
+) -> Result<Vec<TracedHunk>> {
+    if matches!(review.status, "deleted" | "submodule") {
+        return Ok(Vec::new());
+    }
+    let create_file = |commit: &str, path: &String| GitFile {
+        commit: Some(commit.to_owned()),
+        path: path.clone(),
+    };
+    let file = create_file(head, &review.path);
+    let old_file = (review.status != "added")
+        .then(|| create_file(base, review.old_path.as_ref().unwrap_or(&review.path)));
+    let [text, old_text] = checkout.read_versions(&file, old_file.as_ref())?;
+    if text.contains('\0') {
+        review.status = "binary";
+        return Ok(Vec::new());
+    }
+    let (replacements, shortened_lines) = (
+        diff_text(&old_text, &text),
+        list_shortened_lines(&old_text, &text),
+    );
+    let is_inserted = |offset: usize| {
+        let index = replacements.partition_point(|change| change.new.end <= offset);
+        (replacements.get(index)).is_some_and(|change| change.new.start <= offset)
+            && !text[offset..].starts_with(char::is_whitespace)
+    };
+    // The first character of a shortened line stands for its deletion.
+    let mut positions = list_positions(&text);
+    positions.retain(|&((line, column), offset)| {
+        is_inserted(offset) || (column == 0 && shortened_lines.contains(&line))
+    });
+    let mut findings = tracer.trace_positions(
+        file,
+        &text,
+        positions
+            .iter()
+            .map(|&(position, _)| Some(position))
+            .collect(),
+    )?;
+    for (finding, &((line, _), offset)) in findings.iter_mut().zip(&positions) {
+        if !is_inserted(offset) {
+            finding.links.clear();
+        }
+        // An earlier deletion may precede the base.
+        finding
+            .line_deletion
+            .take_if(|_| !shortened_lines.contains(&line));
+    }
+    let [old_lines, lines] =
+        [&old_text, &text].map(|text| Vec::from_iter(text.split_inclusive('\n')));
+    let hunks = diff_lines(&old_lines, &lines).into_iter().map(|hunk| {
+        let [start, end] = [hunk.new.start, hunk.new.end]
+            .map(|index| positions.partition_point(|&((line, _), _)| line < index));
+        (hunk, findings[start..end].to_vec())
+    });
+    Ok(hunks.collect())
+}
