@@ -65,6 +65,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [The cluster version](cluster-version.md)
 - [Placing replicas and leaders](placement.md)
 - [Recovery from old and empty disks](recovery.md)
+- [Restart markers and witnesses](restart-markers-and-witnesses.md)
 - [Text and restorers after a restore](restored-text.md)
 - [Sockets and threads around one node thread](server-transport.md)
 - [Shard transfer and log retention](shard-transfer.md)

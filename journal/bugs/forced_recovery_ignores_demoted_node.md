@@ -1,11 +1,8 @@
 # A forced recovery does not count a demoted node
-- Status: open
-- Kind: crashes and hangs
-- Known issue: If a machine is lost after another node has been down for about 10 s, `cdg cluster force-recover` fails even after that node returns
-- Advice: [Replace](../../docs/operations.md#changing-the-cluster) the lost machine
+- Status: fixed
 - Scripts: `forced_recovery_ignores_demoted_node`
 - Finder: a model that tested the operator's tools
 - Symptom: If a machine is lost while another node is demoted, `force-recover` exits 1 although two of three nodes run.
 - Cause: A forced recovery needs a majority of the voters, and only one of the two voters is left.
-- Fix: None attempted in the replication protocol: it needs a replica set that no quorum has committed. Replacing the lost node now ends the outage without loss, and the error says so.
-- Test: the scenario `forced_recovery_ignores_demoted_node`, an expected failure
+- Fix: The running voter and the demoted node elect a leader in a new epoch, which commits them as the voters. They intersect every quorum of the old set.
+- Test: the scenario `forced_recovery_ignores_demoted_node`; `forced_recovery_counts_the_demoted_node` in the simulator's scenarios

@@ -1,12 +1,14 @@
 //! Node-wide state that every group reads or writes: outputs, peers and the shared log.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::Arc;
 
 use cdg_wire::Version;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::config::ELECTION_TICKS;
 use crate::format::packet::Envelope;
 use crate::format::record::{Change, write_change};
 use crate::incarnation::{Incarnation, IncarnationTable};
@@ -52,7 +54,7 @@ pub(crate) struct Context {
     /// The ID of the last read of the membership that a quorum has confirmed.
     pub confirmed_membership_read: u64,
     pub random: StdRng,
-    /// Monotonic, and used only to measure latency.
+    /// Monotonic. Only latencies depend on it.
     pub time_ms: u64,
     /// Ticks since the node opened.
     pub tick: u64,
@@ -83,6 +85,8 @@ pub(crate) struct Context {
     unsynced_records: VecDeque<UnsyncedRecord>,
     unsynced_bytes: usize,
     deferred_messages: VecDeque<DeferredMessage>,
+    /// Groups to flush, each with the earliest time.
+    scheduled_flushes: BinaryHeap<Reverse<(u64, GroupId)>>,
 }
 
 impl Context {
@@ -129,6 +133,7 @@ impl Context {
             unsynced_records: VecDeque::new(),
             unsynced_bytes: 0,
             deferred_messages: VecDeque::new(),
+            scheduled_flushes: BinaryHeap::new(),
         };
         context.raise_incarnation(context.config.node_id, context.resume.get_incarnation());
         for (&node, address) in &context.config.seeds {
@@ -172,6 +177,22 @@ impl Context {
     pub fn has_any_condition(&self, conditions: impl Into<Conditions>) -> bool {
         self.peers
             .has_any_condition(self.config.node_id, conditions)
+    }
+
+    /// Whether `node` has been silent for so long that a forced recovery ignores it.
+    pub fn is_absent(&self, node: NodeId) -> bool {
+        self.peers.get_silent_ticks(node) >= ELECTION_TICKS
+    }
+
+    /// Flushes `group` again once the time reaches `time_ms`.
+    pub fn schedule_flush(&mut self, group: GroupId, time_ms: u64) {
+        self.scheduled_flushes.push(Reverse((time_ms, group)));
+    }
+
+    pub fn poll_scheduled_flush(&mut self) -> Option<GroupId> {
+        let &Reverse((time_ms, group)) = self.scheduled_flushes.peek()?;
+        (time_ms <= self.time_ms).then(|| self.scheduled_flushes.pop())?;
+        Some(group)
     }
 
     /// Adopts the membership in the committed set `replicas`, if it has one.

@@ -66,7 +66,9 @@ pub enum MembershipError {
     InvalidNode,
     #[error("node {node} is already a member with address {address}")]
     Conflict { node: NodeId, address: String },
-    #[error("node {0} cannot change between a node with and one without replicas; remove it first")]
+    #[error(
+        "node {0} cannot change between a node with replicas, a witness and a site node; remove it first"
+    )]
     RoleChange(NodeId),
     #[error("at least {REPLICATION_FACTOR} active nodes must remain; add a node first")]
     TooFewNodes,
@@ -76,6 +78,8 @@ pub enum MembershipError {
     /// old copy of its disk would form a second cluster.
     #[error("a cluster of 1 or 2 nodes cannot grow; restore its backup into a larger cluster")]
     FixedSizeCluster,
+    #[error("a witness needs cluster version 4; run `cdg cluster upgrade --finish` first")]
+    UnfinishedUpgrade,
 }
 
 #[derive(Clone, Copy, Debug, Error, PartialEq, Eq)]

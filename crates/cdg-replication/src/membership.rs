@@ -20,6 +20,12 @@ pub enum MembershipChange {
     },
     /// Adds a node in the state [`MemberState::NoReplicas`].
     AddWithoutReplicas { node: NodeId, address: String },
+    /// Adds a node in the state [`MemberState::Witness`].
+    AddWitness {
+        node: NodeId,
+        address: String,
+        zone: Option<String>,
+    },
     /// Moves all replicas off a node, which stays a member.
     Drain { node: NodeId },
     /// Drains a node, then deletes it from the member list.
@@ -37,6 +43,18 @@ pub enum MemberState {
     Lost,
     /// Only forwards and caches. It lacks the cluster secret, so it is no peer of the other nodes.
     NoReplicas,
+    /// Is a peer and a witness of groups, but holds no replicas.
+    Witness,
+}
+
+impl MemberState {
+    /// Whether a member can be added again in the state `other`.
+    fn has_role_of(self, other: Self) -> bool {
+        self == other
+            || ![self, other]
+                .iter()
+                .any(|state| matches!(state, Self::NoReplicas | Self::Witness))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -118,6 +136,21 @@ impl Membership {
                     },
                 )
             }
+            MembershipChange::AddWitness {
+                node,
+                address,
+                zone,
+            } => {
+                let state = MemberState::Witness;
+                self.add_member(
+                    node,
+                    Member {
+                        address,
+                        zone,
+                        state,
+                    },
+                )
+            }
             MembershipChange::Drain { node } => self.set_state(node, MemberState::Draining),
             MembershipChange::Remove { node }
                 if self.list_peers().any(|(peer, _)| peer == node) =>
@@ -137,7 +170,7 @@ impl Membership {
             .members
             .get_mut(&node)
             .ok_or(MembershipError::UnknownNode(node))?;
-        if member.state == MemberState::NoReplicas {
+        if state != MemberState::Leaving && !member.state.has_role_of(state) {
             return Err(MembershipError::RoleChange(node));
         }
         if state != MemberState::Active && other_count < REPLICATION_FACTOR {
@@ -202,7 +235,7 @@ impl Membership {
         }
         let is_peer = |member: &Member| member.state != MemberState::NoReplicas;
         match self.members.get(&node) {
-            Some(old) if is_peer(old) != is_peer(&member) => {
+            Some(old) if !old.state.has_role_of(member.state) => {
                 return Err(MembershipError::RoleChange(node));
             }
             Some(old) => member.zone = member.zone.or_else(|| old.zone.clone()),

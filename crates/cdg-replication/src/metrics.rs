@@ -24,6 +24,8 @@ pub struct Metrics {
     pub transfer_bytes: u64,
     /// Counter: replicas that finished recovery by the operator's command.
     pub forced_recovery_count: u64,
+    /// The forced recoveries that have excluded members from the quorum.
+    pub forced_quorum_count: u64,
     /// Counter: groups whose divergent history this node has discarded.
     pub discarded_history_count: u64,
 }

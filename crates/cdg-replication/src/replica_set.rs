@@ -40,7 +40,7 @@ impl From<&RaftMessage> for LogPosition {
     }
 }
 
-/// The voters and learners of a group, as of the log entry at `position`.
+/// The voters, learners and witnesses of a group, as of the log entry at `position`.
 ///
 /// Consecutive sets differ by at most one voter. A committed set is valid however it was learned,
 /// so nodes also exchange sets outside the log and keep the one with the greatest position. The
@@ -52,11 +52,17 @@ pub(crate) struct ReplicaSet {
     pub history: History,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    /// Nodes that hold the log without its payloads.
+    pub witnesses: Vec<NodeId>,
+    /// There are witnesses, and the preceding set had the same voters and witnesses. Every later entry
+    /// therefore needs a majority of them, until the next set is committed.
+    pub is_stable: bool,
     /// The whole state of the membership group; `None` for a shard.
     pub membership: Option<Arc<Membership>>,
 }
 
 impl ReplicaSet {
+    /// The nodes that hold data: the voters and the learners.
     pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.voters.iter().chain(&self.learners).copied()
     }
@@ -64,4 +70,31 @@ impl ReplicaSet {
     pub fn contains(&self, node: NodeId) -> bool {
         self.voters.contains(&node) || self.learners.contains(&node)
     }
+
+    /// The nodes that receive the log: the voters, the learners and the witnesses.
+    pub fn list_members(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.list_nodes().chain(self.witnesses.iter().copied())
+    }
+
+    pub fn has_member(&self, node: NodeId) -> bool {
+        self.contains(node) || self.witnesses.contains(&node)
+    }
+
+    /// See [`has_quorum`].
+    pub fn has_quorum(&self, predicate: impl Fn(NodeId) -> bool) -> bool {
+        has_quorum(&self.voters, &self.witnesses, predicate)
+    }
+}
+
+/// Whether the nodes that satisfy `predicate` are a majority of `voters`, and also of `voters` and
+/// `witnesses` together.
+pub(crate) fn has_quorum(
+    voters: &[NodeId],
+    witnesses: &[NodeId],
+    predicate: impl Fn(NodeId) -> bool,
+) -> bool {
+    let [voter_count, witness_count] =
+        [voters, witnesses].map(|nodes| nodes.iter().filter(|&&node| predicate(node)).count());
+    voter_count >= raft::majority(voters.len())
+        && voter_count + witness_count >= raft::majority(voters.len() + witnesses.len())
 }

@@ -8,6 +8,7 @@ use crate::group::Group;
 use crate::limits::REPLICATION_FACTOR;
 use crate::metrics::Metrics;
 use crate::placement::{PlacedNode, count_zones};
+use crate::replica_set::has_quorum;
 use crate::{Condition, Conditions, MemberState, NodeId, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,15 +38,16 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
-    /// Returns whether `node` is a voter of a shard of which this view reaches no majority.
+    /// Returns whether `node` is a voter of a shard of which this view reaches no quorum.
     pub fn lacks_quorum(&self, node: NodeId) -> bool {
-        let is_reachable = |id: &&NodeId| {
+        let is_reachable = |id| {
             self.nodes
                 .iter()
-                .any(|other| other.id == **id && other.is_reachable)
+                .any(|other| other.id == id && other.is_reachable)
         };
-        self.shards.iter().any(|ShardStatus { voters, .. }| {
-            voters.contains(&node) && 2 * voters.iter().filter(is_reachable).count() <= voters.len()
+        self.shards.iter().any(|shard| {
+            shard.voters.contains(&node)
+                && !has_quorum(&shard.voters, &shard.witnesses, is_reachable)
         })
     }
 }
@@ -78,6 +80,8 @@ pub struct ShardStatus {
     pub leader: Option<NodeId>,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    #[serde(default)]
+    pub witnesses: Vec<NodeId>,
     pub is_healthy: bool,
 }
 
@@ -94,7 +98,7 @@ pub(crate) fn compute_timeline(context: &Context, groups: &[Group]) -> Option<u6
 /// Whether no replica set contains `node`, and none will under the current membership.
 pub(crate) fn is_drained(context: &Context, groups: &[Group], node: NodeId) -> bool {
     groups.iter().all(|group| {
-        !group.get_replicas().contains(node)
+        !group.get_replicas().has_member(node)
             && group.get_membership_index(context) >= context.membership_index
     })
 }
@@ -108,6 +112,7 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
             leader: group.get_leader(context),
             voters: group.get_replicas().voters.clone(),
             learners: group.get_replicas().learners.clone(),
+            witnesses: group.get_replicas().witnesses.clone(),
             is_healthy: group.get_health(context).is_healthy,
         })
         .collect();
@@ -125,7 +130,8 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
             latest_version: (context.peers.get_versions(id)).map(|versions| versions.latest),
             conditions: context.peers.get_conditions(id),
             unreachable_peers: context.peers.list_unreachable_from(id, &context.membership),
-            is_drained: member.state != MemberState::Active && is_drained(context, groups, id),
+            is_drained: !matches!(member.state, MemberState::Active | MemberState::Witness)
+                && is_drained(context, groups, id),
             replica_count: shard_groups
                 .iter()
                 .filter(|group| group.get_replicas().contains(id))
@@ -152,7 +158,10 @@ pub(crate) fn compute_status(context: &Context, groups: &[Group]) -> ClusterStat
     let is_usable = |node: &NodeStatus| {
         let has_moved =
             node.is_reachable && context.peers.get_address(node.id) != Some(&node.address);
-        !has_moved && (node.replica_count == 0 || node.conditions.is_disjoint(Condition::UNHEALTHY))
+        let is_failed_witness = node.state == MemberState::Witness && !node.is_reachable;
+        !has_moved
+            && !is_failed_witness
+            && (node.replica_count == 0 || node.conditions.is_disjoint(Condition::UNHEALTHY))
     };
     ClusterStatus {
         cluster_id: context.config.cluster_id.to_le_bytes(),
@@ -179,7 +188,12 @@ pub(crate) fn compute_metrics(context: &Context, groups: &[Group]) -> Metrics {
         let replicas = group.get_replicas();
         let is_demoted = replicas.voters.len() < REPLICATION_FACTOR
             && replicas.learners.contains(&context.config.node_id);
-        replicas.voters.is_empty() || is_demoted || (group.is_replica() && !group.is_readable())
+        let is_ready = if group.is_replica() {
+            group.is_readable()
+        } else {
+            !group.is_member() || group.has_reached_floor()
+        };
+        replicas.voters.is_empty() || is_demoted || !is_ready
     };
     Metrics {
         conditions: context.peers.get_conditions(context.config.node_id),

@@ -61,6 +61,11 @@ fn users_make_progress_after_a_restart_beside_a_dead_node() {
 }
 
 #[test]
+fn users_make_progress_after_a_reboot_beside_a_dead_node() {
+    hold_fault(SingleFault::RebootBesideDeadNode);
+}
+
+#[test]
 fn users_make_progress_while_a_node_is_paused() {
     hold_fault(SingleFault::PauseNode);
 }

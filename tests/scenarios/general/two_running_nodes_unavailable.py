@@ -1,13 +1,15 @@
 """A thread syncs while two of its three nodes run.
 
 `crash`: node 1 dies, and node 2 crashes and restarts 1 s later; --control waits 20 s between the
-two. `return`: node 1 is down for 20 s, node 2 dies, and node 1 returns; --control returns node 1
-before node 2 dies.
+two. `reboot`: the same, but node 2 loses its restart marker. `return`: node 1 is down for 20 s,
+node 2 dies, and node 1 returns; --control returns node 1 before node 2 dies. The last two cases
+have a witness.
 """
 
 # /// cases
 # crash = { duration_s = 5 }
-# return = { duration_s = 56, failure = 'got .unavailable: sync did not finish' }
+# reboot = { duration_s = 7 }
+# return = { duration_s = 27 }
 # ///
 
 import sys
@@ -20,11 +22,15 @@ from support.replicas import RpcError
 
 def compute_results():
     cluster = start_cluster(node_count=3)
+    if "crash" not in sys.argv:
+        cluster.add_witness()
     cluster.write_messages(THREAD, ["before"])
     cluster.kill_nodes(1)
-    if "crash" in sys.argv:
+    if "return" not in sys.argv:
         time.sleep(20 if IS_CONTROL else 1)
         cluster.kill_nodes(2)
+        if "reboot" in sys.argv:
+            cluster.remove_restart_marker(2)
         cluster.start_nodes(2)
     else:
         time.sleep(20)
@@ -41,7 +47,7 @@ def compute_results():
             result = "a sync within 35 s"
         except RpcError as error:
             result = str(error)
-    assert [node.poll() for node in cluster.nodes.values()] == [None, None], "a node has exited"
+    assert all(node.poll() is None for node in cluster.nodes.values()), "a node has exited"
     return "a sync within 35 s", result
 
 

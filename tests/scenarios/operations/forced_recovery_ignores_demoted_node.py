@@ -5,7 +5,7 @@ after node 3 has returned.
 """
 
 # /// cases
-# default = { duration_s = 60, failure = 'some shards have no host' }
+# default = { duration_s = 25 }
 # ///
 
 from support.case import run_comparison

@@ -5,6 +5,7 @@ import os
 import random
 import socket
 import subprocess
+from pathlib import Path
 
 from support.case import ROOT, find_binary, wait_until
 from support.replicas import Replica, RpcError
@@ -89,6 +90,22 @@ class Cluster:
         for node_id in node_ids or list(self.nodes):
             self.nodes[node_id].kill()
             self.nodes.pop(node_id).wait()
+
+    def remove_restart_marker(self, node_id):
+        """Give a stopped node the state that it has after a reboot."""
+        data_directory = (self.directory / f"node-{node_id}/data").resolve()
+        links = Path(f"/dev/shm/cdg-{os.geteuid()}").glob("*.data")
+        [link] = [link for link in links if link.resolve() == data_directory]
+        link.with_suffix("").unlink()
+
+    def add_witness(self):
+        node_id = len(self.addresses) + 1
+        self.addresses[node_id] = address = allocate_address()
+        self.run_command(
+            "cluster", "add-node", "--witness", address, "--cluster-dir", self.directory
+        )
+        self.start_nodes(node_id)
+        self.require_health()
 
     def get_status(self, *options):
         return json.loads(

@@ -160,8 +160,18 @@ impl Deployment {
     }
 
     pub fn add_node(&mut self, slot: usize) -> Result<()> {
-        let address = self.get_address(slot, 0);
         self.activate_node(slot)?;
+        self.install_new_member(slot)
+    }
+
+    pub fn add_witness(&mut self, slot: usize) -> Result<()> {
+        self.start_cluster_command(&["add-node", "--witness", &self.get_address(slot, 0)])?
+            .wait_for_success()?;
+        self.install_new_member(slot)
+    }
+
+    fn install_new_member(&mut self, slot: usize) -> Result<()> {
+        let address = self.get_address(slot, 0);
         let id = wait_until("the status lists the new node", DEFAULT_TIMEOUT, || {
             let status = self.get_status(&[])?;
             let nodes = status["nodes"].as_array()?;

@@ -25,6 +25,8 @@ pub enum SingleFault {
     PauseNode,
     /// The next node is killed too, and starts again at once.
     RestartBesideDeadNode,
+    /// The same without its restart marker. A cluster of three has a witness.
+    RebootBesideDeadNode,
     /// Between a node and the next one, in both directions.
     CutNodeLink,
 }
@@ -39,6 +41,9 @@ pub fn record_single_faults(options: &RunOptions, fault: SingleFault) -> Result<
     let node_count = random.random_range(REPLICA_COUNT..=REPLICA_COUNT + 1);
     let (binary, directory) = (&options.binary, &options.directory);
     let mut deployment = Deployment::start(binary, directory, node_count, SHARD_COUNT, false)?;
+    if fault == SingleFault::RebootBesideDeadNode && node_count == REPLICA_COUNT {
+        deployment.add_witness(node_count)?;
+    }
     deployment.recover_cluster()?;
     let endpoint = deployment.get_endpoint();
     for slot in 0..node_count {
@@ -53,10 +58,13 @@ pub fn record_single_faults(options: &RunOptions, fault: SingleFault) -> Result<
             deployment.recover_cluster()?;
             match fault {
                 SingleFault::KillNode => deployment.stop_node(slot, Signal::Kill)?,
-                SingleFault::RestartBesideDeadNode => {
+                SingleFault::RestartBesideDeadNode | SingleFault::RebootBesideDeadNode => {
                     let restarted_slot = (slot + 1) % node_count;
                     deployment.stop_node(slot, Signal::Kill)?;
                     deployment.stop_node(restarted_slot, Signal::Kill)?;
+                    if fault == SingleFault::RebootBesideDeadNode {
+                        deployment.power_off_node(restarted_slot)?;
+                    }
                     deployment.start_node(restarted_slot)?;
                 }
                 SingleFault::PauseNode => deployment.signal_node(slot, Signal::Stop),

@@ -39,8 +39,8 @@ pub enum Mutation {
     CandidateKeepsVotes,
     /// A read keeps the acknowledgement of a superseded process.
     ReadKeepsAcknowledgements,
-    /// A recovery is forced with fewer than half of the voters.
-    ForcedMinority,
+    /// A quorum of the forced voters need not intersect those of a proposed set.
+    ForcingIgnoresProposals,
 }
 
 #[derive(Clone, Debug)]
@@ -143,6 +143,7 @@ pub fn list_cases() -> Vec<Case> {
         ),
         with_forced_recovery("force-demoted", &[plain, demoted]),
         with_forced_recovery("force-witness", &[one_witness]),
+        with_forced_recovery("force-move", &[plain, (0b1111, 0), (0b1101, 0)]),
         Case {
             max_election_count: 4,
             max_write_count: 3,

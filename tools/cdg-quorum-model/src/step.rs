@@ -448,7 +448,7 @@ impl Transition<'_> {
         }
         self.adopt_superseded_set(peer);
         let is_counted = is_witness
-            || leader.forced_voters != 0
+            || !contains(leader.set.members.voters, node)
             || contains(self.state.processes[peer].set.members.voters, node);
         if !is_reply_lost && is_counted && contains(members.get_all(), node) {
             self.send_packet(peer, actor)?;
@@ -486,7 +486,10 @@ impl Transition<'_> {
         {
             (process.log, process.floor) = (Log::new(), None);
         }
-        (process.set, process.reports, process.forced_voters) = (set, Reports::default(), 0);
+        if !remains_leader || set.position.term >= EPOCH_TERM {
+            process.forced_voters = 0;
+        }
+        (process.set, process.reports) = (set, Reports::default());
         process.floor = process.floor.map(|floor| floor.max(set.position));
     }
 
@@ -646,17 +649,26 @@ impl Transition<'_> {
         let sets = list_nodes(running).map(|node| processes[node].set);
         let set = sets.max_by_key(|set| set.position)?;
         let mut voters = running & set.members.voters;
-        let is_minority = 2 * voters.count_ones() < set.members.voters.count_ones();
-        if voters == 0
-            || voters == set.members.voters
-            || (is_minority && !self.case.is_mutated(Mutation::ForcedMinority))
-        {
+        let is_minority =
+            !has_majority(voters, set.members.voters) && set.members.voters.count_ones() != 2;
+        if voters == 0 || voters == set.members.voters || is_minority {
             return None;
         }
         if voters.count_ones() == 1 {
             voters |= 1 << list_nodes(running & !voters).next()?;
         }
-        if voters != running {
+        let mut proposals =
+            list_nodes(voters).filter_map(|node| processes[node].get_proposed_set());
+        let spare_count = (voters.count_ones() - 1) / 2;
+        let misses_quorum = proposals.any(|ReplicaSet { members, .. }| {
+            2 * (members.voters & voters)
+                .count_ones()
+                .saturating_sub(spare_count)
+                < members.voters.count_ones()
+        });
+        if voters != running
+            || (misses_quorum && !self.case.is_mutated(Mutation::ForcingIgnoresProposals))
+        {
             return None;
         }
         let positions = list_nodes(voters).map(|node| get_reported_position(&processes[node]));

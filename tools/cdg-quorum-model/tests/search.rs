@@ -39,6 +39,7 @@ fn removed_rules_have_counterexamples() {
         ("three-voters", Mutation::MarkerIgnoresDisk),
         ("three-voters", Mutation::MarkerRaisesIncarnation),
         ("two-witnesses", Mutation::CandidateKeepsVotes),
+        ("force-move", Mutation::ForcingIgnoresProposals),
         ("add-witness", Mutation::RecoveryIgnoresStability),
     ] {
         let case = Case {

@@ -36,6 +36,10 @@ pub(crate) struct Disasters {
     write_count: u32,
     /// Whether a disk has been old or empty since the cluster was last healthy.
     has_lost_disk: bool,
+    /// Whether a forced recovery has excluded a node from a quorum since then. That node does not know its
+    /// exclusion, so it counts as the one bad disk.
+    has_excluded_node: bool,
+    forced_quorum_count: u64,
     disk_copies: BTreeMap<NodeId, SimulatedDisk>,
     /// Indexed by shard.
     backup: Vec<ShardContent>,
@@ -58,7 +62,7 @@ impl Disasters {
         self.run_audit(cluster).map(drop)
     }
 
-    /// Stops one node and restarts others, then writes while the operator forces recovery.
+    /// Stops one node, or two of a larger cluster, and restarts others, then writes while the operator forces recovery.
     fn run_outage(&mut self, cluster: &mut Cluster) {
         let mut nodes = cluster.list_nodes();
         nodes.shuffle(cluster.get_random());
@@ -68,7 +72,8 @@ impl Disasters {
                 cluster.stop_node(node, mode);
             }
         }
-        if !self.has_lost_disk && cluster.get_random().random_ratio(1, 3) {
+        if !self.has_lost_disk && !self.has_excluded_node && cluster.get_random().random_ratio(1, 3)
+        {
             tracing::info!(node = nodes[1], "losing a disk");
             self.has_lost_disk = true;
             cluster.replace_disk(
@@ -78,6 +83,10 @@ impl Disasters {
         } else if cluster.get_random().random() {
             self.disk_copies
                 .insert(nodes[0], cluster.copy_disk(nodes[0]));
+        }
+        if nodes.len() > 3 && cluster.get_random().random_ratio(1, 3) {
+            let node = nodes.pop().expect("nodes is not empty");
+            cluster.stop_node(node, StopMode::PowerLoss);
         }
         nodes[1..].iter().for_each(|&node| cluster.start_node(node));
         let random = cluster.get_random();
@@ -130,8 +139,13 @@ impl Disasters {
     }
 
     fn observe_forced_recoveries(&mut self, cluster: &Cluster) {
-        let count = cluster
-            .list_metrics()
+        let metrics = cluster.list_metrics();
+        let count = metrics
+            .iter()
+            .map(|node| node.replication.forced_quorum_count)
+            .sum();
+        self.has_excluded_node |= std::mem::replace(&mut self.forced_quorum_count, count) < count;
+        let count = metrics
             .iter()
             .map(|node| node.replication.forced_recovery_count)
             .sum();
@@ -153,7 +167,8 @@ impl Disasters {
         cluster.restore_backup(&self.backup);
         self.disk_copies.clear();
         self.restore_count += 1;
-        (self.has_lost_disk, self.allows_new_timeline) = (false, true);
+        (self.has_lost_disk, self.has_excluded_node) = (false, false);
+        self.allows_new_timeline = true;
     }
 
     /// Follows the operator's procedure for two histories of which neither has a majority: stop one
@@ -210,7 +225,7 @@ impl Disasters {
         );
         let status = status.expect("the cluster is healthy");
         self.observe_forced_recoveries(cluster);
-        self.has_lost_disk = false;
+        (self.has_lost_disk, self.has_excluded_node) = (false, false);
 
         let mut contents = Vec::new();
         for shard in &status.shards {

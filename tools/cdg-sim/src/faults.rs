@@ -60,6 +60,7 @@ pub enum Fault {
     /// The address moves between the two machines of a node.
     MovedAddress,
     AddNode,
+    AddWitness,
     DrainNode,
     RemoveNode,
     ForceRecover,
@@ -140,7 +141,9 @@ impl FaultInjector {
         enabled_faults.retain(|&fault| {
             let is_excluded = match fault {
                 Fault::BackUp | Fault::Restore => true,
-                Fault::AddNode | Fault::DrainNode | Fault::RemoveNode => allows_restore,
+                Fault::AddNode | Fault::AddWitness | Fault::DrainNode | Fault::RemoveNode => {
+                    allows_restore
+                }
                 Fault::ForceRecover => allows_restore || allows_disk_loss,
                 _ => fault.is_disk_loss() && (allows_restore || !allows_disk_loss),
             };
@@ -482,7 +485,7 @@ impl FaultInjector {
         mut node: NodeId,
     ) -> bool {
         let contact = choose_node(cluster);
-        if fault == Fault::AddNode
+        if matches!(fault, Fault::AddNode | Fault::AddWitness)
             && self.last_node_id < MAX_NODE_ID
             && cluster.get_random().random()
         {
@@ -492,13 +495,20 @@ impl FaultInjector {
             cluster.start_node(node);
         }
 
+        let address = format_address(node);
+        let zone = ["a", "b", "c"]
+            .get(cluster.get_random().random_range(0..6))
+            .map(|&zone| zone.to_owned());
         let change = match fault {
             Fault::AddNode => MembershipChange::Add {
                 node,
-                address: format_address(node),
-                zone: ["a", "b", "c"]
-                    .get(cluster.get_random().random_range(0..6))
-                    .map(|&zone| zone.to_owned()),
+                address,
+                zone,
+            },
+            Fault::AddWitness => MembershipChange::AddWitness {
+                node,
+                address,
+                zone,
             },
             Fault::DrainNode => MembershipChange::Drain { node },
             Fault::RemoveNode => MembershipChange::Remove { node },

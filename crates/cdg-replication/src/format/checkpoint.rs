@@ -26,7 +26,6 @@ use super::group_base::GroupBase;
 use super::record::{Change, StoredNode, replay_record, write_change};
 use super::{VERSION, format1};
 use crate::group::{ConsistencyBound, JournalRange, ReplicaLog, TransferProgress, TransferTarget};
-use crate::history::History;
 use crate::incarnation::IncarnationTable;
 use crate::membership::Membership;
 use crate::replica_set::{LogPosition, ReplicaSet};
@@ -91,10 +90,9 @@ pub fn create_initial_checkpoint(config: &Config) -> Bytes {
     for group in 0..=config.shard_count {
         let replicas = ReplicaSet {
             position,
-            history: History::default(),
             voters: membership.get_target(group).to_vec(),
-            learners: Vec::new(),
             membership: (group == config.shard_count).then(|| membership.clone()),
+            ..ReplicaSet::default()
         };
         let is_replica = replicas.contains(config.node_id);
         let applied = if is_replica {

@@ -7,7 +7,8 @@
 //! history      = length recovery_id:u128*
 //! nodes        = count node*
 //! key range    = start:bytes flag [end:bytes]
-//! replica set  = position history voters:nodes learners:nodes flag [membership]
+//! replica set  = position history voters:nodes learners:nodes parts [membership] [witnesses:nodes is_stable:flag]
+//! parts        = has_membership + 2 * has_witnesses (from cluster version 4)
 //! membership   = last_node_id count (node state:u8 address flag [zone])* group_count nodes*
 //! entry        = term (0 payload:bytes | 1 control:bytes)
 //! control      = 0 replica set | 1 history
@@ -33,13 +34,17 @@ pub(super) type DecodeResult<T> = Result<T, DecodeError>;
 /// Bound on terms and indexes, so that arithmetic on them cannot overflow.
 const MAX_COUNTER: u64 = 1 << 62;
 /// The stored code is the index.
-const MEMBER_STATES: [MemberState; 5] = [
+const MEMBER_STATES: [MemberState; 6] = [
     MemberState::Active,
     MemberState::Draining,
     MemberState::Leaving,
     MemberState::Lost,
     MemberState::NoReplicas,
+    MemberState::Witness,
 ];
+
+const MEMBERSHIP_PART: u64 = 1;
+const WITNESS_PART: u64 = 2;
 
 const REPLICA_SET_ENTRY: u8 = 0;
 const RECOVERY_ENTRY: u8 = 1;
@@ -242,17 +247,35 @@ pub(super) fn write_replica_set(output: &mut Vec<u8>, replicas: &ReplicaSet) {
     write_bytes(output, replicas.history.as_bytes());
     write_nodes(output, &replicas.voters);
     write_nodes(output, &replicas.learners);
-    write_option(output, replicas.membership.as_deref(), write_membership);
+    let has_witnesses = !replicas.witnesses.is_empty();
+    let parts = MEMBERSHIP_PART * u64::from(replicas.membership.is_some())
+        + WITNESS_PART * u64::from(has_witnesses);
+    write_varint(output, parts);
+    if let Some(membership) = &replicas.membership {
+        write_membership(output, membership);
+    }
+    if has_witnesses {
+        write_nodes(output, &replicas.witnesses);
+        output.push(replicas.is_stable.into());
+    }
 }
 
 pub(super) fn read_replica_set(reader: &mut Reader) -> DecodeResult<ReplicaSet> {
-    validate_replica_set(ReplicaSet {
+    let mut replicas = ReplicaSet {
         position: read_position(reader)?,
         history: read_history(reader)?,
         voters: read_nodes(reader)?,
         learners: read_nodes(reader)?,
-        membership: read_option(reader, read_membership)?.map(Arc::new),
-    })
+        ..ReplicaSet::default()
+    };
+    let parts = read_bounded(reader, "replica set parts", MEMBERSHIP_PART + WITNESS_PART)?;
+    if parts & MEMBERSHIP_PART != 0 {
+        replicas.membership = Some(Arc::new(read_membership(reader)?));
+    }
+    if parts & WITNESS_PART != 0 {
+        (replicas.witnesses, replicas.is_stable) = (read_nodes(reader)?, read_flag(reader)?);
+    }
+    validate_replica_set(replicas)
 }
 
 pub(super) fn validate_replica_set(replicas: ReplicaSet) -> DecodeResult<ReplicaSet> {
@@ -265,6 +288,13 @@ pub(super) fn validate_replica_set(replicas: ReplicaSet) -> DecodeResult<Replica
         .any(|node| replicas.voters.contains(node))
     {
         return Err(DecodeError::Invalid("node is both voter and learner"));
+    }
+    if replicas
+        .witnesses
+        .iter()
+        .any(|&node| replicas.contains(node))
+    {
+        return Err(DecodeError::Invalid("node is both replica and witness"));
     }
     Ok(replicas)
 }

@@ -62,10 +62,10 @@ pub(super) fn read_base(reader: &mut Reader) -> DecodeResult<GroupBase> {
 pub(super) fn read_replica_set(reader: &mut Reader) -> DecodeResult<ReplicaSet> {
     validate_replica_set(ReplicaSet {
         position: read_position(reader)?,
-        history: History::default(),
         voters: read_nodes(reader)?,
         learners: read_nodes(reader)?,
         membership: read_option(reader, |reader| read_members(reader, |_| Ok(None)))?.map(Arc::new),
+        ..ReplicaSet::default()
     })
 }
 

@@ -13,6 +13,7 @@ pub(crate) mod record;
 pub(crate) mod resume_state;
 
 pub(crate) use fields::ControlEntry;
+pub(crate) use raft_message::Roles;
 
 /// The first byte of every record and checkpoint, and of every packet of cluster version 3.
 const VERSION: u8 = 2;

@@ -26,7 +26,7 @@ use super::fields::{
     read_payload, read_position, read_replica_set, write_identity, write_incarnation,
     write_key_range, write_nodes, write_option, write_position, write_replica_set, write_varints,
 };
-use super::raft_message::{read_raft_message, validate_entry_position, write_raft_message};
+use super::raft_message::{Roles, read_raft_message, validate_entry_position, write_raft_message};
 use crate::config::MAX_PEER_COUNT;
 use crate::history::History;
 use crate::incarnation::{Incarnation, IncarnationTable};
@@ -97,8 +97,7 @@ impl From<Message> for Envelope {
 pub(crate) enum Message {
     Raft {
         message: RaftMessage,
-        /// The sender is a voter of the newest committed set that it knows.
-        is_from_voter: bool,
+        roles: Roles,
     },
     Query(Query),
     Report(Report),
@@ -284,10 +283,7 @@ pub(crate) fn write_envelope(output: &mut Vec<u8>, envelope: &Envelope) {
         write_bytes(output, history);
     }
     match &envelope.message {
-        Message::Raft {
-            message,
-            is_from_voter,
-        } => write_raft_message(output, message, *is_from_voter),
+        Message::Raft { message, roles } => write_raft_message(output, message, *roles),
         Message::Query(query) => {
             write_varint(output, query.id);
             write_replica_set(output, &query.replicas);
@@ -428,11 +424,8 @@ fn read_message(reader: &mut Reader, packet: &Bytes, tag: u8) -> DecodeResult<Me
         |reader: &mut Reader| read_option(reader, |reader| reader.read_u32().map(u64::from));
     Ok(match tag {
         RAFT => {
-            let (message, is_from_voter) = read_raft_message(reader, packet)?;
-            Message::Raft {
-                message,
-                is_from_voter,
-            }
+            let (message, roles) = read_raft_message(reader, packet)?;
+            Message::Raft { message, roles }
         }
         QUERY => Message::Query(Query {
             id: reader.read_varint()?,

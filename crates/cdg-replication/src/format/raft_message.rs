@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! raft = kind:u8 term mask:u8 field* context_byte* entry*
-//! kind = type + 16 * reject + 32 * is_from_voter
+//! kind = type + 16 * reject + 32 * is_from_voter + 64 * is_for_witness (from cluster version 4)
 //! ```
 //!
 //! `mask` has a bit for each present field: log_term, index, commit, commit_term, reject_hint,
@@ -19,6 +19,7 @@ use crate::replica_set::LogPosition;
 
 const REJECT_FLAG: u8 = 16;
 const VOTER_FLAG: u8 = 32;
+const WITNESS_FLAG: u8 = 64;
 const FIELD_COUNT: usize = 7;
 
 /// The Raft messages that cross the network; the wire code is the index.
@@ -34,11 +35,23 @@ const TYPES: [MessageType; 9] = [
     MessageType::MsgTimeoutNow,
 ];
 
-pub(super) fn write_raft_message(output: &mut Vec<u8>, message: &RaftMessage, is_from_voter: bool) {
+/// The roles of both ends, in the newest committed set that the sender knows.
+#[derive(Clone, Copy)]
+pub(crate) struct Roles {
+    /// The sender is a voter or a witness.
+    pub is_from_voter: bool,
+    /// The receiver is a witness, so entries lack their payloads.
+    pub is_for_witness: bool,
+}
+
+pub(super) fn write_raft_message(output: &mut Vec<u8>, message: &RaftMessage, roles: Roles) {
     let code = TYPES.iter().position(|&kind| kind == message.msg_type);
     let code = code.expect("proposals and reads are never forwarded") as u8;
-    output
-        .push(code + REJECT_FLAG * u8::from(message.reject) + VOTER_FLAG * u8::from(is_from_voter));
+    output.push(
+        code + REJECT_FLAG * u8::from(message.reject)
+            + VOTER_FLAG * u8::from(roles.is_from_voter)
+            + WITNESS_FLAG * u8::from(roles.is_for_witness),
+    );
     write_varint(output, message.term);
     let fields: [u64; FIELD_COUNT] = [
         message.log_term,
@@ -65,13 +78,14 @@ pub(super) fn write_raft_message(output: &mut Vec<u8>, message: &RaftMessage, is
     }
 }
 
-/// Returns the message and `is_from_voter`.
 pub(super) fn read_raft_message(
     reader: &mut Reader,
     packet: &Bytes,
-) -> DecodeResult<(RaftMessage, bool)> {
+) -> DecodeResult<(RaftMessage, Roles)> {
     let (kind, term, mask) = (reader.read_u8()?, read_counter(reader)?, reader.read_u8()?);
-    let msg_type = TYPES.get(usize::from(kind & !(REJECT_FLAG | VOTER_FLAG)));
+    let msg_type = TYPES.get(usize::from(
+        kind & !(REJECT_FLAG | VOTER_FLAG | WITNESS_FLAG),
+    ));
     let mut fields = [0; FIELD_COUNT];
     for (bit, field) in fields.iter_mut().enumerate() {
         if mask >> bit & 1 == 1 {
@@ -119,7 +133,11 @@ pub(super) fn read_raft_message(
         previous_term = entry.term;
         message.entries.push(entry);
     }
-    Ok((message, kind & VOTER_FLAG != 0))
+    let roles = Roles {
+        is_from_voter: kind & VOTER_FLAG != 0,
+        is_for_witness: kind & WITNESS_FLAG != 0,
+    };
+    Ok((message, roles))
 }
 
 /// Checks a position in the log of the leader of `term`. Term 0 would match any missing entry.

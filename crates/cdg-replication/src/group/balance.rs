@@ -3,7 +3,8 @@
 //! A replica moves by three committed changes: add a learner, promote it once it has caught up,
 //! remove the old voter. The group never has fewer complete replicas than before the move.
 //!
-//! A dead voter is demoted to a learner, so that the recovery of another voter does not wait for it.
+//! A dead voter is demoted to a learner, so that the recovery of another voter does not wait for it. A group
+//! with witnesses recovers from their reports instead.
 
 use std::sync::Arc;
 
@@ -31,7 +32,7 @@ enum ReplicaChange {
 }
 
 /// Whether `receiver` reports that it receives nothing from `sender`.
-fn is_cut_from(context: &Context, sender: NodeId, receiver: NodeId) -> bool {
+pub(super) fn is_cut_from(context: &Context, sender: NodeId, receiver: NodeId) -> bool {
     context
         .peers
         .list_unreachable_from(receiver, &context.membership)
@@ -139,6 +140,11 @@ impl Group {
     }
 
     pub(super) fn balance_replicas(&mut self, context: &mut Context, move_budget: &mut usize) {
+        if self.can_propose_replicas()
+            && let Some(replicas) = self.plan_witness_change(context)
+        {
+            return self.propose_replicas(context, replicas);
+        }
         let change = self
             .can_propose_replicas()
             .then(|| self.plan_change(context, move_budget));
@@ -173,6 +179,9 @@ impl Group {
     pub(super) fn propose_replicas(&mut self, context: &mut Context, mut replicas: ReplicaSet) {
         let (term, index) = (self.raft.term, self.raft.raft_log.last_index() + 1);
         (replicas.position, replicas.history) = (LogPosition { term, index }, self.get_history());
+        replicas.is_stable = !replicas.witnesses.is_empty()
+            && (&replicas.voters, &replicas.witnesses)
+                == (&self.replicas.voters, &self.replicas.witnesses);
         self.append_entry(Entry {
             context: ControlEntry::Replicas(replicas).encode(),
             ..Entry::default()
@@ -262,7 +271,7 @@ impl Group {
         };
         let added = target
             .iter()
-            .find(|&&node| !self.replicas.contains(node) && has_space(node))?;
+            .find(|&&node| !self.replicas.has_member(node) && has_space(node))?;
         *move_budget = move_budget.checked_sub(1)?;
         Some(ReplicaChange::Learner(*added))
     }
@@ -281,7 +290,10 @@ impl Group {
     /// The only voter that cannot answer a query or recover, if that has lasted long or one other is shutting down.
     fn find_dead_voter(&self, context: &Context) -> Option<NodeId> {
         let (peers, voters) = (&context.peers, &self.replicas.voters);
-        if voters.len() <= MIN_VOTER_COUNT || self.replicas.learners.len() == MAX_VOTER_COUNT {
+        if voters.len() <= MIN_VOTER_COUNT
+            || !self.replicas.witnesses.is_empty()
+            || self.replicas.learners.len() == MAX_VOTER_COUNT
+        {
             return None;
         }
         let mut failed = voters
@@ -305,6 +317,7 @@ impl Group {
     fn is_successor(&self, context: &Context, node: NodeId) -> bool {
         node != self.raft.id
             && self.is_in_quorum(node)
+            && self.replicas.contains(node)
             && context.peers.can_lead(node)
             && self.is_caught_up(context, node)
     }

@@ -7,16 +7,19 @@
 //!   need both of them. Another replica may already have recovered against that set.
 //! - An acknowledgement counts only if its sender has fsynced a committed set in which it votes.
 //!   Until then, it could recover as if no quorum had included it.
+//!
+//! With witnesses, the library has a joint configuration: the voters, and the voters with the witnesses.
 
 use std::sync::Arc;
 
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
-use raft::{INVALID_ID, StateRole};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType};
+use raft::{Changer, INVALID_ID, StateRole};
 
 use super::Group;
 use crate::NodeId;
 use crate::context::Context;
 use crate::format::record::Change;
+use crate::history::get_epoch;
 use crate::replica_set::{LogPosition, ReplicaSet};
 
 /// A demotion never leaves fewer voters.
@@ -34,10 +37,20 @@ impl Group {
         if self.raft.state != StateRole::Follower && !remains_leader {
             self.raft.become_follower(self.raft.term, INVALID_ID);
         }
+        // A forced leader first commits the sets that its log had from earlier epochs.
+        if !remains_leader || get_epoch(replicas.position.term) == get_epoch(self.raft.term) {
+            self.set_forced_voters(None);
+        }
+        if replicas.witnesses.contains(&self.raft.id) != self.is_witness() {
+            // A log without payloads must never pass for a replica's, so it is erased first.
+            self.recovery.reset();
+            self.discard_state(context);
+        }
         let ReplicaSet {
             position,
             voters,
             learners,
+            witnesses,
             ..
         } = &**replicas;
         tracing::debug!(
@@ -45,6 +58,7 @@ impl Group {
             ?position,
             ?voters,
             ?learners,
+            ?witnesses,
             "adopted a replica set"
         );
         self.replicas = replicas.clone();
@@ -67,6 +81,37 @@ impl Group {
         self.raft.prs().conf().voters().contains(node)
     }
 
+    /// Whether the replies of `node` count only once it has fsynced a set in which it votes. A forced
+    /// recovery, also an interrupted one, counts a learner in order to commit that set.
+    pub(super) fn requires_synced_promotion(&self, node: NodeId) -> bool {
+        self.is_in_quorum(node) && !self.replicas.learners.contains(&node)
+    }
+
+    /// A forced recovery can fail, so the voters that it has excluded are still followed.
+    pub(super) fn may_lead(&self, node: NodeId) -> bool {
+        self.replicas.voters.contains(&node) || self.get_voters().contains(&node)
+    }
+
+    /// The voters that count toward a quorum.
+    pub(super) fn get_voters(&self) -> &[NodeId] {
+        self.forced_voters.as_ref().unwrap_or(&self.replicas.voters)
+    }
+
+    /// The witnesses that count toward a quorum.
+    pub(super) fn get_witnesses(&self) -> &[NodeId] {
+        match self.forced_voters {
+            Some(_) => &[],
+            None => &self.replicas.witnesses,
+        }
+    }
+
+    /// Call [`Self::update_quorum`] afterwards.
+    pub(super) fn set_forced_voters(&mut self, voters: Option<Vec<NodeId>>) {
+        if self.forced_voters != voters {
+            (self.forced_voters, self.quorum_position) = (voters, LogPosition::default());
+        }
+    }
+
     /// Configures the library with the set that is in effect. Call it after any change to the log
     /// or to the committed set.
     pub(super) fn update_quorum(&mut self) {
@@ -79,46 +124,67 @@ impl Group {
         {
             return;
         }
-        let effective = effective.clone();
-        self.quorum_position = effective.position;
+        let position = effective.position;
+        let effective = self
+            .create_forced_set()
+            .unwrap_or_else(|| effective.clone());
+        self.quorum_position = position;
         for &node in &effective.voters {
             if !self.is_in_quorum(node) && node != self.raft.id {
                 self.reset_progress(node);
             }
         }
+        self.configure_library(&effective);
+        self.limit_inflight_appends();
+        // Only now may the library commit with the new quorum.
+        self.raft.post_conf_change();
+    }
+
+    fn configure_library(&mut self, set: &ReplicaSet) {
+        let create_change = |change_type, node_id| ConfChangeSingle {
+            change_type,
+            node_id,
+            ..ConfChangeSingle::default()
+        };
+        let add_voter = |&node: &NodeId| create_change(ConfChangeType::AddNode, node);
+        let (next_index, tracker) = (self.raft.raft_log.last_index(), self.raft.mut_prs());
+        if !tracker.conf().to_conf_state().voters_outgoing.is_empty() {
+            let (configuration, changes) = Changer::new(tracker)
+                .leave_joint()
+                .expect("the configuration is joint");
+            tracker.apply_conf(configuration, changes, next_index);
+        }
         // The library changes one voter at a time and refuses an empty set, so additions go first.
-        let voters = effective
+        let learners = (set.learners.iter().chain(&set.witnesses))
+            .map(|&node| create_change(ConfChangeType::AddLearnerNode, node));
+        let removed = tracker.iter().filter(|(node, _)| !set.has_member(**node));
+        let removals = Vec::from_iter(
+            removed.map(|(&node, _)| create_change(ConfChangeType::RemoveNode, node)),
+        );
+        for change in set
             .voters
             .iter()
-            .map(|&node| (ConfChangeType::AddNode, node));
-        let learners = effective
-            .learners
-            .iter()
-            .map(|&node| (ConfChangeType::AddLearnerNode, node));
-        let mut removed = Vec::from_iter(self.raft.prs().iter().map(|(&node, _)| node));
-        removed.retain(|&node| !effective.contains(node));
-        let removals = removed
-            .into_iter()
-            .map(|node| (ConfChangeType::RemoveNode, node));
-        for (change_type, node_id) in voters.chain(learners).chain(removals) {
-            let single = ConfChangeSingle {
-                change_type,
-                node_id,
-                ..ConfChangeSingle::default()
-            };
-            let change = ConfChangeV2 {
-                changes: vec![single].into(),
-                ..ConfChangeV2::default()
-            };
-            self.raft
-                .apply_conf_change(&change)
+            .map(add_voter)
+            .chain(learners)
+            .chain(removals)
+        {
+            let (configuration, changes) = Changer::new(tracker)
+                .simple(&[change])
                 .expect("a single change that keeps a voter is valid");
+            tracker.apply_conf(configuration, changes, next_index);
+        }
+        if !set.witnesses.is_empty() {
+            let additions = Vec::from_iter(set.witnesses.iter().map(add_voter));
+            let (configuration, changes) = Changer::new(tracker)
+                .enter_joint(false, &additions)
+                .expect("the configuration is simple and has a voter");
+            tracker.apply_conf(configuration, changes, next_index);
         }
     }
 
-    /// Starts or restarts recovery as a replica, or erases the state of a removed replica.
+    /// Starts or restarts recovery as a member, or erases the state of a removed one.
     pub(super) fn update_role(&mut self, context: &mut Context) {
-        if !self.is_replica() {
+        if !self.is_member() {
             self.recovery.reset();
             self.discard_state(context);
             self.raft.leader_id = INVALID_ID;

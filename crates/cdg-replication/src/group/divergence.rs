@@ -88,6 +88,7 @@ impl Group {
         let replicas = self.recovery.restart_without_state();
         self.discard_state(context);
         (self.replicas, self.route) = (Arc::default(), None);
+        self.set_forced_voters(None);
         self.record_change(context, Change::Replicas(&Default::default()));
         self.restart_log(LogPosition::default(), History::default());
         self.diverged_peers.clear();
@@ -112,7 +113,11 @@ impl Group {
             && probe != self.get_position(log.committed);
         let has_unverified_chunks =
             !self.is_consistent() && epoch > get_epoch(self.consistency.source_term);
-        if has_lost_entries || has_unverified_chunks {
+        // Only the loss of two voters' disks leaves a witness with entries that the leader lacks.
+        let is_contradicted_witness = self.is_witness()
+            && probe.index == log.committed
+            && probe != self.get_position(log.committed);
+        if has_lost_entries || is_contradicted_witness || has_unverified_chunks {
             self.discard_state(context);
             // The leader may hold the only other copy of entries that this replica acknowledged.
             self.recovery.raise_floor(LogPosition {

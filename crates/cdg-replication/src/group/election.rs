@@ -12,7 +12,7 @@ use super::Group;
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::context::Context;
 use crate::limits::REPLICATION_FACTOR;
-use crate::replica_set::LogPosition;
+use crate::replica_set::{LogPosition, has_quorum};
 use crate::{Condition, NodeId};
 
 /// Time for an election, which takes two fsyncs, before the next one starts.
@@ -86,7 +86,7 @@ impl Group {
         if elapsed_ticks >= timeout_ticks + delay_ticks + self.get_rank(context, self.raft.id) {
             self.raft.leader_id = INVALID_ID;
             // A replica that cannot receive votes would only make the others abandon their rounds.
-            if self.receives_from_majority(context) {
+            if self.receives_from_quorum(context) {
                 self.campaign(context);
             }
         }
@@ -95,7 +95,7 @@ impl Group {
     /// The library's own quorum check takes up to two election timeouts, during which a leader that
     /// can only send keeps its followers from campaigning.
     pub(super) fn resign_without_quorum(&mut self, context: &Context) {
-        if self.raft.state == StateRole::Leader && !self.receives_from_majority(context) {
+        if self.raft.state == StateRole::Leader && !self.receives_from_quorum(context) {
             self.raft.become_follower(self.raft.term, INVALID_ID);
             // The pre-vote request tells the followers.
             self.campaign(context);
@@ -110,7 +110,7 @@ impl Group {
         !context.has_any_condition(Condition::ShuttingDown)
             && !self.is_damaged()
             && !self.is_replacing_log()
-            && self.replicas.voters.contains(&self.raft.id)
+            && self.get_voters().contains(&self.raft.id)
             && log.persisted > 0
             && !would_lead_unsynced
             && self.has_reached_floor()
@@ -146,11 +146,21 @@ impl Group {
         }
     }
 
-    fn receives_from_majority(&self, context: &Context) -> bool {
-        let voters = &self.replicas.voters;
-        let is_responsive =
-            |node: &&NodeId| context.peers.get_silent_ticks(**node) < ELECTION_TICKS;
-        voters.iter().filter(is_responsive).count() >= raft::majority(voters.len())
+    /// Forgets the votes and read acknowledgements of an earlier process of `peer`. Its successor may
+    /// recover without a report of this node, and vote again.
+    pub(super) fn discard_votes(&mut self, peer: NodeId) {
+        if self.raft.state == StateRole::Candidate && !self.replicas.witnesses.is_empty() {
+            self.raft.become_follower(self.raft.term, INVALID_ID);
+        }
+        for read in self.raft.read_only.pending_read_index.values_mut() {
+            read.acks.remove(&peer);
+        }
+    }
+
+    fn receives_from_quorum(&self, context: &Context) -> bool {
+        has_quorum(self.get_voters(), self.get_witnesses(), |node| {
+            context.peers.get_silent_ticks(node) < ELECTION_TICKS
+        })
     }
 
     fn get_rank(&self, context: &Context, node: NodeId) -> u64 {

@@ -68,6 +68,12 @@ impl Group {
 
     /// Drops the applied entries up to `replicated_index`, which every replica has.
     pub(super) fn truncate_log(&mut self, context: &mut Context, replicated_index: u64) {
+        // A witness never sends its entries.
+        let replicated_index = if self.is_witness() {
+            u64::MAX
+        } else {
+            replicated_index
+        };
         let log = &mut self.raft.raft_log;
         let (index, base_index) = (
             replicated_index.min(log.applied),
@@ -110,7 +116,7 @@ impl Group {
             .range
             .map_or(start.index, |range| range.last_index)
             + 1;
-        if first_index > last_index || self.is_replacing_log() {
+        if first_index > last_index || self.is_replacing_log() || self.is_witness() {
             return None;
         }
         self.journal.range = Some(JournalRange { start, last_index });

@@ -14,6 +14,7 @@ use raft::{Progress, ProgressState, StateRole};
 use super::Group;
 use super::log::MAX_INFLIGHT_APPENDS;
 use super::route::Health;
+use super::witness::WitnessTimer;
 use crate::config::ANNOUNCEMENT_TICKS;
 use crate::context::Context;
 use crate::{NodeId, Output};
@@ -47,6 +48,7 @@ pub(super) struct Leadership {
     /// The commit index at the previous tick.
     pub recent_commit_index: u64,
     pub next_handover_tick: u64,
+    pub witness_timer: WitnessTimer,
     /// What the last announcement said; `None` when an announcement is due.
     pub announced_health: Option<Health>,
 }
@@ -85,16 +87,16 @@ impl Group {
         Some(())
     }
 
-    /// On a leader, the least fsynced index among the replicas that satisfy `filter`.
+    /// On a leader, the least fsynced index among the members that satisfy `filter`.
     pub fn get_replicated_index(&self, filter: impl Fn(NodeId) -> bool) -> Option<u64> {
         self.leadership.as_ref()?;
-        let nodes = self.replicas.list_nodes().filter(|&node| filter(node));
+        let nodes = self.replicas.list_members().filter(|&node| filter(node));
         nodes.map(|node| self.get_matched_index(node)).min()
     }
 
     /// On a leader, the number of committed entries that its slowest replica lacks.
     pub fn get_lag(&self) -> u64 {
-        let index = self.get_replicated_index(|_| true);
+        let index = self.get_replicated_index(|node| self.replicas.contains(node));
         index.map_or(0, |index| {
             self.raft.raft_log.committed.saturating_sub(index)
         })
@@ -136,6 +138,7 @@ impl Group {
             if let Some(leadership) = &mut self.leadership {
                 leadership.catch_up_index = last_index;
             }
+            self.limit_inflight_appends();
         }
     }
 
@@ -198,6 +201,7 @@ impl Group {
     }
 
     pub(super) fn tick_leader(&mut self, context: &Context) {
+        self.tick_witnesses(context);
         let health = self.compute_health(context);
         let Some(leadership) = &mut self.leadership else {
             return;
@@ -265,9 +269,13 @@ impl Group {
         // Replica sets publish a forced recovery to every node, before its first write or read.
         if is_starting
             && log.applied == log.last_index()
-            && self.replicas.history != self.get_history()
+            && (self.replicas.history != self.get_history() || self.forced_voters.is_some())
         {
-            self.propose_replicas(context, (*self.replicas).clone());
+            let replicas = self.create_forced_set();
+            self.propose_replicas(
+                context,
+                replicas.unwrap_or_else(|| (*self.replicas).clone()),
+            );
         }
         let Some(leadership) = &mut self.leadership else {
             return;
@@ -300,6 +308,7 @@ impl Group {
                 }
             }
         }
+        self.request_witness_acknowledgements(context);
         self.start_read_round();
         self.confirm_reads(context);
     }

@@ -12,6 +12,7 @@ mod configuration;
 mod divergence;
 mod election;
 mod erasure;
+mod forced_quorum;
 mod journal;
 mod leader;
 mod log;
@@ -20,6 +21,8 @@ mod recovery;
 mod route;
 mod transfer;
 mod transfer_source;
+mod witness;
+mod witness_choice;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -36,6 +39,7 @@ use self::recovery::Recovery;
 use self::route::Route;
 use self::transfer::Transfer;
 use crate::context::Context;
+use crate::format::Roles;
 pub(crate) use crate::format::group_base::JournalRange;
 pub(crate) use crate::format::group_base::{ConsistencyBound, TransferProgress, TransferTarget};
 use crate::format::packet::{Envelope, Message};
@@ -52,8 +56,10 @@ pub(crate) struct Group {
     raft: Raft<ReplicaLog>,
     /// The newest committed replica set.
     replicas: Arc<ReplicaSet>,
-    /// The position of the set with which `raft` is configured.
+    /// The position of the set with which `raft` is configured; zero if it must be configured again.
     quorum_position: LogPosition,
+    /// Replaces the voters and witnesses of `replicas`, until a forced recovery has committed it.
+    forced_voters: Option<Vec<NodeId>>,
     persistence: Persistence,
     recovery: Recovery,
     /// The peers whose last message had a divergent history.
@@ -93,7 +99,8 @@ impl Group {
             raft: stored
                 .log
                 .into_raft(context.config.node_id, hard_state, &stored.replicas),
-            quorum_position: stored.replicas.position,
+            quorum_position: LogPosition::default(),
+            forced_voters: None,
             replicas: Arc::new(stored.replicas),
             recovery: Recovery::new(context.resume.get_floor(id)),
             diverged_peers: BTreeSet::new(),
@@ -123,10 +130,15 @@ impl Group {
         self.replicas.contains(self.raft.id)
     }
 
+    /// Whether this node is a replica or a witness.
+    pub fn is_member(&self) -> bool {
+        self.replicas.has_member(self.raft.id)
+    }
+
     /// `move_budget` is the number of replica moves that this node may still start.
     pub fn handle_tick(&mut self, context: &mut Context, move_budget: &mut usize) {
         self.tick_recovery(context);
-        if !self.is_replica() {
+        if !self.is_member() {
             return;
         }
         self.tick_transfer(context);
@@ -145,9 +157,9 @@ impl Group {
         &mut self,
         context: &mut Context,
         mut message: RaftMessage,
-        is_from_voter: bool,
+        roles: Roles,
     ) {
-        if !self.admit_message(context, &message) {
+        if !self.admit_message(context, &message, roles) {
             return;
         }
         let is_from_leader = message.term >= self.raft.term
@@ -155,7 +167,7 @@ impl Group {
                 message.msg_type,
                 MessageType::MsgAppend | MessageType::MsgHeartbeat
             );
-        let is_uncounted = !is_from_voter && self.is_in_quorum(message.from);
+        let is_uncounted = !roles.is_from_voter && self.requires_synced_promotion(message.from);
         let (last_index, was_leader) = (
             self.raft.raft_log.last_index(),
             self.raft.state == StateRole::Leader,
@@ -204,6 +216,7 @@ impl Group {
         self.raft.msgs.retain(|message| message.to != peer);
         self.handle_peer_disconnected(peer);
         self.reset_progress(peer);
+        self.discard_votes(peer);
         self.recovery.remove_report(peer);
         self.chunk_reads.remove(&peer);
     }

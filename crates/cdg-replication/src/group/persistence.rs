@@ -7,6 +7,7 @@ use raft::eraftpb::{HardState, MessageType};
 
 use super::{ConsistencyBound, Group, ReplicaLog};
 use crate::context::Context;
+use crate::format::Roles;
 use crate::format::checkpoint::CheckpointWriter;
 use crate::format::group_base::GroupBase;
 use crate::format::packet::{Message, TransferOffer};
@@ -162,9 +163,9 @@ impl Group {
     /// slow disk causes no election.
     pub(super) fn send_messages(&mut self, context: &mut Context) {
         self.shrink_probes(0);
-        let is_from_voter = self.replicas.voters.contains(&self.raft.id);
+        let is_from_voter = self.replicas.voters.contains(&self.raft.id) || self.is_witness();
         let mut messages = mem::take(&mut self.raft.msgs);
-        for message in messages.drain(..) {
+        for mut message in messages.drain(..) {
             let sequence = match message.msg_type {
                 MessageType::MsgAppendResponse
                 | MessageType::MsgRequestVote
@@ -189,10 +190,17 @@ impl Group {
                         history: self.raft.store().get_history(position.index),
                     })
                 }
-                _ => Message::Raft {
-                    message,
-                    is_from_voter,
-                },
+                _ => {
+                    let is_for_witness = self.replicas.witnesses.contains(&peer);
+                    if is_for_witness {
+                        self.prepare_for_witness(&mut message);
+                    }
+                    let roles = Roles {
+                        is_from_voter,
+                        is_for_witness,
+                    };
+                    Message::Raft { message, roles }
+                }
             };
             context.send_after_sync(sequence, peer, self.create_envelope(message));
         }
@@ -222,7 +230,8 @@ impl Group {
         };
         let (node, leader) = (self.raft.id, self.raft.leader_id);
         self.raft = ReplicaLog::new(base, history).into_raft(node, hard_state, &self.replicas);
-        self.quorum_position = self.replicas.position;
+        self.quorum_position = LogPosition::default();
+        self.update_quorum();
         if leader != node {
             self.raft.leader_id = leader;
         }

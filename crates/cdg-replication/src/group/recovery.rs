@@ -9,6 +9,8 @@
 //! - It may have acknowledged entries up to the highest reported position, the *floor*, so it
 //!   supports no candidate, itself included, whose log is behind the floor.
 //!
+//! In a group with witnesses, their reports can replace that of one voter.
+//!
 //! A replica that [resumes](crate::resume) has forgotten nothing. It waits for one report, which shows that
 //! a peer accepts its incarnation.
 
@@ -22,9 +24,14 @@ use super::Group;
 use crate::NodeId;
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::context::Context;
+use crate::format::Roles;
 use crate::format::packet::{Message, Query, Report};
 use crate::history::{History, get_next_epoch_term};
 use crate::replica_set::{LogPosition, ReplicaSet};
+
+/// How long a round waits for a voter whose report the witnesses can replace. Only the reports of all voters
+/// show that a majority of their disks is empty.
+const VOTER_REPORT_TICKS: u64 = 2 * HEARTBEAT_TICKS;
 
 #[derive(Default)]
 pub(super) struct Recovery {
@@ -37,6 +44,9 @@ pub(super) struct Recovery {
     /// The reports of the running round, each with its sender's history. Those that do not diverge
     /// are all for the current replica set.
     reports: Option<BTreeMap<NodeId, (History, Report)>>,
+    round_start_tick: u64,
+    /// The last floor that only a witness had reported.
+    witnessed_floor: Option<LogPosition>,
     /// Changes when the replica loses its state, which invalidates earlier reports.
     query_id: u64,
     /// The commands that have forced this replica. Forcing it again would interrupt the election.
@@ -56,7 +66,8 @@ impl Recovery {
     }
 
     pub fn reset(&mut self) {
-        (self.floor, self.resumed_floor, self.reports) = (None, None, None);
+        (self.floor, self.reports) = (None, None);
+        (self.resumed_floor, self.witnessed_floor) = (None, None);
     }
 
     /// Behaves like a start with an empty disk, and returns the newest reported replica set.
@@ -157,13 +168,11 @@ impl Group {
             self.adopt_replicas(context, &query.replicas);
         }
         self.reset_progress(peer);
-        // Unsynced entries can still be lost, which would leave a floor that no log reaches.
-        let commit_position = self.get_position(self.raft.raft_log.committed);
         let report = Report {
             query_id: query.id,
             replicas: self.replicas.clone(),
             term: self.raft.term,
-            position: self.persistence.synced_position.max(commit_position),
+            position: self.get_reported_position(),
             proposed_voters: self
                 .get_proposed_set()
                 .map(|set| set.voters.clone())
@@ -194,16 +203,27 @@ impl Group {
         }
     }
 
+    /// Unsynced entries can still be lost, which would leave a floor that no log reaches.
+    pub(super) fn get_reported_position(&self) -> LogPosition {
+        let commit_position = self.get_position(self.raft.raft_log.committed);
+        self.persistence.synced_position.max(commit_position)
+    }
+
     /// The least log position of a supportable candidate; `None` while recovering.
     pub(super) fn get_floor(&self) -> Option<LogPosition> {
         self.recovery.floor
     }
 
     /// Returns whether Raft may see `message`.
-    pub(super) fn admit_message(&self, context: &mut Context, message: &RaftMessage) -> bool {
+    pub(super) fn admit_message(
+        &self,
+        context: &mut Context,
+        message: &RaftMessage,
+        roles: Roles,
+    ) -> bool {
         match message.msg_type {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
-                if !self.is_replica() || !self.replicas.voters.contains(&message.from) {
+                if !self.is_member() || !self.may_lead(message.from) {
                     // One side has an old replica set. The query and its report update it.
                     self.send_query(context, message.from);
                     return false;
@@ -214,8 +234,13 @@ impl Group {
             // A forced recovery on an old set can elect a node that the newer set has demoted. It must
             // learn that set before this replica erases a longer log for it.
             MessageType::MsgAppend | MessageType::MsgHeartbeat
-                if self.is_replica() && !self.replicas.voters.contains(&message.from) =>
+                if self.is_member() && !self.may_lead(message.from) =>
             {
+                self.send_query(context, message.from);
+                false
+            }
+            // One side has an old replica set, and a replica must not take entries without payloads.
+            MessageType::MsgAppend if roles.is_for_witness != self.is_witness() => {
                 self.send_query(context, message.from);
                 false
             }
@@ -226,6 +251,7 @@ impl Group {
 
     pub(super) fn start_recovery(&mut self, context: &mut Context) {
         self.recovery.reports = Some(BTreeMap::new());
+        self.recovery.round_start_tick = context.tick;
         self.send_queries(context);
         self.try_finish_recovery(context);
     }
@@ -241,9 +267,11 @@ impl Group {
             self.diverged_peers
                 .retain(|&peer| context.peers.is_reachable(peer));
         }
-        if !self.needs_floor() && !self.has_diverged_peers() {
+        if !self.needs_floor(context) && !self.has_diverged_peers() {
             self.recovery.reports = None;
-        } else if is_periodic && (had_diverged_peers || !self.recovery.is_querying()) {
+        } else if (is_periodic && (had_diverged_peers || !self.recovery.is_querying()))
+            || (!self.recovery.is_querying() && self.may_need_forced_voters(context))
+        {
             // The only log that reached the floor, or a divergent one, may have been lost since it
             // was reported.
             self.start_recovery(context);
@@ -256,13 +284,13 @@ impl Group {
 
     /// Discards the reports that are older than a new command to force recovery.
     pub fn refresh_reports(&mut self, context: &mut Context) {
-        if self.needs_floor() {
+        if self.needs_floor(context) {
             self.start_recovery(context);
         }
     }
 
     pub(super) fn query_new_peer(&self, context: &mut Context, peer: NodeId) {
-        if self.list_missing_reports().contains(&peer) {
+        if self.list_unreported_nodes(context).contains(&peer) {
             self.send_query(context, peer);
         }
     }
@@ -278,13 +306,14 @@ impl Group {
         })
     }
 
-    fn needs_floor(&self) -> bool {
+    fn needs_floor(&self, context: &Context) -> bool {
         let is_stuck = self.raft.leader_id == INVALID_ID && !self.has_reached_floor();
-        self.is_replica() && (self.recovery.floor.is_none() || is_stuck)
+        self.is_member()
+            && (self.recovery.floor.is_none() || is_stuck || self.may_need_forced_voters(context))
     }
 
     fn send_queries(&self, context: &mut Context) {
-        let mut peers = self.list_missing_reports();
+        let mut peers = self.list_unreported_nodes(context);
         if self.has_diverged_peers() {
             let others = self.replicas.learners.iter().chain(&self.diverged_peers);
             peers.extend(others.filter(|&&node| !self.recovery.has_report(node)));
@@ -301,7 +330,7 @@ impl Group {
     }
 
     /// The reports that do not diverge from this replica's history.
-    fn list_usable_reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
+    pub(super) fn list_usable_reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
         let history = self.get_history();
         let reports = self
             .recovery
@@ -311,7 +340,7 @@ impl Group {
     }
 
     /// The committed voters, and each proposed set of voters, which may be committed elsewhere.
-    fn list_voter_sets(&self) -> impl Iterator<Item = &Vec<NodeId>> {
+    pub(super) fn list_voter_sets(&self) -> impl Iterator<Item = &Vec<NodeId>> {
         let proposed = self
             .list_usable_reports()
             .map(|(_, report)| &report.proposed_voters);
@@ -326,6 +355,56 @@ impl Group {
         voters
             .filter(|&node| node != self.raft.id && !self.recovery.has_report(node))
             .collect()
+    }
+
+    /// The voters of [`Self::list_missing_reports`], and the other members whose report is of use.
+    fn list_unreported_nodes(&self, context: &Context) -> BTreeSet<NodeId> {
+        let learners = self
+            .may_need_forced_voters(context)
+            .then_some(&self.replicas.learners);
+        let others = learners
+            .into_iter()
+            .flatten()
+            .chain(&self.replicas.witnesses);
+        let mut nodes = self.list_missing_reports();
+        nodes.extend(others.filter(|&&node| {
+            self.recovery.is_querying() && node != self.raft.id && !self.recovery.has_report(node)
+        }));
+        nodes
+    }
+
+    /// The operator's current command, unless it has forced this replica already.
+    pub(super) fn get_new_force_command(&self, context: &Context) -> Option<u64> {
+        let command_id = context.forced_recovery?.command_id;
+        (!self.recovery.forced_command_ids.contains(&command_id)).then_some(command_id)
+    }
+
+    /// Returns the highest reported position, if the reports of voters and witnesses intersect every
+    /// quorum without this replica.
+    fn compute_witnessed_floor(&self, context: &Context) -> Option<LogPosition> {
+        let ReplicaSet {
+            voters,
+            witnesses,
+            is_stable,
+            ..
+        } = &*self.replicas;
+        // Entries before a stable set, or after a proposed one, may have had other quorums.
+        if !is_stable
+            || context.tick < self.recovery.round_start_tick + VOTER_REPORT_TICKS
+            || self
+                .list_usable_reports()
+                .any(|(_, report)| !report.proposed_voters.is_empty())
+            || self.has_contradicting_report()
+        {
+            return None;
+        }
+        let reports = self
+            .list_usable_reports()
+            .filter(|(node, _)| voters.contains(node) || witnesses.contains(node));
+        let positions = Vec::from_iter(reports.map(|(_, report)| report.position));
+        let member_count = voters.len() + witnesses.len();
+        let is_complete = positions.len() > member_count - raft::majority(member_count);
+        positions.into_iter().max().filter(|_| is_complete)
     }
 
     /// Whether a majority of the voters, this one included, have started on empty disks. Committed
@@ -343,7 +422,7 @@ impl Group {
     fn try_finish_recovery(&mut self, context: &mut Context) {
         if !self.recovery.is_querying()
             || self.discard_overruled_history(context)
-            || !self.needs_floor()
+            || !self.needs_floor(context)
         {
             return;
         }
@@ -390,36 +469,69 @@ impl Group {
             .list_usable_reports()
             .map(|(_, report)| report.term)
             .fold(self.raft.term.max(self.replicas.position.term), u64::max);
-        let is_absent = |&node: &NodeId| context.peers.get_silent_ticks(node) >= ELECTION_TICKS;
-        if is_complete && self.has_empty_majority() {
-            self.finish_recovery(context, get_next_epoch_term(term), floor);
+        let force_command = self.get_new_force_command(context).filter(|_| {
+            !is_contradicted
+                && self
+                    .list_unreported_nodes(context)
+                    .into_iter()
+                    .all(|node| context.is_absent(node))
+        });
+        let has_voter_majority =
+            count_reports(voters) + count_self(voters) >= raft::majority(voters.len());
+        if let Some(command_id) = force_command
+            && self.may_need_forced_voters(context)
+            && let Some((voters, floor)) = self.choose_forced_voters()
+        {
+            context.metrics.forced_quorum_count += 1;
+            self.set_forced_voters(Some(voters));
+            self.force_recovery(context, command_id, term, floor);
         } else if is_complete {
-            self.finish_recovery(context, term, floor);
+            // A majority of the voters had each entry of a witness.
+            let has_lost_entries =
+                self.recovery.witnessed_floor > Some(floor.max(self.get_last_position()));
+            let is_new_epoch = has_lost_entries || self.has_empty_majority();
+            self.finish_recovery(
+                context,
+                if is_new_epoch {
+                    get_next_epoch_term(term)
+                } else {
+                    term
+                },
+                floor,
+            );
         } else if let Some(resumed_floor) = resumed_floor {
             self.finish_recovery(context, term, floor.max(resumed_floor));
             // The previous process has synced all that this floor depends on.
             self.recovery.floor_sequence = 0;
-        } else if let Some(forced) = context.forced_recovery
-            && !self
-                .recovery
-                .forced_command_ids
-                .contains(&forced.command_id)
-            && !is_contradicted
-            && count_reports(voters) + count_self(voters) >= raft::majority(voters.len())
-            && self.list_missing_reports().iter().all(is_absent)
-        {
-            tracing::warn!(
-                group = self.id,
-                "finishing recovery without the unreachable voters"
-            );
-            self.recovery.forced_command_ids.push(forced.command_id);
-            context.metrics.forced_recovery_count += 1;
-            // The applied state has parts of entries that no remaining log holds.
-            if floor.index > 0 && self.consistency.position > floor.max(self.get_last_position()) {
-                self.discard_state(context);
-            }
-            self.finish_recovery(context, get_next_epoch_term(term), floor);
+        } else if let Some(witnessed_floor) = self.compute_witnessed_floor(context) {
+            self.finish_recovery(context, term, witnessed_floor);
+            self.recovery.witnessed_floor = (witnessed_floor > floor).then_some(witnessed_floor);
+        } else if let Some(command_id) = force_command.filter(|_| has_voter_majority) {
+            self.force_recovery(context, command_id, term, floor);
         }
+    }
+
+    fn force_recovery(
+        &mut self,
+        context: &mut Context,
+        command_id: u64,
+        term: u64,
+        floor: LogPosition,
+    ) {
+        tracing::warn!(
+            group = self.id,
+            "finishing recovery without the unreachable voters"
+        );
+        self.recovery.forced_command_ids.push(command_id);
+        context.metrics.forced_recovery_count += 1;
+        // The applied state has parts of entries that no remaining log holds.
+        if floor.index > 0 && self.consistency.position > floor.max(self.get_last_position()) {
+            self.discard_state(context);
+        }
+        self.raft
+            .become_follower(get_next_epoch_term(term), INVALID_ID);
+        self.update_quorum();
+        self.finish_recovery(context, self.raft.term, floor);
     }
 
     fn finish_recovery(&mut self, context: &mut Context, term: u64, floor: LogPosition) {
@@ -478,7 +590,11 @@ mod tests {
                 index: position.index,
                 ..RaftMessage::default()
             };
-            group.handle_raft_message(context, request, true);
+            let roles = Roles {
+                is_from_voter: true,
+                is_for_witness: false,
+            };
+            group.handle_raft_message(context, request, roles);
             assert_eq!(
                 group.raft.msgs.pop().unwrap().reject,
                 is_rejected,

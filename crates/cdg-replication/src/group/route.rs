@@ -14,7 +14,7 @@ const ROUTE_TIMEOUT_TICKS: u64 = 3 * ANNOUNCEMENT_TICKS;
 pub(crate) struct Health {
     /// The leader accepts proposals.
     pub is_serving: bool,
-    /// The replicas are the target ones, and all have recovered and caught up.
+    /// The replicas and witnesses are the intended ones, and all have recovered and caught up.
     pub is_healthy: bool,
 }
 
@@ -49,9 +49,9 @@ impl Group {
         health.is_healthy &= self.matches_target(context)
             && self
                 .replicas
-                .list_nodes()
+                .list_members()
                 .all(|node| context.peers.is_reachable(node))
-            && (!self.is_replica() || self.has_reached_floor());
+            && (!self.is_member() || self.has_reached_floor());
         health
     }
 
@@ -133,7 +133,7 @@ impl Group {
     pub(super) fn invalidate_route(&mut self, peer: NodeId) {
         self.route.take_if(|route| route.leader == peer);
         if let Some(route) = &mut self.route {
-            route.health.is_healthy &= !self.replicas.contains(peer);
+            route.health.is_healthy &= !self.replicas.has_member(peer);
         }
     }
 
@@ -141,9 +141,10 @@ impl Group {
         let is_serving = self.is_serving();
         let is_healthy = is_serving
             && self.matches_target(context)
+            && self.has_chosen_witnesses(context)
             && self
                 .replicas
-                .list_nodes()
+                .list_members()
                 .all(|node| self.is_caught_up(context, node));
         Health {
             is_serving,
@@ -154,7 +155,7 @@ impl Group {
     fn get_route(&self, context: &Context) -> Option<&Route> {
         self.route.as_ref().filter(|route| {
             // A removed replica may keep the term of a failed campaign, which no leader ever reaches.
-            (route.term >= self.raft.term || !self.is_replica())
+            (route.term >= self.raft.term || !self.is_member())
                 && context.tick - route.received_tick < ROUTE_TIMEOUT_TICKS
                 && context.peers.is_reachable(route.leader)
         })

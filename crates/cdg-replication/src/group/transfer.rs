@@ -93,7 +93,10 @@ impl Transfer {
 impl Group {
     /// Whether the replica has recovered and its applied state is exactly a prefix of the log.
     pub fn is_readable(&self) -> bool {
-        self.has_reached_floor() && self.is_consistent() && self.transfer.is_none()
+        self.is_replica()
+            && self.has_reached_floor()
+            && self.is_consistent()
+            && self.transfer.is_none()
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -132,7 +135,7 @@ impl Group {
 
     /// Stops serving the shard until `keys` have been copied from a peer.
     pub fn repair_keys(&mut self, context: &mut Context, mut keys: KeyRange) {
-        if self.transfer.is_none() && self.raft.raft_log.last_index() == 0 {
+        if self.is_witness() || (self.transfer.is_none() && self.raft.raft_log.last_index() == 0) {
             return;
         }
         self.state_version += 1;
@@ -429,11 +432,12 @@ impl Group {
 
     /// Queues the next request, or finishes the transfer.
     fn continue_transfer(&mut self, context: &mut Context, source: TransferSource) {
+        // The state of a witness or of the membership group is its replica set, which is already here.
+        let has_no_keys = self.is_witness() || self.id == context.config.shard_count;
         let Some(transfer) = &mut self.transfer else {
             return;
         };
-        // The state of the membership group is its replica set, which is already here.
-        if self.id == context.config.shard_count {
+        if has_no_keys {
             transfer.progress.keys = None;
         } else if transfer.progress.get_next_range().is_some() {
             transfer.stage = Stage::Queued(source);

@@ -32,6 +32,7 @@ impl Group {
             }
         };
         if !has_range
+            || self.is_witness()
             || self.transfer.is_some()
             || self.get_position(self.raft.raft_log.applied) < position
         {

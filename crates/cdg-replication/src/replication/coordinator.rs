@@ -1,5 +1,7 @@
 //! The decisions that the leader of the membership group makes for the whole cluster.
 
+use cdg_wire::Version;
+
 use super::Replication;
 use crate::leader_balancer::balance_leader_load;
 use crate::membership::{Member, Membership};
@@ -29,6 +31,10 @@ impl Replication {
     pub fn change_membership(&mut self, change: MembershipChange) -> Result<bool, MembershipError> {
         if !self.groups[self.context.config.shard_count as usize].is_serving() {
             return Err(MembershipError::NotLeader);
+        }
+        if matches!(change, MembershipChange::AddWitness { .. }) && self.get_version() < Version::V4
+        {
+            return Err(MembershipError::UnfinishedUpgrade);
         }
         let mut membership = (*self.context.membership).clone();
         membership.apply_change(change)?;

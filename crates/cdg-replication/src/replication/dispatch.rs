@@ -84,12 +84,9 @@ impl Replication {
             Message::ChunkPoll { request_id } => group.handle_chunk_poll(context, peer, request_id),
             Message::NoChunk { request_id } => group.cancel_chunk_request(request_id),
             _ if is_diverged => {}
-            Message::Raft {
-                mut message,
-                is_from_voter,
-            } => {
+            Message::Raft { mut message, roles } => {
                 (message.from, message.to) = (peer, context.config.node_id);
-                group.handle_raft_message(context, message, is_from_voter);
+                group.handle_raft_message(context, message, roles);
             }
             Message::Announcement(announcement) => {
                 group.handle_announcement(context, peer, announcement)

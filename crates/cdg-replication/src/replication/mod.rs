@@ -134,10 +134,13 @@ impl Replication {
         Ok(replication)
     }
 
-    /// Call before each batch of outputs, with a monotonic time. It only measures latency.
+    /// Call before each batch of outputs, with a monotonic time. Only latencies depend on it.
     pub fn set_time(&mut self, now: Duration) {
         self.context.time_ms = now.as_millis() as u64;
         self.slowness_detector.record_turn(self.context.time_ms);
+        while let Some(id) = self.context.poll_scheduled_flush() {
+            self.dirty_groups.insert(id);
+        }
     }
 
     /// Call every [`crate::TICK_INTERVAL_MS`]. Skip missed ticks: a node that was starved of CPU
@@ -171,7 +174,7 @@ impl Replication {
         let mut move_budget = MAX_CONCURRENT_MOVES.saturating_sub(moving_groups.count());
         for (id, group) in (0..).zip(&mut self.groups) {
             group.query_unknown_replicas(context);
-            if group.is_replica() || group.has_diverged_peers() {
+            if group.is_member() || group.has_diverged_peers() {
                 group.handle_tick(context, &mut move_budget);
                 self.dirty_groups.insert(id);
             }

@@ -25,6 +25,9 @@ pub struct AddArguments {
     /// Add a site node, which only forwards and caches, and does not get the cluster secret
     #[arg(long)]
     no_replicas: bool,
+    /// Add a small machine without replicas, so that threads sync after a reboot beside a dead node
+    #[arg(long, conflicts_with = "no_replicas")]
+    witness: bool,
     /// The directory written by `cdg cluster init` or `cdg cluster up`
     #[arg(long)]
     cluster_dir: PathBuf,
@@ -81,13 +84,20 @@ pub fn add_node(arguments: AddArguments) -> Result<()> {
     let (id, status) = loop {
         let node = choose_node_id(&mut client)?;
         let (address, zone) = (address.to_string(), zone.clone());
-        let change = match arguments.no_replicas {
-            true => MembershipChange::AddWithoutReplicas { node, address },
-            false => MembershipChange::Add {
+        let change = if arguments.no_replicas {
+            MembershipChange::AddWithoutReplicas { node, address }
+        } else if arguments.witness {
+            MembershipChange::AddWitness {
                 node,
                 address,
                 zone,
-            },
+            }
+        } else {
+            MembershipChange::Add {
+                node,
+                address,
+                zone,
+            }
         };
         match client.change_membership(change) {
             // Another command has taken the ID.
@@ -101,7 +111,11 @@ pub fn add_node(arguments: AddArguments) -> Result<()> {
         "site node"
     } else {
         directory.create_node_directory(id)?;
-        "member"
+        if arguments.witness {
+            "witness"
+        } else {
+            "member"
+        }
     };
     print_deployment(&directory, id, kind, &address);
     Ok(())
@@ -134,7 +148,7 @@ fn rewrite_member_files(
     ensure!(
         status.nodes.iter().any(|node| node.id == id
             && node.address == address.to_string()
-            && node.state == MemberState::Active),
+            && matches!(node.state, MemberState::Active | MemberState::Witness)),
         "the cluster has no quorum, and the server does not list {address} as the active member {id}; \
          see `cdg cluster status`"
     );
@@ -232,7 +246,7 @@ pub fn force_recovery(arguments: RecoverArguments) -> Result<()> {
         }
         ensure!(
             start_time.elapsed() < timeout,
-            "some shards have no host after {timeout:?}; a majority of each shard's voters must run, \
+            "some shards have no host after {timeout:?}; two of each shard's three nodes must run, \
              if necessary from a new directory that `cdg cluster add-node ADDRESS` writes; see `cdg cluster status`"
         );
     }

@@ -76,6 +76,7 @@ struct Placement<'a> {
     host: Option<&'a str>,
     replicas: Vec<&'a str>,
     learners: Vec<&'a str>,
+    witnesses: Vec<&'a str>,
 }
 
 pub fn print_status(arguments: Arguments) -> Result<()> {
@@ -265,6 +266,7 @@ fn create_report<'a>(status: &'a ClusterStatus, thread: Option<&ThreadName>) -> 
             host: shard.leader.as_ref().and_then(find_address),
             replicas: shard.voters.iter().filter_map(find_address).collect(),
             learners: shard.learners.iter().filter_map(find_address).collect(),
+            witnesses: shard.witnesses.iter().filter_map(find_address).collect(),
         },
         healthy: shard.is_healthy,
     });

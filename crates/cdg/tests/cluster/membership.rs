@@ -63,6 +63,48 @@ fn node_is_replaced_under_load() {
 }
 
 #[test]
+fn witness_holds_no_text_and_covers_a_reboot_beside_a_dead_node() {
+    const PROMPT: &str = "xq7distinctword";
+    let cluster = start_tls_cluster();
+    let (endpoint, directory) = (cluster.get_endpoint(), cluster.get_data_directory());
+    let ports = reserve_ports(10).unwrap();
+    let address = format!("127.0.0.1:{}", ports.get_base());
+    let create_cluster_command =
+        |arguments: String| create_membership_command(&cluster, &arguments);
+    run_command(&mut create_cluster_command(format!(
+        "add-node --witness {address}"
+    )))
+    .unwrap();
+    assert_eq!(cluster.get_status(None).unwrap()["healthy"], false);
+    let _witness = StandaloneNode::start(&directory.join("node-4"));
+    cluster.wait_until_healthy().unwrap();
+    let status = cluster.get_status(Some(THREAD)).unwrap();
+    assert_eq!(status["witnesses"], serde_json::json!([address]));
+    assert_eq!(status["nodes"][3]["state"], "witness");
+    for arguments in [
+        format!("add-node {address}"),
+        "remove-node 4 --drain".to_owned(),
+    ] {
+        expect_command_error(&mut create_cluster_command(arguments), "remove it first");
+    }
+
+    cluster.kill_node(0).unwrap();
+    upload_message(&endpoint, THREAD, PROMPT);
+    cluster.reboot_node(1).unwrap();
+    upload_message(&endpoint, THREAD, "after");
+    assert_eq!(download_messages(&endpoint, THREAD), [PROMPT, "after"]);
+    assert_eq!(
+        cluster.get_status(None).unwrap()["timeline"],
+        status["timeline"]
+    );
+    assert!(search_files(&directory.join("node-4"), &[PROMPT]).is_empty());
+
+    cluster.restart_node(0).unwrap();
+    run_command(&mut create_cluster_command("remove-node 4".to_owned())).unwrap();
+    cluster.wait_until_healthy().unwrap();
+}
+
+#[test]
 fn drained_node_erases_its_threads_from_the_project_index() {
     const PROMPT: &str = "xq7distinctword";
     let cluster = start_cluster();

@@ -237,9 +237,14 @@ impl Cluster {
                 .iter()
                 .map(|member| (member.id, member.state, Vec::from_iter(member.conditions)))
                 .collect();
-            let shards = shards
-                .iter()
-                .map(|shard| (shard.leader, &shard.voters, &shard.learners));
+            let shards = shards.iter().map(|shard| {
+                (
+                    shard.leader,
+                    &shard.voters,
+                    &shard.learners,
+                    &shard.witnesses,
+                )
+            });
             let shards: Vec<_> = shards.collect();
             format!(
                 "\nnode {node}: is_healthy {is_healthy}, members {members:?}, shards {shards:?}"

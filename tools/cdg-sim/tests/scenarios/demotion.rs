@@ -123,6 +123,52 @@ fn restart_does_not_wait_for_a_voter_whose_disk_has_been_stalled() {
     assert_recovers_with_keys(&mut cluster, &[KEY, "later"]);
 }
 
+#[test]
+fn forced_recovery_counts_the_demoted_node() {
+    for (dead_rank, is_rebooted) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (mut cluster, nodes) = demote_voter();
+        for index in 0..50 {
+            assert!(write_key(&mut cluster, nodes[0], &format!("key{index}")));
+        }
+        let (dead, survivor, demoted) = (nodes[dead_rank], nodes[1 - dead_rank], nodes[2]);
+        cluster.stop_node(dead, StopMode::PowerLoss);
+        if is_rebooted {
+            reboot_node(&mut cluster, survivor);
+            reboot_node(&mut cluster, demoted);
+        }
+        cluster.run_for(3 * SECOND);
+        // One of three nodes is no majority.
+        cluster.force_recovery(survivor);
+        assert_no_leader(&mut cluster);
+        cluster.open_all_links();
+        assert_no_leader(&mut cluster);
+        cluster.force_recovery(demoted);
+        write_to_leader(&mut cluster, &[survivor, demoted], "forced");
+        assert_recovers_with_keys(&mut cluster, &["key49", "forced"]);
+    }
+}
+
+#[test]
+fn forced_recovery_continues_from_the_demoted_node_if_the_voter_is_empty() {
+    let (mut cluster, [dead, emptied, demoted]) = start_group();
+    assert!(write_key(&mut cluster, dead, KEY));
+    cluster.run_for(SECOND);
+    cluster.stop_node(demoted, StopMode::Reboot);
+    cluster.run_for(12 * SECOND);
+    cluster.stop_node(dead, StopMode::PowerLoss);
+    cluster.start_node(demoted);
+    cluster.run_for(SECOND);
+    assert_eq!(
+        get_status(&mut cluster, demoted).shards[0].learners,
+        [demoted]
+    );
+    restart_with_disk(&mut cluster, emptied, SimulatedDisk::default());
+    cluster.run_for(3 * SECOND);
+    cluster.force_recovery(emptied);
+    write_to_leader(&mut cluster, &[emptied, demoted], "forced");
+    assert_recovers_with_keys(&mut cluster, &[KEY, "forced"]);
+}
+
 /// Demotes a voter, stops the leader and empties the other voter. Returns those three nodes.
 fn lose_both_remaining_voters() -> (Cluster, [NodeId; 3]) {
     let (mut cluster, [stopped, emptied, demoted]) = start_group();

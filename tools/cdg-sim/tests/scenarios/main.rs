@@ -9,3 +9,4 @@ mod recovery;
 mod restart_marker;
 mod support;
 mod transfer;
+mod witness;

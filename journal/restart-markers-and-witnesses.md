@@ -1,0 +1,83 @@
+# Restart markers and witnesses
+
+## Problem
+
+With one node dead, a restart of a second one paused their common threads until the first returned or an operator forced
+recovery. The scenario `two_running_nodes_unavailable` showed it. The restarted node could not tell its disk from an old copy, so it
+waited for both other voters. To do better it needs either a proof that its disk is current, or a third node that knows of each commit.
+`docs/internals/replication.md` has the resulting rules.
+
+## The marker
+
+| Option | Result |
+| --- | --- |
+| A new incarnation, and a report that names the previous one | Not built. It needs a new field in reports, so it would not work before an upgrade is finished, and it needs extra rules for proposed sets. |
+| The same incarnation again | Not built. Sessions, query IDs and chunk requests assume that an incarnation is one process. |
+| **The same number and the next nonce** | Built. Peers see an ordinary restart, and refuse the process exactly where they would refuse its predecessor. A resumed process is then a paused one, which the fault model already covers. No packet or stored format changes. |
+| Floors in the log instead of the marker | Not built: a format change, for 40 bytes less in memory for each group. |
+| A memory map | Not built. One `pwrite` to a tmpfs for each sync needs no `unsafe`, and the simulator's disk can stand in for it. |
+
+The first idea for the position was the end of the log alone. That is not enough: a transfer is acknowledged after a checkpoint, with no
+log record, so the marker also holds the checkpoint's number.
+
+## Witnesses
+
+A commit that survives a power loss, one dead node and one old disk must be durable on three nodes. So no design with that coverage can
+acknowledge after two fsyncs, as a group without witnesses does.
+
+| Option | Result |
+| --- | --- |
+| A fourth Raft voter in every cluster of four or more | Rejected on paper. With three zones it shares a zone with a replica, so a zone outage would stop the shard. Any dead replica with a dead witness would too. |
+| **Up to two witnesses, with a majority of the voters in every quorum** | Built, as a joint configuration of the Raft library. With two, no pair of failures stops a group that survived it before. Every earlier recovery rule stays valid, and witnesses can change in one step. |
+| Sending positions to the witness in parallel with the entries | The model's `witness-runs-ahead`: after a power loss the witness is ahead of both running voters. |
+| A third acknowledgement from memory, without an fsync | Not built. It would cost almost no latency, but would not cover a power loss of all nodes. |
+| A witness that stores only a term, a vote and a position | Not built. It needs its own records, votes, reports, proposed sets and histories. A log without payloads reuses all of them, for about 6 bytes an entry. |
+| Asking the witness for every commit | Not built. The third voter nearly always answers first, so the leader asks only after 3 ms. |
+
+Demotion could not be deleted: three nodes without a witness still need it for a reboot beside a node that has long been dead.
+
+The cost in availability is in clusters with exactly one witness, which need three of their four nodes. Before, two dead nodes of four left
+half of the shards running. A forced recovery resumes such a group without loss.
+
+## Forced recovery without a quorum
+
+| Option | Result |
+| --- | --- |
+| The command starts an empty stand-in for the dead node | Not built. The workstation would need the cluster secret, a certificate, and an address that nodes can dial. |
+| The best replica commits a new set alone | Rejected on paper. If it crashes at once and the others continue, its set later overrules hours of their writes. |
+| **The running replicas elect a leader among themselves** | Built. |
+
+The simulator found three problems in the first version, in 16 of 1,000 seeds and then 8 of 2,500:
+
+- A learner kept its forced voters after the other one had gone, and refused the real leader forever. It now follows both sets.
+- After an interrupted recovery, the proposed set needed a learner whose acknowledgements did not count.
+- The excluded node returned with its old set, while one forced voter was empty and the other one was down. Those two nodes see exactly
+  what they would see had nothing been forced, so no protocol can prevent this loss. The documented fault model already counts an ignored
+  node as the one bad disk, and the simulator's disasters now do so where a node was excluded from a quorum.
+
+## Model checking
+
+`tools/cdg-quorum-model` was written before the code. Unless a row says otherwise, a case has one write, any number of restarts with a marker, and
+one old or empty disk on any node. Visited states are 64-bit hashes.
+
+| Case | Further bounds | Campaigns | States | Result |
+| --- | --- | --- | --- | --- |
+| `three-voters` | A reboot, a replaced machine, reads | 1 | 2,414,489 | Complete |
+| `demotion` | Demotion and promotion, a replaced machine, reads | 1 | 11,643,714 | Complete |
+| `one-witness` | A reboot, a replaced machine, reads | 1 | 36,630,270 | Complete |
+| `two-witnesses` | A replaced machine, reads | 1 | 31,216,084 | Complete |
+| `add-witness`, `remove-witness`, `replace-witness`, `move-voter` | Two or three changes | 1 | 40,000,000 each | Stopped at the limit, without a violation |
+
+Each of these removed rules has a counterexample (`--mutation`):
+
+| Mutation | Violation |
+| --- | --- |
+| `marker-ignores-disk` | Two leaders in a term: the old disk has forgotten a vote. |
+| `marker-omits-floor` | A lost entry: the node recovers, crashes, and elects the lagging node. |
+| `marker-raises-incarnation` | A stale read: the replaced machine commits without its replacement. |
+| `witness-runs-ahead` | A blocked election. |
+| `recovery-ignores-stability` | Two leaders in a term: the witness is added, but a campaign still had the quorum of three. |
+| `recovery-ignores-proposals` | A lost entry: it was committed by two voters, with the removal of the witness. |
+| `candidate-keeps-votes` | Two leaders in a term, with two witnesses. The existing code kept such votes, which was safe while recovery asked the candidate. |
+| `read-keeps-acknowledgements` | A stale read, likewise. Random walks missed it in 10,000,000 steps; the exhaustive search finds it. |
+| `forcing-ignores-proposals` | Two leaders in a term. This was a bug in the first implementation, which the case `force-move` found and the simulator had not: two of three forced voters commit the removal of one of them. |
