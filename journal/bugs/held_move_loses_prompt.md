@@ -1,12 +1,8 @@
 # A moved line whose deletion is held can lose its prompt
-- Status: open
-- Kind: wrong answers
-- Known issue: An agent's line that a person moves or copies to another file, while its deletion or its new file is held, can be blamed on no recorded tool call instead of its prompt
-- Advice: `cdg log --grep TEXT` still finds the call
-- Expected failure: `reductions::a_moved_line_whose_deletion_is_held_keeps_its_prompt`
+- Status: fixed
 - Scripts: none
 - Finder: the random workflow test, seeds 18 and 1035
 - Symptom: The line has the cause "Changed on disk", and no origin. In seed 18 it is cut from one file and pasted into another, which is then renamed. In seed 1035 a stale save brings it back at a path that its file has left.
-- Cause: Not diagnosed. A script with only the cut, the paste and the rename keeps the link. The seed also has a hook that runs while the first file is half written.
-- Fix: None was tried. The plain case, without a rename, is fixed.
-- Test: the seed, an expected failure
+- Cause: The index of origins got the line numbers of the text between a save's published and held part, with the version from before both. The pastes that the held part explained were also overwritten by those of the published part. In seed 1035 the text had left the disk by a received change, which was not indexed at all.
+- Fix: The invariant is that the index numbers the lines of the version that it names. Held updates are restated against the base. A hold that inserts lines also indexes the versions from before the deletions and renames that it undoes.
+- Test: `reductions::a_moved_line_keeps_its_prompt_if_its_held_deletion_follows_a_published_edit`, `reductions::a_line_that_a_stale_save_brings_back_keeps_its_prompt`, and seed 18 in `reductions::seeds_that_found_bugs_pass`

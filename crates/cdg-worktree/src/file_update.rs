@@ -49,6 +49,8 @@ pub struct FileUpdate {
     pub typed_changes: Option<Vec<Change>>,
     /// Whether a patch that has succeeded states this creation, removal or rename.
     pub is_path_proven: bool,
+    /// For a created file, the path that its inode had at the previous scan. Another inode continues the file there.
+    pub former_path: Option<String>,
 }
 
 impl FileUpdate {

@@ -160,6 +160,7 @@ impl Worktree {
                     hunks: None,
                     typed_changes: None,
                     is_path_proven: false,
+                    former_path: None,
                 });
             }
         }

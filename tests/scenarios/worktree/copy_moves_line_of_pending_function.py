@@ -6,7 +6,7 @@ attribute after `#[test]`. With --control the checkout is synced before it is co
 
 # /// cases
 # default = { duration_s = 10 }
-# copy = { duration_s = 10, failure = 'got .*ignore' }
+# copy = { duration_s = 10 }
 # ///
 
 import sys

@@ -36,7 +36,7 @@ impl Capture {
     /// Also adds to the changes of `state` each file that has replaced an equal one which has moved.
     /// The file index must still be that of the previous scan.
     pub(super) fn find_proven_moves(&self, state: &mut DiskState) -> Result<ProvenMoves> {
-        if state.changes.len() < 2 {
+        if state.changes.len() < 2 && state.created_paths.is_empty() {
             return Ok(ProvenMoves::new());
         }
         let (mut old_paths, mut new_paths) = (PathsByIdentity::new(), PathsByIdentity::new());

@@ -210,6 +210,19 @@ impl OriginIndex {
         Ok(self.query_ids(sql, [thread])?.pop())
     }
 
+    /// Returns the first version of the file at `path` that the scan at `time_ms` has added in `thread`.
+    pub fn find_first_version_at(
+        &self,
+        thread: &str,
+        path: &str,
+        time_ms: u64,
+    ) -> Result<Option<FileVersion>> {
+        let sql = "SELECT id FROM versions INDEXED BY versions_by_path
+                   WHERE path = ? AND thread = ? AND time_ms = ? ORDER BY id LIMIT 1";
+        let ids = self.query_ids(sql, params![path, thread, time_ms as i64])?;
+        ids.first().map(|id| self.read_version(*id)).transpose()
+    }
+
     /// Returns the newest version before `end` of the file at `path` that has exactly `text`.
     pub fn find_equal_version(
         &self,

@@ -315,6 +315,7 @@ impl OriginFinder<'_> {
             let result = self.find_origins(Search {
                 path: &position.path,
                 earlier_paths: &[],
+                predecessor: None,
                 old: &Lines::new(""),
                 new,
                 statuses: vec![LineStatus::CheckedOut; new.lines.len()],

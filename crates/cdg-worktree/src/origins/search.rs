@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cdg_delta::Certainty;
-use cdg_graph::DeltaId;
+use cdg_graph::{DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::index::{FileVersion, LineEvent, VersionId};
@@ -47,6 +47,8 @@ pub struct Search<'a> {
     pub path: &'a str,
     /// The other paths that the file has had.
     pub earlier_paths: &'a [Arc<str>],
+    /// The version and the path at which the inode of a created file was last recorded.
+    pub predecessor: Option<(Frontier, &'a str)>,
     pub old: &'a Lines<'a>,
     pub new: &'a Lines<'a>,
     /// One for each line of `new`.
@@ -283,8 +285,34 @@ impl OriginFinder<'_> {
         Ok(self.read_text(&version)?.unwrap_or_default())
     }
 
+    /// Settles the lines that the file has kept from its predecessor, and returns their spans.
+    fn trace_predecessor(&mut self, search: &mut Search<'_>) -> Result<Vec<TracedSpan>> {
+        let Some((version, path)) = search.predecessor.take() else {
+            return Ok(Vec::new());
+        };
+        if (self.document.find_file(&version, path)?).is_none_or(|entry| entry.blob.is_some()) {
+            return Ok(Vec::new());
+        }
+        let text = self.document.read_file(&version, path)?;
+        let (lines, mut runs) = (Lines::new(&text), Vec::new());
+        let all_lines = 0..lines.lines.len();
+        let is_open = |index| search.is_open(index);
+        for run in align_lines(
+            &lines,
+            std::slice::from_ref(&all_lines),
+            search.new,
+            is_open,
+        ) {
+            search.statuses[run.get_targets()].fill(LineStatus::Settled);
+            runs.push((run, Certainty::Exact));
+        }
+        let traced = self.trace_text(&self.thread.clone(), &version, path, 0, None)?;
+        Ok(search.copy_spans(&lines, &traced, &runs))
+    }
+
     /// Returns ascending spans of `search.new`.
     pub fn find_origins(&mut self, mut search: Search<'_>) -> Result<Vec<TracedSpan>> {
+        let mut spans = self.trace_predecessor(&mut search)?;
         let open_lines = (0..search.statuses.len()).filter(|index| search.is_open(*index));
         let mut sources = self.list_sources(search.path, search.new, open_lines, search.end)?;
         let copied_lines = self.list_copied_lines(&search, &sources)?;
@@ -307,7 +335,7 @@ impl OriginFinder<'_> {
             )
         });
 
-        let (mut spans, mut source_count) = (Vec::new(), 0);
+        let mut source_count = 0;
         for (id, source) in sources {
             let has_open_lines = match preferred_ids.contains(&id) {
                 true => search

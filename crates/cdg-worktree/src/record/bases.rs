@@ -3,7 +3,7 @@
 //! A later version is evidence only if the file has all of its changes. Any other file keeps its
 //! stored base, if there is one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_client::Document;
 use cdg_core::{HistoryFilter, Unit};
@@ -21,6 +21,12 @@ use cdg_client::holds::list_changed_paths;
 
 /// How many of a file's latest versions are compared with the disk.
 const MAX_CANDIDATE_COUNT: usize = 200;
+
+/// `changes` are sorted by path.
+fn find_change<'a>(changes: &'a [FileChange], path: &str) -> Option<&'a FileChange> {
+    let index = changes.binary_search_by_key(&path, |change| &change.path);
+    index.ok().map(|index| &changes[index])
+}
 
 /// Returns whether `saved` undoes none of the changes to the text file at `path` from `base` to `version`.
 fn keeps_changes(
@@ -67,28 +73,71 @@ impl Recorder<'_> {
         moves: &ProvenMoves,
     ) -> Result<Vec<&'c String>> {
         self.create_deferred_branch()?;
-        let (mut paths, mut absent_changes) = (Vec::new(), None);
-        for change in changes {
-            if !self.state.unverified_paths.contains(&change.path) {
-                continue;
-            }
-            let absent_changes = match &absent_changes {
-                Some(deltas) => deltas,
-                None => absent_changes.insert(self.list_absent_git_changes(changes)?),
-            };
-            let content = self.mask_for_comparison(change)?;
-            if let Some(base) =
-                self.find_later_base(&change.path, content.as_ref(), absent_changes)?
-                && !self.has_missing_move(&change.path, &base, changes)?
-            {
-                self.state.path_bases.insert(change.path.clone(), base);
-                paths.push(&change.path);
+        let mut paths = Vec::new();
+        if (changes.iter()).any(|change| self.state.unverified_paths.contains(&change.path)) {
+            let absent_changes = self.list_absent_git_changes(changes)?;
+            let new_paths = self.list_own_renames(changes, moves)?;
+            let targets = BTreeSet::from_iter(new_paths.values());
+            for change in changes {
+                if !self.state.unverified_paths.contains(&change.path)
+                    || targets.contains(&change.path)
+                {
+                    continue;
+                }
+                let new_path = new_paths.get(&change.path);
+                // The renames of a chain or a cycle must all keep one base.
+                if new_path.is_some_and(|path| new_paths.contains_key(path)) {
+                    continue;
+                }
+                let saved = new_path.and_then(|path| find_change(changes, path));
+                let saved = saved.unwrap_or(change);
+                let content = self.mask_for_comparison(saved)?;
+                if let Some(base) =
+                    self.find_later_base(&change.path, content.as_ref(), &absent_changes)?
+                    && !self.has_missing_move(&change.path, &base, changes)?
+                {
+                    for path in BTreeSet::from([&change.path, &saved.path]) {
+                        self.state.path_bases.insert(path.clone(), base.clone());
+                        paths.push(path);
+                    }
+                }
             }
         }
         let mut changes = changes.to_vec();
         changes.retain(|change| !paths.contains(&&change.path));
         self.share_moved_bases(&changes, moves)?;
         Ok(paths)
+    }
+
+    /// Maps the old to the new path of each file that `changes` rename, unless the branch has that rename.
+    /// The content at the old path of such a file is no evidence for its base.
+    fn list_own_renames(
+        &mut self,
+        changes: &[FileChange],
+        moves: &ProvenMoves,
+    ) -> Result<BTreeMap<String, String>> {
+        let (head, base) = (self.replica.get_head()?, &self.state.base);
+        let (document, mut changes) = (self.replica.get_document(), changes.to_vec());
+        changes.retain(|change| !self.state.path_bases.contains_key(&change.path));
+        let mut new_paths = BTreeMap::new();
+        for update in plan_updates(document, base, &changes, moves)? {
+            let (Some((from, _)), Some((to, content))) = (update.old, update.new) else {
+                continue;
+            };
+            if from == to || read_content(document, &head, &to)? == Some(content) {
+                continue;
+            }
+            let mut known_paths = Vec::new();
+            if let Some(old) = document.find_file(base, &from)?
+                && let Some(entry) = document.find_entry(&head, old.file)?
+            {
+                known_paths = document.list_file_paths(&head, &entry.path)?;
+            }
+            if known_paths.iter().all(|path| **path != to) {
+                new_paths.insert(from, to);
+            }
+        }
+        Ok(new_paths)
     }
 
     /// Returns whether `version` has moved the file at `path` to a path at which `changes` have no file.
@@ -104,8 +153,8 @@ impl Recorder<'_> {
             return Ok(false);
         };
         Ok(document.find_entry(version, old.file)?.is_some_and(|new| {
-            let index = changes.binary_search_by_key(&&*new.path, |change| &change.path);
-            new.path != old.path && !index.is_ok_and(|index| changes[index].content.is_some())
+            let change = find_change(changes, &new.path);
+            new.path != old.path && change.is_none_or(|change| change.content.is_none())
         }))
     }
 
@@ -150,9 +199,9 @@ impl Recorder<'_> {
         for change in document.list_unmerged_git_changes(&head, &self.state.base)? {
             let (mut has_old_file, mut has_new_file) = (false, false);
             for path in list_changed_paths(document, &[change.delta], &[change.last_delta])? {
-                let saved = match changes.binary_search_by_key(&&path, |change| &change.path) {
-                    Ok(index) => changes[index].content.clone(),
-                    Err(_) => read_content(document, &self.state.get_shown_version(&path), &path)?,
+                let saved = match find_change(changes, &path) {
+                    Some(change) => change.content.clone(),
+                    None => read_content(document, &self.state.get_shown_version(&path), &path)?,
                 };
                 let mut is_saved = |version: &[DeltaId]| {
                     Ok::<_, Error>(read_content(document, version, &path)? == saved)

@@ -29,10 +29,7 @@ impl FileUpdate {
             old: content.map(|content| (old_path.to_owned(), content)),
             new,
             was_blob: entry.is_some_and(|entry| entry.blob.is_some()),
-            cause: None,
-            hunks: None,
-            typed_changes: None,
-            is_path_proven: false,
+            ..Self::default()
         })
     }
 
@@ -80,12 +77,8 @@ pub fn plan_updates(
     let pairs = match_changes(&Vec::from_iter(sides), moves);
     let take_old_file = |update: &mut FileUpdate| FileUpdate {
         old: update.old.take(),
-        new: None,
         was_blob: std::mem::take(&mut update.was_blob),
-        cause: None,
-        hunks: None,
-        typed_changes: None,
-        is_path_proven: false,
+        ..FileUpdate::default()
     };
     let moved_files = Vec::from_iter(
         pairs
@@ -99,6 +92,11 @@ pub fn plan_updates(
         updates.push(overwritten);
     }
     updates.retain(|update| update.old != update.new);
+    for update in &mut updates {
+        if let (None, Some((path, _))) = (&update.old, &update.new) {
+            update.former_path = moves.old_paths.get(path).cloned();
+        }
+    }
     updates.sort_by_key(|update| update.new.is_none());
     Ok(updates)
 }

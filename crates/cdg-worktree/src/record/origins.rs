@@ -12,6 +12,7 @@ use cdg_graph::{DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::files::{FileUpdate, Hunk};
+use super::replaced_versions::list_replaced_files;
 use super::unscanned_edits::RETENTION_MS;
 use super::{Cause, Recorder, find_first_import};
 use crate::clock::get_time_ms;
@@ -116,10 +117,34 @@ impl Recorder<'_> {
             true => self.load_earlier_renames()?,
             false => Renames::new(),
         };
+        let former_paths = updates
+            .iter()
+            .filter_map(|update| update.former_path.clone());
+        let shown_versions = BTreeMap::from_iter(former_paths.map(|path| {
+            let version = self.state.get_shown_version(&path);
+            (path, version)
+        }));
+        let held = rebase_held_updates(updates, held);
         self.use_origin_finder(|finder| {
+            for file in list_replaced_files(finder.document, group.base, &held)? {
+                let indexes = file.line_indexes.iter();
+                let indexed = IndexedFile {
+                    indexed_ranges: indexes.map(|&index| index..index + 1).collect(),
+                    ..IndexedFile::new(&file.path, &file.text)
+                };
+                // The time of the scan is reserved for the versions that it replaces.
+                let time_ms = group.time_ms.saturating_sub(1);
+                add_versions(
+                    finder,
+                    &file.version,
+                    time_ms,
+                    LineEvent::Shelved,
+                    &[indexed],
+                )?;
+            }
             let mut pasted_lines = BTreeMap::new();
-            for updates in held.iter().copied().chain([&updates[..]]) {
-                pasted_lines.append(&mut group.index_removed_lines(finder, updates)?);
+            for updates in [&held[..], &updates[..]] {
+                group.index_removed_lines(finder, updates, &mut pasted_lines)?;
             }
             for (path, Paste { cause, .. }) in &pasted_lines {
                 if can_add_update(path)
@@ -133,14 +158,25 @@ impl Recorder<'_> {
                     updates.extend(update.old.is_some().then_some(update));
                 }
             }
-            let texts = (updates.iter().chain(held.iter().copied().flatten()))
+            let texts = (updates.iter().chain(&held))
                 .filter_map(|update| Some((update.old.as_ref()?.0.as_str(), update.get_texts().1)));
             let (changed_texts, mut hunk_lists) = (texts.collect(), Vec::new());
             for update in updates.iter() {
                 let pasted = update.list_paths().find_map(|path| pasted_lines.get(path));
+                let predecessor = match &update.former_path {
+                    Some(path) => {
+                        let version = group.find_replaced_version(finder, path)?;
+                        Some((
+                            version.unwrap_or_else(|| shown_versions[path].clone()),
+                            &**path,
+                        ))
+                    }
+                    None => None,
+                };
                 hunk_lists.push(group.find_hunks(
                     finder,
                     update,
+                    predecessor,
                     pasted.map(|paste| &paste.line_hashes),
                     &changed_texts,
                     &renames,
@@ -160,7 +196,9 @@ impl Recorder<'_> {
         group: &ChangeGroup<'_>,
         updates: &[FileUpdate],
     ) -> Result<()> {
-        self.use_origin_finder(|finder| group.index_removed_lines(finder, updates).map(drop))
+        self.use_origin_finder(|finder| {
+            group.index_removed_lines(finder, updates, &mut BTreeMap::new())
+        })
     }
 
     /// As [`Self::assign_origins`], for `updates` at `base` that restore files of `source`.
@@ -249,6 +287,28 @@ impl Recorder<'_> {
     }
 }
 
+/// Restates `held`, which apply after `published`, as updates of the base. The index numbers the lines of
+/// a stored version, and the text between the two parts of a save is none yet.
+fn rebase_held_updates(published: &[FileUpdate], held: &[&[FileUpdate]]) -> Vec<FileUpdate> {
+    let published = published.iter().filter(|_| !held.is_empty());
+    let published = FxHashMap::from_iter(
+        published.filter_map(|update| Some((&update.new.as_ref()?.0, update))),
+    );
+    let rebase_update = |update: &FileUpdate| {
+        let earlier = (update.old.as_ref()).and_then(|(path, _)| published.get(path).copied());
+        let first = earlier.unwrap_or(update);
+        FileUpdate {
+            old: first.old.clone(),
+            new: update.new.clone(),
+            was_blob: first.was_blob,
+            cause: get_last_cause(update).cloned(),
+            hunks: update.hunks.clone().filter(|_| earlier.is_none()),
+            ..FileUpdate::default()
+        }
+    };
+    held.iter().copied().flatten().map(rebase_update).collect()
+}
+
 /// Indexes the file of `entry`, unless its content is a blob.
 fn add_edited_file(
     finder: &mut OriginFinder<'_>,
@@ -334,13 +394,25 @@ fn add_versions(
 }
 
 impl ChangeGroup<'_> {
-    /// Returns, by path, the removed lines that a recent edit has inserted there.
+    /// Returns the version of the file at `path` before this scan, if another group of the scan, such
+    /// as git's, has already changed it.
+    fn find_replaced_version(
+        &self,
+        finder: &OriginFinder<'_>,
+        path: &str,
+    ) -> Result<Option<Frontier>> {
+        let version = (finder.index).find_first_version_at(&finder.thread, path, self.time_ms)?;
+        Ok((version.map(|file| file.version)).filter(|version| version != self.base))
+    }
+
+    /// Adds to `pasted_lines`, by path, the removed lines that a recent edit has inserted there.
     fn index_removed_lines(
         &self,
         finder: &mut OriginFinder<'_>,
         updates: &[FileUpdate],
-    ) -> Result<BTreeMap<String, Paste>> {
-        let (mut files, mut pasted_lines) = (Vec::new(), BTreeMap::<_, Paste>::new());
+        pasted_lines: &mut BTreeMap<String, Paste>,
+    ) -> Result<()> {
+        let mut files = Vec::new();
         let new_lines = LazyCell::new(|| {
             let lines = updates
                 .iter()
@@ -399,14 +471,14 @@ impl ChangeGroup<'_> {
         } else {
             LineEvent::Deleted
         };
-        add_versions(finder, self.base, self.time_ms, event, &files)?;
-        Ok(pasted_lines)
+        add_versions(finder, self.base, self.time_ms, event, &files)
     }
 
     fn find_hunks(
         &self,
         finder: &mut OriginFinder<'_>,
         update: &FileUpdate,
+        predecessor: Option<(Frontier, &str)>,
         pasted: Option<&FxHashSet<u64>>,
         changed_texts: &FxHashMap<&str, &str>,
         renames: &Renames,
@@ -459,6 +531,7 @@ impl ChangeGroup<'_> {
         let spans = finder.find_origins(Search {
             path,
             earlier_paths: &earlier_paths,
+            predecessor,
             old,
             new,
             statuses,

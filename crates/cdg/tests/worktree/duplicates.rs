@@ -337,3 +337,40 @@ fn a_command_beside_an_open_file_that_git_wrote_records_gits_change_first() {
         assert_eq!(checkouts.each_ref().map(read_files), expected, "{command}");
     }
 }
+
+#[test]
+fn an_edit_inside_a_pending_function_of_a_copy_keeps_its_position_or_is_a_conflict() {
+    const FUNCTION: &str = "#[test]\nfn second() {\n  setup();\n  call();\n}\n";
+    let (_cluster, origin) = create_origin();
+    // The edit, and whether the result is free of conflicts. An edit after a scan is a delta of its own.
+    let cases = [
+        ("sed -i '/fn second/i #[ignore]' notes.txt", true),
+        ("sed -i '/call/a check();' notes.txt", true),
+        ("sed -i '/test/i // comment' notes.txt", true),
+        ("sed -i 's/setup/prepare/' notes.txt", false),
+        (
+            "touch notes.txt; cdg status; sed -i '/setup/a check();' notes.txt",
+            false,
+        ),
+        (
+            "touch notes.txt; cdg status; sed -i s/setup/prepare/ notes.txt",
+            false,
+        ),
+    ];
+    // Random actor IDs order the two insertions.
+    for (index, (script, is_clean)) in cases.repeat(4).into_iter().enumerate() {
+        let [original, _] = create_pair(&origin, &index.to_string());
+        original.write_file("notes.txt", format!("first\n{FUNCTION}"));
+        original.run_shell(&format!("cp -a . ../copy-{index}; sleep 0.02"));
+        let copy = original.get_sibling(&format!("copy-{index}"));
+        copy.run_steps(&format!("{script}; cdg status"));
+        let expected = copy.read_file("notes.txt");
+        sync_all(&[original.clone(), copy]);
+        let actual = original.read_file("notes.txt");
+        let has_conflict = original.run_json("status")["conflicted_paths"][0] == "notes.txt";
+        assert!(
+            actual == expected || (has_conflict && !is_clean),
+            "{script}: {actual}"
+        );
+    }
+}

@@ -3,7 +3,11 @@
 //! Two concurrent deltas record one edit if they have a source key in common, insert at one position
 //! and have mostly equal lines. Their equal lines count as one line of the merge base: one copy stays,
 //! and a deletion or an edit of either copy applies to it.
+//!
+//! Invariant: deleting duplicates never reorders the lines that one directory wrote. Where it would,
+//! nothing is deleted, so the conflict that the engine has recorded stays.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -71,6 +75,7 @@ pub fn find_duplicates(
             true => Default::default(),
             false => list_deduplicated_lines(document, position)?,
         };
+        let mut selections = Vec::new();
         for lines in &classes.classes {
             let mut is_visible = [false; 2];
             if merged_lines.iter().any(|lines| !lines.is_empty()) {
@@ -81,9 +86,19 @@ pub fn find_duplicates(
                     .map(|lines| lines.contains(text.trim()));
             }
             duplicates.deltas.extend(lines.iter().map(|line| line.0));
-            let ranges =
-                select_deletions(document.get_graph(), file, &fragments, lines, is_visible);
-            duplicates.deletions.extend(ranges);
+            let is_rotated = (lines.iter()).any(|first| {
+                (lines.iter()).any(|second| rotations.contains_key(&[first.0, second.0]))
+            });
+            let graph = document.get_graph();
+            selections.push(select_copies(
+                graph, file, &fragments, lines, is_visible, is_rotated,
+            ));
+        }
+        if keeps_order(document.get_graph(), position, &selections) {
+            let copies = selections
+                .into_iter()
+                .flat_map(|selection| selection.redundant);
+            duplicates.deletions.extend(copies.map(|(_, range)| range));
         }
     }
     duplicates.deletions = join_ranges(duplicates.deletions);
@@ -277,23 +292,21 @@ fn match_lines(texts: [&(DeltaId, String); 2], rotations: &Rotations) -> Vec<[Li
         }],
         false => diff_lines(&left, &right),
     };
-    // The first copy stays, so a line inside the second one would move behind it.
-    let is_first = |side: usize| rotations.contains_key(&[texts[side].0, texts[1 - side].0]);
-    if gaps.iter().any(|Replacement { old, new }| {
-        (is_first(0) && !new.is_empty() && new.end < right.len())
-            || (is_first(1) && !old.is_empty() && old.end < left.len())
-    }) {
+    // Different lines at one position are a conflict, which deleting the lines beside them would clear.
+    let is_replacement = |gap: &Replacement| !gap.old.is_empty() && !gap.new.is_empty();
+    let is_last = |gap: &Replacement| gap.old.end == left.len() && gap.new.end == right.len();
+    if gaps.iter().any(is_replacement) && !gaps.iter().all(is_last) {
         return Vec::new();
     }
+    let is_subsequence =
+        gaps.iter().all(|gap| gap.old.is_empty()) || gaps.iter().all(|gap| gap.new.is_empty());
+    let has_word = |lines: &[&str]| lines.iter().any(|line| line.contains(is_word_character));
+    let is_contained = left == right || (is_subsequence && has_word(&left) && has_word(&right));
     let (mut pairs, mut left_start, mut right_start) = (Vec::new(), 0, 0);
     for gap in gaps.into_iter().chain([end]) {
         let indexes = left_start..gap.old.start;
         // Braces and blank lines alone are equal by coincidence.
-        if left == right
-            || left[indexes.clone()]
-                .iter()
-                .any(|line| line.contains(is_word_character))
-        {
+        if is_contained || has_word(&left[indexes.clone()]) {
             pairs.extend(indexes.zip(right_start..));
         }
         (left_start, right_start) = (gap.old.end, gap.new.end);
@@ -307,16 +320,60 @@ fn match_lines(texts: [&(DeltaId, String); 2], rotations: &Rotations) -> Vec<[Li
         .collect()
 }
 
-/// Lists the ranges of the merged text at which the redundant ones of the copies `lines` are.
+/// What becomes of the copies of one line. Each is a delta with a position in the merged text.
+struct Selection {
+    kept: Option<(DeltaId, u64)>,
+    redundant: Vec<(DeltaId, Range<u64>)>,
+}
+
+/// Returns whether each delta with redundant lines, together with what was written after it at
+/// `position`, keeps its order if the kept copies stand for those lines.
+fn keeps_order(graph: &Graph, position: &[Fragment], selections: &[Selection]) -> bool {
+    let mut targets_by_delta = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for Selection { kept, redundant } in selections {
+        for ((delta, range), (kept_delta, offset)) in redundant.iter().zip(kept.iter().cycle()) {
+            let targets = targets_by_delta.entry([*delta, *kept_delta]).or_default();
+            targets.insert(range.start, *offset);
+        }
+    }
+    let ranges = selections.iter().flat_map(|selection| &selection.redundant);
+    let deletions = join_ranges(ranges.map(|(_, range)| range.clone()).collect());
+    let find_deletion = |offset: u64| {
+        let next = deletions.get(deletions.partition_point(|range| range.end <= offset));
+        next.filter(|range| range.start <= offset)
+    };
+    (targets_by_delta.into_iter()).all(|([delta, kept_delta], mut targets)| {
+        for fragment in position.iter().filter(|fragment| fragment.is_visible()) {
+            if !graph.is_ancestor(delta, fragment.delta)
+                || graph.is_ancestor(kept_delta, fragment.delta)
+            {
+                continue;
+            }
+            let range = fragment.offset..fragment.offset + fragment.get_length();
+            let ends =
+                deletions[deletions.partition_point(|other| other.end <= range.start)..].iter();
+            let ends = ends
+                .map(|other| other.end)
+                .take_while(|end| *end < range.end);
+            let starts = ends.chain([range.start]);
+            let starts = starts.filter(|start| find_deletion(*start).is_none());
+            targets.extend(starts.map(|start| (start, start)));
+        }
+        targets.into_values().is_sorted()
+    })
+}
+
+/// Selects the redundant ones of the copies `lines`.
 /// `is_visible` marks the sides that show the line as another insertion, as after `git stash pop`.
-fn select_deletions(
+fn select_copies(
     graph: &Graph,
     file: &MergedFile,
     fragments: &FragmentsByDelta<'_>,
     lines: &[LineId],
     mut is_visible: [bool; 2],
-) -> Vec<Range<u64>> {
-    let (mut intact_copies, mut is_edited) = (BTreeMap::new(), false);
+    is_rotated: bool,
+) -> Selection {
+    let (mut intact_copies, mut edited_copy) = (BTreeMap::new(), None);
     let mut is_inserted = [false; 2];
     for &(delta, start, end) in lines {
         let parts = &fragments[&delta];
@@ -342,13 +399,20 @@ fn select_deletions(
             && range.end - range.start == end - start
             && !has_later_prefix()
         {
-            intact_copies.insert(range.start, range);
-        } else {
-            is_edited |= parts.iter().any(|part| part.is_visible());
+            // The copy that follows the most text of its delta stays, and then, as in the engine, the
+            // first. No later edit changes that order, so directories cannot delete each other's choice.
+            let rank = (Reverse(if is_rotated { 0 } else { start }), range.start);
+            intact_copies.insert(rank, (delta, range));
+        } else if parts.iter().any(|part| part.is_visible()) {
+            edited_copy = Some((delta, range.start));
         }
     }
-    // As in the engine, the first copy in the text stays.
-    let kept_count =
-        usize::from(!is_edited && (0..2).all(|side| is_visible[side] || !is_inserted[side]));
-    intact_copies.into_values().skip(kept_count).collect()
+    let (mut copies, mut kept) = (intact_copies.into_values(), edited_copy);
+    if kept.is_none() && (0..2).all(|side| is_visible[side] || !is_inserted[side]) {
+        kept = copies.next().map(|(delta, range)| (delta, range.start));
+    }
+    Selection {
+        kept,
+        redundant: copies.collect(),
+    }
 }

@@ -1,6 +1,6 @@
 //! Opens, supersedes and ends the held branches of one directory, and announces that directory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_client::Transaction;
 use cdg_delta::Role;
@@ -9,6 +9,7 @@ use cdg_graph::Frontier;
 
 use super::candidates::list_candidates;
 use super::causes::read_cause;
+use super::continuation::continue_creation;
 use super::gate::{PlannedHold, Reason, ScanFacts};
 use super::paths::{ChangedPaths, remove_collision_suffix};
 use crate::clock::get_time_ms;
@@ -120,10 +121,12 @@ impl Recorder<'_> {
         let has_collisions = new_holds.len() == 1
             || (self.replica.get_document().list_files(group.base)?.iter())
                 .any(|entry| find_claimed_path(entry).is_some());
+        let earlier = BTreeMap::from_iter(earlier.iter().map(|hold| (&hold.paths, hold)));
         let holds = new_holds.into_iter();
-        let tips = Result::from_iter(
-            holds.map(|hold| self.open_hold(group, hold, is_shown, has_collisions)),
-        )?;
+        let tips = Result::from_iter(holds.map(|hold| {
+            let earlier = earlier.get(&list_paths(&hold.updates)).copied();
+            self.open_hold(group, hold, earlier, is_shown, has_collisions)
+        }))?;
         self.update_state(|_| {})?;
         Ok(tips)
     }
@@ -170,7 +173,7 @@ impl Recorder<'_> {
         Ok(())
     }
 
-    /// Without `has_collisions`, no file of the base has the suffix of a path collision.
+    /// `earlier` is the superseded hold of the same paths. Without `has_collisions`, no file of the base has the suffix of a path collision.
     fn open_hold(
         &mut self,
         group: &ChangeGroup<'_>,
@@ -178,10 +181,21 @@ impl Recorder<'_> {
             reason,
             mut updates,
         }: PlannedHold,
+        earlier: Option<&ShownHold>,
         is_shown: bool,
         has_collisions: bool,
     ) -> Result<Frontier> {
-        let paths = list_paths(&updates);
+        let (paths, mut base) = (list_paths(&updates), group.base.clone());
+        if let Some(earlier) = earlier
+            && let Some(continuation) =
+                continue_creation(self.replica.get_document(), &base, earlier, &updates)?
+        {
+            (base, updates) = continuation;
+        }
+        let group = &ChangeGroup {
+            base: &base,
+            ..*group
+        };
         self.assign_origins(group, &mut updates, &[], |_| false)?;
         let suffixed_paths = match has_collisions {
             true => list_suffixed_paths(self.replica.get_document(), group.base, &updates)?,
@@ -308,7 +322,7 @@ impl Recorder<'_> {
                 .split_candidates(&base, candidates, Some(&facts))?
                 .holds
             {
-                self.open_hold(&group, planned, true, true)?;
+                self.open_hold(&group, planned, None, true, true)?;
             }
             self.end_holds(&[hold], &format!("Moved to branch {branch}."))?;
             self.update_state(|_| {})?;

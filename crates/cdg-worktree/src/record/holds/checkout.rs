@@ -154,11 +154,24 @@ impl Recorder<'_> {
     fn has_gained_changes(&mut self, hold: &ShownHold, target: &Frontier) -> Result<bool> {
         let document = self.replica.get_document();
         let base = document.intersect_versions(&hold.tip, target)?;
-        for path in &hold.paths {
-            let [base, held, target] =
-                [&base, &hold.tip, target].map(|version| read_content(document, version, path));
-            if !has_gained_lines([&base?, &held?, &target?]) {
-                return Ok(false);
+        for diff in document.list_changed_files(&base, &hold.tip)? {
+            // Each pair is a path in `base` and the hold, and the path of that file in `target`.
+            let paths = match (diff.old, diff.new) {
+                (Some(old), Some(new)) if old.path == new.path => {
+                    let entry = document.find_entry(target, old.file)?;
+                    vec![(old.path, entry.map(|entry| entry.path))]
+                }
+                (old, new) => Vec::from_iter(
+                    (old.into_iter().chain(new)).map(|file| (file.path.clone(), Some(file.path))),
+                ),
+            };
+            for (path, target_path) in paths {
+                let [old, held] =
+                    [&base, &hold.tip].map(|version| read_content(document, version, &path));
+                let gained = target_path.map(|path| read_content(document, target, &path));
+                if !has_gained_lines([&old?, &held?, &gained.transpose()?.flatten()]) {
+                    return Ok(false);
+                }
             }
         }
         Ok(!hold.paths.is_empty())

@@ -7,12 +7,14 @@
 //! | `reformatting` | exempts the received changes that a formatter has seen |
 //! | `causes` | keeps the cause of each hunk in both parts |
 //! | `branches` | opens, supersedes and ends held branches |
+//! | `continuation` | keeps the ID of a held file when its hold is superseded |
 //! | `checkout` | selects the holds that a checkout shows |
 
 mod branches;
 mod candidates;
 mod causes;
 mod checkout;
+mod continuation;
 mod gate;
 mod paths;
 mod reformatting;

@@ -7,7 +7,7 @@ use rand::prelude::*;
 use serde_json::json;
 
 use super::Workflow;
-use super::ledger::{SECRET, format_prompt, read_files};
+use super::ledger::{SECRET, count_lines, format_prompt, read_files};
 use crate::fixture::{Agent, Checkout};
 
 /// `SECRET` stands for the secret.
@@ -173,9 +173,10 @@ impl Workflow {
         };
         let (path, mut text, mut description) =
             (path.clone(), text.clone(), "stale save".to_owned());
-        if self.random.random_ratio(3, 4) {
-            let line = self.ledger.create_line("person", Some(index));
-            text = self.insert_at_random(&text, &line);
+        let new_line = (self.random.random_ratio(3, 4))
+            .then(|| self.ledger.create_line("person", Some(index)));
+        if let Some(line) = &new_line {
+            text = self.insert_at_random(&text, line);
             description += &format!(" with {line}");
         }
         self.buffers.insert((index, path.clone()), text.clone());
@@ -189,14 +190,24 @@ impl Workflow {
         for line in removed {
             let record = self.ledger.get_record(&line);
             let is_committed = line.starts_with("base") || line.starts_with("upstream");
-            record.is_removable |= record.author == Some(index) || is_committed;
+            let is_unmoved = record.movers.iter().all(|&mover| mover == index);
+            record.is_removable |= (record.author == Some(index) || is_committed) && is_unmoved;
         }
         let is_new_file = self.expectations[index].vacated_paths.contains(&path);
+        let files = read_files(&self.checkouts[index]);
+        let counts = count_lines(&files);
         for line in added {
             let record = self.ledger.get_record(&line);
             record.is_restorable |= own_removals.contains(&line);
             record.copy_count += usize::from(is_new_file);
+            if !is_new_file && Some(&line) != new_line.as_ref() {
+                record.rewrite_count += 1;
+                (self.expectations[index].rewritten_lines).insert(line.clone());
+            }
+            let is_own_copy = is_new_file || own_removals.contains(&line);
+            record.unlinked_count += usize::from(is_own_copy && counts.get(&line) > Some(&1));
         }
+        (self.ledger).accept_refilled_paths(&files, &mut self.expectations[index]);
     }
 
     fn cut_line(&mut self, index: usize) -> Option<String> {
@@ -252,7 +263,7 @@ impl Workflow {
 
     /// Half of the renames put a new file at the old path.
     pub(super) fn rename_file(&mut self, index: usize) {
-        let Some((path, _)) = self.choose_file(index) else {
+        let Some((path, text)) = self.choose_file(index) else {
             return;
         };
         let new_path = format!("moved-{}.txt", self.log.len());
@@ -262,7 +273,10 @@ impl Workflow {
         if self.random.random() {
             self.create_file_at(index, &path);
         }
-        self.expectations[index].vacated_paths.insert(path);
+        let expectation = &mut self.expectations[index];
+        let lines = expectation.renamed_lines.entry(path.clone()).or_default();
+        lines.extend(text.lines().map(str::to_owned));
+        expectation.vacated_paths.insert(path);
     }
 
     /// An agent's `Edit` call replaces a line, whoever wrote it.

@@ -9,6 +9,7 @@ use crate::fixture::{BINARY, Checkout};
 
 /// Checks that the thread holds the files on disk, and that each line leads to its own prompt.
 pub fn check_history(ledger: &mut Ledger, checkout: &Checkout) {
+    let mut unlinked_counts = BTreeMap::<String, usize>::new();
     for (path, text) in read_files(checkout) {
         let blame = checkout.get_blame(&path);
         let list_items = |key: &str| blame[key].as_array().unwrap().iter();
@@ -29,10 +30,16 @@ pub fn check_history(ledger: &mut Ledger, checkout: &Checkout) {
             let cause = find_message(&entry["message"]).unwrap();
             let prompt = find_message(&cause["parent"]).and_then(|prompt| prompt["text"].as_str());
             if line.starts_with("agent") {
-                assert!(
-                    prompt == Some(&format_prompt(line)),
-                    "not linked to its prompt: {line}: {cause}"
-                );
+                if prompt != Some(&format_prompt(line)) {
+                    let count = unlinked_counts.entry(line.to_owned()).or_default();
+                    *count += 1;
+                    assert!(
+                        cause["role"] == "system"
+                            && *count <= ledger.get_record(line).unlinked_count,
+                        "not linked to its prompt: {line} in {path}: {}",
+                        cause["text"]
+                    );
+                }
             } else if cause["role"] == "tool" {
                 assert!(
                     ledger.get_record(line).has_ambiguous_cause && entry["certainty"] == "inferred",

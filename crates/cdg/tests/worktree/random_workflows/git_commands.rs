@@ -91,6 +91,9 @@ impl Workflow {
             self.log_step(index, command);
             run_script(command);
         }
+        if command.contains("stash -u") {
+            (self.ledger).accept_stashed_renames(&mut self.expectations[index]);
+        }
         while !checkout.run_git("ls-files --unmerged").is_empty() {
             self.accept_git_changes(index, &old_files);
             if self.random.random() {
@@ -129,14 +132,22 @@ impl Workflow {
                 .iter()
                 .filter(|(path, _)| !other_side.contains_key(*path));
             let lines = texts.flat_map(|(_, text)| text.lines().map(str::to_owned));
-            expectation.returning_lines.extend(lines);
+            expectation.revivable_lines.extend(lines);
         }
         let [removed_lines, added_lines] = expectation.accept_files(old_files, &files);
         self.log_line_changes(index, &removed_lines, &added_lines);
         // If git restores the old path of a renamed file, the new file is a copy.
         let counts = count_lines(&files);
-        for line in added_lines.iter().filter(|line| counts[*line] > 1) {
-            self.ledger.get_record(line).copy_count += 1;
+        for line in &added_lines {
+            let record = self.ledger.get_record(line);
+            match counts[line] {
+                1 => record.rewrite_count += 1,
+                _ => record.copy_count += 1,
+            }
         }
+        for line in &removed_lines {
+            self.ledger.get_record(line).is_discarded = true;
+        }
+        (self.ledger).accept_refilled_paths(&files, &mut self.expectations[index]);
     }
 }

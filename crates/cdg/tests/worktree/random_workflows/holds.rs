@@ -60,9 +60,19 @@ impl Workflow {
             let record = self.ledger.get_record(&change[1..]);
             // The original of a copy records such a change too, whatever the copy decides.
             record.is_restorable |= hold["reason"].as_str().unwrap().contains("predates a copy");
-            match change.starts_with('+') == should_accept {
-                true => record.copy_count += 1,
-                false => record.is_removable = true,
+            match (change.starts_with('+'), should_accept) {
+                (true, true) => {
+                    record.is_restorable = true;
+                    record.copy_count += std::mem::take(&mut record.rewrite_count);
+                }
+                (false, false) => {
+                    record.copy_count += std::mem::take(&mut record.rewrite_count);
+                    for expectation in &mut self.expectations {
+                        let line = expectation.removed_lines.get(&change[1..]);
+                        expectation.returning_lines.extend(line.cloned());
+                    }
+                }
+                (true, false) | (false, true) => record.is_removable = true,
             }
         }
     }

@@ -9,7 +9,9 @@
 //! | add a line | a person or an agent wrote it, and this disk never had it |
 //! | remove a line | an edit deleted or moved it, or its own directory withdrew it by a stale save |
 //! | restore a line | its deleter restored it, an edit moved or copied it, or a conflict revives its file |
-//! | do any of these | `cdg resolve` accepted or dropped a hold that listed the line |
+//! | restore a line once | a power loss or a dropped hold had removed it from this disk |
+//! | add or remove a line | `cdg resolve` accepted a hold that did so, or dropped one that added it |
+//! | show a line once more | an action wrote it once more |
 //!
 //! So a git command, a power loss, or a stale save of another directory's change is never a reason.
 
@@ -36,8 +38,15 @@ pub struct LineRecord {
     pub is_restorable: bool,
     /// Whether an edit has removed its file.
     pub has_removed_file: bool,
+    /// Whether git has removed it from a disk.
+    pub is_discarded: bool,
     /// How many further copies moves, copies and accepted holds may have created.
     pub copy_count: usize,
+    /// How often a stale save or git has written it again, apart from `copy_count`. Only the end of a
+    /// hold may turn that into a copy.
+    pub rewrite_count: usize,
+    /// How often a person has written it beside the copy that the same directory had moved. A copy is new text.
+    pub unlinked_count: usize,
     /// Whether a person or git wrote it during a shell call, which may be its inferred cause.
     pub has_ambiguous_cause: bool,
 }
@@ -56,8 +65,14 @@ pub struct Expectation {
     pub removed_lines: BTreeSet<String>,
     /// The paths from which an action in this checkout has removed a file.
     pub vacated_paths: BTreeSet<String>,
-    /// The lines that cdg may write again, because their removal here was no edit.
+    /// The lines that cdg may write again once, because their removal here is not shared.
     pub returning_lines: BTreeSet<String>,
+    /// The lines of the files that git has removed or created here. A concurrent edit revives such a file.
+    pub revivable_lines: BTreeSet<String>,
+    /// The lines that a stale save has written again here. Its hold shows them beside any other copy.
+    pub rewritten_lines: BTreeSet<String>,
+    /// The lines of each file that was renamed since the last sync, by its old path.
+    pub renamed_lines: BTreeMap<String, BTreeSet<String>>,
 }
 
 /// Repeats until two reads agree, because a watcher may be writing.
@@ -183,8 +198,10 @@ impl Ledger {
         }
         for (line, &count) in &actual {
             let (record, known_count) = (self.get_record(line), expectation.counts.get(line));
-            let is_returning = expectation.returning_lines.contains(line);
-            let max_count = 1 + record.copy_count + usize::from(is_returning);
+            let is_revivable = expectation.revivable_lines.contains(line);
+            let is_returning = expectation.returning_lines.remove(line) || is_revivable;
+            let is_rewritten = expectation.rewritten_lines.contains(line);
+            let max_count = 1 + record.copy_count + usize::from(is_revivable || is_rewritten);
             assert!(
                 count <= max_count.max(known_count.copied().unwrap_or(0)),
                 "doubled: {line}"
@@ -213,5 +230,52 @@ impl Ledger {
             *count = 0;
         }
         expectation.counts.extend(actual);
+        expectation.renamed_lines.clear();
+    }
+
+    /// If `files` have related text at the old path of a renamed file, no scan may have seen that path empty.
+    /// The evidence is then that of an editor's backup, so all lines of the renamed file are copies.
+    pub fn accept_refilled_paths(&mut self, files: &Files, expectation: &mut Expectation) {
+        let is_refilled = |path: &String, lines: &mut BTreeSet<String>| {
+            (files.get(path)).is_some_and(|text| text.lines().any(|line| lines.contains(line)))
+        };
+        for (_, lines) in expectation.renamed_lines.extract_if(.., is_refilled) {
+            for line in lines {
+                let record = self.get_record(&line);
+                record.copy_count = record.copy_count.max(1);
+            }
+        }
+    }
+
+    /// Git has removed and written again both paths of each unscanned rename. Only the tracked one is labelled,
+    /// so the other is a copy.
+    pub fn accept_stashed_renames(&mut self, expectation: &mut Expectation) {
+        for line in std::mem::take(&mut expectation.renamed_lines)
+            .into_values()
+            .flatten()
+        {
+            let record = self.get_record(&line);
+            record.copy_count = record.copy_count.max(1);
+        }
+    }
+
+    /// Checks that a disk has each line that several checkouts moved. [`Self::check_files`] cannot, because
+    /// each of them may receive only the first half of another's move.
+    pub fn check_moved_lines(&self, checkouts: &[Checkout]) {
+        let counts = Vec::from_iter(
+            checkouts
+                .iter()
+                .map(read_files)
+                .map(|files| count_lines(&files)),
+        );
+        for (line, record) in &self.lines {
+            assert!(
+                record.movers.len() < 2
+                    || record.is_removable
+                    || record.is_discarded
+                    || counts.iter().any(|counts| counts.contains_key(line)),
+                "lost by concurrent moves: {line}"
+            );
+        }
     }
 }

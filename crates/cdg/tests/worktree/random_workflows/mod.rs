@@ -174,6 +174,7 @@ impl Workflow {
         self.resolve_all_holds();
         self.log_step(0, "convergence check");
         final_checks::check_convergence(&self.checkouts);
+        self.ledger.check_moved_lines(&self.checkouts);
         for index in 0..self.checkouts.len() {
             self.log_step(index, "final check");
             final_checks::check_history(&mut self.ledger, &self.checkouts[index]);

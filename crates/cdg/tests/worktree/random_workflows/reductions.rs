@@ -5,6 +5,7 @@ use cdg_testkit::Cluster;
 use super::history::History;
 use super::{can_restart, run_history};
 use crate::fixture::{BINARY, Checkout};
+use crate::holds::resolve_holds;
 use crate::owners::{create_origin, create_pair, sync_all};
 
 const PROMPT: &str = "Add the discount";
@@ -22,9 +23,9 @@ fn insert_agent_line(checkout: &Checkout) {
 }
 
 #[track_caller]
-fn assert_agent_line(checkout: &Checkout) {
+fn assert_agent_line(checkout: &Checkout, path: &str) {
     assert_eq!(
-        checkout.list_causes("tax.py:1:1"),
+        checkout.list_causes(&format!("{path}:1:1")),
         ["tool: Edit", &format!("user: {PROMPT}")]
     );
 }
@@ -41,7 +42,7 @@ fn a_staged_file_that_git_restores_after_a_remote_rename_keeps_its_prompts() {
         sync_all(&checkouts);
         checkouts[index].run_git("checkout .");
         sync_all(&checkouts);
-        assert_agent_line(&checkouts[index]);
+        assert_agent_line(&checkouts[index], "tax.py");
     }
 }
 
@@ -57,7 +58,7 @@ fn a_remote_edit_that_git_carries_to_another_branch_keeps_its_prompt() {
     insert_agent_line(owner);
     sync_all(&checkouts);
     guest.run_steps("grep -q DISCOUNT tax.py; git switch -q side");
-    assert_agent_line(guest);
+    assert_agent_line(guest, "tax.py");
 }
 
 #[test]
@@ -73,49 +74,101 @@ fn a_line_that_moves_back_to_its_committed_path_is_no_partial_restore() {
     assert!(guest.read_file("tax.py").ends_with("/ 100\n"));
 }
 
-/// Returns `None` on a machine without user namespaces, where a seed has other steps.
-fn run_pinned_seed(seed: u64) -> Option<Result<(), String>> {
+#[test]
+fn a_renamed_file_keeps_its_prompts_if_related_text_takes_its_old_path() {
+    let (_cluster, origin) = create_origin();
+    let scripts = [
+        "git checkout -q .",
+        "git checkout-index -af",
+        "cp moved.py tax.py",
+        "cp moved.py tax.py; echo later >> tax.py",
+    ];
+    for (index, script) in scripts.iter().enumerate() {
+        let checkouts = create_pair(&origin, &index.to_string());
+        insert_agent_line(&checkouts[0]);
+        sync_all(&checkouts);
+        checkouts[0].run_shell(&format!("mv tax.py moved.py; {script}"));
+        assert_agent_line(&checkouts[0], "moved.py");
+    }
+}
+
+#[test]
+fn a_moved_line_keeps_its_prompt_if_its_held_deletion_follows_a_published_edit() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "move");
+    let [owner, guest] = &checkouts;
+    insert_agent_line(owner);
+    owner.run_shell("(seq 5; cat tax.py) > ../text; cp ../text tax.py");
+    sync_all(&checkouts);
+    guest.run_shell("grep DISCOUNT tax.py > moved.py; sed -i -e /DISCOUNT/d -e '1i zero' tax.py");
+    assert_eq!(guest.list_held_paths(), ["tax.py"]);
+    assert_agent_line(guest, "moved.py");
+}
+
+#[test]
+fn a_line_that_a_stale_save_brings_back_keeps_its_prompt() {
+    let (_cluster, origin) = create_origin();
+    let scripts = [
+        "sed -i /DISCOUNT/d tax.py",
+        "mv tax.py moved.py",
+        "mv tax.py moved.py; echo 'import moved' > tax.py",
+    ];
+    for (index, script) in scripts.iter().enumerate() {
+        let checkouts = create_pair(&origin, &index.to_string());
+        let [owner, guest] = &checkouts;
+        insert_agent_line(owner);
+        sync_all(&checkouts);
+        let buffer = guest.read_file("tax.py");
+        owner.run_steps(&format!("{script}; cdg resolve ."));
+        sync_all(&checkouts);
+        guest.write_file("tax.py", buffer);
+        resolve_holds(guest, true);
+        sync_all(&checkouts);
+        assert_agent_line(owner, "tax.py");
+    }
+}
+
+#[test]
+fn the_hold_of_a_copy_follows_a_remote_rename() {
+    let (_cluster, origin) = create_origin();
+    let [owner, guest] = create_pair(&origin, "rename");
+    guest.run_shell("sed -i /RATE.=/d tax.py; cp -a . ../copy");
+    let (copy, expected) = (guest.get_sibling("copy"), guest.read_file("tax.py"));
+    owner.run_steps("mv tax.py moved.py; echo 'import moved' > tax.py; cdg sync");
+    copy.run_steps("cdg sync; echo later >> moved.py; cdg sync");
+    let actual = copy.read_file("moved.py");
+    assert_eq!(actual, expected + "later\n");
+}
+
+#[test]
+fn an_edit_of_a_held_file_continues_it_although_a_teammate_has_accepted_it() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "accept");
+    let [owner, guest] = &checkouts;
+    owner.rename_file("tax.py", "moved.py");
+    sync_all(&checkouts);
+    guest.run_steps("cp moved.py tax.py; cdg sync");
+    owner.run_steps("cdg sync; cdg resolve tax.py; cdg sync");
+    guest.run_steps("echo later >> tax.py; cdg status");
+    let expected = guest.describe_files();
+    sync_all(&checkouts);
+    assert_eq!(guest.describe_files(), expected);
+    resolve_holds(guest, true);
+    sync_all(&checkouts);
+    assert_eq!(owner.describe_files(), expected);
+}
+
+#[test]
+fn seeds_that_found_bugs_pass() {
+    // Without user namespaces a seed has other steps.
+    if !can_restart() {
+        return;
+    }
     let cluster = Cluster::start(BINARY, 1).unwrap();
-    let history = History { seed, steps: None };
-    can_restart().then(|| {
-        run_history(&cluster.get_endpoint(), &history, true).map_err(|failure| failure.to_string())
-    })
-}
-
-/// The expected failure of an open bug, whose file in `journal/bugs` is `bug`.
-#[track_caller]
-fn expect_failure(bug: &str, seed: u64, expected_reason: &str) {
-    if let Some(result) = run_pinned_seed(seed) {
-        let Err(steps) = result else {
-            panic!("seed {seed} passes; is {bug} fixed?");
-        };
-        assert!(steps.starts_with(expected_reason), "{steps}");
+    for seed in [18, 2021, 2024, 2032, 2172, 2196] {
+        let history = History { seed, steps: None };
+        if let Err(failure) = run_history(&cluster.get_endpoint(), &history, true) {
+            panic!("{failure}");
+        }
     }
-}
-
-#[test]
-fn a_copy_does_not_publish_a_truncation_that_its_original_holds() {
-    if let Some(Err(steps)) = run_pinned_seed(2021) {
-        panic!("{steps}");
-    }
-}
-
-#[test]
-fn a_moved_line_whose_deletion_is_held_keeps_its_prompt() {
-    expect_failure("held_move_loses_prompt", 18, "not linked to its prompt");
-}
-
-#[test]
-fn a_deleted_line_stays_deleted_beside_a_copied_checkout() {
-    expect_failure("workflow_resurrects_line", 2172, "resurrected: ");
-}
-
-#[test]
-fn a_line_is_not_doubled() {
-    expect_failure("workflow_doubles_line", 2032, "doubled: ");
-}
-
-#[test]
-fn an_agents_line_keeps_its_prompt() {
-    expect_failure("workflow_loses_prompt", 2024, "not linked to its prompt");
 }
