@@ -17,13 +17,17 @@ transaction of the capture or origin database. Other commands then failed after 
 
 ## Design
 
-One thread of the waiting process reads `/proc/locks`. When two checks, 400 ms apart, find a cdg process in the same stop with a lock of this
+One thread of the waiting process lists the locks of stopped processes. When two checks, 400 ms apart, find a cdg process in the same stop with a lock of this
 repository, the thread gives it slices of 20 ms until it has none. Its stopped children run too, because Ctrl-Z also stops the git that it waits for.
 
 A thread does this instead of the code that waits, for two reasons. SQLite retries some locks of its log internally, without its busy
 handler. And the holder of the awaited lock may be running, but itself wait for a stopped process.
 
-Hooks resume nobody: they save their event and return. A watcher reads `/proc/locks` only while it waits, since that read takes a lock of the whole kernel.
+Hooks resume nobody: they save their event and return. A watcher checks only while it waits.
+
+The first version read `/proc/locks`, which takes the kernel's semaphore of all file locks for writing. On a busy machine many commands
+ran for over 400 ms, so each read it and slowed the others further: with a third of the CPU idle, 75 threads waited for that semaphore.
+A check now reads the state of each process, and the `fdinfo` files of the stopped ones and their ancestors.
 
 ## Cost and limits
 

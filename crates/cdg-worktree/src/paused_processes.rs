@@ -6,7 +6,7 @@
 //!
 //! This needs Linux's `/proc`. A holder that is another program, or another user's, is never signalled.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
@@ -23,6 +23,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 const TIME_SLICE: Duration = Duration::from_millis(20);
 /// Readers and writers of a SQLite log lock bytes before this one. Every connection locks this one.
 const SQLITE_CONNECTION_BYTE: u64 = 128;
+/// In `/proc/PID/status`.
+const STOPPED_STATE: &str = "\nState:\tT";
 
 /// Whether a thread has waited for a lock since the last check.
 static HAS_WAITED: AtomicBool = AtomicBool::new(false);
@@ -32,7 +34,7 @@ static HAS_WAITED: AtomicBool = AtomicBool::new(false);
 pub enum PauseChecks {
     /// For a command. SQLite retries some locks without calling its busy handler.
     Always,
-    /// For a process that keeps running, because reading `/proc/locks` delays every lock of the system.
+    /// For a process that keeps running, because each check reads the state of every process.
     WhileWaiting,
 }
 
@@ -44,7 +46,7 @@ pub struct Pause {
     context_switch_count: u64,
 }
 
-/// A line of `/proc/locks`.
+/// A `lock:` line of `/proc/PID/fdinfo/FD`.
 struct Lock {
     process_id: u32,
     is_flock: bool,
@@ -59,9 +61,32 @@ struct OpenFile {
     inode: u64,
 }
 
+/// Lists the stopped processes and their ancestors.
+fn list_delayed_processes() -> BTreeSet<u32> {
+    let mut parent_ids = HashMap::<u32, u32>::new();
+    let read_process = |directory: PathBuf| {
+        let process_id: u32 = directory.file_name()?.to_str()?.parse().ok()?;
+        // Unlike `stat`, `status` escapes the process's name.
+        let status = fs::read_to_string(directory.join("status")).ok()?;
+        let (_, rest) = status.split_once("\nPPid:")?;
+        parent_ids.insert(process_id, rest.split_whitespace().next()?.parse().ok()?);
+        status.contains(STOPPED_STATE).then_some(process_id)
+    };
+    let mut pending_ids = Vec::from_iter(list_entries("/proc".to_owned()).filter_map(read_process));
+    let mut process_ids = BTreeSet::new();
+    while let Some(process_id) = pending_ids.pop() {
+        if process_ids.insert(process_id) {
+            pending_ids.extend(parent_ids.get(&process_id));
+        }
+    }
+    process_ids
+}
+
+/// Lists the locks of [`list_delayed_processes`]. Reading `/proc/locks` instead would stall every lock
+/// operation of the system, and so make more commands slow enough to read it.
 fn list_locks() -> Vec<Lock> {
     let parse_line = |line: &str| {
-        // The line of a process that waits has one more field.
+        let line = line.strip_prefix("lock:")?;
         let [_, kind, _, access, process_id, location, start_offset, _] =
             Vec::from_iter(line.split_whitespace())[..]
         else {
@@ -75,7 +100,9 @@ fn list_locks() -> Vec<Lock> {
             start_offset: start_offset.parse().ok()?,
         })
     };
-    let text = fs::read_to_string("/proc/locks").unwrap_or_default();
+    let files = (list_delayed_processes().into_iter())
+        .flat_map(|process_id| list_entries(format!("/proc/{process_id}/fdinfo")));
+    let text = String::from_iter(files.filter_map(|path| fs::read_to_string(path).ok()));
     text.lines().filter_map(parse_line).collect()
 }
 
@@ -100,7 +127,7 @@ fn list_open_files(process_id: u32) -> Vec<OpenFile> {
 fn read_pause(process_id: u32) -> Option<Pause> {
     let status = fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
     let (_, count) = status.split_once("\nvoluntary_ctxt_switches:")?;
-    status.contains("\nState:\tT").then_some(Pause {
+    status.contains(STOPPED_STATE).then_some(Pause {
         process_id,
         context_switch_count: count.split_whitespace().next()?.parse().ok()?,
     })
@@ -143,7 +170,7 @@ pub fn find_paused_holder(file: Option<&fs::Metadata>) -> Option<Pause> {
     list_locks().into_iter().find_map(|lock| {
         let is_awaited = lock.is_exclusive && lock.is_flock == file.is_some();
         let identity = (identities.iter()).find(|(_, inode)| is_awaited && *inode == lock.inode)?;
-        // The device in `/proc/locks` is not that of `stat` on every file system.
+        // The device of a lock is not that of `stat` on every file system.
         read_pause(lock.process_id).filter(|_| {
             (list_open_files(lock.process_id).iter())
                 .any(|file| (file.device, file.inode) == *identity)
