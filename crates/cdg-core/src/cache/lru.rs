@@ -1,29 +1,27 @@
 //! A map that evicts its least recently used entries by size.
 
-use std::collections::BTreeMap;
 use std::hash::Hash;
 
-use rustc_hash::FxHashMap;
+use lru::LruCache;
+use rustc_hash::FxBuildHasher;
+
+/// Two list pointers, and the two pointers of a slot in a table that can be half empty.
+const ENTRY_OVERHEAD_BYTES: usize = 6 * size_of::<usize>();
 
 struct Entry<V> {
     value: V,
     byte_count: usize,
-    last_use: u64,
 }
 
 pub(crate) struct LruMap<K, V> {
-    entries: FxHashMap<K, Entry<V>>,
-    keys_by_use: BTreeMap<u64, K>,
-    use_count: u64,
+    entries: LruCache<K, Entry<V>, FxBuildHasher>,
     byte_count: usize,
 }
 
-impl<K, V> Default for LruMap<K, V> {
+impl<K: Hash + Eq, V> Default for LruMap<K, V> {
     fn default() -> Self {
         Self {
-            entries: FxHashMap::default(),
-            keys_by_use: BTreeMap::new(),
-            use_count: 0,
+            entries: LruCache::unbounded_with_hasher(FxBuildHasher),
             byte_count: 0,
         }
     }
@@ -32,20 +30,11 @@ impl<K, V> Default for LruMap<K, V> {
 impl<K: Hash + Eq + Copy, V> LruMap<K, V> {
     /// Inserts `value`, whose heap size is `heap_bytes`, as the most recently used entry.
     pub fn insert(&mut self, key: K, value: V, heap_bytes: usize) {
-        self.remove(key);
-        // Both maps can be half empty.
-        let byte_count = heap_bytes + 2 * (size_of::<(K, Entry<V>)>() + size_of::<(u64, K)>());
-        self.use_count += 1;
+        let byte_count = heap_bytes + size_of::<(K, Entry<V>)>() + ENTRY_OVERHEAD_BYTES;
         self.byte_count += byte_count;
-        self.keys_by_use.insert(self.use_count, key);
-        self.entries.insert(
-            key,
-            Entry {
-                value,
-                byte_count,
-                last_use: self.use_count,
-            },
-        );
+        if let Some(replaced) = self.entries.put(key, Entry { value, byte_count }) {
+            self.byte_count -= replaced.byte_count;
+        }
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -53,26 +42,18 @@ impl<K: Hash + Eq + Copy, V> LruMap<K, V> {
     }
 
     pub fn remove(&mut self, key: K) -> Option<V> {
-        let entry = self.entries.remove(&key)?;
-        self.keys_by_use.remove(&entry.last_use);
+        let entry = self.entries.pop(&key)?;
         self.byte_count -= entry.byte_count;
         Some(entry.value)
     }
 
     /// Returns the value of `key`, and marks it as used.
     pub fn get(&mut self, key: K) -> Option<&V> {
-        let entry = self.entries.get_mut(&key)?;
-        if entry.last_use != self.use_count {
-            self.use_count += 1;
-            self.keys_by_use.remove(&entry.last_use);
-            self.keys_by_use.insert(self.use_count, key);
-            entry.last_use = self.use_count;
-        }
-        Some(&entry.value)
+        self.entries.get(&key).map(|entry| &entry.value)
     }
 
     pub fn values(&self) -> impl Iterator<Item = &V> {
-        self.entries.values().map(|entry| &entry.value)
+        self.entries.iter().map(|(_, entry)| &entry.value)
     }
 
     /// Removes and returns entries until only one is left, or all fit in `max_bytes`.
@@ -80,9 +61,10 @@ impl<K: Hash + Eq + Copy, V> LruMap<K, V> {
         let mut evicted = Vec::new();
         while self.entries.len() > 1
             && self.byte_count > max_bytes
-            && let Some((_, &key)) = self.keys_by_use.first_key_value()
+            && let Some((_, entry)) = self.entries.pop_lru()
         {
-            evicted.extend(self.remove(key));
+            self.byte_count -= entry.byte_count;
+            evicted.push(entry.value);
         }
         evicted
     }

@@ -1,47 +1,30 @@
-//! A token bucket whose capacity is one second of its rate.
+//! Limits the frames of one connection. Its burst is one second of its rate.
 
 use std::num::NonZeroU32;
-use std::time::{Duration, Instant};
 
-pub(super) struct RateLimiter {
-    rate_per_second: f64,
-    available_count: f64,
-    update_time: Instant,
-}
+use governor::clock::Clock;
+use governor::{DefaultDirectRateLimiter, Quota};
+
+pub(super) struct RateLimiter(DefaultDirectRateLimiter);
 
 impl RateLimiter {
-    pub fn new(rate_per_second: NonZeroU32, now: Instant) -> Self {
-        let rate_per_second = f64::from(rate_per_second.get());
-        Self {
+    pub fn new(rate_per_second: NonZeroU32) -> Self {
+        Self(governor::RateLimiter::direct(Quota::per_second(
             rate_per_second,
-            available_count: rate_per_second,
-            update_time: now,
-        }
+        )))
     }
 
-    /// Counts `count` events, and returns the delay after which they are within the rate.
-    pub fn consume_tokens(&mut self, count: usize, now: Instant) -> Duration {
-        let refill_count = (now - self.update_time).as_secs_f64() * self.rate_per_second;
-        self.available_count = (self.available_count + refill_count).min(self.rate_per_second);
-        self.update_time = now;
-        self.available_count -= count as f64;
-        Duration::from_secs_f64(self.available_count.min(0.0).abs() / self.rate_per_second)
+    /// Counts `frame_count` frames if all are within the rate, and returns whether they are.
+    pub fn try_admit_frames(&self, frame_count: usize) -> bool {
+        NonZeroU32::new(frame_count as u32).is_none_or(|count| self.0.check_n(count) == Ok(Ok(())))
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn bucket_refills_at_the_rate_up_to_its_capacity() {
-        let start = Instant::now();
-        let mut limiter = RateLimiter::new(NonZeroU32::new(100).unwrap(), start);
-        for (count, time_ms, expected_delay_ms) in
-            [(100, 0, 0), (25, 0, 250), (25, 500, 0), (150, 60_000, 500)]
-        {
-            let delay = limiter.consume_tokens(count, start + Duration::from_millis(time_ms));
-            assert_eq!(delay.as_millis(), expected_delay_ms);
+    /// Counts `frame_count` frames, each when the rate allows it.
+    pub async fn admit_frames(&self, frame_count: usize) {
+        for _ in 0..frame_count {
+            while let Err(refusal) = self.0.check() {
+                tokio::time::sleep(refusal.wait_time_from(self.0.clock().now())).await;
+            }
         }
     }
 }

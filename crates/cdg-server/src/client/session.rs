@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use cdg_host::ConnectionId;
 use cdg_wire::{ClientFrame, Identity, Refusal, ServerFrame, ThreadName};
@@ -101,15 +101,16 @@ impl Client {
         requests: &RunningRequests<'a>,
     ) -> Result<Infallible, ReadError> {
         let max_rate = self.context.limits.max_frames_per_second;
-        let mut rate_limiter = RateLimiter::new(max_rate, Instant::now());
+        let rate_limiter = RateLimiter::new(max_rate);
         let mut state = SessionState::default();
         loop {
             let is_relaying = state.relay.is_some();
             let batch = reader
                 .read_frames(&self.context.budgets, &self.outbox, is_relaying)
                 .await?;
-            let delay = rate_limiter.consume_tokens(batch.frames.len(), Instant::now());
-            let is_flood = !delay.is_zero() && batch.frames.len() > MAX_DELAYED_FRAME_COUNT;
+            let frame_count = batch.frames.len();
+            let exceeds_rate = !rate_limiter.try_admit_frames(frame_count);
+            let is_flood = exceeds_rate && frame_count > MAX_DELAYED_FRAME_COUNT;
             let is_keepalive = batch.frames.iter().all(|frame| *frame == ClientFrame::Ping);
             // The batch that exceeds the rate is still delivered, so every attempt makes progress.
             if !is_relaying && !batch.frames.last().is_some_and(needs_routing) {
@@ -121,8 +122,8 @@ impl Client {
                 let reason = format!("the connection exceeded max_frames_per_second ({max_rate})");
                 return Err(create_retry_refusal(reason).into());
             }
-            if !delay.is_zero() {
-                let pause = Box::pin(tokio::time::sleep(delay));
+            if exceeds_rate {
+                let pause = Box::pin(rate_limiter.admit_frames(frame_count));
                 match is_keepalive {
                     true => pause.await,
                     false => Box::pin(report_progress_during(pause, &self.outbox)).await,

@@ -10,6 +10,8 @@ use axum::response::IntoResponse;
 use cdg_node::{ClusterStatus, LatencyHistogram, NodeMetrics};
 use cdg_replication::{Conditions, MemberState};
 use cdg_wire::{ALL_PROJECTS, AccessRole};
+use prometheus::proto::{self, Metric, MetricFamily, MetricType};
+use prometheus::{TEXT_FORMAT, TextEncoder};
 
 use super::{HttpContext, HttpResult};
 use crate::counters::Counters;
@@ -39,30 +41,22 @@ pub(super) async fn export_metrics(
     }
     metrics.storage.pending_erasure_count = count_pending_erasures(&context).await;
     let queued_event_count = context.inbox.get_client_event_count();
-    let text = [
-        format_samples("counter", list_client_counters(&metrics, &context.counters)),
-        format_samples("counter", list_node_counters(&metrics, &context.counters)),
-        format_node_states(&metrics, &status, &context.counters),
-        format_top_uploaders(&metrics.top_uploaders),
-        format_samples("gauge", list_gauges(&metrics, &status, queued_event_count)),
-        format_samples("gauge", list_index_gauges(&context.counters)),
-        format_histogram(
-            "acknowledgement_latency_seconds",
-            "Time from accepting a write until its commit",
-            &metrics.commit_latency,
-        ),
-        format_histogram(
-            "turn_seconds",
-            "Duration of one iteration of the event loop",
-            &context.counters.turn_durations.lock(),
-        ),
-        format_histogram(
-            "log_sync_seconds",
-            "Duration of one write and sync of the node log",
-            &context.counters.log_sync_durations.lock(),
-        ),
+    let counters = &context.counters;
+    let totals = [
+        list_client_counters(&metrics, counters),
+        list_node_counters(&metrics, counters),
     ];
-    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4")], text.concat()))
+    let gauges = [
+        list_gauges(&metrics, &status, queued_event_count),
+        list_index_gauges(counters),
+        list_certificate_gauges(counters),
+    ];
+    let families = (totals.into_iter().flatten().map(create_counter))
+        .chain(gauges.into_iter().flatten().map(create_gauge))
+        .chain(list_node_states(&metrics, &status))
+        .chain([create_top_uploaders(&metrics.top_uploaders)])
+        .chain(list_histograms(&metrics, counters));
+    Ok(([(CONTENT_TYPE, TEXT_FORMAT)], encode_families(families)))
 }
 
 fn list_client_counters(metrics: &NodeMetrics, counters: &Counters) -> Vec<Sample> {
@@ -343,89 +337,138 @@ fn list_gauges(
     ]
 }
 
-fn format_node_states(
-    metrics: &NodeMetrics,
-    status: &ClusterStatus,
-    counters: &Counters,
-) -> String {
-    let mut text = format_header(
-        "node_condition",
-        "1 while this node has the condition",
-        "gauge",
-    );
-    for condition in Conditions::all() {
-        let value = u8::from(metrics.replication.conditions.contains(condition));
-        text += &format!(
-            "cdg_node_condition{{condition=\"{}\"}} {value}\n",
-            condition.get_name()
-        );
-    }
-    text += &format_header(
-        "member_reachable",
-        "1 while this node receives packets from the member",
-        "gauge",
-    );
-    for node in status
-        .nodes
-        .iter()
-        .filter(|node| node.state != MemberState::NoReplicas)
-    {
-        let (id, value) = (node.id, u8::from(node.is_reachable));
-        text += &format!("cdg_member_reachable{{member=\"{id}\"}} {value}\n");
-    }
-    let expiry = counters.certificate_expiry_time.lock().map(|time| {
-        let seconds = time
-            .duration_since(UNIX_EPOCH)
-            .unwrap_or_default()
-            .as_secs();
+fn list_certificate_gauges(counters: &Counters) -> Vec<Sample> {
+    Vec::from_iter(counters.certificate_expiry_time.lock().map(|time| {
         (
             "certificate_expiry_timestamp_seconds",
             "Earliest expiry time in the served certificate chain",
-            seconds,
+            time.duration_since(UNIX_EPOCH)
+                .unwrap_or_default()
+                .as_secs(),
         )
+    }))
+}
+
+fn list_node_states(metrics: &NodeMetrics, status: &ClusterStatus) -> [MetricFamily; 2] {
+    let conditions = Conditions::all().iter().map(|condition| {
+        let is_present = metrics.replication.conditions.contains(condition);
+        (condition.get_name().to_owned(), is_present.into())
     });
-    text + &format_samples("gauge", Vec::from_iter(expiry))
+    let members = (status.nodes.iter())
+        .filter(|node| node.state != MemberState::NoReplicas)
+        .map(|node| (node.id.to_string(), node.is_reachable.into()));
+    [
+        create_labeled_gauge(
+            "node_condition",
+            "1 while this node has the condition",
+            "condition",
+            conditions,
+        ),
+        create_labeled_gauge(
+            "member_reachable",
+            "1 while this node receives packets from the member",
+            "member",
+            members,
+        ),
+    ]
 }
 
-fn format_top_uploaders(uploaders: &[(Arc<str>, u64)]) -> String {
-    let help = "Bytes of deltas from each of the users who have uploaded the most to this node";
-    let mut text = format_header("top_uploader_bytes", help, "gauge");
-    for (user, byte_count) in uploaders {
-        let user = user
-            .replace('\\', r"\\")
-            .replace('"', "\\\"")
-            .replace('\n', r"\n");
-        text += &format!("cdg_top_uploader_bytes{{user=\"{user}\"}} {byte_count}\n");
-    }
-    text
-}
-
-fn format_header(name: &str, help: &str, metric_type: &str) -> String {
-    format!("# HELP cdg_{name} {help}.\n# TYPE cdg_{name} {metric_type}\n")
-}
-
-fn format_samples(metric_type: &str, samples: Vec<Sample>) -> String {
-    let format_sample = |(name, help, value)| {
-        format_header(name, help, metric_type) + &format!("cdg_{name} {value}\n")
-    };
-    samples.into_iter().map(format_sample).collect()
-}
-
-fn format_histogram(name: &str, help: &str, histogram: &LatencyHistogram) -> String {
-    let (count, sum) = (histogram.get_count(), histogram.get_sum().as_secs_f64());
-    let (mut text, name) = (
-        format_header(name, help, "histogram"),
-        format!("cdg_{name}"),
-    );
-    for (upper_bound, count) in histogram.list_buckets() {
-        text += &format!(
-            "{name}_bucket{{le=\"{}\"}} {count}\n",
-            upper_bound.as_secs_f64()
-        );
-    }
-    text + &format!(
-        "{name}_bucket{{le=\"+Inf\"}} {count}\n{name}_sum {sum}\n{name}_count {count}\n"
+fn create_top_uploaders(uploaders: &[(Arc<str>, u64)]) -> MetricFamily {
+    create_labeled_gauge(
+        "top_uploader_bytes",
+        "Bytes of deltas from each of the users who have uploaded the most to this node",
+        "user",
+        (uploaders.iter()).map(|(user, byte_count)| (user.to_string(), *byte_count)),
     )
+}
+
+fn list_histograms(metrics: &NodeMetrics, counters: &Counters) -> [MetricFamily; 3] {
+    [
+        create_histogram(
+            "acknowledgement_latency_seconds",
+            "Time from accepting a write until its commit",
+            &metrics.commit_latency,
+        ),
+        create_histogram(
+            "turn_seconds",
+            "Duration of one iteration of the event loop",
+            &counters.turn_durations.lock(),
+        ),
+        create_histogram(
+            "log_sync_seconds",
+            "Duration of one write and sync of the node log",
+            &counters.log_sync_durations.lock(),
+        ),
+    ]
+}
+
+fn create_family(name: &str, help: &str, kind: MetricType, metrics: Vec<Metric>) -> MetricFamily {
+    let mut family = MetricFamily::default();
+    family.set_name(format!("cdg_{name}"));
+    family.set_help(format!("{help}."));
+    family.set_field_type(kind);
+    family.set_metric(metrics);
+    family
+}
+
+fn create_counter((name, help, value): Sample) -> MetricFamily {
+    let (mut metric, mut counter) = (Metric::default(), proto::Counter::default());
+    counter.set_value(value as f64);
+    metric.set_counter(counter);
+    create_family(name, help, MetricType::COUNTER, vec![metric])
+}
+
+fn create_gauge_metric(value: u64) -> Metric {
+    let mut gauge = proto::Gauge::default();
+    gauge.set_value(value as f64);
+    Metric::from_gauge(gauge)
+}
+
+fn create_gauge((name, help, value): Sample) -> MetricFamily {
+    create_family(
+        name,
+        help,
+        MetricType::GAUGE,
+        vec![create_gauge_metric(value)],
+    )
+}
+
+/// Each of `samples` is a value of `label` and a value of the gauge.
+fn create_labeled_gauge(
+    name: &str,
+    help: &str,
+    label: &str,
+    samples: impl Iterator<Item = (String, u64)>,
+) -> MetricFamily {
+    let metrics = samples.map(|(label_value, value)| {
+        let (mut metric, mut pair) = (create_gauge_metric(value), proto::LabelPair::default());
+        pair.set_name(label.to_owned());
+        pair.set_value(label_value);
+        metric.set_label(vec![pair]);
+        metric
+    });
+    create_family(name, help, MetricType::GAUGE, metrics.collect())
+}
+
+fn create_histogram(name: &str, help: &str, latencies: &LatencyHistogram) -> MetricFamily {
+    let buckets = latencies.list_buckets().map(|(upper_bound, count)| {
+        let mut bucket = proto::Bucket::default();
+        bucket.set_upper_bound(upper_bound.as_secs_f64());
+        bucket.set_cumulative_count(count);
+        bucket
+    });
+    let (mut metric, mut histogram) = (Metric::default(), proto::Histogram::default());
+    histogram.set_bucket(buckets.collect());
+    histogram.set_sample_count(latencies.get_count());
+    histogram.set_sample_sum(latencies.get_sum().as_secs_f64());
+    metric.set_histogram(histogram);
+    create_family(name, help, MetricType::HISTOGRAM, vec![metric])
+}
+
+fn encode_families(families: impl IntoIterator<Item = MetricFamily>) -> String {
+    let mut families = Vec::from_iter(families);
+    families.retain(|family| !family.get_metric().is_empty());
+    (TextEncoder::new().encode_to_string(&families)).expect("each family has a name and a sample")
 }
 
 #[cfg(test)]
@@ -434,7 +477,7 @@ mod tests {
 
     #[test]
     fn user_names_are_escaped() {
-        let text = format_top_uploaders(&[(r#"a\b"c"#.into(), 7)]);
+        let text = encode_families([create_top_uploaders(&[(r#"a\b"c"#.into(), 7)])]);
         assert_eq!(
             text.lines().last(),
             Some(r#"cdg_top_uploader_bytes{user="a\\b\"c"} 7"#)
