@@ -16,6 +16,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Conflicts by line, and the three-way check](line-conflicts.md)
 - [The merge engine](merge-engine.md)
 - [A merge's own writes](merge-writes.md)
+- [Reviving characters](revival.md)
 - [Offsets in UTF-8 and UTF-16](offset-units.md)
 - [Reading forks without merging them](overlay.md)
 - [The index under the memory budget](paged-index.md)

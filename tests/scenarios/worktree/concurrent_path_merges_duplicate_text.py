@@ -2,8 +2,7 @@
 
 With --control the second replica receives the first merge before its own. With the argument
 `checkouts`, two working directories merge instead. With `reset`, the worktree starts at HEAD, and
-git then resets it. A sync over RPC writes nothing, so both copies may then stay, if both replicas
-list them in one conflict.
+git then resets it.
 """
 
 # /// cases
@@ -75,10 +74,7 @@ def compute_results():
         conflicts = merge_in_replicas(cluster)
     files = read_cluster_files(cluster)
     assert "new.py" in files, "the merge lacks new.py"
-    if "reset" in sys.argv and conflicts:
-        regions = [files[item["path"]][item["offset"] :][: item["length"]] for item in conflicts]
-        return (["feature\nfeature\n"], 2), (regions, files["app.py"].count("feature"))
-    return {"copy_count": 1}, {"copy_count": files["app.py"].count("feature")}
+    return (1, []), (files["app.py"].count("feature"), conflicts)
 
 
 run_comparison(compute_results)

@@ -11,7 +11,7 @@ The control creates the worktree at HEAD.
 # comment = { duration_s = 2 }
 # fork = { duration_s = 3 }
 # guest = { duration_s = 3 }
-# "guest reset" = { duration_s = 3, failure = 'got .*: 1' }
+# "guest reset" = { duration_s = 3 }
 # log = { duration_s = 2 }
 # ///
 

@@ -28,6 +28,26 @@ pub struct Character {
     pub cancellations: Vec<(DeltaId, DeltaId)>,
 }
 
+impl Character {
+    /// Returns whether one of its deletions is in effect in the ancestor version `includes`.
+    pub fn is_deleted_in(&self, includes: impl Fn(DeltaId) -> bool) -> bool {
+        let is_cancelled = |deleter| {
+            (self.cancellations.iter()).any(|&(id, revival)| id == deleter && includes(revival))
+        };
+        let cancelled = self.cancellations.iter().map(|(deleter, _)| deleter);
+        (self.deleters.iter().chain(cancelled)).any(|&id| includes(id) && !is_cancelled(id))
+    }
+
+    pub fn is_visible_in(&self, includes: impl Fn(DeltaId) -> bool) -> bool {
+        self.origin.is_none_or(&includes) && !self.is_deleted_in(includes)
+    }
+
+    /// One may repeat.
+    pub fn list_revivals(&self) -> impl Iterator<Item = DeltaId> {
+        self.cancellations.iter().map(|&(_, revival)| revival)
+    }
+}
+
 #[derive(Default)]
 struct Node {
     value: char,

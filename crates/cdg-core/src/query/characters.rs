@@ -113,7 +113,7 @@ fn find_scan_start(
 
 /// Identifies the visible characters in `range`, whose deltas have no character before `scan_start`.
 /// Base text belongs to `import`.
-fn collect_character_spans(
+pub(super) fn collect_character_spans(
     weave: &mut Weave,
     graph: &Graph,
     clock: Clock,

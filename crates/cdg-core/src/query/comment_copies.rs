@@ -12,7 +12,7 @@ use super::anchors::AnchoredRange;
 use super::lines::Lines;
 use super::merge_writes::is_check_record;
 use super::text_conflicts::three_way::{diff_lines, split_lines};
-use crate::index::{FileRecord, Index};
+use crate::index::{FileRecord, Index, RunKind};
 use crate::tree::FileState;
 use crate::{Document, Result, Source};
 
@@ -70,8 +70,22 @@ fn may_be_duplicates(index: &Index, files: [FileId; 2], removal: DeltaId) -> boo
         })
 }
 
+/// Returns whether one of the edits that directly precede the check `record` has an origin.
+fn has_copied_text(index: &Index, record: DeltaId) -> bool {
+    let find_previous = |id: DeltaId| {
+        let previous = DeltaId::new(id.actor, id.sequence.checked_sub(1)?);
+        let run = index.runs.find_record(previous)?;
+        (run.kind == RunKind::Splices).then(|| run.get_id())
+    };
+    std::iter::successors(find_previous(record), |&id| find_previous(id)).any(|id| {
+        index
+            .get_attribution(id)
+            .is_some_and(|found| found.origin.is_some())
+    })
+}
+
 /// If git wrote `deleter`, lists the records in `clock` of the merges of `file` in which only one side has
-/// it. Such a merge may have left the deletion out, by inserting a copy of the text.
+/// it, and which have copied text. Before format 4, that was how a merge left a deletion out.
 pub(super) fn list_git_merges(
     index: &Index,
     file: &FileRecord,
@@ -86,6 +100,7 @@ pub(super) fn list_git_merges(
             && is_check_record(record)
             && graph.includes(clock, *id)
             && has_deleter(&record.sides[0]) != has_deleter(&record.sides[1])
+            && has_copied_text(index, *id)
     });
     records.map(|(id, _)| *id)
 }

@@ -17,7 +17,7 @@ use crate::index::Index;
 use crate::tree::FileState;
 use crate::{Document, Error, FileReader, Result, Source, Unit};
 
-const COMMENT_INDEX_NAME: &str = "comments-4";
+const COMMENT_INDEX_NAME: &str = "comments-5";
 /// A diff keeps the punctuation and the common words of text that is replaced by unrelated text.
 /// Text counts as replaced if less than one in this many of its characters remain in words.
 const MAX_LENGTH_PER_KEPT_CHARACTER: u64 = 4;

@@ -18,9 +18,9 @@ use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::unit::OffsetMap;
 use crate::{Document, Error, Result, Source, Unit};
 
-const OVERLAP_INDEX_NAME: &str = "overlaps-6";
+const OVERLAP_INDEX_NAME: &str = "overlaps-7";
 /// Whether each file has an overlap. It is far smaller than the overlaps themselves.
-const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-5";
+const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-6";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -217,12 +217,33 @@ impl ConflictFinder<'_> {
     /// Finds competing modes of which one has replaced the file by a symbolic link, or that merges have
     /// copied from different versions of another file.
     pub(super) fn find_type_conflict(self, record: &FileRecord) -> Option<Vec<DeltaId>> {
-        let sides = self.find_competing_writes(&record.mode)?;
         let writes = record.mode.list_writes(&self.index.graph, self.clock);
-        let is_by_merges = sides.iter().all(|id| id.actor < MIN_USER_ACTOR);
-        ((is_by_merges || writes.iter().any(|(_, mode)| *mode == FileMode::Symlink))
-            && !self.has_later_change(record, &sides))
-        .then_some(sides)
+        let is_by_merges = writes.iter().all(|(id, _)| id.actor < MIN_USER_ACTOR);
+        let sides = match self.find_competing_writes(&record.mode) {
+            Some(sides)
+                if is_by_merges || writes.iter().any(|(_, mode)| *mode == FileMode::Symlink) =>
+            {
+                sides
+            }
+            None if is_by_merges && writes.len() > 1 && self.has_crossed_writes(&record.mode) => {
+                self.list_write_ids(&record.mode)
+            }
+            _ => return None,
+        };
+        (!self.has_later_change(record, &sides)).then_some(sides)
+    }
+
+    /// Returns whether each causally maximal write of `register` is concurrent with a user's write of another
+    /// value. Each merge may then have kept a value that the other's user had just overwritten.
+    fn has_crossed_writes<T: PartialEq>(self, register: &Register<T>) -> bool {
+        let graph = &self.index.graph;
+        (register.list_writes(graph, self.clock).iter()).all(|(id, value)| {
+            (register.list_past_writes(graph, self.clock)).any(|(other, other_value)| {
+                other.actor >= MIN_USER_ACTOR
+                    && other_value != value
+                    && !graph.is_ancestor(*other, *id)
+            })
+        })
     }
 
     fn has_later_change(self, record: &FileRecord, deltas: &[DeltaId]) -> bool {

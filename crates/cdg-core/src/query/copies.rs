@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::characters::visit_indexed_fragments;
 use super::merge_sides::are_concurrent;
-use super::text_conflicts::list_edits;
+use super::text_conflicts::{compute_visible_range, list_edits, list_revivals};
 use crate::index::{FileRecord, Index};
 use crate::{Document, Result, Source};
 
@@ -24,8 +24,13 @@ type Root = (FileId, Option<DeltaId>);
 pub(super) type Match = (Range<u32>, DeltaId);
 
 /// Ranges of the text of roots, each with the delta that deleted or copied it.
-#[derive(Default)]
-struct RootRanges(FxHashMap<Root, Vec<(Range<u32>, DeltaId)>>);
+struct RootRanges<T = DeltaId>(FxHashMap<Root, Vec<(Range<u32>, T)>>);
+
+impl<T> Default for RootRanges<T> {
+    fn default() -> Self {
+        Self(FxHashMap::default())
+    }
+}
 
 /// Visible characters of one delta.
 pub(super) struct RootSpan {
@@ -33,10 +38,12 @@ pub(super) struct RootSpan {
     offset: u32,
     /// The root of their origin, if they have one, or else their own.
     original: (Root, Range<u32>),
-    /// Their own root, if a user or git has restored them. No earlier deletion then applies to them.
+    /// Their own root, if a user or git has restored them.
     restored: Option<(Root, Range<u32>)>,
-    /// Whether a merge has inserted them.
-    pub is_copy: bool,
+    /// Whether a user has restored or moved them. No deletion of the original then applies to them.
+    is_rewritten: bool,
+    /// The delta by which a merge has revived them, or else inserted them.
+    pub merge_edit: Option<DeltaId>,
 }
 
 /// The text of a file at one version, by root.
@@ -45,9 +52,14 @@ pub(super) struct RootIndex {
     pub spans: Vec<RootSpan>,
     /// Those of users. Neither git's nor a merge's deletion of one copy applies to the others.
     deletions: RootRanges,
-    /// The text of `deletions`, with a line break after each gap.
+    /// If the file is removed, the text that it had when users removed it.
+    removals: RootRanges,
+    /// The text of `deletions` and `removals`, with a line break after each gap.
     pub deleted_text: String,
-    /// Those of merges, visible or not.
+    /// In a file that a user has removed, the text that only merges have deleted. They may have carried the
+    /// removal over to its lines, which the other side's users may have overruled.
+    imposed_deletions: RootRanges,
+    /// The copies by merges, visible or not, and the visible text that they have revived.
     copies: RootRanges,
 }
 
@@ -85,8 +97,8 @@ fn list_parts<'a>(fragment: &'a Fragment<'_>) -> impl Iterator<Item = Part> + 'a
         })
 }
 
-impl RootRanges {
-    fn add_range(&mut self, root: Root, indexes: &Range<u32>, delta: DeltaId) {
+impl<T: Copy> RootRanges<T> {
+    fn add_range(&mut self, root: Root, indexes: &Range<u32>, delta: T) {
         self.0
             .entry(root)
             .or_default()
@@ -97,7 +109,7 @@ impl RootRanges {
         &'a self,
         (root, indexes): &'a (Root, Range<u32>),
         offset: u32,
-    ) -> impl Iterator<Item = Match> + 'a {
+    ) -> impl Iterator<Item = (Range<u32>, T)> + 'a {
         self.0
             .get(root)
             .into_iter()
@@ -113,13 +125,36 @@ impl RootRanges {
 impl RootIndex {
     pub fn list_deletions<'a>(&'a self, span: &'a RootSpan) -> impl Iterator<Item = Match> + 'a {
         (self.deletions).list_matches(
-            span.restored.as_ref().unwrap_or(&span.original),
+            (span.restored.as_ref().filter(|_| span.is_rewritten)).unwrap_or(&span.original),
             span.offset,
         )
     }
 
+    pub fn list_removals<'a>(&'a self, span: &'a RootSpan) -> impl Iterator<Item = Match> + 'a {
+        self.removals.list_matches(&span.original, span.offset)
+    }
+
+    pub fn list_imposed_deletions<'a>(
+        &'a self,
+        span: &'a RootSpan,
+    ) -> impl Iterator<Item = Match> + 'a {
+        (self.imposed_deletions).list_matches(&span.original, span.offset)
+    }
+
     pub fn list_copies<'a>(&'a self, span: &'a RootSpan) -> impl Iterator<Item = Match> + 'a {
         self.copies.list_matches(&span.original, span.offset)
+    }
+
+    /// Lists the visible text that `other` shows too.
+    pub fn list_shared_text(&self, other: &Self) -> Vec<(Range<u32>, ())> {
+        let mut visible_text = RootRanges::default();
+        for RootSpan { original, .. } in &other.spans {
+            visible_text.add_range(original.0, &original.1, ());
+        }
+        let spans = self.spans.iter();
+        Vec::from_iter(
+            spans.flat_map(|span| visible_text.list_matches(&span.original, span.offset)),
+        )
     }
 
     /// Lists the text that users have moved from `old` both to this file and to `other`, with the two insertions.
@@ -156,20 +191,16 @@ impl RootIndex {
         let spans = self
             .spans
             .iter()
-            .filter_map(|span| Some((span, span.insertion?)));
-        let spans = spans.filter(|(span, _)| span.is_copy || span.restored.is_some());
-        let copies = FxHashSet::from_iter(
-            spans
-                .clone()
-                .filter(|(span, _)| span.is_copy)
-                .map(|(_, id)| id),
-        );
+            .filter_map(|span| Some((span, span.merge_edit.or(span.insertion)?)));
+        let spans = spans.filter(|(span, _)| span.merge_edit.is_some() || span.restored.is_some());
+        let copies = FxHashSet::from_iter(self.spans.iter().filter_map(|span| span.merge_edit));
         (spans.clone())
             .for_each(|(span, id)| visible_text.add_range(span.original.0, &span.original.1, id));
         for (span, id) in spans {
             let matches = visible_text.list_matches(&span.original, span.offset);
             let matches = matches.filter(|(_, other)| {
-                (span.is_copy || copies.contains(other)) && are_concurrent(graph, [id, *other])
+                (copies.contains(&id) || copies.contains(other))
+                    && are_concurrent(graph, [id, *other])
             });
             pairs.extend(matches.map(|(range, other)| (range, [id, other])));
         }
@@ -186,6 +217,13 @@ impl RootIndex {
         let is_by_merge = |id| record.is_some_and(|record| record.is_merge_write(graph, clock, id));
         let (mut roots, mut user_deletions) = (Self::default(), FxHashMap::default());
         let mut deleted_ranges = Vec::new();
+        let removals = record.map_or(Vec::new(), |record| {
+            index.list_user_removals(record, [clock, other_clock])
+        });
+        let has_user_removal = record.is_some_and(|record| {
+            let mut removals = record.removals.list_past_writes(graph, clock);
+            removals.any(|&(id, ())| index.is_user_removal(id))
+        });
         visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
             for Part {
                 indexes,
@@ -220,23 +258,43 @@ impl RootIndex {
                 {
                     roots.copies.add_range(*root, indexes, id);
                 }
+                let revival = list_revivals(&fragment).max_by_key(|&id| index.get_order_key(id));
                 if deleters.is_empty() {
+                    if let Some(id) = revival.filter(|&id| !graph.includes(other_clock, id)) {
+                        let (root, indexes) = original.as_ref().unwrap_or(&own);
+                        roots.copies.add_range(*root, indexes, id);
+                    }
                     roots.spans.push(RootSpan {
                         insertion,
                         offset,
                         restored: (original.is_some() && copy.is_none()).then(|| own.clone()),
-                        original: original.unwrap_or(own),
-                        is_copy: copy.is_some(),
+                        original: original.clone().unwrap_or(own.clone()),
+                        is_rewritten: original.is_some()
+                            && insertion.is_some_and(|id| !index.is_git_write(id)),
+                        merge_edit: revival.or(copy),
                     });
-                    continue;
+                }
+                if let Some(&id) = deleters.first().filter(|_| has_user_removal)
+                    && (deleters.iter())
+                        .all(|&id| is_by_merge(id) && !graph.includes(other_clock, id))
+                {
+                    let (root, indexes) = original.as_ref().unwrap_or(&own);
+                    roots.imposed_deletions.add_range(*root, indexes, id);
                 }
                 deleters.retain(|&mut id| {
                     !graph.includes(other_clock, id)
                         && *(user_deletions.entry(id))
                             .or_insert_with(|| !is_by_merge(id) && !index.is_git_write(id))
                 });
+                let removers =
+                    Vec::from_iter(removals.iter().filter_map(|&(id, removal_clock)| {
+                        let get_count = |actor| graph.get_included_count(removal_clock, actor);
+                        (compute_visible_range(&fragment, get_count).contains(&indexes.start))
+                            .then_some(id)
+                    }));
                 for (root, indexes) in original.iter().chain([&own]) {
                     (deleters.iter()).for_each(|&id| roots.deletions.add_range(*root, indexes, id));
+                    (removers.iter()).for_each(|&id| roots.removals.add_range(*root, indexes, id));
                 }
                 if !deleters.is_empty() {
                     let content_start = fragment.content_start;
@@ -251,7 +309,25 @@ impl RootIndex {
             roots.deleted_text +=
                 &(weave.read_content(gap.iter().map(|(_, range)| range.clone()))? + "\n");
         }
+        for (_, removal_clock) in removals {
+            roots.deleted_text += &(weave.read_text(graph, removal_clock)? + "\n");
+        }
         Ok(roots)
+    }
+}
+
+impl Index {
+    /// If `file` is removed at `clock`, lists its removals by users that `other_clock` lacks, with their clocks.
+    pub(super) fn list_user_removals(
+        &self,
+        file: &FileRecord,
+        [clock, other_clock]: [Clock; 2],
+    ) -> Vec<(DeltaId, Clock)> {
+        let removals = (self.is_removed(file, clock))
+            .then(|| file.removals.list_past_writes(&self.graph, clock));
+        let removals = (removals.into_iter().flatten())
+            .filter(|&&(id, ())| !self.graph.includes(other_clock, id) && self.is_user_removal(id));
+        Vec::from_iter(removals.filter_map(|&(id, ())| Some((id, self.graph.get_delta_clock(id)?))))
     }
 }
 
@@ -274,6 +350,7 @@ impl<S: Source> Document<S> {
             roots.deleted_text += &other.deleted_text;
             for (ranges, other) in [
                 (&mut roots.deletions, other.deletions),
+                (&mut roots.removals, other.removals),
                 (&mut roots.copies, other.copies),
             ] {
                 for (root, list) in other.0 {

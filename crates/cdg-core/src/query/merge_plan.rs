@@ -80,6 +80,7 @@ impl<S: Source> Document<S> {
             written_files.insert(overriding.file);
             writes.push(overriding);
         }
+        writes.extend(self.keep_crossed_removals(&versions, sides, &written_files)?);
         let doubts =
             self.find_line_doubts(common_files.iter().copied(), [target, source], sides)?;
         let version = [target, source].concat();
@@ -137,7 +138,7 @@ impl<S: Source> Document<S> {
         })
     }
 
-    /// Returns the doubtful lines of each of `files` that a merge in one of `sides` has edited.
+    /// Returns the doubtful lines of each of `files` that git or a merge has edited in only one of `sides`.
     fn find_line_doubts(
         &mut self,
         files: impl Iterator<Item = FileId>,
@@ -145,9 +146,11 @@ impl<S: Source> Document<S> {
         sides: MergeSides,
     ) -> Result<FxHashMap<FileId, LineEvidence>> {
         let (index, mut doubts) = (&self.index, FxHashMap::default());
+        let git_files = index.list_unshared_git_files(sides);
         let files = Vec::from_iter(files.filter(|&file| {
-            (index.files.find_record(file))
-                .is_some_and(|record| has_unshared_merge_splices(index, record, sides))
+            git_files.contains(&file)
+                || (index.files.find_record(file))
+                    .is_some_and(|record| has_unshared_merge_splices(index, record, sides))
         }));
         if !files.is_empty() {
             let base = self.intersect_versions(versions[0], versions[1])?;
@@ -190,12 +193,8 @@ impl<S: Source> Document<S> {
                 for (overlap, region) in overlaps.iter_mut().zip(&file.regions) {
                     overlap.range = region.clone();
                 }
-                for duplicate in file.duplicates.iter().rev() {
-                    offsets.apply_splice(duplicate.clone(), "");
-                }
-                for repair in file.repairs.iter().rev() {
-                    let text = String::from_iter(repair.list_parts().map(|(text, _)| &**text));
-                    offsets.apply_splice(repair.range.clone(), &text);
+                for (range, text) in file.list_splices() {
+                    offsets.apply_splice(range, text);
                 }
                 state.entry.path = path.clone();
             }

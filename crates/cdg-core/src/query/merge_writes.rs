@@ -104,6 +104,11 @@ impl Index {
                 .is_some_and(|file| file.is_merge_write(&self.graph, clock, delta))
     }
 
+    /// Returns whether neither git nor a merge wrote the removal `id`.
+    pub(super) fn is_user_removal(&self, id: DeltaId) -> bool {
+        id.actor >= MIN_USER_ACTOR && !self.is_git_write(id)
+    }
+
     /// Lists the records of the merges that have edited the text of `file`, on all branches.
     pub(super) fn list_editing_merges<'a>(
         &'a self,
@@ -180,6 +185,19 @@ impl Index {
             }
         }
         files
+    }
+
+    /// Returns whether a user has removed one of the [`Self::list_related_files`] in `clock`, but not in `other_clock`.
+    pub(super) fn has_related_removal(
+        &self,
+        file: FileId,
+        [clock, other_clock]: [Clock; 2],
+    ) -> bool {
+        let files = self.list_related_files(file, clock).into_iter();
+        let records = files.filter_map(|file| self.files.find_record(file));
+        let mut removals =
+            records.flat_map(|record| record.removals.list_past_writes(&self.graph, clock));
+        removals.any(|&(id, ())| !self.graph.includes(other_clock, id) && self.is_user_removal(id))
     }
 
     /// Lists the removals in `clock` by which merges have replaced another file by `file`, directly or in

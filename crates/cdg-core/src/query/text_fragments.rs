@@ -3,13 +3,14 @@
 use cdg_graph::DeltaId;
 use cdg_text::Deleter;
 
+use super::text_conflicts::list_revivals;
 use crate::{Document, Result, Source};
 
 /// Adjacent characters of one splice, or of consecutive keystrokes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TextFragment {
     pub text: String,
-    /// Whether a selected delta inserted the characters. An import inserts the base text.
+    /// Whether a selected delta inserted or revived the characters. An import inserts the base text.
     pub has_selected_insertion: bool,
     /// `None` for visible characters, and otherwise whether a selected delta deleted them.
     pub has_selected_deletion: Option<bool>,
@@ -36,7 +37,8 @@ impl<S: Source> Document<S> {
                         is_selected(DeltaId { sequence, ..id })
                     };
                     (
-                        insertion.or(state.import).is_some_and(&is_selected),
+                        insertion.or(state.import).is_some_and(&is_selected)
+                            || list_revivals(&fragment).any(&is_selected),
                         (!fragment.deleters.is_empty())
                             .then(|| fragment.deleters.iter().any(is_deleter_selected)),
                     )

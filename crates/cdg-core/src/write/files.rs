@@ -182,6 +182,27 @@ impl<S: Source> Transaction<'_, S> {
         Ok(offsets.get_unit_count())
     }
 
+    /// Writes `revival`, whose characters are `text`.
+    pub(super) fn revive_text(
+        &mut self,
+        path: &str,
+        revival: cdg_delta::Revival,
+        text: &str,
+    ) -> Result<()> {
+        let state = self.load_tree()?.get_text_file(path)?;
+        let (file, mut offsets) = (
+            state.entry.file,
+            self.build_offset_map(&state, Unit::Scalar)?,
+        );
+        // For the offsets of later writes, it equals an insertion.
+        let bodies = encode_splices(&mut offsets, &[(revival.offset.into(), 0, text)])?;
+        self.add_run(Operation::Revive { file, revival }, RunBody::default())?;
+        let pending = self.pending_texts.entry(file).or_default();
+        (pending.bodies).extend(bodies.into_iter().map(|(_, body)| body));
+        pending.scalar_count = offsets.get_scalar_count() as u32;
+        Ok(())
+    }
+
     /// Makes the file binary with the content `bytes`, or with `None` an empty text file.
     pub fn set_blob(&mut self, path: &str, bytes: Option<Bytes>) -> Result<()> {
         let mut state = self.get_claim(path)?;

@@ -5,7 +5,7 @@ use cdg_delta::{ConflictRecord, Operation, RunBody};
 use cdg_graph::{DeltaId, Frontier};
 
 use super::transaction::TreeStatus;
-use crate::query::{MergeCheck, encode_replacement};
+use crate::query::{MergeCheck, MergeEdit, encode_replacement};
 use crate::{Conflict, Error, GitBases, Result, Source, Transaction, Unit};
 
 impl<S: Source> Transaction<'_, S> {
@@ -127,11 +127,30 @@ impl<S: Source> Transaction<'_, S> {
         Ok(())
     }
 
+    fn write_merge_edit(&mut self, path: &str, edit: &MergeEdit) -> Result<()> {
+        match edit {
+            MergeEdit::Delete(range) => {
+                let splices = [(range.start.into(), range.len() as u64, "")];
+                self.edit_file(path, &splices, Unit::Scalar).map(drop)
+            }
+            MergeEdit::Revive(revival, text) => self.revive_text(path, *revival, text),
+            MergeEdit::Copy { offset, parts, .. } => {
+                let mut offset = u64::from(*offset);
+                for (text, origin) in parts {
+                    let splice = (offset, 0, &**text);
+                    self.edit_file_with_origin(path, splice, origin.clone(), Unit::Scalar)?;
+                    offset += text.chars().count() as u64;
+                }
+                Ok(())
+            }
+        }
+    }
+
     fn write_check_results(&mut self, check: &MergeCheck) -> Result<()> {
         self.tree_status = TreeStatus::Loaded;
         self.write_tree_changes(check)?;
         check.files.iter().try_for_each(|(file, path)| {
-            if !file.duplicates.is_empty() {
+            if !file.duplicates.is_empty() && file.repairs.is_empty() {
                 let splices = file
                     .duplicates
                     .iter()
@@ -139,24 +158,8 @@ impl<S: Source> Transaction<'_, S> {
                     .map(|range| (range.start.into(), range.len() as u64, ""));
                 self.edit_file(path, &Vec::from_iter(splices), Unit::Scalar)?;
             }
-            for repair in file.repairs.iter().rev() {
-                let mut offset = u64::from(repair.range.start);
-                if !repair.range.is_empty() {
-                    self.edit_file(
-                        path,
-                        &[(offset, repair.range.len() as u64, "")],
-                        Unit::Scalar,
-                    )?;
-                }
-                for (text, origin) in repair.list_parts() {
-                    self.edit_file_with_origin(
-                        path,
-                        (offset, 0, text),
-                        origin.clone(),
-                        Unit::Scalar,
-                    )?;
-                    offset += text.chars().count() as u64;
-                }
+            for edit in &file.edits {
+                self.write_merge_edit(path, edit)?;
             }
             // Without a record, concurrent edits of adjacent lines still conflict.
             if check

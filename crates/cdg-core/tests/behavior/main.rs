@@ -12,6 +12,7 @@ mod paged_index;
 mod provenance;
 mod random_merges;
 mod redaction;
+mod revivals;
 mod snapshots;
 mod transcript;
 

@@ -26,6 +26,8 @@ pub enum WordEvent {
     },
     /// A user has deleted its copy in one of several files, of which merges may keep only one.
     DeleteCopy,
+    /// A user who does not see the word has removed a file of its name.
+    RemoveUnseen,
     /// A user has deleted one of two copies in a file. Another may concurrently delete the other one.
     DeleteRepetition,
     /// A user has kept a file with the word, which outlasts the concurrent removals of that file.
@@ -99,7 +101,10 @@ impl Ledger {
 
     pub fn is_only_inserted(&self, word: &str, version: Version) -> bool {
         self.select_events(word, version, |event| {
-            !matches!(event, WordEvent::Insert | WordEvent::Unite)
+            !matches!(
+                event,
+                WordEvent::Insert | WordEvent::Unite | WordEvent::RemoveUnseen
+            )
         }) == 0
     }
 
@@ -203,7 +208,8 @@ impl Ledger {
             deleted = 0;
         }
         let copy_deletions = select(|event| event == WordEvent::DeleteCopy);
-        let others = version & (self.merges | deletions | copy_deletions);
+        let removals = select(|event| event == WordEvent::RemoveUnseen);
+        let others = version & (self.merges | deletions | copy_deletions | removals);
         if list_transactions(copy_deletions).any(|deletion| others & !self.versions[deletion] != 0)
         {
             possibly_deleted = live;
@@ -227,8 +233,13 @@ impl Ledger {
         let line_deletions = line_deletions.fold(0, |set: Version, index| set | 1 << index);
         let kept_files =
             select(|event| event == WordEvent::KeepFile) & !self.list_proper_ancestors(deletions);
-        let is_kept = |index: usize| {
-            kept_files >> index & 1 == 1 && line_deletions & !self.versions[index] == 0
+        // Each concurrent deletion deletes one of the kept copies.
+        let mut skipped_counts = BTreeMap::new();
+        let mut is_kept = |index: usize| {
+            let skipped_count = skipped_counts.entry(index).or_insert(0);
+            *skipped_count += 1;
+            kept_files >> index & 1 == 1
+                && (line_deletions & !self.versions[index]).count_ones() < *skipped_count
         };
         let events = self.words.get(word).into_iter().flatten();
         let counts = events.map(|&(index, event)| match event {

@@ -28,6 +28,20 @@ fn run_history(history: &History) -> Result<Statistics, String> {
     }
 }
 
+/// Shrinks the failing histories of `seeds`, and returns their logs, the shortest first.
+fn describe_failures(seeds: &[u64]) -> String {
+    let reports = seeds
+        .par_iter()
+        .take(MAX_PRINTED_FAILURE_COUNT)
+        .map(|&seed| {
+            let history = History::generate(seed).shrink(|history| run_history(history).is_err());
+            format!("seed {seed}: {}", run_history(&history).unwrap_err())
+        });
+    let mut reports = reports.collect::<Vec<_>>();
+    reports.sort_by_key(|report| report.lines().count());
+    reports.join("\n")
+}
+
 #[test]
 fn merges_keep_every_edit_outside_their_conflicts() {
     let read_setting =
@@ -48,30 +62,32 @@ fn merges_keep_every_edit_outside_their_conflicts() {
             Err(seed) => failed_seeds.push(seed),
         }
     }
-    let reports = failed_seeds
-        .par_iter()
-        .take(MAX_PRINTED_FAILURE_COUNT)
-        .map(|&seed| {
-            let history = History::generate(seed).shrink(|history| run_history(history).is_err());
-            format!("seed {seed}: {}", run_history(&history).unwrap_err())
-        });
-    let mut reports = reports.collect::<Vec<_>>();
-    reports.sort_by_key(|report| report.lines().count());
     println!(
         "{} histories failed; the others had {total:?}",
         failed_seeds.len()
     );
-    assert!(reports.is_empty(), "\n{}", reports.join("\n"));
+    assert!(
+        failed_seeds.is_empty(),
+        "\n{}",
+        describe_failures(&failed_seeds)
+    );
     assert!(total.conflict_count as f64 <= MAX_CONFLICT_RATE * total.clean_input_count as f64);
+}
+
+#[test]
+fn histories_that_once_violated_the_ledger_keep_every_edit() {
+    let seeds = include_str!("regressions.txt")
+        .lines()
+        .map(|line| line.parse().unwrap());
+    let seeds =
+        Vec::from_iter(seeds.filter(|&seed| run_history(&History::generate(seed)).is_err()));
+    assert!(seeds.is_empty(), "\n{}", describe_failures(&seeds));
 }
 
 /// An open bug, described in `journal/bugs/rare_merge_histories_lose_edits.md`.
 #[test]
-#[should_panic(expected = "violate the ledger")]
+#[should_panic(expected = "violates the ledger")]
 fn the_known_rare_histories_keep_every_edit() {
-    let mut seeds = vec![
-        1001079, 1019699, 1039308, 1049116, 1076356, 1083029, 1092782,
-    ];
-    seeds.retain(|&seed| run_history(&History::generate(seed)).is_err());
-    assert!(seeds.is_empty(), "the seeds {seeds:?} violate the ledger");
+    let result = run_history(&History::generate(2009390));
+    assert!(result.is_ok(), "the history violates the ledger");
 }

@@ -105,6 +105,10 @@ impl Observation {
         self.list_words().filter(|other| *other == word).count()
     }
 
+    pub fn count_line(&self, line: &str) -> usize {
+        self.list_lines().filter(|other| *other == line).count()
+    }
+
     pub fn list_words(&self) -> impl Iterator<Item = &str> {
         self.files.iter().flat_map(|file| list_words(&file.text))
     }
@@ -152,11 +156,17 @@ impl Observation {
 
     /// Returns whether a user's write from `old` to `self` has edited or ended the conflicts that show `deviation`.
     pub fn has_decided(&self, old: &Self, deviation: &Deviation) -> bool {
-        let conflicts = self.select_conflicts(deviation);
-        conflicts
-            .iter()
-            .all(|conflict| conflict.kind == ConflictKind::Overlap)
-            && conflicts != old.select_conflicts(deviation)
+        let [mut conflicts, mut old_conflicts] =
+            [self, old].map(|state| state.select_conflicts(deviation));
+        let is_overlap = |conflict: &&ListedConflict| conflict.kind == ConflictKind::Overlap;
+        // No conflict of the file tree shows a mixed line.
+        if let Deviation::Mixed(_) = deviation
+            && old_conflicts.iter().any(is_overlap)
+        {
+            conflicts.retain(is_overlap);
+            old_conflicts.retain(is_overlap);
+        }
+        conflicts.iter().all(is_overlap) && conflicts != old_conflicts
     }
 
     /// Lists the conflicts that show a word or the register of `deviation`.
@@ -175,6 +185,10 @@ impl Observation {
             ) => {
                 let mut words = conflict.texts.iter().flat_map(|text| list_words(text));
                 match kind {
+                    // An empty line has no word.
+                    ConflictKind::Overlap if text == "\n" => {
+                        conflict.texts[0].lines().any(str::is_empty)
+                    }
                     ConflictKind::Overlap => {
                         words.any(|word| list_words(text).any(|other| other == word))
                     }

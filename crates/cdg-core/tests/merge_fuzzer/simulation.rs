@@ -313,6 +313,13 @@ impl Simulation {
                 }
             }
         }
+        // Another user's deletion of the lines between two accepted copies makes them adjacent.
+        for line in new.list_lines().filter(|line| new.count_line(line) > 1) {
+            let deviation = Deviation::Mixed(line.repeat(2));
+            if old.is_in_conflict(&deviation) && !new.is_in_conflict(&deviation) {
+                self.ledger.known_lines.insert(line.repeat(2));
+            }
+        }
         self.add_file_events(head, &old, &new);
         self.check_head(head, action)
     }
@@ -323,6 +330,9 @@ impl Simulation {
         for word in Vec::from_iter(self.ledger.list_words().cloned()) {
             let (name, count) = (&word[..1], new.count_word(&word));
             let file_count = new.count_files(name);
+            if file_count < old.count_files(name) && old.count_word(&word) == 0 {
+                self.ledger.add_word_event(&word, WordEvent::RemoveUnseen);
+            }
             let hidden_word = Deviation::Dropped(word.clone());
             let is_hidden = self.ledger.is_hidden(&word, version);
             if is_hidden && count == 0 && new.has_decided(old, &hidden_word) {
@@ -359,16 +369,7 @@ impl Simulation {
         if (self.observe_head(head).files.iter()).any(|file| file.get_name() == name) {
             return Ok(());
         }
-        let mut text =
-            String::from_iter((0..self.line_count).map(|line| format!("{name}{line}\n")));
-        // A file that equals what git has written on another branch counts as a commit that both have.
-        if self
-            .ledger
-            .list_words()
-            .any(|word| self.ledger.is_hidden(word, Version::MAX))
-        {
-            writeln!(text, "{name}{}", 20 + self.transactions.len()).unwrap();
-        }
+        let text = String::from_iter((0..self.line_count).map(|line| format!("{name}{line}\n")));
         self.write_as_user((head, "CreateFile"), "", rng, |writes| {
             writes.create_file(name, &text, FileMode::Regular).unwrap()
         })

@@ -20,6 +20,8 @@ const BLOBS: [&[u8]; 4] = ["base é text".as_bytes(), b"other", b"\xff\x00", b"\
 struct Replica {
     document: Document<MemorySource>,
     writer: Writer,
+    /// Whether git changes the files of each new branch, so that its merges revive text.
+    has_git: bool,
 }
 
 /// What a write can refer to. Some of it is stale, so that some writes are refused.
@@ -154,6 +156,31 @@ fn apply_random_write(
     }
 }
 
+/// Edits each text file as the checkout of an older commit does.
+fn apply_git_change(
+    rng: &mut StdRng,
+    transaction: &mut Transaction<'_, MemorySource>,
+    context: &Context,
+) -> Result<()> {
+    let record = cdg_delta::GitRecord {
+        commit: "older".into(),
+        previous_commit: Some("commit".into()),
+        git_branch: None,
+    };
+    let message = transaction.append_message(Role::Tool, "git", None, None)?;
+    transaction.add_git_record(record, Some(message))?;
+    transaction.set_cause(Some(message), false)?;
+    for (path, length) in context.files.iter().filter(|(_, length)| *length > 0) {
+        let (offset, count) = generate_range(rng, *length);
+        let deletions = match rng.random() {
+            true => vec![(offset, count, "")],
+            false => vec![(offset, 1, ""); count as usize],
+        };
+        transaction.edit_file(path, &deletions, Unit::Scalar)?;
+    }
+    Ok(())
+}
+
 impl Replica {
     fn build_context(&mut self, rng: &mut StdRng, version: &[DeltaId]) -> Result<Context> {
         let document = &mut self.document;
@@ -202,12 +229,18 @@ impl Replica {
             rng.random_bool(0.1) && self.document.contains_version(&head, &past_version)?;
         let version = if is_in_past { &past_version[..] } else { &head };
         let context = self.build_context(rng, version)?;
+        let is_start = self.has_git
+            && matches!(version, &[tip] if self.document.get_run_structure(tip)?.operation == Operation::Fork);
         let mut transaction =
             self.document
                 .begin_transaction(&mut self.writer, Some(version), time_ms)?;
+        if is_start {
+            apply_git_change(rng, &mut transaction, &context)?;
+            return Ok(transaction.finish());
+        }
         for _ in 0..rng.random_range(1..=3) {
             let previous_version = transaction.get_version().clone();
-            let result = match rng.random_bool(0.1) {
+            let result = match rng.random_bool(if self.has_git { 0.3 } else { 0.1 }) {
                 true => transaction
                     .merge_branch(BRANCHES.choose(rng).unwrap())
                     .map(drop),
@@ -233,7 +266,7 @@ impl Replica {
 }
 
 impl History {
-    pub fn generate(rng: &mut StdRng) -> Self {
+    pub fn generate(rng: &mut StdRng, has_git: bool) -> Self {
         let mut history = Self::default();
         history
             .model
@@ -246,6 +279,7 @@ impl History {
                 &format!("author{number}"),
                 MAIN_BRANCH,
             ),
+            has_git,
         };
         let mut replicas: Vec<_> = (0..3).map(create_replica).collect();
         let has_faulty_client = rng.random_bool(0.3);
@@ -315,6 +349,14 @@ impl History {
         let mut splices = SpliceWriter::default();
         splices.push(offset as u32, length as u32, "?");
         let (operation, body) = match rng.random_range(0..5) {
+            _ if replica.has_git => {
+                let revival = cdg_delta::Revival {
+                    offset: offset as u32 / 2,
+                    skip_count: length as u32 / 4,
+                    length: length as u32 % 4,
+                };
+                (Operation::Revive { file, revival }, RunBody::default())
+            }
             0 => (
                 Operation::Comment {
                     file,
@@ -348,7 +390,7 @@ impl History {
                 cause,
                 // Only a splice can be encoded with an origin.
                 attribution: header.attribution.clone().filter(|attribution| {
-                    attribution.origin.is_none() || crate::model::is_splice(&operation)
+                    attribution.origin.is_none() || matches!(operation, Operation::Splices { .. })
                 }),
                 operation,
                 ..header.clone()

@@ -308,7 +308,11 @@ fn choose_version(rng: &mut StdRng, model: &Model) -> Frontier {
 
 fn check_seed(seed: u64) -> Vec<ConflictKind> {
     let rng = &mut StdRng::seed_from_u64(seed);
-    let history = History::generate(rng);
+    let history = History::generate(rng, false);
+    check_history(rng, history)
+}
+
+fn check_history(rng: &mut StdRng, history: History) -> Vec<ConflictKind> {
     let mut document = deliver_randomly(rng, &history);
     let mut bulk_document = Document::new(history.create_source(), Options::default());
     let known_runs = &history.runs[..rng.random_range(0..=history.runs.len())];
@@ -376,14 +380,33 @@ fn a_merge_after_an_edit_without_deltas_uses_the_merged_length() {
     check_seed(5028);
 }
 
-#[test]
-fn document_matches_model() {
+fn list_seeds() -> std::ops::Range<u64> {
     let read_setting =
         |name, default| std::env::var(name).map_or(default, |value| value.parse::<u64>().unwrap());
     let first_seed = read_setting("CDG_SEED", 0);
-    let seed_count = read_setting("CDG_SEED_COUNT", 500);
+    first_seed..first_seed + read_setting("CDG_SEED_COUNT", 500)
+}
+
+#[test]
+fn histories_with_revivals_match_the_model() {
+    let mut revival_count = 0;
+    for seed in list_seeds() {
+        println!("seed {seed}");
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let history = History::generate(rng, true);
+        let operations = history.runs.iter().map(|run| &run.header.operation);
+        revival_count += operations
+            .filter(|operation| matches!(operation, cdg_delta::Operation::Revive { .. }))
+            .count();
+        check_history(rng, history);
+    }
+    assert!(revival_count >= list_seeds().count() / 10);
+}
+
+#[test]
+fn document_matches_model() {
     let mut conflict_counts = BTreeMap::<_, u64>::new();
-    for seed in first_seed..first_seed + seed_count {
+    for seed in list_seeds() {
         let Ok(kinds) = std::panic::catch_unwind(|| check_seed(seed)) else {
             panic!("replay with CDG_SEED={seed} CDG_SEED_COUNT=1");
         };
@@ -393,7 +416,7 @@ fn document_matches_model() {
     }
     println!("conflicts compared: {conflict_counts:?}");
     assert!(
-        seed_count < 100 || conflict_counts.len() == 5,
+        list_seeds().count() < 100 || conflict_counts.len() == 5,
         "the generator missed a kind of conflict"
     );
 }

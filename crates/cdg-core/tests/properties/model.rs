@@ -35,7 +35,7 @@ pub struct Model {
 
 pub struct File {
     pub id: FileId,
-    is_removed: bool,
+    pub is_removed: bool,
     pub claimed_path: String,
     pub path_write: DeltaId,
     pub mode: FileMode,
@@ -173,11 +173,7 @@ impl Delta {
     }
 
     pub fn has_visible(&self, character: &Character) -> bool {
-        self.has_inserted(character)
-            && !character
-                .deleters
-                .iter()
-                .any(|id| self.ancestors.contains(id))
+        character.is_visible_in(|id| self.ancestors.contains(&id))
     }
 }
 
@@ -241,7 +237,10 @@ pub fn get_written_blob(operation: &Operation) -> Option<Option<BlobId>> {
 }
 
 pub fn is_splice(operation: &Operation) -> bool {
-    matches!(operation, Operation::Splices { .. })
+    matches!(
+        operation,
+        Operation::Splices { .. } | Operation::Revive { .. }
+    )
 }
 
 pub fn is_removal(operation: &Operation) -> bool {
@@ -337,6 +336,12 @@ impl Version<'_> {
         }
         for splice in self.list_file_deltas(id, is_splice) {
             let delta = &self.model.deltas[&splice];
+            if let Operation::Revive { revival, .. } = delta.header.operation {
+                let range = [revival.offset, revival.skip_count, revival.length];
+                let includes = |id| delta.ancestors.contains(&id);
+                tree.apply_revival(splice, range.map(|count| count as usize), includes);
+                continue;
+            }
             tree.select_version(|id| delta.ancestors.contains(&id));
             tree.apply_splice(
                 splice,

@@ -3,7 +3,7 @@
 use cdg_delta::{FileId, Operation};
 use cdg_graph::DeltaId;
 
-use crate::model::{Delta, File, Version};
+use crate::model::{Delta, File, Version, is_splice};
 
 /// Returns the offset and the length in `new` of `start..end` of `old`, if `new` has its lines.
 fn find_range_copy(old: &[char], new: &[char], start: usize, end: usize) -> Option<(u32, u32)> {
@@ -38,6 +38,31 @@ impl Version<'_> {
             *id == file.id
                 && record.sides.iter().all(|side| !side.is_empty())
                 && deleters.iter().any(is_merge_write)
+        })
+    }
+
+    /// Returns the record in `file` of the first merge in which only one side has one of git's `deleters`,
+    /// and which has copied text.
+    fn find_git_merge(&self, file: &File, deleters: &[DeltaId]) -> Option<&Delta> {
+        self.deltas.iter().copied().find(|delta| {
+            let Operation::MarkConflict { file: id, record } = &delta.header.operation else {
+                return false;
+            };
+            let is_in_one_side = |&deleter: &DeltaId| {
+                let [first, second] = (record.sides.each_ref())
+                    .map(|side| side.iter().any(|&tip| self.model.is_ancestor(deleter, tip)));
+                first != second && self.is_git_write(deleter)
+            };
+            *id == file.id
+                && record.sides.iter().all(|side| !side.is_empty())
+                && deleters.iter().any(is_in_one_side)
+                && (0..delta.id.sequence)
+                    .rev()
+                    .map(|sequence| {
+                        &self.model.deltas[&DeltaId::new(delta.id.actor, sequence)].header
+                    })
+                    .take_while(|header| is_splice(&header.operation))
+                    .any(|header| header.get_origin().is_some())
         })
     }
 
@@ -116,7 +141,9 @@ impl Version<'_> {
             }
             position += u64::from(character.deleters.is_empty());
         }
-        let merge = self.find_deleting_merge(file, &deleters)?;
+        let merge = (self.find_deleting_merge(file, &deleters))
+            .or_else(|| self.find_git_merge(file, &deleters))
+            .filter(|merge| merge.id != delta.id)?;
         let [old, new] = [delta, merge].map(read_text);
         let (offset, length) = find_range_copy(&old, &new, start, end).or_else(|| {
             // The lines may have been edited between the comment and the merge.

@@ -84,6 +84,22 @@ impl Version<'_> {
         (!changes.is_empty()).then(|| [writes, &changes].concat())
     }
 
+    /// Returns the merges that have written the mode last, if each lacks a user's write of another mode.
+    fn find_crossed_modes(&self, file: &File) -> Option<Vec<DeltaId>> {
+        let writes = self.list_writes(file.id, get_written_mode);
+        let is_crossed = |&(id, mode): &(DeltaId, FileMode)| {
+            let is_other_mode = |operation: &Operation| {
+                get_written_mode(operation).is_some_and(|other| other != mode)
+            };
+            let mut others = self.list_file_deltas(file.id, is_other_mode).into_iter();
+            id.actor.0 >> 56 == 0
+                && others
+                    .any(|other| other.actor.0 >> 56 != 0 && !self.model.is_ancestor(other, id))
+        };
+        (writes.len() > 1 && writes.iter().all(is_crossed))
+            .then(|| writes.iter().map(|write| write.0).collect())
+    }
+
     fn list_file_conflicts(&self, path: &str, file: &File) -> Vec<Conflict> {
         let changes = self.list_file_deltas(file.id, is_change);
         let removals = self
@@ -106,7 +122,9 @@ impl Version<'_> {
         let candidates = [
             edit_remove,
             replaced_removals,
-            modes.and_then(find_competing_writes),
+            modes
+                .and_then(find_competing_writes)
+                .or_else(|| self.find_crossed_modes(file)),
         ];
         let edit_remove = candidates
             .into_iter()
@@ -199,7 +217,7 @@ impl Version<'_> {
                 self.list_overlaps(file)
                     .iter()
                     .map(|((range, sides), edits)| Conflict {
-                        deltas: self.model.list_maximal(sides),
+                        deltas: sides.iter().copied().collect(),
                         edits: edits.clone(),
                         offset: Some(range.start as u64),
                         length: Some(range.len() as u64),

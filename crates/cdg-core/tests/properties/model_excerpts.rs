@@ -30,13 +30,9 @@ impl ConflictExcerpts {
     }
 }
 
-fn is_visible(character: &Character, has_edit: impl Fn(DeltaId) -> bool) -> bool {
-    character.origin.is_none_or(&has_edit) && !character.deleters.iter().any(|&id| has_edit(id))
-}
-
 /// Returns the text of `characters` with only the edits for which `has_edit` holds.
 fn read_text(characters: &[Character], has_edit: impl Fn(DeltaId) -> bool) -> String {
-    let visible = (characters.iter()).filter(|character| is_visible(character, &has_edit));
+    let visible = (characters.iter()).filter(|character| character.is_visible_in(&has_edit));
     visible.map(|character| character.value).collect()
 }
 
@@ -71,8 +67,10 @@ impl Region<'_> {
 
     fn belongs_to_side(&self, edit: DeltaId, side: DeltaId) -> bool {
         let model = self.version.model;
-        self.is_in_version(edit, side)
-            || (model.is_ancestor(side, edit) && self.continues_some_sides(edit))
+        match self.is_in_side_version(edit) {
+            true => self.is_in_version(edit, side),
+            false => model.is_ancestor(side, edit) && self.continues_some_sides(edit),
+        }
     }
 
     /// Returns whether `edit` is a user's, and descends from all sides or from none.
@@ -87,15 +85,14 @@ impl Region<'_> {
     }
 
     fn is_copied_by_merge(&self, character: &Character) -> bool {
+        let is_in_side = |&side| character.is_visible_in(|id| self.belongs_to_side(id, side));
         character.deleters.is_empty()
-            && character.origin.is_some_and(|id| {
-                !self.is_correction(id)
-                    && !(self.sides.iter()).any(|&side| self.belongs_to_side(id, side))
-            })
+            && !self.has_correction(character)
+            && !self.sides.iter().any(is_in_side)
     }
 
     fn is_shown(&self, character: &Character, side: DeltaId) -> bool {
-        is_visible(character, |id| self.belongs_to_side(id, side))
+        character.is_visible_in(|id| self.belongs_to_side(id, side))
             || (self.shows_copies && self.is_copied_by_merge(character))
     }
 
@@ -154,7 +151,7 @@ impl Region<'_> {
             let (corrected, others): (Vec<_>, Vec<_>) =
                 (change.iter()).partition(|character| self.has_correction(character));
             let mut replaced = corrected.clone();
-            replaced.retain(|character| is_visible(character, |id| !self.is_correction(id)));
+            replaced.retain(|character| character.is_visible_in(|id| !self.is_correction(id)));
             let mut shown = Vec::from_iter(others.into_iter().filter(|&other| is_own(other)));
             if replaced.is_empty() || replaced.into_iter().any(is_own) {
                 shown.extend((corrected.iter()).filter(|character| character.deleters.is_empty()));

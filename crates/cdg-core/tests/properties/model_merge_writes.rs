@@ -94,7 +94,7 @@ impl Version<'_> {
         roots.collect()
     }
 
-    fn is_git_write(&self, id: DeltaId) -> bool {
+    pub fn is_git_write(&self, id: DeltaId) -> bool {
         (self.model.deltas.values()).any(|delta| {
             matches!(delta.header.operation, Operation::Git(_))
                 && self.get_cause(delta.id) == self.get_cause(id)
@@ -119,9 +119,21 @@ impl Version<'_> {
         for other in &files {
             for (character, (own, original)) in other.characters.iter().zip(self.list_roots(other))
             {
-                for &id in &character.deleters {
+                let mut removals = self.list_file_deltas(other.id, is_removal);
+                removals.retain(|id| {
+                    other.is_removed
+                        && id.actor.0 >> 56 != 0
+                        && self.model.deltas[id].has_visible(character)
+                });
+                for &id in character.deleters.iter().chain(&removals) {
                     if !self.is_merge_splice(other, id) && !self.is_git_write(id) {
-                        deletions.extend(original.into_iter().chain([own]).map(|root| (root, id)));
+                        let is_removal = removals.contains(&id);
+                        deletions.extend(
+                            original
+                                .into_iter()
+                                .chain([own])
+                                .map(|root| (root, id, is_removal)),
+                        );
                     }
                 }
             }
@@ -137,34 +149,48 @@ impl Version<'_> {
                 .filter(|other| other.deleters.is_empty())
                 .count()
         };
-        for (index, (character, (_, original))) in file
-            .characters
-            .iter()
-            .zip(self.list_roots(file))
-            .enumerate()
-        {
-            let (Some(insertion), offset) = (character.origin, get_offset(index)) else {
+        // For visible text that a merge has copied or revived, or a user has restored: its last delta, whether
+        // that is a merge's, its first root, and the root to which deletions apply.
+        let describe_copy = |character: &Character, (own, original): (Root, Option<Root>)| {
+            let revival = character
+                .list_revivals()
+                .max_by_key(|&id| self.model.get_order_key(id));
+            let id = revival
+                .or(original.and(character.origin))
+                .filter(|_| character.deleters.is_empty())?;
+            let is_copy = character
+                .origin
+                .is_some_and(|id| self.is_merge_splice(file, id));
+            let deleted_root = original
+                .filter(|_| is_copy || character.origin.is_some_and(|id| self.is_git_write(id)))
+                .unwrap_or(own);
+            Some((
+                id,
+                is_copy || revival.is_some(),
+                original.unwrap_or(own),
+                deleted_root,
+            ))
+        };
+        let copies = Vec::from_iter(
+            (file.characters.iter().zip(roots))
+                .map(|(character, roots)| describe_copy(character, roots)),
+        );
+        for (index, character) in file.characters.iter().enumerate() {
+            let offset = get_offset(index);
+            if let Some((id, is_by_merge, root, deleted_root)) = copies[index] {
+                let missed = deletions.iter().filter(|deletion| {
+                    is_by_merge && deletion.0 == if deletion.2 { root } else { deleted_root }
+                });
+                let doubles = (copies.iter().flatten())
+                    .filter(|other| other.2 == root && (is_by_merge || other.1));
+                let others = missed
+                    .map(|deletion| deletion.1)
+                    .chain(doubles.map(|other| other.0));
+                pairs.extend(others.map(|other| (offset..offset + 1, [id, other])));
+            }
+            let Some(insertion) = character.origin else {
                 continue;
             };
-            if character.deleters.is_empty() && self.is_merge_splice(file, insertion) {
-                let matches = deletions.iter().filter(|(root, _)| Some(*root) == original);
-                pairs.extend(
-                    matches.map(|&(_, deletion)| (offset..offset + 1, [insertion, deletion])),
-                );
-            }
-            for (other, (_, other_original)) in file.characters.iter().zip(&roots) {
-                if let Some(other_insertion) = other.origin
-                    && original.is_some()
-                    && original == *other_original
-                    && character.deleters.is_empty()
-                    && other.deleters.is_empty()
-                    && [insertion, other_insertion]
-                        .iter()
-                        .any(|&id| self.is_merge_splice(file, id))
-                {
-                    pairs.push((offset..offset + 1, [insertion, other_insertion]));
-                }
-            }
             let (deletions, user_deletions): (Vec<_>, Vec<_>) =
                 (character.deleters.iter()).partition(|&&id| self.is_merge_splice(file, id));
             if deletions.is_empty() {

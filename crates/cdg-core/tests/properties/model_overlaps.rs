@@ -8,7 +8,7 @@ use cdg_graph::DeltaId;
 
 use crate::model::{File, Version};
 
-/// The insertion of a visible character, or the deletion of a character.
+/// The insertion or the revival of a visible character, or the deletion of a character.
 #[derive(Clone)]
 struct Edit {
     id: DeltaId,
@@ -16,6 +16,8 @@ struct Edit {
     slot: usize,
     /// The index and the inserting delta of the deleted character.
     deleted: Option<(usize, Option<DeltaId>)>,
+    /// The index of the revived character.
+    revived: Option<usize>,
 }
 
 /// Lines or offsets, and the conflicting deltas.
@@ -51,6 +53,13 @@ impl Text<'_> {
             .collect()
     }
 
+    /// A revival changes only a version in which its character is deleted.
+    fn is_change_from(&self, edit: &Edit, version: &[DeltaId]) -> bool {
+        (edit.revived).is_none_or(|index| {
+            self.file.characters[index].is_deleted_in(|id| self.is_in_version(id, version))
+        })
+    }
+
     fn list_effects(&self, lines: &Range<usize>, versions: [&[DeltaId]; 2]) -> [Vec<&Edit>; 2] {
         [0, 1].map(|side| {
             let mut edits = self.list_edits(lines);
@@ -58,6 +67,7 @@ impl Text<'_> {
             edits.retain(|edit| {
                 self.is_in_version(edit.id, versions[side])
                     && !is_in_other(edit.id)
+                    && self.is_change_from(edit, versions[1 - side])
                     && edit
                         .deleted
                         .and_then(|(_, origin)| origin)
@@ -101,7 +111,6 @@ impl Text<'_> {
         let is_in_line = |edit: &&Edit| edit.slot == 2 * line + 1;
         let ids = list_ids(&Vec::from_iter(self.edits.iter().filter(is_in_line)));
         let mut tips = self.version.model.list_maximal(&ids).to_vec();
-        let sides = self.version.model.list_maximal(sides);
         tips.retain(|&tip| sides.iter().any(|&side| !self.is_in_version(tip, &[side])));
         let is_mixed = tips.iter().skip(1).any(|&other| {
             let effects = self.list_effects(&(line..line + 1), [&tips[..1], &[other]]);
@@ -129,13 +138,34 @@ impl Text<'_> {
             })
     }
 
+    /// Returns whether the version of `edit` shows no character between it and `lines`.
+    fn was_adjacent(&self, edit: &Edit, lines: &Range<usize>) -> bool {
+        let Some((index, _)) = edit.deleted.filter(|_| !lines.is_empty()) else {
+            return true;
+        };
+        let gap = self.edits.iter().filter(|other| other.slot == edit.slot);
+        let between = gap.filter_map(|other| other.deleted).filter(|&(other, _)| {
+            (edit.slot == 2 * lines.start && index < other)
+                || (edit.slot == 2 * lines.end && other < index)
+        });
+        let precedes = |id| self.version.model.is_ancestor(id, edit.id);
+        between
+            .map(|(other, _)| &self.file.characters[other])
+            .all(|character| {
+                !character.origin.is_none_or(precedes)
+                    || character.deleters.iter().copied().any(precedes)
+            })
+    }
+
     fn is_corrected(&self, lines: &Range<usize>, sides: &[DeltaId]) -> bool {
         let mut corrections = self.list_edits(lines);
         corrections.retain(|edit| {
             self.version.descends_from_all(edit.id, sides)
                 && !self.version.is_merge_splice(self.file, edit.id)
         });
-        !corrections.is_empty()
+        corrections
+            .iter()
+            .any(|edit| self.was_adjacent(edit, lines))
             && lines.clone().all(|line| {
                 let mut mixed_edits = self.list_mixed_edits(line, sides).into_iter();
                 !mixed_edits.any(|id| self.is_in_version(id, sides))
@@ -169,10 +199,9 @@ impl Text<'_> {
             offset += usize::from(is_visible);
         }
         let read_text = |is_included: &dyn Fn(DeltaId) -> bool| {
-            let visible = characters.iter().filter(|character| {
-                character.origin.is_none_or(is_included)
-                    && !character.deleters.iter().any(|&id| is_included(id))
-            });
+            let visible = characters
+                .iter()
+                .filter(|character| character.is_visible_in(is_included));
             String::from_iter(visible.map(|character| character.value))
         };
         (start..end) != *lines
@@ -236,6 +265,15 @@ impl Text<'_> {
         })
     }
 
+    /// Returns the latest edits at the gap before `line`, or else the latest of users, if they conflict.
+    fn find_conflicting_tips(&self, line: usize) -> Option<Vec<DeltaId>> {
+        let ids = list_ids(&self.list_edits(&(line..line)));
+        let mut user_ids = ids.clone();
+        user_ids.retain(|&id| !self.version.is_merge_splice(self.file, id));
+        let tips = [ids, user_ids].map(|ids| self.version.model.list_maximal(&ids).to_vec());
+        tips.into_iter().find(|tips| self.has_conflict(line, tips))
+    }
+
     /// Returns the lines that the offsets from `start` to `end` touch.
     fn find_lines(&self, start: u64, end: u64) -> Range<usize> {
         let count_lines = |end: u64| {
@@ -257,24 +295,32 @@ impl Text<'_> {
                 lines = previous.start..previous.end.max(lines.end);
                 sides.extend(previous_sides);
             }
-            joined.push((lines, self.version.model.list_maximal(&sides).to_vec()));
+            joined.push((lines, sides));
+        }
+        for (_, sides) in &mut joined {
+            *sides = self.reduce_sides(sides);
         }
         joined
     }
 
+    /// Returns the causally maximal `ids`. If that is one, it adds those of the others.
+    fn reduce_sides(&self, ids: &[DeltaId]) -> Vec<DeltaId> {
+        let mut sides = self.version.model.list_maximal(ids).to_vec();
+        if let [last] = sides[..] {
+            let others = Vec::from_iter(ids.iter().copied().filter(|&id| id != last));
+            sides.extend(self.version.model.list_maximal(&others).iter());
+            sides.sort_unstable();
+        }
+        sides
+    }
+
     fn list_unchecked_regions(&self) -> Vec<Region> {
         let line_count = self.starts.len() - 1;
-        let list_tips = |line| {
-            self.version
-                .model
-                .list_maximal(&list_ids(&self.list_edits(&(line..line))))
-                .to_vec()
-        };
-        let gaps = Vec::from_iter(
-            (0..=line_count).filter(|&line| self.has_conflict(line, &list_tips(line))),
+        let mut seeds = Vec::from_iter(
+            (0..=line_count).filter_map(|gap| Some((gap..gap, self.find_conflicting_tips(gap)?))),
         );
+        let gaps = Vec::from_iter(seeds.iter().map(|(lines, _)| lines.start));
         let mut regions = Vec::<Region>::new();
-        let mut seeds = Vec::from_iter(gaps.iter().map(|&gap| (gap..gap, list_tips(gap))));
         for line in
             (0..line_count).filter(|line| !gaps.contains(line) && !gaps.contains(&(line + 1)))
         {
@@ -286,9 +332,9 @@ impl Text<'_> {
                 records: self.records.clone(),
                 ..*self
             };
-            let ids = Vec::from_iter(text.edits.iter().map(|edit| edit.id));
-            let tips = self.version.model.list_maximal(&ids).to_vec();
-            if text.has_conflict(line, &tips) && !self.list_mixed_edits(line, &tips).is_empty() {
+            if let Some(tips) = text.find_conflicting_tips(line)
+                && !self.list_mixed_edits(line, &tips).is_empty()
+            {
                 seeds.push((line..line + 1, tips));
             }
         }
@@ -346,6 +392,7 @@ impl Text<'_> {
         let effects = list_effects(margin);
         let list_side_ids = |side: usize| {
             let edits = self.list_edits(&widen_lines(margin)).into_iter();
+            let edits = edits.filter(|edit| self.is_change_from(edit, &record.sides[1 - side]));
             let ids = edits.flat_map(|edit| [Some(edit.id), edit.deleted.and_then(|(_, id)| id)]);
             Vec::from_iter(ids.flatten().filter(|&id| {
                 self.is_in_version(id, &record.sides[side])
@@ -357,10 +404,14 @@ impl Text<'_> {
                 if effects[side].is_empty() {
                     record.sides[side].to_vec()
                 } else {
-                    list_side_ids(side)
+                    self.version
+                        .model
+                        .list_maximal(&list_side_ids(side))
+                        .to_vec()
                 }
             })
             .concat();
+        let sides = self.reduce_sides(&sides);
         let hidden_ids = Vec::from_iter((0..2).filter(|&side| effects[side].is_empty()).flat_map(
             |side| {
                 self.version
@@ -369,9 +420,12 @@ impl Text<'_> {
                     .to_vec()
             },
         ));
+        let is_in_one_version = (record.sides.iter())
+            .any(|version| sides.iter().all(|&side| self.is_in_version(side, version)));
+        let seen_deltas = if is_in_one_version { &[id] } else { &sides[..] };
         let is_cleared = self.is_live_typing(&effects, &hidden_ids)
-            || self.version.is_resolved(self.file, &sides)
-            || self.is_corrected(&lines, &sides);
+            || self.version.is_resolved(self.file, seen_deltas)
+            || self.is_corrected(&lines, seen_deltas);
         (!is_cleared).then_some((lines, sides))
     }
 }
@@ -386,17 +440,20 @@ impl Version<'_> {
                 2 * line + usize::from(starts[line] < offset),
                 Some((index, character.origin)),
             );
-            edits.extend(
-                character
-                    .deleters
-                    .iter()
-                    .map(|&id| Edit { id, slot, deleted }),
-            );
+            edits.extend(character.deleters.iter().map(|&id| Edit {
+                id,
+                slot,
+                deleted,
+                revived: None,
+            }));
             if character.deleters.is_empty() {
-                edits.extend(character.origin.map(|id| Edit {
+                let revivals = character.list_revivals().map(|id| (id, Some(index)));
+                let ids = revivals.chain(character.origin.map(|id| (id, None)));
+                edits.extend(ids.map(|(id, revived)| Edit {
                     id,
                     slot: 2 * line + 1,
                     deleted: None,
+                    revived,
                 }));
                 offset += 1;
                 starts.extend((character.value == '\n').then_some(offset));

@@ -26,6 +26,8 @@ pub(super) const MAX_COMPARED_VERSION_COUNT: usize = 256;
 #[derive(Clone)]
 pub(super) struct GitWrite {
     pub change_index: usize,
+    /// The result of [`Document::defines_start`]. Such a change merges nothing.
+    pub defines_start: bool,
     pub old: Option<FileVersion>,
     pub new: Option<FileVersion>,
 }
@@ -61,12 +63,18 @@ fn is_merged_by_git(
     let has_change = |version| contains_changes([base, changed, version]);
     // The result before each write. Returning to that version, as a reset or `git stash pop` does, restores it.
     let (mut earlier_results, mut is_merged) = (Vec::new(), false);
-    for GitWrite { old, new, .. } in writes {
+    for GitWrite {
+        old,
+        new,
+        defines_start,
+        ..
+    } in writes
+    {
         earlier_results.push((old, is_merged));
         is_merged = match earlier_results.iter().rfind(|(version, _)| *version == new) {
             Some(&(_, result)) => result,
             None if has_change(old) == has_change(new) => is_merged,
-            None => has_change(new),
+            None => has_change(new) && !defines_start,
         };
     }
     is_merged
@@ -89,7 +97,7 @@ impl<S: Source> BaseFinder<'_, S> {
             {
                 let mut reverted = revert_changes([&commit, &write.old, &write.new]);
                 if !self.is_own_change(self.target, delta)? {
-                    let Some(merged) = self.read_first_merge_result(0, group, write)? else {
+                    let Some((_, merged)) = self.read_first_merge_result(0, group, write)? else {
                         continue;
                     };
                     reverted = retain_merged_changes([&write.old, &reverted, &merged]);
@@ -107,8 +115,8 @@ impl<S: Source> BaseFinder<'_, S> {
                 steps.push((delta, Step::Git(write)));
             } else if let Some(merge) = self.find_accepting_merge(group, write)? {
                 steps.push((merge, Step::MergedGit(write, write.new.clone())));
-            } else if let Some(merged) = self.read_first_merge_result(1, group, write)? {
-                steps.push((delta, Step::MergedGit(write, merged)));
+            } else if let Some((merge, merged)) = self.read_first_merge_result(1, group, write)? {
+                steps.push((merge, Step::MergedGit(write, merged)));
             }
         }
         if steps.is_empty() && target_writes.is_empty() {
@@ -365,7 +373,7 @@ impl<S: Source> BaseFinder<'_, S> {
     /// defines its start. The first import stands for a commit that `HEAD` did not move to.
     fn infer_shared_commit(&mut self, write: &GitWrite) -> Result<Option<Option<FileVersion>>> {
         let GitChange { delta, record, .. } = &self.source_changes[write.change_index];
-        if self.document.defines_start(*delta)? {
+        if write.defines_start {
             return Ok(Some(write.new.clone()));
         }
         let clock = self.document.get_clock(&[*delta])?;
@@ -448,12 +456,14 @@ impl<S: Source> Document<S> {
                     }
                 }
             }
+            let defines_start = !files.is_empty() && self.defines_start(change.delta)?;
             let old = self.read_file_versions(&[change.delta], files.values().map(|ids| ids[0]))?;
             let new =
                 self.read_file_versions(&[change.last_delta], files.values().map(|ids| ids[1]))?;
             for (&index, (old, new)) in files.keys().zip(old.into_iter().zip(new)) {
                 writes[index].extend((old != new).then_some(GitWrite {
                     change_index,
+                    defines_start,
                     old,
                     new,
                 }));

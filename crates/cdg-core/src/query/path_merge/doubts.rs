@@ -9,7 +9,7 @@ use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId, Graph};
 use rustc_hash::FxHashSet;
 
-use crate::query::copies::{Match, RootIndex};
+use crate::query::copies::RootIndex;
 use crate::query::join_ranges;
 use crate::query::lines::Lines;
 use crate::query::merge_sides::has_common_descendant;
@@ -20,6 +20,8 @@ use crate::{Conflict, ConflictKind, Document, Result, Source, Unit};
 #[derive(Default)]
 pub(in crate::query) struct Doubts {
     pub lines: LineEvidence,
+    /// Whether the base has several tips.
+    pub has_union_base: bool,
     /// Whether the base has a conflict of the file tree, or competing modes.
     pub is_file_doubtful: bool,
     /// Whether the base has a file that a merge of its tips could have removed.
@@ -47,13 +49,13 @@ pub(super) fn select_open_conflicts(
     })
 }
 
-/// Lists those of `lines` that `matches` touch, or with `must_cover` those that they cover. Line breaks do
+/// Lists the indexes of those of `lines` that `matches` touch, or with `must_cover` those that they cover. Line breaks do
 /// not count, unless the line is empty.
-fn list_matching_lines(
+fn list_matching_lines<T>(
     lines: &Lines<'_>,
-    matches: impl Iterator<Item = Match>,
+    matches: impl Iterator<Item = (std::ops::Range<u32>, T)>,
     must_cover: bool,
-) -> Vec<String> {
+) -> Vec<usize> {
     let mut matches = Vec::from_iter(matches.map(|(range, _)| range));
     join_ranges(&mut matches);
     let mut indexes = Vec::new();
@@ -70,9 +72,6 @@ fn list_matching_lines(
     }
     indexes.dedup();
     indexes
-        .into_iter()
-        .map(|line| lines.get_line(line).into())
-        .collect()
 }
 
 impl<S: Source> Document<S> {
@@ -95,6 +94,7 @@ impl<S: Source> Document<S> {
     ) -> Result<Doubts> {
         let mut doubts = Doubts::default();
         if base.len() > 1 {
+            doubts.has_union_base = true;
             self.add_union_doubts(&mut doubts, files, base)?;
         }
         let [Some(target), Some(source)] = shown_files else {
@@ -105,6 +105,7 @@ impl<S: Source> Document<S> {
             self.list_file_conflicts(sides[1], source)?,
         ];
         let clocks = [self.get_clock(sides[0])?, self.get_clock(sides[1])?];
+        let all_conflicts = conflicts.clone();
         let conflicts = select_open_conflicts(&self.index.graph, clocks, conflicts);
         let indexes = [
             self.index_side(files, target, sides)?,
@@ -113,13 +114,29 @@ impl<S: Source> Document<S> {
         for (side, (text, index)) in indexes.iter().enumerate() {
             let (lines, other) = (Lines::new(text), &indexes[1 - side].1);
             doubts.has_conflict[side] = !conflicts[side].is_empty();
-            let ranges = (conflicts[side].iter())
-                .filter_map(|conflict| conflict.offset.zip(conflict.length));
-            let conflicting = ranges.flat_map(|(offset, length)| {
-                lines.find_lines(&(offset as u32..(offset + length) as u32))
-            });
-            (doubts.lines.conflicting[side])
-                .extend(conflicting.map(|line| lines.get_line(line).into()));
+            for conflict in &all_conflicts[side] {
+                let Some((offset, length)) = conflict.offset.zip(conflict.length) else {
+                    continue;
+                };
+                let indexes = lines.find_lines(&(offset as u32..(offset + length) as u32));
+                let listed_lines = match conflicts[side].contains(conflict) {
+                    true => &mut doubts.lines.conflicting[side],
+                    false => &mut doubts.lines.resolved,
+                };
+                listed_lines.extend(indexes.map(|line| lines.get_line(line).into()));
+            }
+            let merge_deletions =
+                (index.spans.iter()).flat_map(|span| other.list_imposed_deletions(span));
+            let get_texts = |indexes: Vec<usize>| {
+                indexes
+                    .into_iter()
+                    .map(|line| String::from(lines.get_line(line)))
+            };
+            (doubts.lines.doubtful).extend(get_texts(list_matching_lines(
+                &lines,
+                merge_deletions,
+                false,
+            )));
             doubts.lines.deleted[side] = list_matching_lines(
                 &lines,
                 index
@@ -128,11 +145,12 @@ impl<S: Source> Document<S> {
                     .flat_map(|span| other.list_deletions(span)),
                 false,
             );
-            doubts.lines.copied[side] = list_matching_lines(
-                &lines,
-                index.spans.iter().flat_map(|span| other.list_copies(span)),
-                true,
-            );
+            let copies = index.spans.iter().flat_map(|span| other.list_copies(span));
+            doubts.lines.copied[side] =
+                get_texts(list_matching_lines(&lines, copies, true)).collect();
+            let shared_text = index.list_shared_text(other).into_iter();
+            doubts.lines.shared[side] =
+                get_texts(list_matching_lines(&lines, shared_text, true)).collect();
             let deleted_texts = FxHashSet::from_iter(other.deleted_text.lines());
             let equal_lines = split_lines(text)
                 .into_iter()
@@ -217,10 +235,10 @@ impl<S: Source> Document<S> {
         [side, other_side]: [&[DeltaId]; 2],
     ) -> Result<(String, RootIndex)> {
         let (other_clock, clock) = (self.get_clock(other_side)?, self.check_out(side)?);
-        let state = self
-            .tree
-            .compute_state(shown_file, &self.index)
-            .expect("the side has the file");
+        // A faulty client may have edited a file whose creation its version lacks.
+        let Some(state) = self.tree.compute_state(shown_file, &self.index) else {
+            return Ok(Default::default());
+        };
         let (text, mut roots) = self.map_weave(&state, &[clock], |index, weave, _| {
             let text = weave.read_text(&index.graph, clock)?;
             Ok((

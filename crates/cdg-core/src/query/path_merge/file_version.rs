@@ -176,6 +176,22 @@ pub(super) fn move_base([base, old, new]: [&Option<FileVersion>; 3]) -> Option<F
 }
 
 impl<S: Source> Document<S> {
+    /// Returns whether each of `versions` shows its one of `files`, and the two contents are similar.
+    pub(in crate::query) fn are_files_similar(
+        &mut self,
+        versions: &[cdg_graph::Frontier; 2],
+        files: [FileId; 2],
+    ) -> Result<bool> {
+        let first = self
+            .read_file_versions(&versions[0], [Some(files[0])])?
+            .remove(0);
+        let second = self
+            .read_file_versions(&versions[1], [Some(files[1])])?
+            .remove(0);
+        Ok((first.zip(second))
+            .is_some_and(|(first, second)| are_similar([&first.content, &second.content])))
+    }
+
     /// Reads each of `files` that `version` shows, with its claimed path.
     pub(super) fn read_file_versions(
         &mut self,

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cdg_delta::{Certainty, FileMode, GitRecord, Operation};
+use cdg_delta::{Certainty, FileId, FileMode, GitRecord, Operation};
 use cdg_graph::DeltaId;
+use rustc_hash::FxHashSet;
 
 use crate::index::Index;
+use crate::query::merge_sides::MergeSides;
 use crate::{Document, FileDiff, HistoryFilter, MAIN_BRANCH, Result, Source};
 
 pub struct GitChange {
@@ -37,6 +39,14 @@ impl Index {
     pub(crate) fn is_git_write(&self, delta: DeltaId) -> bool {
         let cause = self.get_cause(delta);
         (self.git_records.iter()).any(|(record, _)| self.get_cause(*record) == cause)
+    }
+
+    /// Lists the files of the changes by git that only one of `sides` has.
+    pub(in crate::query) fn list_unshared_git_files(&self, sides: MergeSides) -> FxHashSet<FileId> {
+        let records = self.git_records.iter().map(|(id, _)| *id).filter(|&id| {
+            self.graph.includes(sides.target, id) != self.graph.includes(sides.source, id)
+        });
+        (records.flat_map(|id| self.list_edited_files(self.get_cause(id)))).collect()
     }
 }
 

@@ -112,25 +112,29 @@ fn follow_replacements(groups: &mut [FileGroup], index: &Index, clock: Clock) {
     }
 }
 
-/// Adds the files that no version shows to the group of the file that both sides show at their path. What git
-/// wrote to them may have been copied to that file.
+/// Adds the files that neither side shows to the group of the file that both show at their path. What git
+/// wrote to them may have been copied to that file, and one of them may be its base.
 fn join_hidden_files(groups: &mut Vec<FileGroup>) {
-    let shown_paths = groups.iter().filter(|group| group.has_both_sides());
-    let shown_paths = FxHashSet::from_iter(shown_paths.map(|group| group.path.clone()));
-    let mut hidden_files = FxHashMap::<_, Vec<_>>::default();
+    let shown_groups = groups.iter().filter(|group| group.has_both_sides());
+    let mut has_bases = FxHashMap::from_iter(
+        shown_groups.map(|group| (group.path.clone(), group.states[2].is_some())),
+    );
+    let mut hidden_groups = FxHashMap::<_, Vec<_>>::default();
     let is_hidden = |group: &mut FileGroup| {
-        group.states.iter().all(Option::is_none) && shown_paths.contains(&group.path)
+        group.states[..2].iter().all(Option::is_none)
+            && has_bases.get_mut(&group.path).is_some_and(|has_base| {
+                group.states[2].is_none() || !std::mem::replace(has_base, true)
+            })
     };
     for group in groups.extract_if(.., is_hidden) {
-        hidden_files
-            .entry(group.path)
-            .or_default()
-            .extend(group.files);
+        (hidden_groups.entry(group.path.clone()).or_default()).push(group);
     }
     for group in groups.iter_mut().filter(|group| group.has_both_sides()) {
-        group
-            .files
-            .extend(hidden_files.remove(&group.path).into_iter().flatten());
+        for hidden in hidden_groups.remove(&group.path).into_iter().flatten() {
+            group.files.extend(hidden.files);
+            let [.., base] = hidden.states;
+            group.states[2] = group.states[2].take().or(base);
+        }
     }
 }
 

@@ -13,6 +13,7 @@ mod restorations;
 mod squashed_bases;
 mod start_records;
 mod target_writes;
+mod text_edits;
 mod writes;
 
 use std::collections::BTreeSet;
@@ -194,10 +195,22 @@ impl<S: Source> Document<S> {
         mark_restored_files(&self.index, sides, &mut groups);
         let restorations = list_restorations(&groups);
         let mut unneeded_files = FxHashSet::default();
+        let (clock, index) = (self.get_clock(&[target, source].concat())?, &self.index);
+        // A user of one side has removed a file that stood for the one which only the other side shows.
+        let has_replaced_removal = |group: &FileGroup| {
+            let (file, side_clock) = match [0, 1].map(|side| group.get_file(side)) {
+                [Some(file), None] => (file, sides.target),
+                [None, Some(file)] => (file, sides.source),
+                _ => return false,
+            };
+            index.list_related_files(file, clock).len() > 1
+                && index.has_related_removal(file, [clock, side_clock])
+        };
         groups.retain(|(group, (target_writes, source_writes))| {
             !(target_writes.is_empty() && source_writes.is_empty())
                 || group.is_replaced
                 || group.is_copy
+                || has_replaced_removal(group)
                 || (group.files.iter()).any(|file| rewritten_files.contains(file))
                 || (restorations.contains_key(&group.files[0])
                     && unneeded_files.insert(group.files[0]))

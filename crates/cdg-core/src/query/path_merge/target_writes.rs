@@ -30,7 +30,7 @@ impl<S: Source> BaseFinder<'_, S> {
         let Some(marker) = self.find_first_merge(self.target, delta)? else {
             return Ok(false);
         };
-        if self.document.defines_start(delta)? {
+        if write.defines_start {
             return Ok(true);
         }
         let result = self.document.find_merge_result(marker.id)?;
@@ -39,14 +39,14 @@ impl<S: Source> BaseFinder<'_, S> {
             || (write.new.is_none() && merged.is_some()))
     }
 
-    /// If `write` is from another worktree's branch, returns the file after the merge that brought it into
-    /// `side`. That merge has left a return to an older commit out, but restored only what its target had.
+    /// If `write` is from another worktree's branch, returns the merge that brought it into `side`, and the
+    /// file after it. That merge has left a return to an older commit out, but restored only what its target had.
     pub(super) fn read_first_merge_result(
         &mut self,
         side: usize,
         group: &FileGroup,
         write: &GitWrite,
-    ) -> Result<Option<Option<FileVersion>>> {
+    ) -> Result<Option<(DeltaId, Option<FileVersion>)>> {
         let (version, changes) = [
             (self.target, self.target_changes),
             (self.source, self.source_changes),
@@ -64,7 +64,7 @@ impl<S: Source> BaseFinder<'_, S> {
             return Ok(None);
         };
         let result = self.document.find_merge_result(marker.id)?;
-        self.read_group(group, &result).map(Some)
+        Ok(Some((marker.id, self.read_group(group, &result)?)))
     }
 
     /// Returns the file after each of the source's [`crate::Document::list_later_merges`] of `delta`.

@@ -1,12 +1,13 @@
 //! The writes that turn the union of two versions into the result of a [`PathMerge`].
 
-use cdg_delta::{ConflictRecord, FileId, FileMode, Operation, Origin};
+use cdg_delta::{ConflictRecord, FileId, Operation};
 use cdg_graph::{Clock, Frontier};
 use rustc_hash::FxHashSet;
 
 use super::PathMerge;
 use super::doubts::select_open_conflicts;
 use super::file_version::{FileVersion, compare_texts, select_side};
+use crate::index::{FileRecord, Register};
 use crate::query::MIN_USER_ACTOR;
 use crate::query::lines::Lines;
 use crate::query::merge_sides::MergeSides;
@@ -37,7 +38,7 @@ impl FileWrites {
         }
     }
 
-    fn add_conflict(&mut self, kind: ConflictKind, deltas: Frontier) {
+    pub fn add_conflict(&mut self, kind: ConflictKind, deltas: Frontier) {
         let mut sides = [deltas, Frontier::default()];
         sides.rotate_left(usize::from(kind == ConflictKind::Binary));
         let record = ConflictRecord {
@@ -106,7 +107,8 @@ impl PathMerge {
     fn is_undecided(&self) -> bool {
         let [target, source] = [0, 1].map(|side| split_lines(self.get_text(side)));
         let base = self.base.as_ref().and_then(|base| base.content.as_text());
-        (self.doubts.is_file_doubtful && self.sides[0] != self.sides[1])
+        ((self.doubts.is_file_doubtful || self.doubts.is_existence_doubtful)
+            && self.sides[0] != self.sides[1])
             || LineBounds::new(
                 [&split_lines(base.unwrap_or_default()), &target, &source],
                 &[],
@@ -140,7 +142,8 @@ impl<S: Source> WritePlanner<'_, S> {
         let lines = merge.merge_lines();
         // Without a reliable base, a file keeps the path and the mode of the union.
         let keeps_registers = target == source && merge.doubts.is_file_doubtful;
-        let mode_side = merge.select_side(|version| version.mode);
+        let mode_side =
+            self.select_register_side(merge, |version| &version.mode, |file| &file.mode);
         if let Some(side) = merge.restoring_side {
             let file = [target, source][side];
             let writes = self.keep_file(merge, file, [Some(side), mode_side, content_side]);
@@ -164,9 +167,16 @@ impl<S: Source> WritePlanner<'_, S> {
         let is_unchanged =
             |side: usize| content_side == Some(1 - side) && merge.get_text(0) != merge.get_text(1);
         let mut files = [(target, 0), (source, 1)];
+        // A merge does not turn a user's removal of a file into deletions of its lines.
+        let mut has_removed_edits = [false; 2];
+        for (file, side) in files.into_iter().filter(|_| target != source) {
+            has_removed_edits[side] = self.has_user_removal(file, side)
+                && self.read_union_text(file)? != merge.get_text(side);
+        }
         files.sort_by_key(|&(file, side)| {
             (
                 !merge.doubts.has_conflict[side],
+                has_removed_edits[side],
                 !self.is_visible(file),
                 is_unchanged(side),
                 self.prefers_target && side != 0,
@@ -174,19 +184,22 @@ impl<S: Source> WritePlanner<'_, S> {
             )
         });
         let [kept, other] = files.map(|(file, _)| file);
-        let path_side = merge.select_side(|version| &version.path);
+        let path_side =
+            self.select_register_side(merge, |version| &version.path, |file| &file.path);
         if kept != other {
-            if path_side.is_none() || mode_side.is_none() {
+            if path_side.is_none() || mode_side.is_none() || has_removed_edits[files[0].1] {
                 return self.keep_both_files(merge, [target, source]);
             }
-            self.remove_file(other, Some(kept));
+            // A concurrent removal of the other file must find the text that is copied from it.
+            let has_copies = content_side != Some(files[0].1);
+            self.remove_file(other, Some(kept), has_copies);
         }
         let mut writes = self.keep_file(
             merge,
             kept,
             [
                 path_side.filter(|_| !keeps_registers),
-                mode_side.or(Some(0)).filter(|_| !keeps_registers),
+                mode_side.filter(|_| !keeps_registers),
                 content_side,
             ],
         );
@@ -195,9 +208,7 @@ impl<S: Source> WritePlanner<'_, S> {
             writes.ensure_change();
         }
         let modes = Vec::from_iter(merge.sides.iter().flatten().map(|side| side.mode));
-        if (mode_side.is_none() && modes.contains(&FileMode::Symlink))
-            || (keeps_registers && modes[0] != modes[1])
-        {
+        if mode_side.is_none() || (keeps_registers && modes[0] != modes[1]) {
             writes.add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
         }
         let is_text = merge
@@ -220,6 +231,39 @@ impl<S: Source> WritePlanner<'_, S> {
         Ok(Vec::from_iter(check))
     }
 
+    /// As [`PathMerge::select_side`], for a register. A base with several tips lacks what the merges of those
+    /// have written, so it cannot select a value that users have overwritten in all files of the group.
+    fn select_register_side<T: PartialEq>(
+        &self,
+        merge: &PathMerge,
+        get_value: impl Fn(&FileVersion) -> &T,
+        get_register: impl Fn(&FileRecord) -> &Register<T>,
+    ) -> Option<usize> {
+        let (side, index) = (merge.select_side(&get_value)?, &self.document.index);
+        if !merge.doubts.has_union_base {
+            return Some(side);
+        }
+        let files = index.list_related_files(merge.group.get_file(side)?, self.clock);
+        let records = (files.iter().chain(&merge.group.files))
+            .filter_map(|&file| index.files.find_record(file));
+        let writes = records
+            .flat_map(|record| get_register(record).list_past_writes(&index.graph, self.clock));
+        let mut writes = Vec::from_iter(writes.filter(|(id, _)| id.actor >= MIN_USER_ACTOR));
+        let latest_ids =
+            (index.graph).reduce_frontier(&Vec::from_iter(writes.iter().map(|(id, _)| *id)));
+        writes.retain(|(id, _)| latest_ids.contains(id));
+        let is_latest = |side: usize| {
+            let value = merge.sides[side].as_ref().map(&get_value);
+            (writes.iter()).any(|(id, written)| Some(written) == value || index.is_git_write(*id))
+        };
+        Some(
+            [side, 1 - side]
+                .into_iter()
+                .find(|&side| is_latest(side))
+                .unwrap_or(side),
+        )
+    }
+
     /// Merges a file that only `side` shows.
     fn add_single_file(
         &mut self,
@@ -231,21 +275,28 @@ impl<S: Source> WritePlanner<'_, S> {
             || merge.doubts.is_existence_doubtful
             || self.is_kept_deliberately(file, side);
         if merge.base == merge.sides[side] && !is_undecided {
-            self.remove_file(file, None);
+            self.remove_file(file, None, false);
             return Ok(None);
         }
         let mut writes = self.keep_file(merge, file, [Some(side); 3]);
         let has_user_removal = self.has_user_removal(file, side);
-        if merge.base.is_some() || is_undecided || has_user_removal {
+        let other_clock = [self.sides.target, self.sides.source][side];
+        let index = &self.document.index;
+        if merge.base.is_some()
+            || is_undecided
+            || index.has_related_removal(file, [self.clock, other_clock])
+        {
             writes.add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
         }
         self.writes.push(writes);
         // A removal is no deletion of lines, so the edits before it return with the file.
+        let state = self.get_union_state(file);
+        if !has_user_removal || state.entry.blob.is_some() {
+            return self.copy_text(merge, file, side);
+        }
         match merge.base.as_ref().and_then(|base| base.content.as_text()) {
-            Some(base) if has_user_removal && self.get_union_state(file).entry.blob.is_none() => {
-                self.check_text(merge, file, base).map(Some)
-            }
-            _ => self.copy_text(merge, file, side),
+            Some(base) => self.check_text(merge, file, base).map(Some),
+            None => Ok(None),
         }
     }
 
@@ -307,11 +358,7 @@ impl<S: Source> WritePlanner<'_, S> {
         let record = index.files.find_record(file).into_iter();
         let mut removals =
             record.flat_map(|record| record.removals.list_past_writes(&index.graph, self.clock));
-        removals.any(|&(id, ())| {
-            !index.graph.includes(clock, id)
-                && id.actor >= MIN_USER_ACTOR
-                && !index.is_git_write(id)
-        })
+        removals.any(|&(id, ())| !index.graph.includes(clock, id) && index.is_user_removal(id))
     }
 
     /// Returns whether `side` has kept `file` against a removal that the other side has.
@@ -329,10 +376,17 @@ impl<S: Source> WritePlanner<'_, S> {
         (self.document.tree.compute_state(file, &self.document.index)).expect("a side has the file")
     }
 
-    fn remove_file(&mut self, file: FileId, replacement: Option<FileId>) {
+    fn read_union_text(&mut self, file: FileId) -> Result<String> {
+        let (state, clock) = (self.get_union_state(file), self.clock);
+        (self.document).map_weave(&state, &[clock], |index, weave, _| {
+            Ok(weave.read_text(&index.graph, clock)?)
+        })
+    }
+
+    /// With `is_repeated`, it writes a removal even if the union has one.
+    fn remove_file(&mut self, file: FileId, replacement: Option<FileId>, is_repeated: bool) {
         let operations = Vec::from_iter(
-            self.is_visible(file)
-                .then_some(Operation::RemoveFile { file }),
+            (is_repeated || self.is_visible(file)).then_some(Operation::RemoveFile { file }),
         );
         self.writes.push(FileWrites {
             file,
@@ -470,12 +524,8 @@ impl<S: Source> WritePlanner<'_, S> {
         file: FileId,
         lines: &[(usize, usize)],
     ) -> Result<FileCheck> {
-        let (mut check, clock) = (FileCheck::new(self.get_union_state(file)), self.clock);
-        let text = self
-            .document
-            .map_weave(&check.state, &[clock], |index, weave, _| {
-                Ok(weave.read_text(&index.graph, clock)?)
-            })?;
+        let mut check = FileCheck::new(self.get_union_state(file));
+        let text = self.read_union_text(file)?;
         let sides = [0, 1].map(|side| Lines::new(merge.get_text(side)));
         check.repairs = list_repairs(
             &Lines::new(&text),
@@ -484,62 +534,6 @@ impl<S: Source> WritePlanner<'_, S> {
             &sides,
         );
         Ok(check)
-    }
-
-    /// Adds the text that the repairs of `check` insert, with its origins. It moves the document's tree.
-    fn add_insertions(
-        &mut self,
-        merge: &PathMerge,
-        check: &mut FileCheck,
-        side: usize,
-    ) -> Result<()> {
-        let mut copies = Vec::from_iter(
-            check
-                .repairs
-                .iter_mut()
-                .flat_map(|repair| &mut repair.copies),
-        );
-        copies.retain(|copy| copy.side == side);
-        let Some(file) = merge.group.get_file(side).filter(|_| !copies.is_empty()) else {
-            return Ok(());
-        };
-        let (document, version) = (&mut *self.document, &self.versions[side]);
-        let entry = document
-            .find_entry(version, file)?
-            .expect("the side has the file");
-        let spans = document.list_characters(version, &entry.path, 0, None)?;
-        let lines = Lines::new(merge.get_text(side));
-        for copy in copies {
-            let first_index =
-                spans.partition_point(|span| span.offset + span.length <= copy.range.start.into());
-            for span in
-                (spans[first_index..].iter()).take_while(|span| span.offset < copy.range.end.into())
-            {
-                let start = copy.range.start.max(span.offset as u32);
-                let end = copy.range.end.min((span.offset + span.length) as u32);
-                let (message, _, attribution) = document.get_cause(span.character.delta)?;
-                let mut origin =
-                    match attribution.and_then(|attribution| attribution.origin.clone()) {
-                        Some(origin) => origin,
-                        None => Origin {
-                            thread: None,
-                            file,
-                            character: cdg_delta::CharacterId {
-                                offset: 0,
-                                ..span.character
-                            },
-                            message,
-                            author: document.get_run_structure(span.character.delta)?.author,
-                            certainty: document.index.get_certainty(span.character.delta),
-                        },
-                    };
-                let index = span.character.offset + (start - span.offset as u32);
-                origin.character.offset = origin.character.offset.saturating_add(index);
-                copy.parts
-                    .push((lines.get_text(start..end).to_owned(), origin));
-            }
-        }
-        Ok(())
     }
 }
 
@@ -631,10 +625,8 @@ impl<S: Source> Document<S> {
                     .map(|check| (merge, check)),
             );
         }
-        for side in 0..2 {
-            for (merge, check) in &mut checks {
-                planner.add_insertions(merge, check, side)?;
-            }
+        for (merge, check) in &mut checks {
+            (planner.document).plan_text_edits(merge, check, sides, clock)?;
         }
         Ok((
             planner.writes,

@@ -198,6 +198,13 @@ fn find_second_copies(
     gaps.iter().all(is_inserted).then_some(gaps)
 }
 
+/// Converts an offset of the merged text to one in the text without `duplicates`.
+pub(super) fn remove_duplicates(offset: u32, duplicates: &[Range<u32>]) -> u32 {
+    let lengths =
+        (duplicates.iter()).map(|range| range.end.min(offset).saturating_sub(range.start));
+    offset - lengths.sum::<u32>()
+}
+
 /// Lists the sorted ranges to delete from `merged`. `replacements` turn it into each of `sides`.
 /// `list_insertions` splits a range of `merged` by the deltas that inserted it.
 pub(super) fn find_duplicates(

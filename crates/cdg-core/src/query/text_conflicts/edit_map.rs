@@ -6,16 +6,18 @@
 use std::ops::{Range, RangeInclusive};
 
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
-use cdg_text::{Span, Weave};
+use cdg_text::{CancelledDeletion, Span, Weave};
 use rustc_hash::FxHashMap;
 
+use super::excerpts::has_effective_deletion;
+use super::later_edits::list_revivals;
 use crate::Result;
 use crate::query::lines::Lines;
 
 /// For fewer versions, building a [`SpanIndex`] costs more than it saves.
 const MIN_INDEXED_VERSION_COUNT: usize = 16;
 
-/// Adjacent characters of one slot that consecutive deltas inserted or deleted.
+/// Adjacent characters of one slot that consecutive deltas inserted or deleted, or that one delta revived.
 pub(super) struct EditSpan {
     slot: usize,
     /// The indexes of the characters in the file, counting deleted ones.
@@ -27,6 +29,8 @@ pub(super) struct EditSpan {
     step: i32,
     /// For a deletion, the insertion of its characters.
     deleted: Option<Span>,
+    /// For a revival, all cancelled deletions of its characters.
+    cancelled: Option<Box<[CancelledDeletion]>>,
 }
 
 impl EditSpan {
@@ -101,6 +105,11 @@ impl Effect {
             }
             if !graph.includes(clock, span.get_earliest_id())
                 || graph.includes(other_clock, span.get_latest_id())
+                // A revival is an edit only compared with a version in which the text is deleted.
+                || span.cancelled.as_ref().is_some_and(|deletions| {
+                    let get_count = |actor| graph.get_included_count(other_clock, actor);
+                    !has_effective_deletion(deletions, get_count)
+                })
             {
                 continue;
             }
@@ -214,26 +223,37 @@ impl EditMap {
                     first_id: deleter.id,
                     step: deleter.step,
                     deleted: Some(span),
+                    cancelled: None,
                 });
             }
             let mut start = 0;
-            while let Some(origin) = span
-                .origin
-                .filter(|_| fragment.deleters.is_empty() && start < span.length)
-            {
+            let is_edited = span.origin.is_some() || !fragment.cancelled_deletions.is_empty();
+            while is_edited && fragment.deleters.is_empty() && start < span.length {
                 let line = advance_to(offset + start);
                 let end = lines
                     .get_start(line + 1)
                     .saturating_sub(offset)
                     .clamp(start + 1, span.length);
-                spans.push(EditSpan {
+                let create_span = |first_id, step, cancelled| EditSpan {
                     slot: 2 * line + 1,
                     positions: position + start..position + end,
                     content_start: fragment.content_start + start,
-                    first_id: origin.advance_by(start * u32::from(span.is_typed)),
-                    step: span.is_typed.into(),
+                    first_id,
+                    step,
                     deleted: None,
-                });
+                    cancelled,
+                };
+                if let Some(origin) = span.origin {
+                    let first_id = origin.advance_by(start * u32::from(span.is_typed));
+                    spans.push(create_span(first_id, span.is_typed.into(), None));
+                }
+                for revival in list_revivals(&fragment) {
+                    spans.push(create_span(
+                        revival,
+                        0,
+                        Some(fragment.cancelled_deletions.into()),
+                    ));
+                }
                 start = end;
             }
             position += span.length;
@@ -287,6 +307,30 @@ impl EditMap {
                 let first_id = span.get_id(start.saturating_sub(span.positions.start));
                 first_id.max(span.get_id(span.positions.len() as u32 - 1))
             })
+    }
+
+    /// Returns whether `span`, one of the edits of `lines`, touched them in the version of its last delta.
+    /// Otherwise only a concurrent or later deletion has brought it into a gap beside them.
+    pub fn was_adjacent(&self, graph: &Graph, span: &EditSpan, lines: &Range<usize>) -> bool {
+        let is_between = |other: &&EditSpan| match span.slot {
+            _ if lines.is_empty() => false,
+            slot if slot == 2 * lines.start => span.positions.end <= other.positions.start,
+            slot => slot == 2 * lines.end && other.positions.end <= span.positions.start,
+        };
+        let between = self.list_slots(span.slot..=span.slot).iter();
+        let between = Vec::from_iter(between.filter(is_between));
+        let precedes = |id| graph.is_ancestor(id, span.get_latest_id());
+        let mut fragments = between.chunk_by(|left, right| left.positions == right.positions);
+        !fragments.any(|deletions| {
+            let Some(deleted) = deletions[0].deleted else {
+                return false;
+            };
+            (0..deleted.length).any(|index| {
+                let distance = index * u32::from(deleted.is_typed);
+                (deleted.origin).is_none_or(|origin| precedes(origin.advance_by(distance)))
+                    && !deletions.iter().any(|other| precedes(other.get_id(index)))
+            })
+        })
     }
 
     pub fn list_line_edits(&self, line: usize) -> &[EditSpan] {

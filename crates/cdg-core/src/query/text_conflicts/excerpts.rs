@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use cdg_delta::split_at_scalar;
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
-use cdg_text::{Deleter, Fragment, Span, Weave};
+use cdg_text::{CancelledDeletion, Deleter, Fragment, Span, Weave};
 
 use crate::Result;
 use crate::query::lines::Lines;
@@ -26,11 +26,14 @@ pub(super) struct Excerpt {
 /// Returns the indexes of the characters of `fragment` that an ancestor of its version shows.
 /// `get_included_count` gives that ancestor's number of deltas of an actor.
 #[inline]
-pub(super) fn compute_visible_range(
+pub(in crate::query) fn compute_visible_range(
     fragment: &Fragment<'_>,
     mut get_included_count: impl FnMut(ActorId) -> u32,
 ) -> Range<u32> {
     let mut range = 0..fragment.span.length;
+    if has_effective_deletion(fragment.cancelled_deletions, &mut get_included_count) {
+        return 0..0;
+    }
     for deleter in fragment.deleters {
         remove_deleted_indexes(&mut range, deleter, get_included_count(deleter.id.actor));
         if range.is_empty() {
@@ -41,6 +44,17 @@ pub(super) fn compute_visible_range(
         .end
         .min(count_inserted_characters(fragment.span, get_included_count));
     if range.is_empty() { 0..0 } else { range }
+}
+
+/// Returns whether an ancestor has one of `deletions`, but none of its revivals.
+#[inline]
+pub(super) fn has_effective_deletion(
+    deletions: &[CancelledDeletion],
+    mut get_included_count: impl FnMut(ActorId) -> u32,
+) -> bool {
+    let mut includes = |id: &DeltaId| id.sequence < get_included_count(id.actor);
+    (deletions.iter())
+        .any(|deletion| includes(&deletion.id) && !deletion.revivals.iter().any(&mut includes))
 }
 
 /// Removes from `range` the indexes that `deleter` deletes within the first `count` deltas of its actor.
@@ -98,6 +112,7 @@ pub(super) fn read_excerpts(
                     };
                     // What the first ancestor inserted, and shows as `clock` does, is so in all.
                     if index == 0
+                        && fragment.cancelled_deletions.is_empty()
                         && (length > 0
                             || compute_visible_range(&insertion, get_count).end
                                 == fragment.span.length)

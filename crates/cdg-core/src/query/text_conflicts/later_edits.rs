@@ -47,15 +47,23 @@ pub(in crate::query) fn list_edits<'a>(
     (insertion, deletions)
 }
 
+/// Lists the deltas that have cancelled deletions of `fragment`. One may repeat.
+pub(in crate::query) fn list_revivals<'a>(
+    fragment: &Fragment<'a>,
+) -> impl Iterator<Item = DeltaId> + use<'a> {
+    (fragment.cancelled_deletions.iter()).flat_map(|deletion| deletion.revivals.iter().copied())
+}
+
 impl ConflictSides<'_> {
     fn has_later_edit(&self, fragment: &Fragment<'_>) -> bool {
-        [0, fragment.span.length - 1].into_iter().any(|index| {
-            let (insertion, deletions) = list_edits(fragment, index);
-            (deletions.chain(insertion)).any(|id| {
-                !self.graph.includes(self.union_clock, id)
-                    && (fragment.deleters.is_empty() || !(self.is_merge_edit)(id))
+        list_revivals(fragment).any(|id| !self.graph.includes(self.union_clock, id))
+            || [0, fragment.span.length - 1].into_iter().any(|index| {
+                let (insertion, deletions) = list_edits(fragment, index);
+                (deletions.chain(insertion)).any(|id| {
+                    !self.graph.includes(self.union_clock, id)
+                        && (fragment.deleters.is_empty() || !(self.is_merge_edit)(id))
+                })
             })
-        })
     }
 
     fn compute_scope(&self, id: DeltaId) -> EditScope {
@@ -141,10 +149,22 @@ impl ConflictSides<'_> {
                 for scope in deletions.map(&mut get_scope) {
                     was_visible &= matches!(scope, EditScope::Position);
                     match scope {
-                        EditScope::Sides(deleting_flags) => (flags.iter_mut().zip(deleting_flags))
-                            .for_each(|(flag, is_deleting)| *flag &= !is_deleting),
+                        EditScope::Sides(deleting_flags) => {
+                            clear_flags(&mut flags, &deleting_flags)
+                        }
                         EditScope::Position => is_corrected = true,
                     }
+                }
+                for deletion in fragment.cancelled_deletions {
+                    let EditScope::Sides(mut deleting_flags) = get_scope(deletion.id) else {
+                        continue;
+                    };
+                    for &revival in &deletion.revivals {
+                        if let EditScope::Sides(reviving_flags) = get_scope(revival) {
+                            clear_flags(&mut deleting_flags, &reviving_flags);
+                        }
+                    }
+                    clear_flags(&mut flags, &deleting_flags);
                 }
                 let start = fragment.content_start + index;
                 parts.push(Part {
@@ -158,6 +178,10 @@ impl ConflictSides<'_> {
         })?;
         Ok(parts)
     }
+}
+
+fn clear_flags(flags: &mut [bool], cleared_flags: &[bool]) {
+    (flags.iter_mut().zip(cleared_flags)).for_each(|(flag, is_cleared)| *flag &= !is_cleared)
 }
 
 /// Adjacent characters, visible or deleted, that have the same edits.

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use cdg_graph::{ActorId, Clock, DeltaId, Graph};
-use cdg_text::Weave;
+use cdg_text::{CancelledDeletion, Weave};
 use rustc_hash::FxHashMap;
 
+use super::excerpts::has_effective_deletion;
 use crate::Result;
 use crate::query::lines::Lines;
 
@@ -17,6 +18,8 @@ pub(super) struct LineBreaks {
     /// An index into `actors` and a sequence number. Base text has no insertion.
     deltas: Vec<Option<(u32, u32)>>,
     actors: Vec<ActorId>,
+    /// Of the revived line breaks, by the index of their insertion in `deltas`.
+    cancelled_deletions: FxHashMap<usize, Box<[CancelledDeletion]>>,
 }
 
 impl LineBreaks {
@@ -56,6 +59,9 @@ impl LineBreaks {
                         (*actor_index, id.sequence)
                     }));
                 }
+                if let deletions @ [_, ..] = fragment.cancelled_deletions {
+                    (result.cancelled_deletions).insert(first_delta, deletions.into());
+                }
                 let offset = fragment.offset + index * u32::from(fragment.deleters.is_empty());
                 result
                     .breaks
@@ -76,8 +82,11 @@ impl LineBreaks {
         };
         let earlier = self.breaks.iter().take_while(|(start, _)| *start < offset);
         let visible = earlier.filter(|(_, deltas)| {
+            let cancelled = self.cancelled_deletions.get(&deltas.start);
+            let get_count = |actor| graph.get_included_count(ancestor, actor);
             let deltas = &self.deltas[deltas.clone()];
             deltas[0].is_none_or(&mut is_included)
+                && cancelled.is_none_or(|deletions| !has_effective_deletion(deletions, get_count))
                 && !deltas[1..].iter().flatten().any(|&id| is_included(id))
         });
         visible.count()

@@ -14,14 +14,19 @@ use super::three_way::Chunk;
 pub(in crate::query) struct LineEvidence {
     /// For these, the base cannot tell whether one side has inserted them or the other has deleted them.
     pub doubtful: FxHashSet<String>,
-    /// The lines of each side whose characters, or copies of them, a user has deleted in the other.
-    pub deleted: [Vec<String>; 2],
+    /// The sorted indexes of the lines of each side whose characters, or copies of them, a user has deleted
+    /// in the other.
+    pub deleted: [Vec<usize>; 2],
+    /// The lines of each side whose characters, or copies of them, the other shows too.
+    pub shared: [Vec<String>; 2],
     /// The lines of a side that equal one which a user has deleted in the other.
     pub equal_to_deleted: FxHashSet<String>,
     /// The lines of each side that a merge has copied in the other. Both have thus had them.
     pub copied: [Vec<String>; 2],
     /// The lines of the conflicts that each side still lists. Replacing their characters would end those.
     pub conflicting: [FxHashSet<String>; 2],
+    /// The lines of the conflicts that one side lists and the other has resolved. A repair would overrule that.
+    pub resolved: FxHashSet<String>,
 }
 
 pub(in crate::query) type LineCounts<'a> = FxHashMap<&'a str, usize>;
@@ -41,6 +46,7 @@ pub(in crate::query) struct LineBounds<'a> {
     counts: FxHashMap<&'a str, [usize; 3]>,
     doubtful_lines: FxHashSet<&'a str>,
     deleted_counts: [LineCounts<'a>; 2],
+    shared_counts: [LineCounts<'a>; 2],
     required_lines: FxHashSet<&'a str>,
 }
 
@@ -86,7 +92,11 @@ impl<'a> LineBounds<'a> {
                 .collect(),
             counts,
             required_lines: FxHashSet::default(),
-            deleted_counts: evidence.deleted.each_ref().map(count_evidence),
+            shared_counts: evidence.shared.each_ref().map(count_evidence),
+            deleted_counts: [0, 1].map(|side| {
+                let indexes = evidence.deleted[side].iter();
+                count_lines(indexes.filter_map(|&index| texts[1 + side].get(index).copied()))
+            }),
         }
     }
 
@@ -120,8 +130,25 @@ impl<'a> LineBounds<'a> {
             .iter()
             .filter_map(|counts| counts.get(line))
             .sum();
-        let undeleted_count = (first + second).saturating_sub(deleted_count).max(min);
+        let shared_counts = self
+            .shared_counts
+            .iter()
+            .map(|counts| counts.get(line).copied());
+        let shared_count = shared_counts.min().flatten().filter(|_| deleted_count > 0);
+        let undeleted_count = (first + second)
+            .saturating_sub(deleted_count + shared_count.unwrap_or(0))
+            .max(min);
         lower.min(undeleted_count)..=upper.min(undeleted_count)
+    }
+
+    /// Returns the least number of copies of `line` in a result with a conflict there. Accepting a conflict
+    /// deletes nothing, so it shows a doubtful line.
+    pub fn get_shown_count(&self, line: &str) -> usize {
+        let bounds = self.get_bounds(line);
+        match self.doubtful_lines.contains(line) {
+            true => *bounds.end(),
+            false => *bounds.start(),
+        }
     }
 
     /// Returns whether the sides disagree about a doubtful `line`, so that no count is known to be right.

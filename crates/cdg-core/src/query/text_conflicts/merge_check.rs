@@ -10,16 +10,20 @@ use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use cdg_text::Weave;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::duplicates::{Insertions, find_duplicates};
+use super::character_map::CharacterMap;
+use super::crossed_deletions::find_crossed_deletions;
+use super::duplicates::{Insertions, find_duplicates, remove_duplicates};
 use super::edit_map::EditMap;
 use super::excerpts::{
     Excerpt, Replacement, apply_replacements, compute_visible_range, read_excerpts,
     select_replacements,
 };
+use super::later_edits::list_revivals;
 use super::line_counts::LineEvidence;
+use super::merge_edits::MergeEdit;
 use super::mismatches::{Decision, MergeTexts, SharedLine, TextHistory};
 use super::overlap_finder::{Overlap, find_nearest_effects, list_merge_edits};
-use super::repairs::{Repair, list_repairs};
+use super::repairs::{Repair, list_repairs, list_restoring_repairs};
 use crate::index::Index;
 use crate::query::join_ranges;
 use crate::query::lines::Lines;
@@ -38,6 +42,8 @@ pub(crate) struct FileCheck {
     pub duplicates: Vec<Range<u32>>,
     /// Sorted. Only a file that is merged by path has any.
     pub repairs: Vec<Repair>,
+    /// The deltas that delete `duplicates` and make `repairs`. It is empty without `repairs`.
+    pub edits: Vec<MergeEdit>,
     /// The conflicting lines of the merged text without `duplicates`, after `repairs`.
     pub regions: Vec<Range<u32>>,
     /// The same conflicts in the text that still has `duplicates`.
@@ -45,6 +51,34 @@ pub(crate) struct FileCheck {
 }
 
 impl FileCheck {
+    /// Lists the replacements that its writes make, each in the text after the preceding ones.
+    pub(in crate::query) fn list_splices(&self) -> Vec<(Range<u32>, &str)> {
+        let mut splices = Vec::new();
+        if self.repairs.is_empty() {
+            splices.extend(
+                self.duplicates
+                    .iter()
+                    .rev()
+                    .map(|range| (range.clone(), "")),
+            );
+        }
+        for edit in &self.edits {
+            match edit {
+                MergeEdit::Delete(range) => splices.push((range.clone(), "")),
+                MergeEdit::Revive(revival, text) => {
+                    splices.push((revival.offset..revival.offset, text))
+                }
+                MergeEdit::Copy { offset, parts, .. } => splices.extend(
+                    parts
+                        .iter()
+                        .rev()
+                        .map(|(text, _)| (*offset..*offset, &**text)),
+                ),
+            }
+        }
+        splices
+    }
+
     /// Adds a conflict, unless the check already changes or lists some of its text.
     pub(in crate::query) fn add_overlap(&mut self, overlap: Overlap) {
         let touches = |range: &Range<u32>, other: &Range<u32>| {
@@ -88,6 +122,7 @@ impl FileCheck {
             state,
             duplicates: Vec::new(),
             repairs: Vec::new(),
+            edits: Vec::new(),
             regions: Vec::new(),
             overlaps: Vec::new(),
         }
@@ -96,6 +131,7 @@ impl FileCheck {
 
 struct FileChecker<'a> {
     weave: &'a mut Weave,
+    index: &'a Index,
     graph: &'a Graph,
     versions: &'a [Frontier; 2],
     sides: MergeSides,
@@ -105,6 +141,8 @@ struct FileChecker<'a> {
     length: u32,
     /// Replaces the whole text at `base`. A mismatch that is no conflict is then repaired.
     base_text: Option<&'a str>,
+    /// It is set with `base_text`.
+    characters: Option<&'a CharacterMap>,
     /// It is set if git or a merge has edited the file.
     evidence: Option<&'a LineEvidence>,
     /// As for [`find_duplicates`].
@@ -164,8 +202,9 @@ impl FileChecker<'_> {
                         })
                     });
                     if old != new {
+                        let [start, end] = [old.end.min(new.end), old.end.max(new.end)];
                         changes.push(match fragment.deleters {
-                            [] => fragment.offset + old.end..fragment.offset + new.end,
+                            [] => fragment.offset + start..fragment.offset + end,
                             _ => fragment.offset..fragment.offset,
                         });
                     }
@@ -270,11 +309,13 @@ impl FileChecker<'_> {
             restore_offset(start, &deletions)..restore_offset(end + 1, &deletions) - 1
         };
         let texts = MergeTexts::new(base, [&target, &source], &text);
-        // If an earlier merge has doubled a line, each side has meant to keep one copy.
-        let mut crossed_lines = texts.list_crossed_lines();
-        if !crossed_lines.is_empty() && !self.has_deleted_concurrent_text(window.clone())? {
-            crossed_lines.clear();
-        }
+        let crossings =
+            find_crossed_deletions(self.weave, self.index, self.clock, self.sides, lines)?;
+        let crossed_lines = Vec::from_iter(
+            crossings
+                .into_iter()
+                .map(|offset| result_lines.find_line(remove_duplicates(offset, &duplicates))),
+        );
         let [target_replacements, source_replacements] = side_replacements;
         let (evidence, mut history) = (
             self.evidence,
@@ -290,7 +331,7 @@ impl FileChecker<'_> {
                 is_base_unchanged,
             },
         );
-        let mismatches = texts.find_mismatches(evidence, crossed_lines, &mut history)?;
+        let mismatches = texts.find_mismatches(evidence, &crossed_lines, &mut history)?;
         if !mismatches.is_empty() {
             let edits = EditMap::build(self.weave, graph, self.clock, lines)?;
             let side_lines = [&target, &source].map(|text| Lines::new(text));
@@ -298,30 +339,12 @@ impl FileChecker<'_> {
             for mismatch in mismatches {
                 let Range { start, end } = result_lines.get_range(&mismatch.lines);
                 let (start, range) = (i64::from(start) + shift, get_union_range(&mismatch.lines));
-                let repairs = match &mismatch.decision {
-                    Decision::Repair(expected) => {
+                let repairs = match (&mismatch.decision, self.characters) {
+                    (Decision::Repair(expected), _) => {
                         list_repairs(&result_lines, mismatch.lines, expected, &side_lines)
                     }
-                    // A line is lost only if git or a merge has deleted some of it.
-                    Decision::Conflict { missing_lines }
-                        if self.base_text.is_some()
-                            && self.has_rewrite(range.clone(), self.clock)? =>
-                    {
-                        let lost_lines = missing_lines.iter().copied().filter(|&(side, line)| {
-                            let text = side_lines[side].get_line(line).trim_end_matches('\n');
-                            let deletions = select_replacements(side_replacements[side], &range);
-                            (deletions
-                                .iter()
-                                .flat_map(|deletion| deletion.text.split('\n')))
-                            .any(|part| part == text || (!part.is_empty() && text.contains(part)))
-                        });
-                        let end = mismatch.lines.end;
-                        list_repairs(
-                            &result_lines,
-                            end..end,
-                            &Vec::from_iter(lost_lines),
-                            &side_lines,
-                        )
+                    (Decision::Conflict { missing_lines }, Some(characters)) => {
+                        list_restoring_repairs(characters, missing_lines, &side_lines, &duplicates)
                     }
                     _ => Vec::new(),
                 };
@@ -351,32 +374,15 @@ impl FileChecker<'_> {
         Ok(())
     }
 
-    /// Returns whether the sides have deleted, in `range`, text of the base from concurrent insertions.
-    fn has_deleted_concurrent_text(&mut self, range: Range<u32>) -> Result<bool> {
-        let (graph, mut insertions) = (self.graph, Vec::new());
-        self.weave
-            .visit_range_fragments(graph, self.clock, range, |fragment| {
-                let get_count = |actor| graph.get_included_count(self.base, actor);
-                if !fragment.deleters.is_empty()
-                    && !compute_visible_range(&fragment, get_count).is_empty()
-                {
-                    insertions.extend(fragment.span.origin);
-                }
-            })?;
-        insertions.sort_by_cached_key(|&id| graph.get_depth(id));
-        Ok(insertions
-            .windows(2)
-            .any(|pair| !graph.is_ancestor(pair[0], pair[1])))
-    }
-
-    /// Returns whether a rewrite that `clock` has, and the base lacks, inserted or deleted text in `range`.
+    /// Returns whether a rewrite that `clock` has, and the base lacks, has edited text in `range`.
     fn has_rewrite(&mut self, range: Range<u32>, clock: Clock) -> Result<bool> {
         let (graph, mut is_found) = (self.graph, false);
         self.weave
             .visit_range_fragments(graph, self.clock, range, |fragment| {
                 let deletions = fragment.deleters.iter().map(|deleter| deleter.id);
+                let revivals = list_revivals(&fragment);
                 is_found = is_found
-                    || (deletions.chain(fragment.span.origin)).any(|id| {
+                    || (deletions.chain(revivals).chain(fragment.span.origin)).any(|id| {
                         graph.includes(clock, id)
                             && !graph.includes(self.base, id)
                             && (self.is_rewrite)(id)
@@ -516,8 +522,10 @@ impl<S: Source> Document<S> {
                 std::slice::from_ref(&range),
                 &ancestors,
             )?;
+            let characters = CharacterMap::read(index, (state.entry.file, weave), sides, clock)?;
             let mut checker = FileChecker {
                 weave,
+                index,
                 graph,
                 versions,
                 sides,
@@ -525,6 +533,7 @@ impl<S: Source> Document<S> {
                 clock,
                 length: range.end,
                 base_text: Some(base_text),
+                characters: Some(&characters),
                 is_git_copy: &|delta| has_exact_cause(index, delta, &git_causes),
                 is_rewrite: &|delta| index.is_rewrite(state.entry.file, clock, delta),
                 evidence: Some(evidence),
@@ -585,13 +594,15 @@ impl<S: Source> Document<S> {
             let (state, index) = (reader.state, reader.index);
             let mut checker = FileChecker {
                 length: reader.get_length()?,
-                graph: &reader.index.graph,
+                index,
+                graph: &index.graph,
                 weave: reader.get_weave(),
                 versions,
                 sides,
                 base,
                 clock,
                 base_text: None,
+                characters: None,
                 is_git_copy: &|delta| has_exact_cause(index, delta, &git_causes),
                 is_rewrite: &|delta| index.is_rewrite(state.entry.file, clock, delta),
                 evidence: doubts.get(&state.entry.file),

@@ -68,38 +68,12 @@ impl<'a> MergeTexts<'a> {
         }
     }
 
-    /// Lists the lines that both sides still have, although each has deleted another copy.
-    pub fn list_crossed_lines(&self) -> FxHashSet<&'a str> {
-        let [first, second] = [[true, false], [false, true]].map(|is_changed| {
-            let chunks = self
-                .chunks
-                .iter()
-                .filter(|chunk| chunk.is_changed == is_changed);
-            FxHashSet::from_iter(
-                chunks
-                    .flat_map(|chunk| &self.base[chunk.base.clone()])
-                    .copied(),
-            )
-        });
-        let mut lines = &first & &second;
-        for side in &self.sides {
-            if !lines.is_empty() {
-                lines = side
-                    .iter()
-                    .copied()
-                    .filter(|line| lines.contains(line))
-                    .collect();
-            }
-        }
-        lines
-    }
-
-    /// Lists the segments that need a repair or are conflicts. The result must have `required_lines`, and with
-    /// `evidence` be within its [`LineBounds`].
+    /// Lists the segments that need a repair or are conflicts. With `evidence`, the result must be within its
+    /// [`LineBounds`]. The segment of the start of each of `crossed_lines` is a conflict.
     pub fn find_mismatches(
         &self,
         evidence: Option<&LineEvidence>,
-        required_lines: FxHashSet<&'a str>,
+        crossed_lines: &[usize],
         history: &mut impl TextHistory,
     ) -> Result<Vec<Segment>> {
         let Self {
@@ -127,19 +101,15 @@ impl<'a> MergeTexts<'a> {
             let texts = (expected.iter()).map(|line| line.map(|(side, line)| sides[side][line]));
             texts.eq(merged.iter().copied().map(Some))
         };
-        let no_evidence = LineEvidence::default();
-        let is_dropped = |line: &&str| !merged.contains(line);
-        let evidence = evidence.or_else(|| {
-            required_lines
-                .iter()
-                .any(is_dropped)
-                .then_some(&no_evidence)
-        });
+        // No repair deletes the last copy of a line that both sides have.
         let bounds = evidence.map(|evidence| {
+            let [first, second, merged] = [&sides[0], &sides[1], merged]
+                .map(|lines| FxHashSet::from_iter(lines.iter().copied()));
             LineBounds::new([base, &sides[0], &sides[1]], chunks, evidence)
-                .require_lines(required_lines)
+                .require_lines(&(&first & &second) & &merged)
         });
         if is_equal(&expected, merged)
+            && crossed_lines.is_empty()
             && evidence.is_none_or(|evidence| evidence.conflicting.iter().all(FxHashSet::is_empty))
             && (bounds.as_ref()).is_none_or(|bounds| bounds.permits_result(merged.iter().copied()))
         {
@@ -167,14 +137,21 @@ impl<'a> MergeTexts<'a> {
                     lines.any(|line| evidence.conflicting[side].contains(*line))
                 })
             });
+            let has_resolution = || {
+                let mut lines = (0..2).flat_map(|side| &sides[side][side_lines[side].clone()]);
+                evidence.is_some_and(|evidence| lines.any(|line| evidence.resolved.contains(*line)))
+            };
             let decision = if (has_conflict[0] && history.has_rewrite(&lines, Some(1))?)
                 || (has_conflict[1] && history.has_rewrite(&lines, Some(0))?)
+                || (crossed_lines.iter()).any(|line| (lines.start..=lines.end).contains(line))
             {
                 CONFLICT
             } else if !is_equal(expected, &merged[lines.clone()]) {
-                match Option::from_iter(expected.iter().copied()) {
+                match Option::<Vec<_>>::from_iter(expected.iter().copied()) {
                     Some(expected)
                         if has_conflict == [false; 2]
+                            && !has_resolution()
+                            && !(is_misaligned && self.is_reordering(&expected, &lines))
                             && history.can_repair(&lines, is_misaligned)? =>
                     {
                         Decision::Repair(expected)
@@ -192,12 +169,58 @@ impl<'a> MergeTexts<'a> {
                 decision,
             });
         }
-        if let Some(bounds) = bounds {
+        if let Some((bounds, evidence)) = bounds.zip(evidence) {
+            for segment in &mut segments {
+                if let Decision::Repair(expected) = &segment.decision
+                    && self.restores_deleted_line(evidence, expected, &segment.lines)
+                {
+                    self.withdraw_repair(segment);
+                }
+            }
             self.enforce_bounds(&mut segments, &bounds);
             self.add_missing_lines(&mut segments, &bounds);
         }
         segments.retain(|segment| !matches!(segment.decision, Decision::Keep));
         Ok(segments)
+    }
+
+    /// Returns whether `expected` has the merged `lines` in another order. If one of those is shared, that would
+    /// move it only because the line diff has matched it with an equal line.
+    fn is_reordering(&self, expected: &[SideLine], lines: &Range<usize>) -> bool {
+        count_lines(expected.iter().map(|&(side, line)| self.sides[side][line]))
+            == count_lines(self.merged[lines.clone()].iter().copied())
+    }
+
+    /// Returns whether replacing the merged `lines` by `expected` would add a line that a user has deleted.
+    fn restores_deleted_line(
+        &self,
+        evidence: &LineEvidence,
+        expected: &[SideLine],
+        lines: &Range<usize>,
+    ) -> bool {
+        let get_text = |&(side, line): &SideLine| self.sides[side][line];
+        let old_counts = count_lines(self.merged[lines.clone()].iter().copied());
+        let new_counts = count_lines(expected.iter().map(get_text));
+        let deleted = (expected.iter())
+            .filter(|(side, line)| evidence.deleted[*side].binary_search(line).is_ok());
+        (deleted.map(get_text)).any(|text| old_counts.get(text) < new_counts.get(text))
+    }
+
+    /// Keeps the merged lines of `segment`, unless two adjacent ones are adjacent in neither side. A three-way
+    /// merge of lines makes such a pair only in a conflict.
+    fn withdraw_repair(&self, segment: &mut Segment) {
+        let list_pairs = |text: &[&'a str], lines: &Range<usize>| {
+            let lines = text[lines.clone()].iter().copied();
+            Vec::from_iter([""].into_iter().chain(lines.clone()).zip(lines.chain([""])))
+        };
+        let side_pairs =
+            (0..2).flat_map(|side| list_pairs(&self.sides[side], &segment.side_lines[side]));
+        let side_pairs = FxHashSet::from_iter(side_pairs);
+        let pairs = list_pairs(&self.merged, &segment.lines);
+        segment.decision = match pairs.iter().all(|pair| side_pairs.contains(pair)) {
+            true => Decision::Keep,
+            false => CONFLICT,
+        };
     }
 
     fn list_side_lines(&self, segment: &Segment) -> impl Iterator<Item = &'a str> {
@@ -252,9 +275,9 @@ impl<'a> MergeTexts<'a> {
             if suspects.is_empty() {
                 return;
             } else if suspects.iter().any(|segment| is_repair(segment)) {
-                suspects
-                    .iter_mut()
-                    .for_each(|segment| segment.decision = Decision::Keep);
+                for segment in suspects.into_iter().filter(|segment| is_repair(segment)) {
+                    self.withdraw_repair(segment);
+                }
             } else {
                 suspects
                     .iter_mut()
@@ -273,7 +296,7 @@ impl<'a> MergeTexts<'a> {
                 for line in lines.clone() {
                     let text = self.sides[side][line];
                     let count = counts.entry(text).or_default();
-                    if *count < *bounds.get_bounds(text).start() {
+                    if *count < bounds.get_shown_count(text) {
                         *count += 1;
                         missing_lines.push((side, line));
                     }

@@ -1,5 +1,7 @@
 //! Conflicts within the text of a file. `docs/data-model.md` defines them.
 
+mod character_map;
+mod crossed_deletions;
 mod details;
 mod duplicates;
 mod edit_map;
@@ -9,6 +11,7 @@ mod line_breaks;
 mod line_counts;
 mod markers;
 mod merge_check;
+mod merge_edits;
 mod mismatches;
 mod overlap_finder;
 mod overlaps;
@@ -16,11 +19,15 @@ mod repairs;
 mod side_texts;
 pub(super) mod three_way;
 
+pub(super) use character_map::CharacterMap;
 pub use details::{ConflictDetail, ConflictSide};
-pub(super) use later_edits::list_edits;
+pub(super) use excerpts::compute_visible_range;
+pub(super) use later_edits::{list_edits, list_revivals};
 pub(super) use line_counts::{LineBounds, LineEvidence};
 pub use markers::MarkedText;
 pub(crate) use merge_check::FileCheck;
+pub(crate) use merge_edits::MergeEdit;
+pub(super) use merge_edits::RepairedFile;
 pub(super) use overlap_finder::Overlap;
 pub(super) use overlaps::FileOverlaps;
 pub(super) use repairs::list_repairs;

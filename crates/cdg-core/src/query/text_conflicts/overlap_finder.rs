@@ -249,13 +249,8 @@ impl OverlapFinder<'_> {
         for line in 0..gap_count {
             let spans = self.edits.list_edits(&(line..line));
             if spans.len() > 1 {
-                let tips = reduce_edits(self.graph, list_latest_ids(spans));
-                if self.has_conflicting_pair(spans, &tips) {
-                    regions.push(Region {
-                        lines: line..line,
-                        sides: tips.to_vec(),
-                    });
-                }
+                let (sides, lines) = (self.find_conflicting_tips(spans), line..line);
+                regions.extend(sides.map(|sides| Region { lines, sides }));
             }
         }
         self.add_mixed_lines(&mut regions, gap_count);
@@ -301,8 +296,7 @@ impl OverlapFinder<'_> {
             if spans.len() < 2 || gaps.contains(&lines.start) || gaps.contains(&lines.end) {
                 continue;
             }
-            let sides = reduce_edits(self.graph, list_latest_ids(spans)).to_vec();
-            if self.has_conflicting_pair(spans, &sides)
+            if let Some(sides) = self.find_conflicting_tips(spans)
                 && list_mixed_lines(self.graph, self.edits, lines.clone(), &sides).count() > 0
             {
                 regions.push(Region { lines, sides });
@@ -314,7 +308,9 @@ impl OverlapFinder<'_> {
     /// Returns whether a three-way check wrote the edit `id`.
     fn is_merge_edit(&self, id: DeltaId) -> bool {
         self.merges.iter().any(|merge| {
-            self.graph.is_ancestor(id, merge.id) && merge.sides.joins_deltas(self.graph, &[id])
+            id.actor == merge.id.actor
+                && id.sequence < merge.id.sequence
+                && merge.sides.joins_deltas(self.graph, &[id])
         })
     }
 
@@ -329,8 +325,11 @@ impl OverlapFinder<'_> {
 
     /// Returns whether `lines`, and each mixed one of them, have a correction.
     fn is_corrected(&self, sides: &[DeltaId], lines: &Range<usize>) -> bool {
-        let spans = self.edits.list_edits(lines).iter();
-        self.has_correction(sides, spans.map(EditSpan::get_latest_id))
+        let is_correction = |span: &EditSpan| {
+            self.has_correction(sides, std::iter::once(span.get_latest_id()))
+                && self.edits.was_adjacent(self.graph, span, lines)
+        };
+        self.edits.list_edits(lines).iter().any(is_correction)
             && list_mixed_lines(self.graph, self.edits, lines.clone(), sides).all(|(line, tips)| {
                 let is_later = |&tip: &DeltaId| !has_common_descendant(self.graph, &[tip], sides);
                 tips.iter().all(is_later)
@@ -373,6 +372,21 @@ impl OverlapFinder<'_> {
             let first_count = counts.next();
             counts.any(|count| Some(count) != first_count)
         })
+    }
+
+    /// Returns the causally maximal edits of `spans` if they conflict. A merge's own edit hides no conflict
+    /// between the edits that precede it.
+    fn find_conflicting_tips(&mut self, spans: &[EditSpan]) -> Option<Vec<DeltaId>> {
+        let tips = reduce_edits(self.graph, list_latest_ids(spans));
+        if self.has_conflicting_pair(spans, &tips) {
+            return Some(tips.to_vec());
+        }
+        tips.iter().find(|&&tip| self.is_merge_edit(tip))?;
+        let mut ids = list_latest_ids(spans);
+        ids.retain(|&id| !self.is_merge_edit(id));
+        let tips = reduce_edits(self.graph, ids);
+        self.has_conflicting_pair(spans, &tips)
+            .then(|| tips.to_vec())
     }
 
     /// Returns whether two of `tips`, the causally maximal edits of `spans`, conflict.
@@ -550,9 +564,14 @@ impl OverlapFinder<'_> {
                 continue;
             }
             let sides = list_merge_edits(graph, effects, &merge.record.sides).to_vec();
+            // What one merged version has done after all sides cannot have decided the merge's conflict.
+            let seen_deltas = match merge.sides.joins_deltas(graph, &sides) {
+                true => &sides[..],
+                false => std::slice::from_ref(&merge.id),
+            };
             if !sides.is_empty()
-                && !has_common_descendant(graph, &sides, self.resolutions)
-                && !self.is_corrected(&sides, &lines)
+                && !has_common_descendant(graph, seen_deltas, self.resolutions)
+                && !self.is_corrected(seen_deltas, &lines)
             {
                 regions.push(Region { lines, sides });
             }

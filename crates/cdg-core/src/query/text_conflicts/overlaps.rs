@@ -99,12 +99,12 @@ impl FileReader<'_> {
             return Ok(Vec::new());
         }
         let roots = RootIndex::read(index, (file, self.get_weave()), [clock, Clock::default()])?;
-        let copies = (roots.spans.iter().filter(|span| span.is_copy))
-            .filter_map(|span| Some((span, span.insertion?)));
+        let copies = (roots.spans.iter()).filter_map(|span| Some((span, span.merge_edit?)));
         let matches = copies.flat_map(|(span, copy)| {
             let deletions = roots
                 .list_deletions(span)
-                .chain(replaced_files.list_deletions(span));
+                .chain(replaced_files.list_deletions(span))
+                .chain(replaced_files.list_removals(span));
             deletions.map(move |(range, deletion)| (range, [copy, deletion]))
         });
         let mut pairs = list_crossed_deletions(index, (record, self.get_weave()), clock)?;

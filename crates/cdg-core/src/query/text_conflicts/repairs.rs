@@ -1,33 +1,28 @@
-//! The splices that turn a merged text into the three-way merge of its sides.
+//! The differences between a merged text and the three-way merge of its sides.
 
 use std::ops::Range;
 
-use cdg_delta::Origin;
-
+use super::character_map::{CharacterMap, UNION};
+use super::duplicates::remove_duplicates;
 use super::three_way::diff_lines;
 use crate::query::lines::Lines;
 
 /// Replaces `range` of the merged text without duplicates.
 pub(crate) struct Repair {
     pub range: Range<u32>,
-    pub copies: Vec<CopiedText>,
+    pub pieces: Vec<SideText>,
 }
 
-/// A range of the text of one side.
-pub(crate) struct CopiedText {
+/// A range of the text of one side. It has a line break at most at its end.
+#[derive(Clone)]
+pub(crate) struct SideText {
     pub side: usize,
     pub range: Range<u32>,
-    /// Its text, divided by origin. [`list_repairs`] leaves it empty.
-    pub parts: Vec<(String, Origin)>,
 }
 
 impl Repair {
-    pub fn list_parts(&self) -> impl Iterator<Item = &(String, Origin)> {
-        self.copies.iter().flat_map(|copy| &copy.parts)
-    }
-
     pub(super) fn get_length_change(&self) -> i64 {
-        let lengths = self.copies.iter().map(|copy| copy.range.len() as i64);
+        let lengths = self.pieces.iter().map(|piece| piece.range.len() as i64);
         lengths.sum::<i64>() - self.range.len() as i64
     }
 }
@@ -46,18 +41,44 @@ pub(in crate::query) fn list_repairs<'a>(
             .map(|&(side, line)| sides[side].get_line(line)),
     );
     let repairs = diff_lines(&old, &new).into_iter().map(|hunk| {
-        let blocks = expected[hunk.new].chunk_by(|left, right| (left.0, left.1 + 1) == *right);
-        let copies = blocks.map(|block| {
-            let (side, line) = block[0];
-            CopiedText {
-                side,
-                range: sides[side].get_range(&(line..line + block.len())),
-                parts: Vec::new(),
-            }
+        let pieces = expected[hunk.new].iter().map(|&(side, line)| SideText {
+            side,
+            range: sides[side].get_range(&(line..line + 1)),
         });
         Repair {
             range: merged.get_range(&(lines.start + hunk.old.start..lines.start + hunk.old.end)),
-            copies: copies.collect(),
+            pieces: pieces.collect(),
+        }
+    });
+    repairs.collect()
+}
+
+/// Lists the repairs that show those characters of `lines` of `sides` again, each at its position, which
+/// only git or a merge has deleted. `duplicates` are sorted ranges of the union.
+pub(super) fn list_restoring_repairs(
+    characters: &CharacterMap,
+    lines: &[(usize, usize)],
+    sides: &[Lines<'_>; 2],
+    duplicates: &[Range<u32>],
+) -> Vec<Repair> {
+    let mut hidden_ranges = Vec::new();
+    for &(side, line) in lines {
+        let positions = characters.list_positions(side, sides[side].get_range(&(line..line + 1)));
+        let parts = (positions.into_iter()).flat_map(|range| characters.split_by_visibility(range));
+        hidden_ranges.extend(parts.filter_map(|(range, is_visible)| {
+            (!is_visible && !characters.has_user_deletion(&range)).then_some((range, side))
+        }));
+    }
+    hidden_ranges.sort_by_key(|(range, _)| range.start);
+    let repairs = hidden_ranges.into_iter().map(|(positions, side)| {
+        let offset = remove_duplicates(characters.get_offset(UNION, positions.start), duplicates);
+        let start = characters.get_offset(side, positions.start);
+        Repair {
+            range: offset..offset,
+            pieces: vec![SideText {
+                side,
+                range: start..start + positions.len() as u32,
+            }],
         }
     });
     repairs.collect()

@@ -6,10 +6,10 @@ use std::ops::Range;
 
 use cdg_delta::split_at_scalar;
 use cdg_graph::{ActorId, ActorSet, Clock, Graph};
-use cdg_text::{Deleter, Fragment, Span, Weave};
+use cdg_text::{CancelledDeletion, Deleter, Fragment, Span, Weave};
 use rustc_hash::FxHashMap;
 
-use super::excerpts::{count_inserted_characters, remove_deleted_indexes};
+use super::excerpts::{count_inserted_characters, has_effective_deletion, remove_deleted_indexes};
 use crate::Result;
 
 /// A fragment that the base has not deleted entirely.
@@ -18,6 +18,7 @@ struct Candidate {
     content_start: u32,
     /// The indexes of the characters that the base has not deleted.
     undeleted: Range<u32>,
+    cancelled_deletions: Box<[CancelledDeletion]>,
 }
 
 #[derive(Default)]
@@ -55,6 +56,7 @@ impl EditIndex {
             span,
             content_start,
             undeleted,
+            cancelled_deletions: fragment.cancelled_deletions.into(),
         });
         let deletions = deleters.iter().map(|&deleter| (deleter.id, Some(deleter)));
         for (id, deleter) in deletions.chain(span.origin.map(|id| (id, None))) {
@@ -84,11 +86,13 @@ impl EditIndex {
             let Candidate {
                 span,
                 content_start,
+                ref cancelled_deletions,
                 ..
             } = self.candidates[index];
             let get_count = |actor| graph.get_included_count(side, actor);
             let end = range.end.min(count_inserted_characters(span, get_count));
-            (range.start < end).then(|| content_start + range.start..content_start + end)
+            (range.start < end && !has_effective_deletion(cancelled_deletions, get_count))
+                .then(|| content_start + range.start..content_start + end)
         });
         ranges.collect()
     }
