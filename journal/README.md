@@ -57,6 +57,8 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 ## Cluster
 
 - [Tokens and peer authentication](access-control.md)
+- [Generations of the administrator token](admin-tokens.md)
+- [Syncing while another shard is unavailable](shard-outages.md)
 - [Online backup without a snapshot](backup.md)
 - [Slow and dead nodes](degraded-nodes.md)
 - [Election timing and the Raft library](elections.md)

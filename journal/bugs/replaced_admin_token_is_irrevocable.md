@@ -4,5 +4,5 @@
 - Finder: a model that tested the operator's tools
 - Symptom: After a return to the original `admin_token_hash`, the replaced token kept `*=admin`, and `cdg token revoke` refused it.
 - Cause: Only a node whose configured hash had a new record revoked the earlier ones.
-- Fix: Any other starting node asks the running members, and revokes a configured token that none of them has. Cost: if the only nodes with that token are down, it stops working on the others. While a member runs 0.3, the token stays.
-- Test: `crates/cdg/tests/cluster/credentials.rs::return_to_the_original_administrator_token_revokes_the_stored_one`
+- Fix: Any other starting node asks the running members, and revokes a configured token that none of them has. Cost: if the only nodes with that token are down, it stops working on the others. While a member runs 0.3, the token stays. [Generations](../admin-tokens.md) have since replaced this.
+- Test: `crates/cdg/tests/cluster/credentials.rs::a_node_with_an_old_configuration_accepts_only_the_latest_administrator_token`

@@ -74,6 +74,7 @@ export interface SyncReport {
   downloaded_count: number;
   bytes_sent: number;
   bytes_received: number;
+  is_erasure_pending: boolean;
 }
 
 export interface Status {

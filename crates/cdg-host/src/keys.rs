@@ -7,7 +7,7 @@
 //! 't' thread 0 kind number          see ThreadKey; numbers are big-endian
 //! 't' thread 0 'p' item end_byte    piece of a large chunk
 //! 'w' thread 0 kind number          empty: that key of the thread has background work
-//! 'A', 'B', 'b'                     blobs: see the module `blobs`
+//! 'A', 'B', 'C', 'b'                blobs: see the module `blobs`
 //! 'z'                               erasure version
 //! ```
 //!

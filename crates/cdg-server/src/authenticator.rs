@@ -1,8 +1,10 @@
 //! Verifies tokens against a cache of the token shard.
 //!
 //! The administrator and node tokens come from the configuration, so they work without a quorum.
+//! The cache is refreshed even while it is empty, because the token shard announces the rotations of the former.
 //! A user token is refused only on records read after it was presented, and accepted only on records
-//! younger than [`CACHE_LIFETIME`]. Concurrent refreshes share one read, so neither a reconnect storm
+//! that the shard, or else [a majority of the members](crate::token_quorum), has confirmed within [`CACHE_LIFETIME`].
+//! Concurrent refreshes share one read, so neither a reconnect storm
 //! nor a flood of wrong tokens loads the token shard.
 
 use std::collections::HashMap;
@@ -10,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use cdg_client::sync::ServerConfig;
 use cdg_sync::SyncError;
 use cdg_wire::negotiation::ClusterHash;
 use cdg_wire::{Identity, NODE_USER, Refusal};
@@ -17,14 +20,20 @@ use parking_lot::RwLock;
 use tokio_util::sync::CancellationToken;
 
 use crate::admin::AdminClient;
+use crate::admin_token::CurrentAdminToken;
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::refusal::create_retry_refusal;
+use crate::token_quorum::{self, TokenCopy};
 use crate::tokens::{CACHE_LIFETIME, TokenRecord};
-use crate::{DRILL_TOKEN_PREFIX, TokenHash};
+use crate::{AdminTokenRecord, DRILL_TOKEN_PREFIX, ServerError, TokenHash};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
-/// A node that cannot read the token shard for this long closes the connections of user tokens.
+/// The age of the cache at which the members are asked in place of the shard.
+const CONFIRMATION_AGE: Duration = Duration::from_secs(2);
+const SHARD_TIMEOUT: Duration = Duration::from_secs(10);
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that cannot confirm its cache for this long closes the connections of user tokens.
 const MAX_UNVERIFIED_TIME: Duration = Duration::from_secs(60);
 
 /// The access that a token gives, for as long as the token stays valid.
@@ -69,11 +78,13 @@ struct TokenCache {
     version: Option<Bytes>,
     /// The start of the last successful refresh.
     verified_time: Option<Instant>,
+    /// The start of the last confirmation by a majority of the members.
+    confirmed_time: Option<Instant>,
 }
 
 impl TokenCache {
     fn is_younger_than(&self, age: Duration) -> bool {
-        self.verified_time.is_some_and(|time| time.elapsed() < age)
+        (self.verified_time.max(self.confirmed_time)).is_some_and(|time| time.elapsed() < age)
     }
 
     fn replace_records(&mut self, records: Vec<TokenRecord>, version: Option<Bytes>) {
@@ -119,23 +130,21 @@ struct Refresher {
 pub(crate) struct Authenticator {
     /// What a client may learn about the cluster before it is authenticated.
     pub cluster_hash: ClusterHash,
-    configured_identities: HashMap<TokenHash, Arc<Identity>>,
+    pub restore_id: u64,
+    pub admin_token: CurrentAdminToken,
+    node_token_hashes: Vec<TokenHash>,
     is_drill: bool,
+    client_config: ServerConfig,
     cache: RwLock<TokenCache>,
     refresher: Arc<tokio::sync::Mutex<Refresher>>,
     counters: Arc<Counters>,
 }
 
 impl Authenticator {
-    /// `client` must use the node token.
-    pub fn new(config: &Config, client: AdminClient, counters: Arc<Counters>) -> Self {
+    pub fn new(config: &Config, counters: Arc<Counters>) -> Result<Self, ServerError> {
+        let client_config = config.create_client_config()?;
+        let client = AdminClient::new(client_config.clone(), SHARD_TIMEOUT)?;
         let node_tokens = config.get_member_secrets().list_node_tokens();
-        let configured_identities = (node_tokens
-            .iter()
-            .map(|token| (TokenHash::compute(token), NODE_USER)))
-        .chain([(config.admin_token_hash, "admin")])
-        .map(|(hash, user)| (hash, Arc::new(Identity::new_admin(user))))
-        .collect();
         let refresher = Arc::new(
             Refresher {
                 client,
@@ -143,25 +152,31 @@ impl Authenticator {
             }
             .into(),
         );
-        Self {
+        Ok(Self {
+            client_config,
             cluster_hash: ClusterHash::compute(&config.get_cluster_id().0),
-            configured_identities,
+            restore_id: u64::from_le_bytes(config.restore_id.0),
+            admin_token: CurrentAdminToken::new(AdminTokenRecord {
+                generation: config.admin_token_generation,
+                hash: config.admin_token_hash,
+            }),
+            node_token_hashes: node_tokens
+                .iter()
+                .map(|token| TokenHash::compute(token))
+                .collect(),
             is_drill: config.is_drill,
             cache: RwLock::default(),
             refresher,
             counters,
-        }
+        })
     }
 
     pub async fn authenticate(self: &Arc<Self>, token: &str) -> Result<Grant, Refusal> {
         let drill_token = token.strip_prefix(DRILL_TOKEN_PREFIX);
         let token = drill_token.unwrap_or(token);
         let hash = TokenHash::compute(token);
-        let find_identity = |hash| self.configured_identities.get(&hash).cloned();
-        let identity = TokenHash::compute_alternatives(token).find_map(find_identity);
-        let is_node = identity
-            .as_ref()
-            .is_some_and(|identity| *identity.user == *NODE_USER);
+        let is_node = TokenHash::compute_alternatives(token)
+            .any(|hash| self.node_token_hashes.contains(&hash));
         // The refusal is temporary, so that the client continues with its other servers.
         if self.is_drill != drill_token.is_some() && !is_node {
             return Err(create_retry_refusal(match self.is_drill {
@@ -173,15 +188,19 @@ impl Authenticator {
                 ),
             }));
         }
-        if let Some(identity) = identity {
-            return Ok(Grant::new_permanent(identity));
+        if is_node {
+            return Ok(Grant::new_permanent(Identity::new_admin(NODE_USER).into()));
         }
-        if let Some(grant) = self.find_fresh_grant(hash) {
+        if let Some(grant) = (self.find_admin_grant(hash)).or_else(|| self.find_fresh_grant(hash)) {
             return Ok(grant);
         }
-        self.refresh_cache().await.map_err(|error| {
-            create_retry_refusal(format!("the token shard is unavailable: {error}"))
-        })?;
+        tokio::select! {
+            result = self.refresh_cache() => result?,
+            grant = self.wait_for_fresh_grant(hash) => return Ok(grant),
+        }
+        if let Some(grant) = self.find_admin_grant(hash) {
+            return Ok(grant);
+        }
         self.cache.read().find_grant(hash).map_err(|reason| {
             self.counters.authentication_failures.increment();
             Refusal::Unauthorized(reason.to_owned())
@@ -192,17 +211,100 @@ impl Authenticator {
     pub async fn refresh_periodically(self: Arc<Self>) {
         loop {
             tokio::time::sleep(REFRESH_INTERVAL).await;
-            if self.cache.read().tokens.is_empty() {
-                continue;
-            }
-            if let Err(error) = self.refresh_cache().await {
+            if let Err(error) = self.refresh_cache().await
+                && !self.cache.read().tokens.is_empty()
+            {
                 tracing::warn!(%error, "failed to read the token shard");
-                let mut cache = self.cache.write();
-                if !cache.is_younger_than(MAX_UNVERIFIED_TIME) {
-                    *cache = TokenCache::default();
-                }
             }
         }
+    }
+
+    /// Keeps the cache usable while the token shard has no host, and empties it if that fails too.
+    pub async fn confirm_periodically(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+            if self.cache.read().is_younger_than(CONFIRMATION_AGE) {
+                continue;
+            }
+            if let Err(error) = self.call_members(Self::confirm_cache).await {
+                tracing::debug!(%error, "failed to confirm the tokens");
+            }
+            let mut cache = self.cache.write();
+            if !cache.is_younger_than(MAX_UNVERIFIED_TIME) {
+                *cache = TokenCache::default();
+            }
+        }
+    }
+
+    /// Returns once no majority of the members can confirm a token that is revoked in the shard.
+    pub async fn propagate_revocations(self: &Arc<Self>) -> Result<(), Refusal> {
+        let result = self.call_members(|_, client| token_quorum::propagate_revocations(client));
+        result
+            .await
+            .map_err(|error| create_retry_refusal(error.to_string()))
+    }
+
+    /// Returns `None` unless this process has read the records from the shard.
+    pub fn copy_tokens(&self, has_records: bool) -> Option<TokenCopy> {
+        let cache = self.cache.read();
+        let tokens = cache.tokens.values().filter(|_| has_records);
+        cache.verified_time.map(|_| TokenCopy {
+            version: cache.version.as_deref().map(Vec::from),
+            records: tokens.map(|token| token.record.clone()).collect(),
+        })
+    }
+
+    async fn call_members(
+        self: &Arc<Self>,
+        call: fn(&Self, &mut AdminClient) -> Result<(), SyncError>,
+    ) -> Result<(), SyncError> {
+        let authenticator = self.clone();
+        run_blocking(move || {
+            let config = authenticator.client_config.clone();
+            call(
+                &authenticator,
+                &mut AdminClient::new(config, MEMBER_TIMEOUT)?,
+            )
+        })
+        .await
+    }
+
+    fn confirm_cache(&self, client: &mut AdminClient) -> Result<(), SyncError> {
+        let start_time = Instant::now();
+        let Some((version, node_id)) = token_quorum::find_confirmed_version(client)? else {
+            return Ok(());
+        };
+        // What this node has read from the shard may be newer, so it is never replaced.
+        let needs_copy = |cache: &TokenCache| {
+            cache.verified_time.is_none() && cache.version.as_deref() != version.as_deref()
+        };
+        let is_copy_needed = needs_copy(&self.cache.read());
+        let copy = is_copy_needed.then(|| client.read_token_copy(node_id, true));
+        let (copy, mut cache) = (copy.transpose()?.flatten(), self.cache.write());
+        if let Some(copy) = copy.filter(|_| needs_copy(&cache)) {
+            cache.replace_records(copy.records, copy.version.map(Bytes::from));
+        }
+        if cache.version.as_deref() == version.as_deref() {
+            cache.confirmed_time = Some(start_time);
+        }
+        Ok(())
+    }
+
+    async fn wait_for_fresh_grant(&self, hash: TokenHash) -> Grant {
+        loop {
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+            if let Some(grant) = self.find_fresh_grant(hash) {
+                return grant;
+            }
+        }
+    }
+
+    fn find_admin_grant(&self, hash: TokenHash) -> Option<Grant> {
+        Some(Grant {
+            revocation: self.admin_token.accept_hash(hash)?,
+            identity: Identity::new_admin("admin").into(),
+            lifetime: None,
+        })
     }
 
     fn find_fresh_grant(&self, hash: TokenHash) -> Option<Grant> {
@@ -214,7 +316,14 @@ impl Authenticator {
     }
 
     /// On success, the cache holds every change that was committed before this call.
-    async fn refresh_cache(self: &Arc<Self>) -> Result<(), SyncError> {
+    pub async fn refresh_cache(self: &Arc<Self>) -> Result<(), Refusal> {
+        let result = self.run_shared_refresh().await;
+        result.map_err(|error| {
+            create_retry_refusal(format!("the token shard is unavailable: {error}"))
+        })
+    }
+
+    async fn run_shared_refresh(self: &Arc<Self>) -> Result<(), SyncError> {
         let call_time = Instant::now();
         let mut refresher = self.refresher.clone().lock_owned().await;
         if self.cache.read().verified_time > Some(call_time) {
@@ -226,25 +335,43 @@ impl Authenticator {
             return Err(error.clone());
         }
         let authenticator = self.clone();
-        let refresh = tokio::task::spawn_blocking(move || {
+        run_blocking(move || {
             let result = authenticator.read_token_shard(&mut refresher.client);
             refresher.last_failure = result.clone().err().map(|error| (Instant::now(), error));
             result
-        });
-        refresh
-            .await
-            .map_err(|error| SyncError::Unavailable(error.to_string().into()))?
+        })
+        .await
     }
 
     fn read_token_shard(&self, client: &mut AdminClient) -> Result<(), SyncError> {
         let start_time = Instant::now();
         // The version is read first, so a write during the listing causes another listing later.
         let version = client.read_token_version()?;
-        if version != self.cache.read().version {
-            let records = client.list_tokens()?;
-            self.cache.write().replace_records(records, version);
+        let is_current = {
+            let cache = self.cache.read();
+            cache.verified_time.is_some() && cache.version == version
+        };
+        let records = (!is_current).then(|| client.list_tokens()).transpose()?;
+        if !is_current && let Some(record) = client.read_admin_record()? {
+            self.admin_token.adopt_record(record);
         }
-        self.cache.write().verified_time = Some(start_time);
+        let mut cache = self.cache.write();
+        match records {
+            Some(records) => cache.replace_records(records, version),
+            // The cache has expired during the read.
+            None if cache.verified_time.is_none() => {
+                return Err(SyncError::Unavailable("the read took too long".into()));
+            }
+            None => {}
+        }
+        cache.verified_time = Some(start_time);
         Ok(())
     }
+}
+
+async fn run_blocking(
+    task: impl FnOnce() -> Result<(), SyncError> + Send + 'static,
+) -> Result<(), SyncError> {
+    let result = tokio::task::spawn_blocking(task).await;
+    result.map_err(|error| SyncError::Unavailable(error.to_string().into()))?
 }

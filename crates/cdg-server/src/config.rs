@@ -42,6 +42,9 @@ pub struct Config {
     pub rotated_secrets: Option<MemberSecrets>,
     /// The hash of the token that has every role and needs no quorum to be verified.
     pub admin_token_hash: TokenHash,
+    /// The number of rotations of that token. A higher one in the token shard replaces it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub admin_token_generation: u64,
     /// Permits a non-loopback `listen_ip` without `tls`, for networks that encrypt by other means.
     #[serde(default, skip_serializing_if = "is_default")]
     pub allow_plaintext: bool,

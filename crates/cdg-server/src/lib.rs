@@ -11,6 +11,7 @@
 
 mod address;
 pub mod admin;
+mod admin_token;
 mod authenticator;
 pub mod backup;
 mod budget;
@@ -38,6 +39,7 @@ mod secret;
 mod server;
 pub mod site;
 mod tls;
+mod token_quorum;
 pub mod tokens;
 mod transport;
 mod turn_pacer;
@@ -46,6 +48,7 @@ mod worker;
 mod write_buffer;
 
 pub use address::{AddressError, NodeAddress, Service};
+pub use admin_token::AdminTokenRecord;
 pub use cluster_id::{ClusterId, RestoreId};
 pub use error::ServerError;
 pub use index::run_index_worker;

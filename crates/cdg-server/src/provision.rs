@@ -22,6 +22,7 @@ use cdg_replication::{MemberState, is_valid_zone};
 use cdg_wire::timeline::create_timeline;
 use serde::{Deserialize, Serialize};
 
+use crate::admin_token::generate_admin_secret;
 use crate::backup::Backup;
 use crate::certificates::{
     self, CA_CERTIFICATE_FILE, CA_KEY_FILE, NODE_CERTIFICATE_FILE, NODE_KEY_FILE,
@@ -31,14 +32,14 @@ use crate::config::{
 };
 use crate::descriptors::raise_descriptor_limit;
 use crate::files::{create_private_directory, read_text_file, write_private_file};
-use crate::secret::{MemberSecrets, ResultKey, append_certificate_pin, generate_token_secret};
+use crate::secret::{MemberSecrets, ResultKey, append_certificate_pin};
 use crate::server::open_disk;
 use crate::site::SiteConfig;
 use crate::tls::read_certificate_pin;
-use crate::tokens::{TOKEN_SHARD, restrict_admin_tokens};
+use crate::tokens::{TOKEN_SHARD, create_admin_batch, find_admin_record, suspend_legacy_tokens};
 use crate::{
-    AddressError, ClusterId, ClusterSecret, DRILL_TOKEN_PREFIX, NodeAddress, RestoreId,
-    ServerError, TokenHash,
+    AddressError, AdminTokenRecord, ClusterId, ClusterSecret, DRILL_TOKEN_PREFIX, NodeAddress,
+    RestoreId, ServerError, TokenHash,
 };
 
 const RECORD_FILE: &str = "cluster.toml";
@@ -231,15 +232,10 @@ impl ClusterDirectory {
     ) -> Result<(), ServerError> {
         // Like a node, the builder keeps every segment open.
         raise_descriptor_limit();
-        self.create_credentials(previous)?;
-        let token_path = previous.unwrap_or(self).get_admin_token_path();
-        let replacement_ms = (token_path
-            .metadata()
-            .and_then(|metadata| metadata.modified()))
-        .map_err(ServerError::wrap_file("read", &token_path))?
-        .duration_since(std::time::UNIX_EPOCH)
-        .map_or(0, |time| time.as_millis() as u64);
-        let mut suspended_tokens = HashSet::new();
+        let backup_token = backup.map(find_backup_admin_token).transpose()?.flatten();
+        self.create_credentials(previous, backup_token)?;
+        let admin_token = self.read_admin_record()?;
+        let (admin_batch, mut suspended_tokens) = (create_admin_batch(admin_token), HashSet::new());
         for member in self.list_members() {
             self.write_node_files(member)?;
             let config = Config::load(&self.get_config_path(member.id))?;
@@ -251,13 +247,12 @@ impl ClusterDirectory {
             for page in backup.into_iter().flat_map(Backup::read_pages) {
                 let (shard, mut batch) = page?;
                 if shard == TOKEN_SHARD {
-                    suspended_tokens.extend(restrict_admin_tokens(
-                        &mut batch,
-                        config.admin_token_hash,
-                        replacement_ms,
-                    ));
+                    suspended_tokens.extend(suspend_legacy_tokens(&mut batch, admin_token.hash));
                 }
                 builder.write_batch(shard, &batch)?;
+            }
+            if admin_token.generation > 0 {
+                builder.write_batch(TOKEN_SHARD, &admin_batch)?;
             }
             builder.finish()?;
         }
@@ -310,6 +305,27 @@ impl ClusterDirectory {
         Ok(read_text_file(&self.get_admin_token_path())?
             .trim()
             .to_owned())
+    }
+
+    pub fn read_admin_record(&self) -> Result<AdminTokenRecord, ServerError> {
+        Ok(AdminTokenRecord::from_token(&self.read_admin_token()?))
+    }
+
+    /// Also updates the directories of members that have not been moved to another machine.
+    pub fn write_admin_token(&self, token: &str) -> Result<(), ServerError> {
+        write_private_file(&self.get_admin_token_path(), format!("{token}\n"))?;
+        let paths = (self.list_members().iter()).map(|member| self.get_config_path(member.id));
+        (paths.filter(|path| path.exists())).try_for_each(|path| self.update_node_config(&path))
+    }
+
+    /// Returns the token of a node, which does not depend on the administrator token.
+    pub fn derive_node_token(&self) -> Result<String, ServerError> {
+        Ok(self.read_member_secrets()?.derive_node_token())
+    }
+
+    fn read_member_secrets(&self) -> Result<MemberSecrets, ServerError> {
+        let original = || self.record.cluster_secret.clone().into();
+        Ok(read_rotated_secrets(&self.path)?.unwrap_or_else(original))
     }
 
     /// Returns the administrator token as a client presents it.
@@ -385,14 +401,19 @@ impl ClusterDirectory {
     /// Gives the file at `path` the current administrator token and members, and keeps its other settings.
     fn update_node_config(&self, path: &Path) -> Result<(), ServerError> {
         let stored: toml::Table = read_toml_file(path)?;
-        let (mut updated, hash) = (
-            stored.clone(),
-            TokenHash::compute(&self.read_admin_token()?),
-        );
-        for (key, value) in [
-            ("admin_token_hash", toml::Value::try_from(hash)),
+        let (mut updated, token) = (stored.clone(), self.read_admin_record()?);
+        // Release 0.3.1 refuses the key, and runs only before the first rotation.
+        let generation = (token.generation > 0).then(|| {
+            (
+                "admin_token_generation",
+                toml::Value::try_from(token.generation),
+            )
+        });
+        let settings = [
+            ("admin_token_hash", toml::Value::try_from(token.hash)),
             ("nodes", toml::Value::try_from(&self.record.nodes)),
-        ] {
+        ];
+        for (key, value) in settings.into_iter().chain(generation) {
             updated.insert(
                 key.to_owned(),
                 value.map_err(ServerError::wrap_content(path))?,
@@ -420,8 +441,7 @@ impl ClusterDirectory {
         &mut self,
         is_accepted: impl FnOnce(String) -> Result<bool, E>,
     ) -> Result<(), E> {
-        let mut secrets = read_rotated_secrets(&self.path)?
-            .unwrap_or_else(|| self.record.cluster_secret.clone().into());
+        let mut secrets = self.read_member_secrets()?;
         if secrets.previous_secret.is_none() {
             secrets.previous_secret = Some(std::mem::replace(
                 &mut secrets.secret,
@@ -547,7 +567,12 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    fn create_credentials(&self, previous: Option<&Self>) -> Result<(), ServerError> {
+    /// Keeps the administrator token of `previous`, unless the backup has a later one, `backup_token`.
+    fn create_credentials(
+        &self,
+        previous: Option<&Self>,
+        backup_token: Option<AdminTokenRecord>,
+    ) -> Result<(), ServerError> {
         let ca_path = self.get_ca_path();
         if let Some(previous) = previous {
             let copy_file = |name| {
@@ -560,15 +585,17 @@ impl ClusterDirectory {
                 copy_file(CA_CERTIFICATE_FILE)?;
                 copy_file(CA_KEY_FILE)?;
             }
-            return copy_file(ADMIN_TOKEN_FILE);
-        }
-        if ca_path.is_some() {
+            if Some(previous.read_admin_record()?) >= backup_token {
+                return copy_file(ADMIN_TOKEN_FILE);
+            }
+        } else if ca_path.is_some() {
             certificates::generate_authority(&self.path)?;
         }
         let pin = ca_path.as_deref().map(read_certificate_pin).transpose()?;
+        let secret = generate_admin_secret(backup_token.map_or(0, |token| token.generation + 1));
         write_private_file(
             &self.get_admin_token_path(),
-            append_certificate_pin(generate_token_secret(), pin) + "\n",
+            append_certificate_pin(secret, pin) + "\n",
         )
     }
 
@@ -602,6 +629,7 @@ impl ClusterDirectory {
                 secrets,
             )?;
         }
+        let admin_token = self.read_admin_record()?;
         let config = Config {
             rotated_secrets,
             node_id: member.id,
@@ -613,7 +641,8 @@ impl ClusterDirectory {
             is_drill: self.record.is_drill,
             cluster_secret: self.record.cluster_secret.clone(),
             result_key: self.record.result_key,
-            admin_token_hash: TokenHash::compute(&self.read_admin_token()?),
+            admin_token_hash: admin_token.hash,
+            admin_token_generation: admin_token.generation,
             allow_plaintext: self.record.tls_mode == TlsMode::Plaintext,
             nodes: self.record.nodes.clone(),
             tls,
@@ -627,6 +656,22 @@ impl ClusterDirectory {
     fn save_record(&self) -> Result<(), ServerError> {
         write_toml_file(&self.path.join(RECORD_FILE), &self.record)
     }
+}
+
+fn find_backup_admin_token(backup: &Backup) -> Result<Option<AdminTokenRecord>, ServerError> {
+    let mut latest = None;
+    for page in backup.read_pages() {
+        let (shard, batch) = page?;
+        if shard > TOKEN_SHARD {
+            break;
+        }
+        latest = latest.max(find_admin_record(&batch).map_err(|error| {
+            ServerError::InvalidConfig(format!(
+                "the backup has an invalid administrator token: {error}"
+            ))
+        })?);
+    }
+    Ok(latest)
 }
 
 fn create_restore_id(backup: &Backup, previous: Option<&ClusterDirectory>) -> RestoreId {

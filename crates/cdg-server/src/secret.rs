@@ -87,7 +87,7 @@ impl MemberSecrets {
 }
 
 /// The only form in which nodes store a token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TokenHash(#[serde(with = "hex")] pub(crate) [u8; 32]);
 
 impl TokenHash {

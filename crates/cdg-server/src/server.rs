@@ -11,7 +11,7 @@ use cdg_storage::RealDisk;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::admin::{AdminClient, AdminService};
+use crate::admin::AdminService;
 use crate::authenticator::Authenticator;
 use crate::bulk_pacer::BulkPacer;
 use crate::client::{Backend, ClientContext, serve_clients};
@@ -24,7 +24,7 @@ use crate::forwarding::{
 use crate::http::{HttpContext, create_router, serve_http};
 use crate::inbox::{Event, Inbox};
 use crate::index::IndexService;
-use crate::node_thread::{spawn_node_thread, spawn_thread};
+use crate::node_thread::spawn_node_thread;
 use crate::peer::{PeerContext, PeerLinks, serve_peers};
 use crate::redaction::RedactionService;
 use crate::restart_marker::open_restart_marker;
@@ -38,7 +38,6 @@ use crate::{ServerError, Service, TokenHash};
 /// More workers than this only contend for the one node thread.
 const MAX_CLIENT_WORKER_COUNT: usize = 8;
 const PEER_WORKER_COUNT: usize = 2;
-const TOKEN_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const CERTIFICATE_WARNING_TIME: Duration = Duration::from_secs(14 * 24 * 60 * 60);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -87,8 +86,7 @@ pub fn run_server(
 
     let inbox = Arc::new(Inbox::default());
     let counters = Arc::new(Counters::default());
-    let admin_client = AdminClient::new(config.create_client_config()?, TOKEN_READ_TIMEOUT)?;
-    let authenticator = Arc::new(Authenticator::new(config, admin_client, counters.clone()));
+    let authenticator = Arc::new(Authenticator::new(config, counters.clone())?);
     let (successor_sender, mut successors) = tokio::sync::mpsc::channel(1);
     let peer_context = Arc::new(PeerContext {
         cluster_id: config.get_cluster_id(),
@@ -140,6 +138,7 @@ pub fn run_server(
                 .map(|token| TokenHash::compute(token))
                 .chain([config.admin_token_hash])
                 .collect(),
+            authenticator: authenticator.clone(),
             inbox: inbox.clone(),
             index: IndexService::start(
                 config,
@@ -197,8 +196,8 @@ pub fn run_server(
         client_runtime.spawn(tls.monitor_certificate(files, address.clone(), report));
     }
     client_runtime.spawn(threads.evict_periodically());
+    client_runtime.spawn(authenticator.clone().confirm_periodically());
     client_runtime.spawn(authenticator.refresh_periodically());
-    spawn_admin_token_registration(config)?;
 
     let stop_node = async {
         stop_signal.await;
@@ -227,18 +226,6 @@ pub(crate) fn open_disk(config: &Config) -> Result<Arc<RealDisk>, ServerError> {
     RealDisk::open(path)
         .map(Arc::new)
         .map_err(ServerError::wrap_file("open", path))
-}
-
-/// Ends the access of the previous administrator token, as soon as the token shard has a host.
-fn spawn_admin_token_registration(config: &Config) -> Result<(), ServerError> {
-    let mut client = AdminClient::new(config.create_client_config()?, TOKEN_READ_TIMEOUT)?;
-    let hash = config.admin_token_hash;
-    spawn_thread("cdg-admin-token", move || {
-        while let Err(error) = client.register_admin_token(hash) {
-            tracing::debug!(%error, "cannot register the administrator token yet");
-            std::thread::sleep(Duration::from_secs(1));
-        }
-    })
 }
 
 fn report_certificate(context: &HttpContext, tls: &Tls, is_valid: bool) {

@@ -1,6 +1,7 @@
 //! User tokens as stored in the token shard.
 //!
 //! ```text
+//! "ug" + generation + hash   an AdminTokenRecord as JSON
 //! "ur" + token hash   a TokenRecord as JSON
 //! "uv"                random bytes that change with every write, so that nodes poll only this key
 //! "ux" + token hash   the hash of a revoked token; it overrides a record that a delayed request stores
@@ -16,11 +17,12 @@ use cdg_node::ShardId;
 use cdg_wire::Identity;
 use serde::{Deserialize, Serialize};
 
-use crate::TokenHash;
+use crate::{AdminTokenRecord, TokenHash};
 
 pub(crate) type KeyRange = Range<&'static [u8]>;
 
 pub(crate) const TOKEN_SHARD: ShardId = 0;
+pub(crate) const ADMIN_KEYS: KeyRange = b"ug"..b"uh";
 pub(crate) const RECORD_KEYS: KeyRange = b"ur"..b"us";
 pub(crate) const REVOCATION_KEYS: KeyRange = b"ux"..b"uy";
 pub(crate) const VERSION_KEYS: KeyRange = b"uv"..b"uw";
@@ -35,9 +37,12 @@ pub struct TokenRecord {
     pub identity: Identity,
     pub created_ms: u64,
     pub expires_ms: Option<u64>,
-    /// A node has started with this token as its `admin_token_hash`.
+    /// Releases up to 0.3.1 mark a token that has become an `admin_token_hash`. Its record grants nothing.
     #[serde(default)]
-    pub is_configured: bool,
+    pub(crate) is_configured: bool,
+    /// It was not created to become an `admin_token_hash`, which those releases leave unknown.
+    #[serde(default)]
+    pub(crate) is_ordinary: bool,
     /// While this is set, `expires_ms` is 0, so that releases without the field refuse the token too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub suspension: Option<Suspension>,
@@ -61,6 +66,7 @@ impl TokenRecord {
             created_ms: convert_to_ms(now),
             expires_ms,
             is_configured: false,
+            is_ordinary: true,
             suspension: None,
         }
     }
@@ -84,37 +90,54 @@ pub(crate) fn create_delete_batch(hash: TokenHash) -> WriteBatch {
     batch
 }
 
-/// Ends the access of earlier administrator tokens in `page`, which is being restored to the token shard.
-/// Returns the hashes of those that it has only suspended.
-///
-/// A configured token other than `current_hash` has been replaced, and is removed. Any other token of the
-/// administrator that was created before `replacement_ms`, when the current one was installed, may have been
-/// configured and replaced after the backup. Only the operator knows, so it is suspended.
-pub(crate) fn restrict_admin_tokens(
+pub(crate) fn create_admin_batch(record: AdminTokenRecord) -> WriteBatch {
+    let mut batch = create_version_batch();
+    let key = [
+        ADMIN_KEYS.start,
+        &record.generation.to_be_bytes(),
+        &record.hash.0,
+    ]
+    .concat();
+    batch.put(
+        key,
+        serde_json::to_vec(&record).expect("records are serializable"),
+    );
+    batch
+}
+
+/// Returns the latest administrator token in `page` of the token shard.
+pub(crate) fn find_admin_record(page: &WriteBatch) -> serde_json::Result<Option<AdminTokenRecord>> {
+    let value = page
+        .operations
+        .iter()
+        .rev()
+        .find_map(|operation| match operation {
+            WriteOperation::Put { key, value } if key.starts_with(ADMIN_KEYS.start) => Some(value),
+            _ => None,
+        });
+    value.map(|value| serde_json::from_slice(value)).transpose()
+}
+
+/// Suspends the administrator's tokens in `page` that a release up to 0.3.1 has created, except that with
+/// `current_hash`, and returns their hashes. Each may have been configured and replaced after the backup.
+pub(crate) fn suspend_legacy_tokens(
     page: &mut WriteBatch,
     current_hash: TokenHash,
-    replacement_ms: u64,
 ) -> Vec<TokenHash> {
     let mut suspended_hashes = Vec::new();
-    page.operations.retain_mut(|operation| {
+    for operation in &mut page.operations {
         if let WriteOperation::Put { key, value } = operation
             && key.starts_with(RECORD_KEYS.start)
             && let Ok(mut record) = serde_json::from_slice::<TokenRecord>(value)
-            && record.hash != current_hash
+            && !(record.is_ordinary || record.is_configured || record.hash == current_hash)
+            && record.identity == Identity::new_admin("admin")
         {
-            if record.is_configured {
-                return false;
-            }
-            if record.identity == Identity::new_admin("admin") && record.created_ms < replacement_ms
-            {
-                let expires_ms = record.expires_ms.replace(0);
-                record.suspension.get_or_insert(Suspension { expires_ms });
-                *value = encode_record(&record).into();
-                suspended_hashes.push(record.hash);
-            }
+            let expires_ms = record.expires_ms.replace(0);
+            record.suspension.get_or_insert(Suspension { expires_ms });
+            *value = encode_record(&record).into();
+            suspended_hashes.push(record.hash);
         }
-        true
-    });
+    }
     suspended_hashes
 }
 

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use cdg_wire::timeline::is_other_restore;
 use cdg_wire::{ClientFrame, FailoverHint, Refusal, ServerFrame};
 
 use super::socket::{RESPONSE_TIMEOUT_MS, Socket, Transport};
@@ -77,6 +78,10 @@ pub struct Dialer {
     /// The servers whose certificates were refused since the last success.
     untrusted_servers: Vec<String>,
     certificate_failure_count: u32,
+    /// The timeline of the store, or 0 without one.
+    pub expected_timeline: u64,
+    /// The servers of another restore that have refused the token since the last success.
+    refusing_servers: Vec<String>,
     first_failure_ms: Option<u64>,
     redirect_count: u32,
     pub retry_ms: u64,
@@ -115,6 +120,8 @@ impl Dialer {
             follows_hints: true,
             untrusted_servers: Vec::new(),
             certificate_failure_count: 0,
+            expected_timeline: 0,
+            refusing_servers: Vec::new(),
             first_failure_ms: None,
             redirect_count: 0,
             retry_ms: 0,
@@ -493,6 +500,7 @@ impl Dialer {
             self.idle_delay_ms,
         ) = (None, 0, 0, 0);
         self.untrusted_servers.clear();
+        self.refusing_servers.clear();
         self.certificate_failure_count = 0;
     }
 
@@ -563,6 +571,11 @@ impl Dialer {
                     failure = SyncError::Unavailable(cause.clone()).into();
                     is_untrusted = true;
                 }
+                (_, Failure::Refused(refusal @ Refusal::Unauthorized(_)))
+                    if self.mark_refusing(&socket) =>
+                {
+                    failure = SyncError::Unavailable(refusal.to_string().into()).into();
+                }
                 // The relaying node has failed, and not the host.
                 (Some(_), Failure::Error(_)) => socket
                     .host_hint
@@ -605,6 +618,19 @@ impl Dialer {
             transport.now_ms + transport.draw_backoff_ms(start_ms, min_delay_ms),
             Some(error),
         )
+    }
+
+    /// Records that the node of `socket` has refused the token. Returns whether another configured server
+    /// may accept it, because that node belongs to a restore that the store has not synced with.
+    fn mark_refusing(&mut self, socket: &Socket) -> bool {
+        let is_other = |restore_id| is_other_restore(restore_id, self.expected_timeline);
+        if !socket.restore_id.is_some_and(is_other)
+            || self.refusing_servers.contains(&socket.address)
+        {
+            return false;
+        }
+        self.refusing_servers.push(socket.address.clone());
+        self.refusing_servers.len() < self.configured_count
     }
 
     /// Records that the certificate of `address` was refused. Returns whether another node may be

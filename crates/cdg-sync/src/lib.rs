@@ -120,6 +120,8 @@ pub struct SyncReport {
     pub timeline: u64,
     /// Whether the store had last synced on another timeline, or with another cluster.
     pub is_new_timeline: bool,
+    /// Whether an unavailable shard has yet to erase blobs that the user has redacted. The host continues that.
+    pub is_erasure_pending: bool,
     /// See [`SyncStatus::has_write_role`].
     #[serde(skip)]
     pub has_write_role: bool,
@@ -143,6 +145,8 @@ pub struct SyncStatus {
     /// The timeline of the last session, and how often the store has met a new one.
     pub timeline: u64,
     pub new_timeline_count: u64,
+    /// The number of barriers that have preceded the erasure of the user's redacted blobs.
+    pub pending_erasure_count: u64,
 }
 
 #[derive(Debug)]
@@ -534,6 +538,7 @@ impl SyncClient {
                     self.transport.progress_ms = self.transport.now_ms;
                 }
             })?;
+            self.dialer.expected_timeline = state.timeline;
             let socket = self.dialer.open_socket(&mut self.transport)?;
             if let Some(pieces) = self.resumption.load_pieces(store) {
                 (self.reassembly, self.blob_download) = pieces;

@@ -106,6 +106,8 @@ impl SyncRequest {
             completed_ms: get_elapsed_ms(None),
             timeline: status.timeline,
             has_write_role: status.has_write_role,
+            is_erasure_pending: status.pending_erasure_count
+                > self.start_status.pending_erasure_count,
             is_new_timeline: status.new_timeline_count > self.start_status.new_timeline_count,
         }
     }

@@ -349,6 +349,7 @@ impl Session {
                     self.uploader.handle_digest_mismatch(accepted_count)
                 }
                 ServerFrame::Response { id, result } => self.blobs.add_response(id, result),
+                ServerFrame::ErasurePending => status.pending_erasure_count += 1,
                 ServerFrame::Barrier { id, offset } => requests.handle_barrier(id, offset),
                 ServerFrame::Delegate {
                     source,

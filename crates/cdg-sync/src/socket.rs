@@ -126,6 +126,8 @@ pub struct Socket {
     /// Whether the server is a site node or an HTTP ingress, whose clients dial no other node.
     pub is_only_route: bool,
     pub cluster_hash: Option<ClusterHash>,
+    /// The restore of a node that refuses the token.
+    pub restore_id: Option<u64>,
     /// The negotiated version. Only the host of a session raises it.
     pub version: Version,
     /// Whether the node has offered [`Self::restart`].
@@ -193,6 +195,7 @@ impl Socket {
             has_answered: false,
             host_hint: None,
             cluster_hash: None,
+            restore_id: None,
             version: Version::V3,
             is_restartable: false,
             is_close_requested: false,
@@ -264,7 +267,11 @@ impl Socket {
         }
         self.has_answered |= !matches!(
             frame,
-            Refused(_) | Relayed { .. } | ServerFrame::ClusterHash(_) | ServerFrame::CloseWhenIdle
+            Refused(_)
+                | Relayed { .. }
+                | ServerFrame::ClusterHash(_)
+                | ServerFrame::CloseWhenIdle
+                | ServerFrame::Restore(_)
         );
         // After an outage, TCP can take as long again to retransmit. Other replicas' edits arrive
         // meanwhile, so they do not show that the host receives this client's frames.
@@ -277,6 +284,7 @@ impl Socket {
             Relayed { host: None } => self.is_only_route = true,
             Relayed { host } => self.host_hint = host,
             ServerFrame::ClusterHash(hash) => self.cluster_hash = Some(hash),
+            ServerFrame::Restore(restore_id) => self.restore_id = Some(restore_id),
             ServerFrame::ClusterVersion(version) => self.version = version,
             frame => self.frames.push_back(frame),
         }

@@ -27,6 +27,7 @@ const MAX_REQUEST_COST: usize = MAX_PIECE_BYTES + 2 * MAX_ENCODED_PIECE_BYTES;
 const OPERATION_BYTES: usize = 48;
 /// A redaction is written to every shard, and a certification decodes a manifest part.
 const EXPENSIVE_OPERATION_COST: usize = 16 << 10;
+const IN_SHARD_TAG: u8 = 10;
 const COMPRESSION_LEVEL: i32 = 3;
 /// The start of each ID whose erasure records the removal of a fingerprint. No blob has such an ID,
 /// and it sorts after those of all blobs.
@@ -94,11 +95,18 @@ pub enum BlobOperation {
         blob: Option<BlobId>,
         after: Bytes,
     },
-    /// Is unavailable while the project has blobs in format 1.
+    /// Is unavailable while a blob of the project has yet to move to its own shard.
     AwaitMigration,
     /// Erases the pieces of an unfinished blob.
     Discard {
         id: BlobId,
+    },
+    /// Runs `operation`, which is of another kind, in the shard `shard_key` modulo the shard count. With
+    /// `is_fallback`, it does so only during an outage of its own shard. Version 4.
+    InShard {
+        shard_key: u32,
+        is_fallback: bool,
+        operation: Box<BlobOperation>,
     },
 }
 
@@ -294,16 +302,36 @@ impl BlobOperation {
 
     /// Returns a lower bound for the piece count of the blob that the operation uploads.
     pub fn get_min_piece_count(&self) -> u32 {
-        match self {
+        match self.get_inner() {
             Self::Put { piece, .. } => piece.index.unwrap_or(0) + 1,
             Self::Finish { piece_count, .. } => *piece_count,
             _ => 0,
         }
     }
 
+    /// Returns the blob whose own shard runs this operation, if another shard can run it instead.
+    pub fn get_movable_blob(&self) -> Option<BlobId> {
+        match self {
+            Self::Check { id, .. }
+            | Self::Put { id, .. }
+            | Self::Finish { id, .. }
+            | Self::Certify { id, .. }
+            | Self::Get { id, .. } => Some(*id),
+            _ => None,
+        }
+    }
+
+    /// Returns the operation without its choice of a shard.
+    pub fn get_inner(&self) -> &Self {
+        match self {
+            Self::InShard { operation, .. } => operation,
+            _ => self,
+        }
+    }
+
     pub fn is_write(&self) -> bool {
         !matches!(
-            self,
+            self.get_inner(),
             Self::Check { .. }
                 | Self::Get { .. }
                 | Self::ListRedactions { .. }
@@ -313,7 +341,7 @@ impl BlobOperation {
 
     /// Returns the most content that the result can hold.
     pub fn get_max_result_bytes(&self) -> usize {
-        match self {
+        match self.get_inner() {
             Self::Get { max_bytes, .. } => MAX_ENCODED_PIECE_BYTES.min(*max_bytes as usize),
             Self::ListRedactions { .. } => REDACTION_PAGE_BYTES,
             _ => 0,
@@ -323,7 +351,7 @@ impl BlobOperation {
     /// Approximates the work of the operation, in bytes.
     pub fn get_cost(&self) -> usize {
         OPERATION_BYTES
-            + match self {
+            + match self.get_inner() {
                 Self::Put { piece, .. } => {
                     piece.compressed.len().max(piece.decoded_bytes as usize / 4)
                 }
@@ -386,6 +414,17 @@ impl BlobOperation {
             }
             Self::AwaitMigration => output.push(8),
             Self::Discard { id } => write_head(9, id),
+            Self::InShard {
+                shard_key,
+                is_fallback,
+                operation,
+            } => {
+                write_numbers(
+                    output,
+                    [IN_SHARD_TAG.into(), *shard_key, (*is_fallback).into()],
+                );
+                operation.encode(output);
+            }
         }
     }
 
@@ -402,7 +441,18 @@ impl BlobOperation {
     }
 
     fn decode(reader: &mut Reader<'_>, source: &Bytes) -> Result<Self, DecodeError> {
-        Ok(match reader.read_u8()? {
+        match reader.read_u8()? {
+            IN_SHARD_TAG => Ok(Self::InShard {
+                shard_key: reader.read_u32()?,
+                is_fallback: read_bool(reader)?,
+                operation: Self::decode_inner(reader.read_u8()?, reader, source)?.into(),
+            }),
+            tag => Self::decode_inner(tag, reader, source),
+        }
+    }
+
+    fn decode_inner(tag: u8, reader: &mut Reader<'_>, source: &Bytes) -> Result<Self, DecodeError> {
+        Ok(match tag {
             0 => Self::Check {
                 id: read_id(reader)?,
                 kind: BlobKind::File,

@@ -49,6 +49,8 @@ mod tag {
     pub const CLUSTER_VERSION: u8 = 35;
     pub const QUEUED: u8 = 36;
     pub const CLOSE_WHEN_IDLE: u8 = 37;
+    pub const RESTORE: u8 = 48;
+    pub const ERASURE_PENDING: u8 = 49;
     pub const PIECE: u8 = 18;
     pub const PIECE_STORED: u8 = 19;
     pub const TRANSCRIPT_OFFSET: u8 = 20;
@@ -183,6 +185,11 @@ pub enum ServerFrame {
     /// Other clients wait for a connection, so the client should close this one after its current
     /// syncs, unless it syncs live. Clients of version 4 and later get it.
     CloseWhenIdle,
+    /// Names the node's restore before it refuses a token, which another restore may know. Version 4.
+    Restore(u64),
+    /// The next barrier does not include the erasure of the user's redacted blobs, because a shard is
+    /// unavailable. Version 4.
+    ErasurePending,
     /// Another replica reported a different state hash for the same key.
     StateHashMismatch,
     Response {
@@ -376,6 +383,11 @@ impl ServerEncoder {
                 write_varint(output, (*position).into());
             }
             ServerFrame::CloseWhenIdle => output.push(tag::CLOSE_WHEN_IDLE),
+            ServerFrame::Restore(restore_id) => {
+                output.push(tag::RESTORE);
+                write_varint(output, *restore_id);
+            }
+            ServerFrame::ErasurePending => output.push(tag::ERASURE_PENDING),
             ServerFrame::Pong => output.push(tag::PONG),
             ServerFrame::StateHashMismatch => output.push(tag::STATE_HASH_MISMATCH),
             ServerFrame::Response { id, result } => {
@@ -520,6 +532,8 @@ impl ClientDecoder {
                 position: reader.read_u32()?,
             },
             tag::CLOSE_WHEN_IDLE => ServerFrame::CloseWhenIdle,
+            tag::RESTORE => ServerFrame::Restore(reader.read_varint()?),
+            tag::ERASURE_PENDING => ServerFrame::ErasurePending,
             tag::PONG => ServerFrame::Pong,
             tag::STATE_HASH_MISMATCH => ServerFrame::StateHashMismatch,
             tag::RESPONSE => ServerFrame::Response {

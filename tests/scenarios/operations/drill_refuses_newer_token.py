@@ -6,7 +6,7 @@ the operator omits --drill.
 """
 
 # /// cases
-# default = { duration_s = 6, failure = 'got .*unknown or has been revoked' }
+# default = { duration_s = 6 }
 # drill = { duration_s = 6 }
 # ///
 

@@ -1,9 +1,8 @@
 """During a replacement of the administrator token, "the new token works throughout".
 
-Node 4 restarts with the new token, and then fails. Node 3 restarts before its cdg.toml is edited.
-With `partition`, all files are edited first, as documented: node 3 has restarted before the
-replacement while it was partitioned, and the partition ends while node 4 is down. --control omits
-the restart of node 3.
+Node 4 restarts with the new token, and then fails. Node 3 restarts with its old cdg.toml.
+With `partition`, all files have the new token: node 3 has restarted before the rotation while it
+was partitioned, and the partition ends while node 4 is down. --control omits the restart of node 3.
 """
 
 # /// cases
@@ -11,8 +10,6 @@ the restart of node 3.
 # partition = { duration_s = 40 }
 # ///
 
-import json
-import re
 import sys
 import time
 
@@ -35,11 +32,15 @@ def compute_results():
         restore_links = cut_links(list_pairs(second, cluster.nodes))
         if not IS_CONTROL:
             restart_node(second)
-    arguments = ("token", "create", "--json", "--user", "admin", "--role", "*=admin")
-    record = json.loads(cluster.run_command(*arguments).stdout)
-    for node in cluster.nodes if IS_PARTITIONED else [first]:
-        path, line = node.directory / "cdg.toml", f'admin_token_hash = "{record["hash"]}"'
-        path.write_text(re.sub(r"admin_token_hash = .*", line, path.read_text()))
+    old_configs = {node: (node.directory / "cdg.toml").read_text() for node in cluster.nodes}
+    result = cluster.run_command(
+        "cluster", "rotate-admin-token", "--cluster-dir", cluster.directory
+    )
+    assert result.returncode == 0, result.stderr
+    token = (cluster.directory / "admin.token").read_text().strip()
+    for node, text in old_configs.items():
+        if not IS_PARTITIONED and node is not first:
+            (node.directory / "cdg.toml").write_text(text)
     restart_node(first)
     time.sleep(8)
     first.kill_process()
@@ -49,8 +50,9 @@ def compute_results():
     elif not IS_CONTROL:
         restart_node(second)
     time.sleep(20)
-    result = cluster.run_command("token", "list", variables={"CDG_TOKEN": record["token"]})
-    return {"is_revoked": False}, {"is_revoked": "revoked" in result.stderr}
+    new_result = cluster.run_command("token", "list", variables={"CDG_TOKEN": token})
+    old_result = cluster.run_command("token", "list", variables={"CDG_SERVER": second.address})
+    return ("", True), (new_result.stderr, "revoked" in old_result.stderr)
 
 
 run_comparison(compute_results)

@@ -1,41 +1,24 @@
-"""A restore suspends a token that may have been replaced, and one command enables it.
+"""A restore keeps an additional token of the administrator, whatever became of `admin.token`.
 
-The file `admin.token` gets a new modification time, as by a copy. Its twin is
-`restore_revives_reverted_admin_token`, in which a replacement and a return have written the file.
---control keeps its time, so the token works at once.
+The administrator token is rotated after the backup. --control omits that.
 """
 
 # /// cases
-# default = { duration_s = 14 }
+# default = { duration_s = 8 }
 # ///
 
-import json
-import time
-
-from support.case import IS_CONTROL, ROOT, run_comparison, wait_until
+from support.case import IS_CONTROL, ROOT, run_comparison
 from support.local_cluster import Cluster
 
 
 def compute_results():
     cluster = Cluster()
-    time.sleep(2)
-    arguments = ("token", "create", "--json", "--user", "admin", "--role", "*=admin")
-    variables = {"CDG_TOKEN": json.loads(cluster.run_command(*arguments).stdout)["token"]}
+    variables = cluster.create_token("admin", "*=admin")
     cluster.run_command("backup", ROOT / "backup")
-    time.sleep(2)
     if not IS_CONTROL:
-        (cluster.directory / "admin.token").touch()
+        cluster.run_command("cluster", "rotate-admin-token", "--cluster-dir", cluster.directory)
     cluster = cluster.restore_backup("restored", ROOT / "backup")
-    time.sleep(6)
-
-    def is_accepted():
-        return not cluster.run_command("token", "list", variables=variables, check=False).returncode
-
-    [record] = json.loads(cluster.run_command("token", "list", "--json").stdout)["tokens"]
-    actual = {"is_accepted": is_accepted(), "is_listed_as_suspended": record["suspended"]}
-    cluster.run_command("token", "enable", record["id"])
-    expected = {"is_accepted": IS_CONTROL, "is_listed_as_suspended": not IS_CONTROL}
-    return (expected, True), (actual, bool(wait_until(is_accepted, 30)))
+    return "", cluster.run_command("token", "list", variables=variables, check=False).stderr
 
 
 run_comparison(compute_results)

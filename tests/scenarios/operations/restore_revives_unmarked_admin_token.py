@@ -1,54 +1,39 @@
-"""A replaced administrator token must grant nothing after a restore.
+"""A restore suspends an administrator's token of release 0.3.1, and one command enables it.
 
-The operator takes a backup between steps 1 and 2 of a replacement, before editing the nodes' files.
-That token is replaced later, and the backup is restored. --control takes the backup after step 3.
+That release replaced the administrator token by a stored one, so a backup cannot show whether
+this one was configured and replaced later. --control creates it with the current release.
 """
 
 # /// cases
-# default = { duration_s = 25 }
+# default = { duration_s = 8, needs = ["0.3.1"] }
 # ///
 
 import json
-import re
-import time
 
-from support.case import IS_CONTROL, ROOT, run_comparison
-from support.certificates import restart_in_turn
+from support.case import IS_CONTROL, ROOT, run_comparison, wait_until
 from support.local_cluster import Cluster
-
-
-def create_admin_token(cluster):
-    arguments = ("token", "create", "--json", "--user", "admin", "--role", "*=admin")
-    return json.loads(cluster.run_command(*arguments).stdout)
-
-
-def configure_token(cluster, record):
-    (cluster.directory / "admin.token").write_text(record["token"] + "\n")
-    cluster.variables["CDG_TOKEN"] = record["token"]
-    for path in cluster.directory.glob("node-*/cdg.toml"):
-        line = f'admin_token_hash = "{record["hash"]}"'
-        path.write_text(re.sub(r"admin_token_hash = .*", line, path.read_text()))
-    restart_in_turn(cluster)
-    time.sleep(6)
-
-
-def is_accepted(cluster, record):
-    variables = {"CDG_TOKEN": record["token"]}
-    return cluster.run_command("token", "list", variables=variables, check=False).returncode == 0
+from support.releases import select_release
 
 
 def compute_results():
     cluster = Cluster()
-    replaced = create_admin_token(cluster)
+    select_release("current" if IS_CONTROL else "0.3.1")
+    variables = cluster.create_token("admin", "*=admin")
+    select_release("current")
     cluster.run_command("backup", ROOT / "backup")
-    configure_token(cluster, replaced)
-    if IS_CONTROL:
-        cluster.run_command("backup", ROOT / "backup")
-    configure_token(cluster, create_admin_token(cluster))
-    assert not is_accepted(cluster, replaced)
     cluster = cluster.restore_backup("restored", ROOT / "backup")
-    time.sleep(6)
-    return {"is_accepted": False}, {"is_accepted": is_accepted(cluster, replaced)}
+
+    def is_accepted():
+        return not cluster.run_command("token", "list", variables=variables, check=False).returncode
+
+    [record] = json.loads(cluster.run_command("token", "list", "--json").stdout)["tokens"]
+    actual = {
+        "is_accepted": is_accepted(),
+        "is_listed_as_suspended": record["suspended"],
+    }
+    cluster.run_command("token", "enable", record["id"])
+    expected = {"is_accepted": IS_CONTROL, "is_listed_as_suspended": not IS_CONTROL}
+    return (expected, True), (actual, bool(wait_until(is_accepted, 30)))
 
 
 run_comparison(compute_results)

@@ -1,5 +1,6 @@
 """A cluster on loopback."""
 
+import itertools
 import json
 import os
 import random
@@ -7,7 +8,7 @@ import socket
 import subprocess
 from pathlib import Path
 
-from support.case import ROOT, find_binary, wait_until
+from support.case import ROOT, find_binary, require_trigger, wait_until
 from support.replicas import Replica, RpcError
 
 allocated_ports = set()
@@ -39,7 +40,12 @@ def start_process(arguments, variables=None, **options):
 
 class Cluster:
     def __init__(
-        self, name="cluster", node_count=3, shard_count=6, addresses=None, restore_options=None
+        self,
+        name="cluster",
+        node_count=3,
+        shard_count=6,
+        addresses=None,
+        restore_options=None,
     ):
         self.directory, self.nodes = ROOT / name, {}
         self.addresses = dict(
@@ -162,3 +168,18 @@ class Cluster:
                 return replica.list_texts()
             except RpcError as error:
                 return error
+
+
+def select_thread_apart_from_shard_0(cluster):
+    """Return a thread of five nodes, and the two that are not its own, but shard 0's majority."""
+    replicas = {shard["shard"]: set(shard["replicas"]) for shard in cluster.get_status()["shards"]}
+    shards = [shard for shard in replicas if len(replicas[0] - replicas[shard]) == 2]
+    require_trigger(shards, "every shard shares two nodes with shard 0")
+    for index in itertools.count():
+        thread = f"project/{index}"
+        if (shard := cluster.get_status("--thread", thread)["shard"]) in shards:
+            break
+    other_ids = [
+        node for node, address in cluster.addresses.items() if address not in replicas[shard]
+    ]
+    return thread, other_ids

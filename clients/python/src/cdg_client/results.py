@@ -120,6 +120,7 @@ class SyncReport(TypedDict):
     downloaded_count: int
     bytes_sent: int
     bytes_received: int
+    is_erasure_pending: bool
 
 
 class Status(TypedDict):

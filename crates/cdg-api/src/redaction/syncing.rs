@@ -1,11 +1,11 @@
 //! The download before the local erasure, and the sync after it. The erasure depends on neither.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use cdg_client::Store;
-use cdg_client::sync::{Cause, ServerConfig, SyncDriver, SyncError, SyncTimeout};
+use cdg_client::sync::{Cause, ServerConfig, SyncDriver, SyncError, SyncReport, SyncTimeout};
 use cdg_sync::ReplicaStore;
 use cdg_worktree::{Error, LocalThread, start_sync_driver};
 
@@ -30,6 +30,8 @@ pub(super) struct StoredThread {
     local_thread: Option<LocalThread>,
     pub download: DownloadStatus,
     pub has_blob_redaction: bool,
+    /// Whether the last sync has not confirmed the erasure of blobs in every shard.
+    is_erasure_pending: bool,
 }
 
 fn has_unacknowledged_redactions(store: &Store) -> bool {
@@ -44,6 +46,7 @@ impl StoredThread {
             local_thread,
             download: DownloadStatus::Unneeded,
             has_blob_redaction: false,
+            is_erasure_pending: false,
         }
     }
 
@@ -113,13 +116,22 @@ impl Redactor<'_> {
             return false;
         };
         let was_downloaded = matches!(thread.download, DownloadStatus::Complete);
-        let mut has_new_content = !was_downloaded;
+        let (mut has_new_content, mut is_pending) = (!was_downloaded, false);
+        let has_blob_redaction = thread.has_blob_redaction;
         let result = self.run_with_claim(thread, server, |store| {
             let driver = start_sync_driver(store, server)?;
-            let result = self.wait_for_sync(&driver, store);
+            let result = self.wait_for_erasure(&driver, store);
             has_new_content |= driver.get_status().downloaded_count > 0;
-            Ok(result?)
+            is_pending = match &result {
+                Ok(report) => report.is_erasure_pending,
+                Err(SyncError::Unavailable(Cause::Deadline { .. } | Cause::NoProgress { .. })) => {
+                    has_blob_redaction
+                }
+                Err(_) => false,
+            };
+            Ok(result.map(drop)?)
         });
+        thread.is_erasure_pending = is_pending;
         thread.download = match result {
             Err(error) if !was_downloaded || has_unacknowledged_redactions(&thread.store) => {
                 DownloadStatus::Failed(error)
@@ -129,8 +141,24 @@ impl Redactor<'_> {
         has_new_content
     }
 
+    /// Repeats the sync while a shard delays the erasure of blobs, until the timeout.
+    fn wait_for_erasure(
+        &self,
+        driver: &SyncDriver,
+        store: &Store,
+    ) -> Result<SyncReport, SyncError> {
+        let start_time = Instant::now();
+        loop {
+            let report = self.wait_for_sync(driver, store)?;
+            if !report.is_erasure_pending || start_time.elapsed() >= self.request.timeout {
+                return Ok(report);
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
     /// Does not wait for the saves that a host with low disk space refuses after the redactions.
-    fn wait_for_sync(&self, driver: &SyncDriver, store: &Store) -> Result<(), SyncError> {
+    fn wait_for_sync(&self, driver: &SyncDriver, store: &Store) -> Result<SyncReport, SyncError> {
         let (sender, receiver) = mpsc::channel();
         let timeout = SyncTimeout::Silence(self.request.timeout);
         driver.start_sync(timeout, move |result| drop(sender.send(result)));
@@ -141,7 +169,7 @@ impl Redactor<'_> {
             ) {
                 // The sync of a reader succeeds without its uploads.
                 (Ok(Ok(_)), Some(error @ SyncError::Unauthorized(_))) => return Err(error),
-                (Ok(result), _) => return result.map(drop),
+                (Ok(result), _) => return result,
                 (Err(RecvTimeoutError::Disconnected), _) => {
                     return Err(SyncError::Unavailable("the sync thread has stopped".into()));
                 }
@@ -158,6 +186,12 @@ impl Redactor<'_> {
     /// Reports what the cluster may still hold of `thread`.
     pub(super) fn report_sync_failure(&mut self, thread: &StoredThread) {
         let is_pending = !self.request.is_dry_run && has_unacknowledged_redactions(&thread.store);
+        if thread.is_erasure_pending && !is_pending {
+            self.report.failures.push(format!(
+                "thread {:?}: an unavailable shard may still have the redacted blobs, and erases them when it returns",
+                thread.store.get_thread()
+            ));
+        }
         let reason = match &thread.download {
             DownloadStatus::Unneeded => return,
             DownloadStatus::Complete if !is_pending => return,

@@ -6,9 +6,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cdg_wire::{BlobOperation, BlobRedaction, BlobResult, Refusal, ShardId, ThreadName};
+use cdg_wire::{
+    BlobOperation, BlobRedaction, BlobResult, Refusal, ServerFrame, ShardId, ThreadName, Version,
+};
 
-use super::{BlobEvent, BlobJobOutput, BlobService, Requester};
+use super::{BlobEvent, BlobJobOutput, BlobService, OUTAGE_DELAY_MS, Requester};
 use crate::ConnectionId;
 use crate::context::Context;
 use crate::jobs::{BACKGROUND_QUEUE, Job, JobClass};
@@ -31,8 +33,16 @@ pub(super) struct Erasure {
     /// Those that have not succeeded.
     operations: Vec<BlobOperation>,
     retry_ms: Option<u64>,
+    /// Since when each attempt has met an unavailable shard.
+    failure_start_ms: Option<u64>,
     /// The barriers of that user, each with its ID. They are answered at the end.
     barriers: Vec<(ConnectionId, u64)>,
+}
+
+impl Erasure {
+    fn is_stalled(&self, now_ms: u64) -> bool {
+        (self.failure_start_ms).is_some_and(|start_ms| start_ms + OUTAGE_DELAY_MS <= now_ms)
+    }
 }
 
 #[derive(Default)]
@@ -104,6 +114,7 @@ impl BlobService {
             user: None,
             operations: Vec::new(),
             retry_ms: None,
+            failure_start_ms: None,
             barriers: Vec::new(),
         };
         self.erasures.insert(id, erasure);
@@ -133,26 +144,38 @@ impl BlobService {
     }
 
     /// Keeps the barrier `id` while a redaction by its session's user has blobs left to erase, so that
-    /// a successful sync includes them. Returns whether it does.
+    /// a successful sync includes them. Returns whether it does. During an outage of another shard, the
+    /// client is told so instead.
     pub(crate) fn defer_barrier(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         thread: &ThreadName,
         connection: ConnectionId,
         id: u64,
     ) -> bool {
-        let state = &context.connections[&connection];
-        let erasure = self.erasures.values_mut().find(|erasure| {
-            erasure.thread == *thread
-                && (erasure.user.as_ref()).is_none_or(|user| *user == state.identity.user)
-        });
-        // The answer to a barrier also completes the earlier ones of its connection.
-        erasure.is_some_and(|erasure| {
-            let barriers = &mut erasure.barriers;
-            barriers.retain(|(other, _)| *other != connection && context.is_open(*other));
-            barriers.push((connection, id));
-            true
-        })
+        let user = context.connections[&connection].identity.user.clone();
+        let may_skip = context.get_negotiated_version(connection) >= Version::V4;
+        let mut is_pending = false;
+        for erasure in self.erasures.values_mut() {
+            if erasure.thread != *thread || (erasure.user.as_ref()).is_some_and(|own| *own != user)
+            {
+                continue;
+            }
+            is_pending = true;
+            if !(may_skip && erasure.is_stalled(context.now_ms)) {
+                // The answer to a barrier also completes the earlier ones of its connection.
+                let barriers = &mut erasure.barriers;
+                barriers.retain(|(other, _)| *other != connection && context.is_open(*other));
+                barriers.push((connection, id));
+                return true;
+            }
+        }
+        if is_pending {
+            context
+                .outbox
+                .send_frame(connection, ServerFrame::ErasurePending);
+        }
+        false
     }
 
     pub(super) fn retry_erasures(&mut self, context: &mut Context) {
@@ -174,7 +197,9 @@ impl BlobService {
         id: u64,
         results: &[BlobResult],
     ) {
-        let (retry_ms, mut results) = (context.now_ms + RETRY_DELAY_MS, results.iter());
+        let has_failed =
+            (results.iter()).any(|result| matches!(result, BlobResult::Unavailable(_)));
+        let (now_ms, mut results) = (context.now_ms, results.iter());
         let shard = self.get_erasure(id).shard;
         if !context.shards[shard].is_leader {
             return self.finish_erasure(id);
@@ -182,12 +207,18 @@ impl BlobService {
         let erasure = self.get_erasure(id);
         (erasure.operations).retain(|_| results.next() != Some(&BlobResult::Done));
         if !erasure.operations.is_empty() {
-            erasure.retry_ms = Some(retry_ms);
+            erasure.retry_ms = Some(now_ms + RETRY_DELAY_MS);
+            erasure.failure_start_ms =
+                has_failed.then(|| erasure.failure_start_ms.unwrap_or(now_ms));
+            if erasure.is_stalled(now_ms) {
+                let barriers = std::mem::take(&mut erasure.barriers);
+                self.release_barriers(barriers);
+            }
             return;
         }
         let mut batch = WriteBatch::default();
         batch.delete(ThreadKey::BlobErasure.build_work_key(&erasure.thread, erasure.offset));
-        self.propose_maintenance_batch(context, shard, batch);
+        self.propose_maintenance_batch(context, Requester::Cleanup, shard, batch);
         self.finish_erasure(id);
     }
 
@@ -202,7 +233,11 @@ impl BlobService {
 
     fn finish_erasure(&mut self, id: u64) {
         let erasure = self.erasures.remove(&id);
-        for (connection, id) in erasure.expect("an erasure ends once").barriers {
+        self.release_barriers(erasure.expect("an erasure ends once").barriers);
+    }
+
+    fn release_barriers(&mut self, barriers: Vec<(ConnectionId, u64)>) {
+        for (connection, id) in barriers {
             self.events
                 .push_back(BlobEvent::BarrierReleased { connection, id });
         }

@@ -74,9 +74,13 @@ impl BlobService {
         {
             self.start_request(
                 context,
-                Requester::Expiry,
+                Requester::Cleanup,
                 project,
-                vec![BlobOperation::Discard { id }],
+                vec![BlobOperation::InShard {
+                    shard_key: shard,
+                    is_fallback: false,
+                    operation: BlobOperation::Discard { id }.into(),
+                }],
             );
         }
     }

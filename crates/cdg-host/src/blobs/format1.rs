@@ -168,7 +168,12 @@ impl BlobService {
             }
             if let (shard, Some(cleanup)) = (step.shard, step.cleanup.take()) {
                 context.admission.record_migrated_bytes(step.byte_count);
-                return self.propose_maintenance_batch(context, shard, cleanup);
+                return self.propose_maintenance_batch(
+                    context,
+                    Requester::Migration,
+                    shard,
+                    cleanup,
+                );
             }
         }
         migration

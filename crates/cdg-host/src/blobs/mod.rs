@@ -1,14 +1,16 @@
 //! Blob requests. Blobs are spread over all shards by their hash, and a client sends all its operations
 //! to one node. That node splits a request into tasks: one for each shard that it leads, and one for
 //! each other leader. It answers when all have ended, with a result for each operation, so an
-//! unavailable shard fails only its own.
+//! unavailable shard fails only its own. During an outage, the shard of a client's thread takes their place.
 
 mod erasures;
 mod expiry;
 mod format1;
 mod piece_offsets;
+mod relocation;
 mod result_queries;
 mod results;
+mod routing;
 mod secret_search;
 mod storage;
 
@@ -21,7 +23,6 @@ use cdg_wire::blobs::check_piece_count;
 use cdg_wire::blobs::{collect_batch, get_blob_shard_key};
 use cdg_wire::{
     AccessRole, BlobOperation, BlobResult, MAX_PIECE_BYTES, Refusal, Request, Response, ShardId,
-    get_project_shard,
 };
 use rustc_hash::FxHashMap;
 
@@ -29,9 +30,10 @@ pub(super) use self::erasures::check_stored_erasures;
 use self::erasures::{ErasureOperations, Erasures};
 use self::expiry::UnfinishedBlobs;
 use self::format1::{Migration, Step};
+use self::relocation::Relocation;
 use self::result_queries::ResultQueries;
 use self::results::ResultKeys;
-use self::storage::{BlobOutcome, BlobScope};
+use self::storage::{BlobOutcome, BlobScope, RelocationStep};
 pub use self::storage::{StoredBlob, is_blob_erasure_key, read_next_blobs};
 pub(super) use self::storage::{read_removal_ids, write_removal_id};
 use crate::ConnectionId;
@@ -40,6 +42,9 @@ use crate::jobs::{BACKGROUND_QUEUE, Job, JobClass, get_request_queue};
 use crate::outbox::HostOutput;
 use crate::shards::{Completion, ConfirmedRead};
 use crate::store::{ReadError, WriteBatch};
+
+/// A shard that is unavailable for longer than this has more than a failover.
+const OUTAGE_DELAY_MS: u64 = 3000;
 
 pub(crate) enum BlobEvent {
     RunJob(Job<BlobJobOutput>),
@@ -58,6 +63,7 @@ pub(crate) enum BlobJobOutput {
     },
     UnfinishedBlobs(ShardId, UnfinishedBlobs),
     ErasureRead(u64, Result<ErasureOperations, ReadError>),
+    RelocationStep(Result<(Option<RelocationStep>, bool), ReadError>),
     MigrationStep {
         shard: ShardId,
         leadership_epoch: u64,
@@ -80,7 +86,9 @@ enum Requester {
         is_administrator: bool,
     },
     Migration,
-    Expiry,
+    Relocation,
+    /// Nothing waits for its result.
+    Cleanup,
     Erasure(u64),
     /// Records what an upload has found. After a failure, a blob lacks a result ID in some shard, or
     /// the next attempt finds its secret again.
@@ -116,6 +124,8 @@ struct Task {
     /// The position of each operation in the request.
     indexes: Vec<usize>,
     operations: Vec<BlobOperation>,
+    /// Whether it may write a relocation key.
+    is_fallback_write: bool,
     /// They wait here for the commit.
     results: Vec<BlobResult>,
 }
@@ -136,6 +146,9 @@ pub(super) struct BlobService {
     tasks: BTreeMap<u64, Task>,
     last_id: u64,
     migration: Migration,
+    relocation: Relocation,
+    /// When a request first found each shard without a leader.
+    outage_start_times: BTreeMap<ShardId, u64>,
     erasures: Erasures,
     result_queries: ResultQueries,
     last_scan_ms: u64,
@@ -170,6 +183,7 @@ impl BlobService {
             BlobJobOutput::ErasureRead(id, result) => {
                 self.continue_erasure(context, id, result.unwrap_or_default())
             }
+            BlobJobOutput::RelocationStep(result) => self.run_relocation_step(context, result),
             BlobJobOutput::MigrationStep {
                 shard,
                 leadership_epoch,
@@ -232,46 +246,6 @@ fn check_readable(results: &[BlobResult], client_version: Version) -> Result<(),
     })
 }
 
-fn get_access(operation: &BlobOperation, shard: ShardId, shard_count: u32) -> Access {
-    match operation {
-        BlobOperation::Finish { .. } | BlobOperation::Discard { .. } => Access::Exclusive,
-        // These could overwrite the verified piece of a concurrent upload of a whole blob.
-        BlobOperation::Put { id, piece } if piece.index.unwrap_or(0) == 0 && piece.hash != id.0 => {
-            Access::Exclusive
-        }
-        BlobOperation::Redact { redaction, .. }
-            if get_blob_shard(&redaction.blob, shard_count) == shard =>
-        {
-            Access::Exclusive
-        }
-        operation if operation.is_write() => Access::Shared,
-        _ => Access::Read,
-    }
-}
-
-fn list_shards(
-    operation: &BlobOperation,
-    project: &str,
-    shard_count: u32,
-) -> std::ops::Range<ShardId> {
-    let shard = match operation {
-        BlobOperation::Check { id, .. }
-        | BlobOperation::Put { id, .. }
-        | BlobOperation::Finish { id, .. }
-        | BlobOperation::Certify { id, .. }
-        | BlobOperation::Get { id, .. }
-        | BlobOperation::Discard { id } => get_blob_shard(id, shard_count),
-        BlobOperation::Redact { shard: None, .. } => return 0..shard_count,
-        BlobOperation::Redact {
-            shard: Some(shard_key),
-            ..
-        }
-        | BlobOperation::ListRedactions { shard_key, .. } => shard_key % shard_count,
-        BlobOperation::AwaitMigration => get_project_shard(project, shard_count),
-    };
-    shard..shard + 1
-}
-
 impl BlobService {
     pub fn handle_request(
         &mut self,
@@ -332,17 +306,22 @@ impl BlobService {
             ..Task::default()
         };
         let (mut tasks, mut unroutable) = (BTreeMap::new(), create_task());
-        for (index, mut operation) in operations.into_iter().enumerate() {
-            for shard in list_shards(&operation, &project, shard_count) {
-                let (state, access) = (
-                    &context.shards[shard],
-                    get_access(&operation, shard, shard_count),
-                );
+        for (index, operation) in operations.into_iter().enumerate() {
+            let route = self.route_operation(context, &project, operation);
+            for shard in route.shards.clone() {
+                let (state, mut access) =
+                    (&context.shards[shard], route.get_access(shard, shard_count));
+                let mut exclusive_index = (access == Access::Exclusive).then_some(index);
+                // The redactions of other shards' blobs take only the shared lock.
+                if route.is_fallback_write(shard, shard_count) {
+                    access = Access::Exclusive;
+                    exclusive_index.get_or_insert(usize::MAX);
+                }
                 let destination = match state.route.leader.as_ref().or(self.indirect_route.as_ref())
                 {
                     _ if state.is_leader => Destination::Local {
                         shard,
-                        exclusive_index: (access == Access::Exclusive).then_some(index),
+                        exclusive_index,
                     },
                     Some(address) if may_forward => Destination::Remote(address.clone()),
                     _ => {
@@ -350,13 +329,10 @@ impl BlobService {
                         continue;
                     }
                 };
-                if let BlobOperation::Redact { shard: target, .. } = &mut operation {
-                    *target = Some(shard);
-                }
                 let task = tasks.entry(destination).or_insert_with(create_task);
                 task.access = task.access.max(access);
                 task.indexes.push(index);
-                task.operations.push(operation.clone());
+                task.operations.push(route.get_operation(shard));
             }
         }
         // This task ends last, so that the request stays pending while the others start.
@@ -427,7 +403,7 @@ impl BlobService {
         // A deposed leader could serve redacted content, or deny a blob. For the other operations it
         // can at worst ask for a blob again, and its writes do not commit.
         let needs_quorum = (task.operations.iter()).any(|operation| {
-            !operation.is_write() && !matches!(operation, BlobOperation::Check { .. })
+            !operation.is_write() && !matches!(operation.get_inner(), BlobOperation::Check { .. })
         });
         let id = self.add_task(Task {
             shard: Some(shard),
@@ -499,7 +475,7 @@ impl BlobService {
                 Requester::Client {
                     is_administrator: true,
                     ..
-                }
+                } | Requester::Relocation
             ),
         });
         self.spawn_job(Job::new(shard, queue, class, move |reader| {
@@ -521,7 +497,7 @@ impl BlobService {
             return;
         };
         let is_upload = (task.operations.iter())
-            .any(|operation| matches!(operation, BlobOperation::Put { .. }));
+            .any(|operation| matches!(operation.get_inner(), BlobOperation::Put { .. }));
         let admission = match (self.requests[&task.request].requester, &outcome) {
             _ if !is_upload => Ok(()),
             // Its step was admitted as a whole.
@@ -533,7 +509,7 @@ impl BlobService {
         };
         let (project, batch, redactions, query_ids);
         (task.results, batch, redactions, query_ids) = match admission.and(outcome) {
-            Ok(outcome) if outcome.has_dropped_piece && task.access == Access::Shared => {
+            Ok(outcome) if outcome.needs_exclusive_lock && task.access == Access::Shared => {
                 task.access = Access::Exclusive;
                 return self.requeue_task(context, shard, id);
             }
@@ -545,6 +521,9 @@ impl BlobService {
             ),
             Err(refusal) => return self.fail_task(context, id, &refusal.to_string()),
         };
+        task.is_fallback_write = (task.operations.iter()).any(|operation| {
+            matches!(operation, BlobOperation::InShard { .. }) && operation.is_write()
+        });
         (task.operations, project) = (Vec::new(), task.project.clone());
         if batch.operations.is_empty() {
             self.finish_task(context, id);
@@ -563,10 +542,11 @@ impl BlobService {
     fn propose_maintenance_batch(
         &mut self,
         context: &mut Context,
+        requester: Requester,
         shard: ShardId,
         batch: WriteBatch,
     ) {
-        let request = self.add_request(Requester::Migration, 0);
+        let request = self.add_request(requester, 0);
         let id = self.add_task(Task {
             request,
             shard: Some(shard),
@@ -584,6 +564,7 @@ impl BlobService {
 
     pub fn finish_task(&mut self, context: &mut Context, id: u64) {
         let task = self.tasks.remove(&id).expect("a task ends once");
+        (self.relocation.pending_shards).extend(task.shard.filter(|_| task.is_fallback_write));
         if let Some(shard) = task
             .shard
             .filter(|&shard| task.access != Access::Read && context.shards[shard].is_leader)
@@ -617,7 +598,8 @@ impl BlobService {
                 )
             }
             Requester::Migration => self.handle_migration_results(context, &request.results),
-            Requester::Expiry | Requester::Redactions => {}
+            Requester::Relocation => self.handle_relocation_results(context, &request.results),
+            Requester::Cleanup | Requester::Redactions => {}
             Requester::ResultQuery(id) => self.result_queries.finish_query(id, request.results),
             Requester::Erasure(id) => self.handle_erasure_results(context, id, &request.results),
         }
@@ -625,10 +607,12 @@ impl BlobService {
 
     pub fn handle_leadership_gained(&mut self, shard: ShardId) {
         self.migration.shards.insert(shard);
+        self.relocation.pending_shards.insert(shard);
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.continue_migration(context);
+        self.start_relocation(context);
         self.expire_unfinished_blobs(context);
         self.retry_erasures(context);
     }

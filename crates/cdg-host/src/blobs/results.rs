@@ -27,7 +27,7 @@ const PUBLIC_KEY: [u8; 32] = [0; 32];
 /// The result IDs that all shards have of some blobs, by their [query IDs](compute_query_id).
 pub type CollectedResults = BTreeMap<BlobId, BTreeSet<BlobId>>;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct ResultKeys {
     pub result_key: [u8; 32],
     pub receipt_keys: ReceiptKeys,

@@ -10,6 +10,7 @@ mod harness;
 mod interruptions;
 mod joining;
 mod migration;
+mod outages;
 mod overlapping_syncs;
 mod pieces;
 mod random;

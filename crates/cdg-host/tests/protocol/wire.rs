@@ -273,6 +273,8 @@ fn list_server_frames() -> Vec<ServerFrame> {
         ServerFrame::Pong,
         ServerFrame::ClusterHash(ClusterHash::compute(&[7; 16])),
         ServerFrame::StateHashMismatch,
+        ServerFrame::Restore(u64::MAX),
+        ServerFrame::ErasurePending,
         ServerFrame::Refused(Refusal::Redirect {
             address: "a:1".into(),
         }),

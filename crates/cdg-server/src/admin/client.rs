@@ -9,14 +9,16 @@ use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_host::store::{WriteBatch, WriteOperation};
 use cdg_index::{Answer, Query};
 use cdg_node::{ClusterStatus, MembershipChange, NodeId, ShardId};
-use cdg_replication::MemberState;
 use cdg_sync::SyncError;
 use cdg_wire::Identity;
 use serde::de::DeserializeOwned;
 
 use super::{AdminRequest, ScanPage, ScanRequest};
+use crate::AdminTokenRecord;
 use crate::TokenHash;
+use crate::admin_token::generate_admin_secret;
 use crate::secret::{append_certificate_pin, generate_token_secret};
+use crate::token_quorum::TokenCopy;
 use crate::tokens::{self, KeyRange, TOKEN_SHARD, TokenRecord};
 
 /// Bounds the delay that silent servers add to an incomplete answer.
@@ -26,17 +28,6 @@ const SECOND_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct AdminClient {
     requests: RequestClient,
     config: ServerConfig,
-}
-
-/// Whether any member has a token as its `admin_token_hash`.
-#[derive(Clone, Copy, PartialEq)]
-pub enum TokenConfiguration {
-    Present,
-    Absent,
-    /// No reachable member has it, and `node_id` is unreachable.
-    Unknown {
-        node_id: NodeId,
-    },
 }
 
 impl AdminClient {
@@ -143,7 +134,7 @@ impl AdminClient {
     /// Ends the suspension of `record`, if it has one. Returns the resulting record.
     pub fn enable_token(&mut self, mut record: TokenRecord) -> Result<TokenRecord, SyncError> {
         if let Some(suspension) = record.suspension.take() {
-            record.expires_ms = suspension.expires_ms;
+            (record.expires_ms, record.is_ordinary) = (suspension.expires_ms, true);
             self.send_request(&AdminRequest::PutToken(record.clone()))?;
         }
         Ok(record)
@@ -160,63 +151,23 @@ impl AdminClient {
         Ok(())
     }
 
-    /// Revokes the stored tokens that the configured administrator token `hash` has replaced. If it is a
-    /// stored token that was not configured before, marks it as their successor. Fails while that
-    /// depends on a member that does not answer.
-    pub(crate) fn register_admin_token(&mut self, hash: TokenHash) -> Result<(), SyncError> {
-        let records = self.list_tokens()?;
-        let successor = records
-            .iter()
-            .find(|record| record.hash == hash && !record.is_configured);
-        for previous in records
-            .iter()
-            .filter(|record| record.is_configured && record.hash != hash)
-        {
-            // Without a successor, this node's configuration may be the outdated one.
-            if successor.is_none() {
-                match self.find_token_configuration(previous.hash)? {
-                    TokenConfiguration::Present => continue,
-                    TokenConfiguration::Absent => {}
-                    TokenConfiguration::Unknown { node_id } => {
-                        let reason = format!(
-                            "node {node_id} is unreachable, and may have another administrator token"
-                        );
-                        return Err(SyncError::Unavailable(reason.into()));
-                    }
-                }
-            }
-            self.exchange_json::<()>(&AdminRequest::DeleteToken(previous.hash))?;
-        }
-        let Some(record) = successor else {
-            return Ok(());
-        };
-        let record = TokenRecord {
-            is_configured: true,
-            expires_ms: None,
-            suspension: None,
-            ..record.clone()
-        };
-        self.send_request(&AdminRequest::PutToken(record)).map(drop)
+    /// Commits an administrator token of a generation above `min_generation` and above all recorded ones.
+    pub fn rotate_admin_token(&mut self, min_generation: u64) -> Result<String, SyncError> {
+        let recorded_generation = self
+            .read_admin_record()?
+            .map_or(0, |record| record.generation);
+        let secret = generate_admin_secret(min_generation.max(recorded_generation) + 1);
+        let request = AdminRequest::PutAdminToken(AdminTokenRecord::from_token(&secret));
+        Ok(append_certificate_pin(
+            secret,
+            self.exchange_json(&request)?,
+        ))
     }
 
-    /// Asks the members whether one has `hash` as its `admin_token_hash`.
-    pub fn find_token_configuration(
-        &mut self,
-        hash: TokenHash,
-    ) -> Result<TokenConfiguration, SyncError> {
-        let mut result = TokenConfiguration::Absent;
-        let members = self.read_membership()?.nodes.into_iter();
-        for member in members.filter(|member| member.state != MemberState::NoReplicas) {
-            let node_id = member.id;
-            if !member.is_reachable {
-                result = TokenConfiguration::Unknown { node_id };
-                continue;
-            }
-            if self.exchange_json(&AdminRequest::CheckConfiguredToken { node_id, hash })? {
-                return Ok(TokenConfiguration::Present);
-            }
-        }
-        Ok(result)
+    /// Returns the administrator token of the highest generation, if there has been a rotation.
+    pub fn read_admin_record(&mut self) -> Result<Option<AdminTokenRecord>, SyncError> {
+        let value = self.read_values(TOKEN_SHARD, tokens::ADMIN_KEYS)?.pop();
+        (value.map(|value| serde_json::from_slice(&value).map_err(create_decode_error))).transpose()
     }
 
     pub fn list_tokens(&mut self) -> Result<Vec<TokenRecord>, SyncError> {
@@ -227,8 +178,29 @@ impl AdminClient {
             .iter()
             .map(|value| serde_json::from_slice(value).map_err(create_decode_error))
             .collect::<Result<_, _>>()?;
-        records.retain(|record| !revoked_hashes.contains(&record.hash.0[..]));
+        records
+            .retain(|record| !record.is_configured && !revoked_hashes.contains(&record.hash.0[..]));
         Ok(records)
+    }
+
+    /// As [`Self::get_status`], without the shards.
+    pub(crate) fn read_members(&mut self) -> Result<ClusterStatus, SyncError> {
+        self.exchange_json(&AdminRequest::GetMembers)
+    }
+
+    pub(crate) fn read_token_copy(
+        &mut self,
+        node_id: NodeId,
+        has_records: bool,
+    ) -> Result<Option<TokenCopy>, SyncError> {
+        self.exchange_json(&AdminRequest::ReadTokenCopy {
+            node_id,
+            has_records,
+        })
+    }
+
+    pub(crate) fn refresh_tokens(&mut self, node_id: NodeId) -> Result<(), SyncError> {
+        self.exchange_json(&AdminRequest::RefreshTokens(node_id))
     }
 
     pub(crate) fn read_token_version(&mut self) -> Result<Option<Bytes>, SyncError> {

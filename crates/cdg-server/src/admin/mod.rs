@@ -9,15 +9,15 @@ mod service;
 
 use cdg_index::{Query, Scope};
 use cdg_node::{MembershipChange, NodeId};
+pub use client::AdminClient;
 pub(crate) use client::create_decode_error;
-pub use client::{AdminClient, TokenConfiguration};
 pub(crate) use scan::{KnownContent, MAX_PAGE_BYTES, PageDigest, ScanPage, ScanRequest};
 use serde::{Deserialize, Serialize};
 pub(crate) use service::AdminService;
 
-use crate::TokenHash;
 use crate::redaction::{BlobQuery, SearchPoll};
 use crate::tokens::TokenRecord;
+use crate::{AdminTokenRecord, TokenHash};
 
 /// Every request is idempotent, because the client repeats it after a failure.
 #[derive(Serialize, Deserialize)]
@@ -44,6 +44,14 @@ pub(crate) enum AdminRequest {
     },
     PutToken(TokenRecord),
     DeleteToken(TokenHash),
+    /// Returns the [`crate::token_quorum::TokenCopy`] of the member `node_id`, or `null` if it has none.
+    ReadTokenCopy {
+        node_id: NodeId,
+        has_records: bool,
+    },
+    /// Makes that member read the token shard.
+    RefreshTokens(NodeId),
+    PutAdminToken(AdminTokenRecord),
     Scan(ScanRequest),
     /// Returns the status on the membership leader, after a quorum has confirmed its leadership.
     ReadMembership,

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cdg_host::store::WriteBatch;
 use cdg_node::{NodeId, ShardRequest, ShardResponse};
-use cdg_wire::{ALL_PROJECTS, AccessRole, Identity, Refusal};
+use cdg_wire::{ALL_PROJECTS, AccessRole, Identity, Refusal, Version};
 use serde::Serialize;
 
 use super::membership::{change_membership, finish_upgrade, read_membership};
 use super::{AdminRequest, MAX_PAGE_BYTES, ScanPage, ScanRequest};
 use crate::TokenHash;
+use crate::authenticator::Authenticator;
 use crate::forwarding::{Hop, ProbeResponder};
 use crate::inbox::Inbox;
 use crate::index::IndexService;
@@ -23,6 +24,7 @@ const MAX_REQUEST_BYTES: usize = 256 * 1024;
 pub(crate) struct AdminService {
     pub node_id: NodeId,
     pub configured_token_hashes: Vec<TokenHash>,
+    pub authenticator: Arc<Authenticator>,
     pub inbox: Arc<Inbox>,
     pub index: Box<IndexService>,
     pub redaction: Arc<RedactionService>,
@@ -89,7 +91,25 @@ impl AdminService {
             AdminRequest::CheckConfiguredToken { node_id, hash } if node_id == self.node_id => {
                 encode_json(self.configured_token_hashes.contains(&hash))
             }
-            AdminRequest::CheckConfiguredToken { node_id, .. } => {
+            AdminRequest::ReadTokenCopy {
+                node_id,
+                has_records,
+            } if node_id == self.node_id => {
+                let version = self.inbox.call_node(|node| node.get_version()).await?;
+                // A node of version 3 may confirm a revocation that no other member has read.
+                encode_json(
+                    (self.authenticator.copy_tokens(has_records))
+                        .filter(|_| version >= Version::V4),
+                )
+            }
+            AdminRequest::RefreshTokens(node_id) if node_id == self.node_id => self
+                .authenticator
+                .refresh_cache()
+                .await
+                .and_then(encode_json),
+            AdminRequest::CheckConfiguredToken { node_id, .. }
+            | AdminRequest::ReadTokenCopy { node_id, .. }
+            | AdminRequest::RefreshTokens(node_id) => {
                 let address = (self.inbox)
                     .call_node(move |node| node.get_address(node_id).map(str::to_owned))
                     .await?;
@@ -108,8 +128,28 @@ impl AdminService {
                 );
                 encode_json(&self.certificate_pin)
             }
+            AdminRequest::PutAdminToken(record) => {
+                let version = self.inbox.call_node(|node| node.get_version()).await?;
+                version.require(Version::V4, "a rotation of the administrator token")?;
+                self.write_tokens(tokens::create_admin_batch(record))
+                    .await?;
+                tracing::info!(user, record.generation, "rotated the administrator token");
+                encode_json(&self.certificate_pin)
+            }
+            AdminRequest::DeleteToken(hash)
+                if hash == self.authenticator.admin_token.get_record().hash =>
+            {
+                Err(Refusal::Invalid(format!(
+                    "token {} is the configured administrator token and still works; run \
+                     `cdg cluster rotate-admin-token`, and then revoke it",
+                    hash.get_id()
+                )))
+            }
             AdminRequest::DeleteToken(hash) => {
                 self.write_tokens(tokens::create_delete_batch(hash)).await?;
+                if self.inbox.call_node(|node| node.get_version()).await? >= Version::V4 {
+                    self.authenticator.propagate_revocations().await?;
+                }
                 tracing::info!(user, token_id = hash.get_id(), "revoked a token");
                 encode_json(())
             }

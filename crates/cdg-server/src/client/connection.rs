@@ -238,7 +238,15 @@ impl Connection {
         }
         let grant = match &context.backend {
             Backend::Member { authenticator, .. } => {
-                Box::pin(authenticator.authenticate(&hello.token)).await?
+                let result = Box::pin(authenticator.authenticate(&hello.token)).await;
+                // Only a client chooses between servers, and a node reaches this one over a link.
+                if matches!(result, Err(Refusal::Unauthorized(_)))
+                    && self.link.is_none()
+                    && hello.version >= Version::V4
+                {
+                    (self.outbox).push_frame(ServerFrame::Restore(authenticator.restore_id));
+                }
+                result?
             }
             // Members authorize all that a site node forwards.
             Backend::Site(upstream) => {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use cdg_delta::{BlobId, ManifestEntry, decode_manifest_part};
 use cdg_wire::blobs::{REMOVAL_ID_PREFIX, collect_batch};
 use cdg_wire::{
-    BLOB_PIECE_BYTES, BlobOperation, BlobResult, ClientFrame, Refusal, Request, Response,
+    BLOB_PIECE_BYTES, BlobOperation, BlobResult, ClientFrame, Refusal, Request, Response, Version,
 };
 use rustc_hash::FxHashMap;
 
@@ -65,6 +65,8 @@ pub struct BlobPipeline {
     has_skipped_upload: bool,
     /// Since when no operation has succeeded and some have failed, and the last reason.
     failure: Option<(u64, Arc<str>)>,
+    /// Whether any operation of the session has failed. Later ones then name the thread's shard as a fallback.
+    has_failed: bool,
 }
 
 /// Lists the entries of a manifest part. An absent or invalid part has none.
@@ -74,6 +76,18 @@ fn read_manifest_part(
 ) -> Result<Vec<ManifestEntry>, SyncError> {
     let content = store.read_blob(id)?.unwrap_or_default();
     Ok(decode_manifest_part(&content).unwrap_or_default())
+}
+
+/// Lets the shard `shard_key` run `operation` during an outage of the shard of its blob.
+fn add_fallback(operation: BlobOperation, shard_key: u32) -> BlobOperation {
+    match operation.get_movable_blob() {
+        Some(_) => BlobOperation::InShard {
+            shard_key,
+            is_fallback: true,
+            operation: operation.into(),
+        },
+        None => operation,
+    }
 }
 
 fn create_result_error() -> SyncError {
@@ -174,7 +188,7 @@ impl BlobPipeline {
             .failure
             .as_ref()
             .map_or(now_ms, |&(start_ms, _)| start_ms);
-        self.failure = Some((start_ms, reason.clone()));
+        (self.failure, self.has_failed) = (Some((start_ms, reason.clone())), true);
         if self.retry_ms <= now_ms {
             self.retry_ms = now_ms + transport.draw_backoff_ms(start_ms, MIN_RETRY_DELAY_MS);
         }
@@ -202,7 +216,7 @@ impl BlobPipeline {
             let window = &mut self.windows[purpose as usize];
             while socket.has_send_capacity() {
                 let mut outcome = Ok(());
-                let operations = collect_batch(batch_bytes, || {
+                let mut operations = collect_batch(batch_bytes, || {
                     if let Some(operation) =
                         window.retries.pop_front_if(|_| self.retry_ms <= now_ms)
                     {
@@ -235,6 +249,14 @@ impl BlobPipeline {
                 self.last_id += 1;
                 self.in_flight
                     .insert(self.last_id, (purpose, operations.clone()));
+                if self.has_failed && socket.version >= Version::V4 {
+                    let shard_key = transfers.redaction_check.shard_key;
+                    operations = Vec::from_iter(
+                        operations
+                            .into_iter()
+                            .map(|operation| add_fallback(operation, shard_key)),
+                    );
+                }
                 let request = Request::Blobs {
                     project: project.into(),
                     operations,

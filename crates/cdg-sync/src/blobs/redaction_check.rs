@@ -36,7 +36,8 @@ pub struct CheckedRequestId {
 }
 
 pub struct RedactionCheck {
-    shard_key: u32,
+    /// Selects the shard of the thread.
+    pub(super) shard_key: u32,
     due_ms: u64,
     /// The last requests that preceded the previous check and the latest one.
     request_ids: [u64; 2],

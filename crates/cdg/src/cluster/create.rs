@@ -142,7 +142,7 @@ fn create_cluster(
         .map(TokenHash::get_id)
     {
         eprintln!(
-            "warning: the administrator's token {id} is suspended, because it may have been replaced after the backup; \
+            "warning: the administrator's token {id} is suspended, because an earlier release created it, and may have replaced it after the backup; \
              if it was not, run `cdg token enable {id}`"
         );
     }

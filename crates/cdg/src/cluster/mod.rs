@@ -68,6 +68,8 @@ pub enum ClusterCommand {
     ForceRecover(membership::RecoverArguments),
     /// Replace the cluster secret, in two rolling restarts
     RotateSecret(rotation::Arguments),
+    /// Replace the administrator token
+    RotateAdminToken(rotation::AdminTokenArguments),
     /// Show the progress of a rolling upgrade, or finish it
     Upgrade(upgrade::Arguments),
 }
@@ -95,6 +97,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             ClusterCommand::RemoveNode(arguments) => membership::remove_node(arguments),
             ClusterCommand::ForceRecover(arguments) => membership::force_recovery(arguments),
             ClusterCommand::RotateSecret(arguments) => rotation::rotate_secret(arguments),
+            ClusterCommand::RotateAdminToken(arguments) => rotation::rotate_admin_token(arguments),
             ClusterCommand::Upgrade(arguments) => upgrade::upgrade_cluster(arguments),
         },
     }?;

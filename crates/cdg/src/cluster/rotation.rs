@@ -1,10 +1,11 @@
-//! `cdg cluster rotate-secret`. Each of its two steps can be repeated until its result is deployed.
+//! `cdg cluster rotate-admin-token` and `rotate-secret`. Each of the latter's two steps can be repeated until its result is deployed.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cdg_client::sync::ServerConfig;
+use cdg_server::AdminTokenRecord;
 use cdg_server::admin::AdminClient;
 use cdg_server::provision::ClusterDirectory;
 use cdg_sync::SyncError;
@@ -22,6 +23,49 @@ pub struct Arguments {
     finish: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct AdminTokenArguments {
+    /// The directory written by `cdg cluster init` or `cdg cluster up`
+    #[arg(long)]
+    cluster_dir: PathBuf,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+/// It authenticates with the directory's cluster secret, so it can be repeated after any failure.
+pub fn rotate_admin_token(arguments: AdminTokenArguments) -> Result<()> {
+    let (mut directory, connection) = (
+        ClusterDirectory::open(&arguments.cluster_dir)?,
+        arguments.connection,
+    );
+    let config = create_node_config(&connection, &directory.derive_node_token()?)?;
+    let mut client = AdminClient::new(config, connection.timeout)?;
+    let status = (client.read_membership()).with_context(|| {
+        format!(
+            "cannot connect with the secret of {}",
+            arguments.cluster_dir.display()
+        )
+    })?;
+    directory.check_cluster(&status)?;
+    directory.update_members(&status)?;
+    let token = client.rotate_admin_token(directory.read_admin_record()?.generation)?;
+    let record = AdminTokenRecord::from_token(&token);
+    ensure!(
+        client.read_admin_record()? == Some(record),
+        "another rotation has replaced the new token; use its admin.token, or repeat this command"
+    );
+    directory.write_admin_token(&token)?;
+    println!(
+        "The new token is in {}. Each running node refuses the old one within about a second.\n\
+         Set these keys in the cdg.toml of every node, so that it knows the token after a restart without a quorum:\n\
+         admin_token_hash = {}\nadmin_token_generation = {}",
+        directory.get_admin_token_path().display(),
+        serde_json::to_string(&record.hash)?,
+        record.generation
+    );
+    Ok(())
 }
 
 pub fn rotate_secret(arguments: Arguments) -> Result<()> {

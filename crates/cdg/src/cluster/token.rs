@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use cdg_server::admin::{AdminClient, TokenConfiguration};
+use anyhow::{Context, Result, ensure};
+use cdg_server::admin::AdminClient;
 use cdg_server::tokens::TokenRecord;
 use cdg_wire::{AccessRole, Identity};
 use serde_json::{Value, json};
@@ -113,26 +113,7 @@ fn revoke_tokens(
         "no token matches {:?}; see `cdg token list`",
         id.or(user).unwrap_or_default()
     );
-    let mut configured = Vec::new();
-    for record in std::mem::take(&mut records) {
-        let is_in_use = record.is_configured
-            && client.find_token_configuration(record.hash)? == TokenConfiguration::Present;
-        if is_in_use {
-            &mut configured
-        } else {
-            &mut records
-        }
-        .push(record);
-    }
-    client.revoke_tokens(&records.iter().map(|record| record.hash).collect::<Vec<_>>())?;
-    if let Some(record) = configured.first() {
-        bail!(
-            "token {} is the configured administrator token and still works; replace admin_token_hash to revoke it \
-             ({} other tokens were revoked)",
-            record.hash.get_id(),
-            records.len()
-        );
-    }
+    client.revoke_tokens(&Vec::from_iter(records.iter().map(|record| record.hash)))?;
     eprintln!("Revoked:");
     Ok(records)
 }

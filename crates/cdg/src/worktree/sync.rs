@@ -24,6 +24,7 @@ use super::unrecorded::print_unrecorded_files;
 const DEFAULT_TIMEOUT: SyncTimeout = SyncTimeout::Silence(Duration::from_secs(30));
 /// How long a sync waits for a file that is open for writing.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+const PENDING_ERASURE_NOTICE: &str = "A shard is unavailable, and may still have a file that you redacted. It erases that when it returns.";
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// How many threads without new deltas are synced at a time.
 const MAX_CONCURRENT_SYNC_COUNT: usize = 16;
@@ -267,6 +268,7 @@ fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
     if worktree.get_store().get_counts()?.unacknowledged_count > 0 {
         // Updating the files has saved deltas, such as the deletion of a duplicate change.
         let second = worktree.sync_thread(sync_store).context(context)?;
+        report.is_erasure_pending = second.is_erasure_pending;
         report.uploaded_count += second.uploaded_count;
         report.downloaded_count += second.downloaded_count;
         report.bytes_sent += second.bytes_sent;
@@ -303,6 +305,9 @@ fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
             "Uploaded {uploaded} and downloaded {}.",
             report.downloaded_count
         ))?;
+        if report.is_erasure_pending {
+            printer.print_styled(Style::Yellow, PENDING_ERASURE_NOTICE)?;
+        }
         print_checkout(printer, &checkout)?;
         (holds.iter()).try_for_each(|status| print_hold(printer, status))?;
         print_unrecorded_files(printer, &unrecorded_files)?;

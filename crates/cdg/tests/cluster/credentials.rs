@@ -1,5 +1,7 @@
 //! Replacing the administrator token and the cluster secret while the cluster serves.
 
+use std::fs;
+
 use cdg_server::config::Config;
 use cdg_testkit::{
     Cluster, ClusterOptions, DEFAULT_TIMEOUT, Endpoint, run_command, run_json_command, wait_until,
@@ -23,73 +25,77 @@ fn restart_node(cluster: &Cluster, endpoint: &Endpoint, index: usize) {
     .unwrap();
 }
 
-/// Follows "Replacing the administrator token", except that it leaves `admin.token` unchanged.
-pub fn replace_admin_token(cluster: &Cluster, previous: &Endpoint) -> Endpoint {
-    let arguments = "token create --json --user admin --role *=admin --timeout 100s";
-    let token = run_json_command(&mut create_command(previous, arguments)).unwrap();
-    let endpoint = previous
-        .clone()
-        .with_token(token["token"].as_str().unwrap());
-    for index in 0..3 {
-        configure_admin_token(cluster, &endpoint, index, &token["hash"].to_string());
-    }
-    endpoint
+/// Also updates each node's configuration, but restarts none.
+pub fn rotate_admin_token(cluster: &Cluster, previous: &Endpoint) -> Endpoint {
+    let mut command = create_command(
+        previous,
+        "cluster rotate-admin-token --timeout 100s --cluster-dir",
+    );
+    run_command(command.arg(cluster.get_data_directory())).unwrap();
+    let token = fs::read_to_string(cluster.get_data_directory().join("admin.token")).unwrap();
+    previous.clone().with_token(token.trim())
 }
 
-/// Returns `admin_token_hash` in quotes.
-fn read_admin_token_hash(cluster: &Cluster, index: usize) -> String {
-    let config = Config::load(&cluster.get_node(index).config_file).unwrap();
-    serde_json::to_string(&config.admin_token_hash).unwrap()
-}
-
-fn configure_admin_token(cluster: &Cluster, endpoint: &Endpoint, index: usize, hash: &str) {
-    let old_hash = read_admin_token_hash(cluster, index);
-    cluster
-        .edit_config(index, |text| text.replace(&old_hash, hash))
+pub fn wait_until_refused(endpoint: &Endpoint) {
+    for address in &endpoint.addresses {
+        let arguments = format!("cluster status --server {address}");
+        wait_until("the token is refused", DEFAULT_TIMEOUT, || {
+            let error = run_command(&mut create_command(endpoint, &arguments)).err()?;
+            error.to_string().contains("revoked").then_some(())
+        })
         .unwrap();
-    restart_node(cluster, endpoint, index);
-}
-
-#[test]
-fn return_to_the_original_administrator_token_revokes_the_stored_one() {
-    let cluster = start_cluster();
-    let (original, original_hash) = (cluster.get_endpoint(), read_admin_token_hash(&cluster, 0));
-    let stored = replace_admin_token(&cluster, &original);
-    // The stored token works on a node with another configuration while any member still has it.
-    for (index, endpoint) in [&stored, &stored, &original].into_iter().enumerate() {
-        configure_admin_token(&cluster, endpoint, index, &original_hash);
     }
-    wait_until("the stored token is refused", DEFAULT_TIMEOUT, || {
-        let error = run_command(&mut create_command(&stored, "token list")).err()?;
-        error.to_string().contains("revoked").then_some(())
-    })
-    .unwrap();
 }
 
 #[test]
-fn each_replacement_of_the_administrator_token_revokes_the_previous_one() {
+fn a_node_with_an_old_configuration_accepts_only_the_latest_administrator_token() {
+    let cluster = start_tls_cluster();
+    let (original, config_file) = (cluster.get_endpoint(), cluster.get_node(0).config_file);
+    let original_config = fs::read(&config_file).unwrap();
+    let current = rotate_admin_token(&cluster, &original);
+    fs::write(&config_file, original_config).unwrap();
+    restart_node(&cluster, &current, 0);
+    wait_until_refused(&original);
+}
+
+#[test]
+fn each_rotation_revokes_the_previous_administrator_token_and_the_last_needs_no_quorum() {
     let cluster = start_cluster();
-    let mut endpoint = cluster.get_endpoint();
+    let original = cluster.get_endpoint();
+    let mut endpoint = original.clone();
     for _ in 0..2 {
-        let previous = endpoint;
-        endpoint = replace_admin_token(&cluster, &previous);
-        for address in &endpoint.addresses {
-            wait_until("the previous token is refused", DEFAULT_TIMEOUT, || {
-                let result = run_command(&mut create_command(
-                    &previous,
-                    &format!("cluster status --server {address}"),
-                ));
-                result
-                    .err()
-                    .filter(|error| error.to_string().contains("revoked"))
-            })
-            .unwrap();
-        }
-        expect_command_error(
-            &mut create_command(&endpoint, "token revoke --user admin --timeout 100s"),
-            "still works",
-        );
+        // A refused token still names the servers and their authority.
+        let previous = std::mem::replace(&mut endpoint, rotate_admin_token(&cluster, &original));
+        wait_until_refused(&previous);
+        run_command(&mut create_command(&endpoint, "token list")).unwrap();
     }
+    (0..3).for_each(|index| cluster.stop_node(index).unwrap());
+    cluster.restart_node(0).unwrap();
+    let arguments = format!(
+        "cluster status --json --server {}",
+        cluster.get_node(0).address
+    );
+    run_json_command(&mut create_command(&endpoint, &arguments)).unwrap();
+}
+
+#[test]
+fn a_stored_token_that_the_nodes_configure_by_hand_is_not_reported_as_revoked() {
+    let cluster = start_cluster();
+    let (original, arguments) = (
+        cluster.get_endpoint(),
+        "token create --json --user admin --role *=admin",
+    );
+    let token = run_json_command(&mut create_command(&original, arguments)).unwrap();
+    let endpoint = original.with_token(token["token"].as_str().unwrap());
+    for index in 0..3 {
+        let config = Config::load(&cluster.get_node(index).config_file).unwrap();
+        let old_hash = serde_json::to_string(&config.admin_token_hash).unwrap();
+        let replace_hash = |text: String| text.replace(&old_hash, &token["hash"].to_string());
+        cluster.edit_config(index, replace_hash).unwrap();
+        restart_node(&cluster, &endpoint, index);
+    }
+    let arguments = "token revoke --user admin --timeout 100s";
+    expect_command_error(&mut create_command(&endpoint, arguments), "still works");
 }
 
 #[test]

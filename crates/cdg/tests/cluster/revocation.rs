@@ -11,7 +11,7 @@ use cdg_wire::negotiation::{GREETING, GREETING_REPLY};
 use cdg_wire::{ClientFrame, ServerDecoder, ServerFrame};
 
 use crate::backup::restore_cluster;
-use crate::credentials::replace_admin_token;
+use crate::credentials::{rotate_admin_token, wait_until_refused};
 use crate::raw_connection::{RawConnection, encode_frame};
 use crate::support::{
     Client, THREAD, create_command, download_messages, expect_command_error, start_cluster,
@@ -133,22 +133,12 @@ fn delayed_allowance_does_not_undo_a_later_redaction() {
 #[test]
 fn restore_drops_an_administrator_token_that_was_replaced_after_the_backup() {
     let cluster = start_cluster();
-    let leaked = replace_admin_token(&cluster, &cluster.get_endpoint());
-    wait_until("the token is registered", DEFAULT_TIMEOUT, || {
-        run_command(&mut create_command(&leaked, "token list"))
-            .ok()
-            .filter(|output| output.contains("never"))
-    })
-    .unwrap();
+    let leaked = rotate_admin_token(&cluster, &cluster.get_endpoint());
     let directory = cluster.get_scratch_path("backup");
     run_command(create_command(&leaked, "backup --timeout 100s").arg(&directory)).unwrap();
-    let current = replace_admin_token(&cluster, &leaked);
-    fs::write(
-        cluster.get_data_directory().join("admin.token"),
-        current.token,
-    )
-    .unwrap();
+    let current = rotate_admin_token(&cluster, &leaked);
     let restored = restore_cluster(&cluster, &directory, 1);
+    assert_eq!(restored.get_endpoint().token, current.token);
     Client::start(&restored.get_endpoint().with_token(&leaked.token), THREAD)
         .expect_sync_error("unauthorized");
 }
@@ -165,16 +155,16 @@ fn replaced_machine_gets_the_current_administrator_token() {
         )
         .unwrap();
     }
-    let (current, node) = (
-        replace_admin_token(&cluster, &cluster.get_endpoint()),
-        cluster.get_node(0),
-    );
+    let original = cluster.get_endpoint();
+    let (current, node) = (rotate_admin_token(&cluster, &original), cluster.get_node(0));
+    wait_until_refused(&original);
     let mut command = create_command(&current, "cluster add-node --timeout 100s --cluster-dir");
     command.arg(&workstation).arg(node.address);
     expect_command_error(&mut command, "write the current administrator token");
     fs::write(workstation.join("admin.token"), &current.token).unwrap();
     run_command(&mut command).unwrap();
     let [actual, expected] = [workstation.join("node-1/cdg.toml"), node.config_file]
-        .map(|path| Config::load(&path).unwrap().admin_token_hash);
+        .map(|path| Config::load(&path).unwrap())
+        .map(|config| (config.admin_token_hash, config.admin_token_generation));
     assert!(actual == expected);
 }

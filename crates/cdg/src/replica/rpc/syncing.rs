@@ -156,7 +156,8 @@ impl Session {
                 .with("uploaded_count", report.uploaded_count)
                 .with("downloaded_count", report.downloaded_count)
                 .with("bytes_sent", report.bytes_sent)
-                .with("bytes_received", report.bytes_received))
+                .with("bytes_received", report.bytes_received)
+                .with("is_erasure_pending", report.is_erasure_pending))
         });
         self.output.push_response(recipient, result);
     }

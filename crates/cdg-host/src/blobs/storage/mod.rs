@@ -17,6 +17,8 @@
 //! every later uploader must send its own copy, the *candidate*, and the blob is served only while all
 //! are equal. A verified copy is never replaced.
 
+mod fallback;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -32,6 +34,9 @@ use cdg_wire::{
     ClusterIdentity, MAX_PIECE_BYTES, ShardId,
 };
 
+pub use self::fallback::{
+    RelocationCursor, RelocationStep, build_relocation_value, read_relocation_step,
+};
 use super::format1;
 use super::piece_offsets::PieceOffsets;
 use super::results::{
@@ -117,8 +122,9 @@ pub struct BlobOutcome {
     /// They hold once `batch` is committed.
     pub results: Vec<BlobResult>,
     pub batch: WriteBatch,
-    /// Whether a piece was not stored, because it can be redacted only after the preceding one.
-    pub has_dropped_piece: bool,
+    /// Whether the outcome holds only under the exclusive lock: a piece was dropped, because it can be
+    /// redacted only after the preceding one, or the copy of another shard's blob was redacted.
+    pub needs_exclusive_lock: bool,
     /// What all shards must record: new result IDs, and the ranges of secrets in refused uploads.
     pub redactions: Vec<BlobRedaction>,
     /// The query IDs of the blobs whose uploads wait for the result IDs of all shards.
@@ -161,23 +167,14 @@ impl BlobScope {
         reader: &mut dyn ShardReader,
         operations: Vec<BlobOperation>,
     ) -> Result<BlobOutcome, ReadError> {
-        let mut storage = BlobStorage {
-            scope: self,
-            reader,
-            batch: WriteBatch::default(),
-            end_offsets: BTreeMap::new(),
-            has_dropped_piece: false,
-            redactions: Vec::new(),
-            query_ids: Vec::new(),
-            fingerprints: None,
-        };
+        let mut storage = BlobStorage::new(self, reader);
         let results = operations
             .into_iter()
             .map(|operation| storage.execute_operation(operation));
         Ok(BlobOutcome {
             results: results.collect::<Result<_, _>>()?,
             batch: storage.batch,
-            has_dropped_piece: storage.has_dropped_piece,
+            needs_exclusive_lock: storage.needs_exclusive_lock,
             redactions: storage.redactions,
             query_ids: storage.query_ids,
         })
@@ -315,11 +312,13 @@ struct BlobStorage<'a> {
     batch: WriteBatch,
     /// The ends of the scalar ranges in `batch`, by blob and piece index.
     end_offsets: BTreeMap<(BlobId, u32), u64>,
-    has_dropped_piece: bool,
+    needs_exclusive_lock: bool,
     redactions: Vec<BlobRedaction>,
     query_ids: Vec<BlobId>,
     /// `None` until an upload needs them.
     fingerprints: Option<Arc<FingerprintSet>>,
+    /// The blobs of other shards whose copies `batch` redacts.
+    redacted_copies: BTreeSet<BlobId>,
 }
 
 /// What is known about the content of an upload.
@@ -342,9 +341,32 @@ fn create_undecided_result() -> BlobResult {
     BlobResult::Unavailable("the other shards are being asked about a redacted blob".into())
 }
 
-impl BlobStorage<'_> {
+impl<'a> BlobStorage<'a> {
+    fn new(scope: &'a BlobScope, reader: &'a mut dyn ShardReader) -> Self {
+        Self {
+            scope,
+            reader,
+            batch: WriteBatch::default(),
+            end_offsets: BTreeMap::new(),
+            needs_exclusive_lock: false,
+            redactions: Vec::new(),
+            query_ids: Vec::new(),
+            fingerprints: None,
+            redacted_copies: BTreeSet::new(),
+        }
+    }
+
     fn execute_operation(&mut self, operation: BlobOperation) -> Result<BlobResult, ReadError> {
+        if let Some(result) = self.refuse_fallback(&operation)? {
+            return Ok(result);
+        }
         match operation {
+            BlobOperation::InShard { operation, .. } => self.execute_operation(*operation),
+            BlobOperation::AwaitMigration if self.has_pending_relocation()? => {
+                Ok(BlobResult::Unavailable(
+                    "blobs of the project are moving to their shards after an outage".into(),
+                ))
+            }
             BlobOperation::Check {
                 id,
                 kind: BlobKind::File,
@@ -392,7 +414,7 @@ impl BlobStorage<'_> {
             ),
             BlobOperation::Discard { id } => {
                 let record = self.read_record(id)?;
-                if !record.is_final() {
+                if !record.is_final() && (self.is_own_shard(id) || self.has_pieces(id)?) {
                     self.erase_pieces(id, record.get_upload_index());
                 }
                 Ok(BlobResult::Done)
@@ -470,7 +492,7 @@ impl BlobStorage<'_> {
                     start_offset = previous.scalars.map(|scalars| scalars.end);
                 } else {
                     // `finish_blob` asks for the piece again.
-                    self.has_dropped_piece = true;
+                    self.needs_exclusive_lock = true;
                     return Ok(());
                 }
                 // Release 0.3 stored no offsets, so only `finish_blob` redacts an upload that it began.
@@ -659,6 +681,9 @@ impl BlobStorage<'_> {
             _ => State::HasRedactedRanges,
         };
         self.write_record(id, state, piece_count);
+        if !self.is_own_shard(id) {
+            self.write_relocation_key(id);
+        }
         self.issue_receipt(BlobKind::File, id)
     }
 
@@ -835,8 +860,13 @@ impl BlobStorage<'_> {
         if is_new {
             self.batch.put(key, value);
         }
-        if super::get_blob_shard(&id, self.scope.shard_count) != self.scope.shard {
-            return Ok(BlobResult::Done);
+        if !self.is_own_shard(id) {
+            if !self.has_pieces(id)? {
+                return Ok(BlobResult::Done);
+            } else if !self.redacted_copies.insert(id) {
+                return Ok(BlobResult::Incomplete);
+            }
+            self.needs_exclusive_lock = true;
         }
         let record = self.read_record(id)?;
         if record.state == State::Erased {
