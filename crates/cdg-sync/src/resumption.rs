@@ -19,8 +19,10 @@ use super::reassembly::Reassembly;
 const FORMAT_VERSION: u8 = 2;
 /// A faster download is never saved.
 const SAVE_INTERVAL_MS: u64 = 3000;
-/// Each save rewrites all pieces, so it waits until they have grown by this fraction.
+/// Each save rewrites all pieces, so it waits until they have grown by this fraction, or until it
+/// keeps the writes below the following rate. A process on a slow link may never see that growth.
 const GROWTH_DIVISOR: usize = 16;
+const MAX_SAVED_BYTES_PER_MS: u64 = 1000;
 
 #[derive(Default)]
 pub struct Resumption {
@@ -28,6 +30,7 @@ pub struct Resumption {
     is_saved: bool,
     /// The size of the pieces at the last save or removal.
     byte_count: usize,
+    /// The last save, or else the start of the download.
     growth_start_ms: Option<u64>,
 }
 
@@ -57,16 +60,19 @@ impl Resumption {
         is_stopping: bool,
     ) {
         let byte_count = reassembly.get_byte_count() + blobs.get_partial_bytes();
+        // A piece can take longer than the interval to arrive, so the wait for it counts too.
+        let start_ms = *self.growth_start_ms.get_or_insert(now_ms);
         if byte_count < self.byte_count {
             self.remove_pieces(store);
-            self.byte_count = 0;
+            (self.byte_count, self.growth_start_ms) = (0, Some(start_ms));
         }
         if byte_count == self.byte_count {
-            self.growth_start_ms = None;
             return;
         }
-        let is_due = now_ms >= *self.growth_start_ms.get_or_insert(now_ms) + SAVE_INTERVAL_MS
-            && byte_count > self.byte_count + self.byte_count / GROWTH_DIVISOR;
+        let elapsed_ms = now_ms.saturating_sub(start_ms);
+        let is_due = elapsed_ms >= SAVE_INTERVAL_MS
+            && (byte_count > self.byte_count + self.byte_count / GROWTH_DIVISOR
+                || byte_count as u64 <= elapsed_ms * MAX_SAVED_BYTES_PER_MS);
         if is_due || is_stopping {
             let output = encode_pieces(reassembly, blobs, byte_count);
             store.replace_partial_download(output.ok().as_deref());
@@ -75,6 +81,7 @@ impl Resumption {
     }
 
     pub fn remove_pieces(&mut self, store: &mut dyn ReplicaStore) {
+        self.growth_start_ms = None;
         if std::mem::take(&mut self.is_saved) {
             store.replace_partial_download(None);
         }
