@@ -48,6 +48,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Recovery on slow disks](overload.md)
 - [Probes instead of timeouts](probes.md)
 - [Round trips and slow links](slow-links.md)
+- [One admission controller and one download scheduler](storm-admission.md)
 - [Storm downloads: who sends, and how much at once](storm-downloads.md)
 - [What a storm's merge costs one replica](storm-merge-cost.md)
 - [Storm pacing: other threads' latency](storm-pacing.md)

@@ -178,7 +178,7 @@ fn sync_with_empty_host(mut store: Store) -> Result<Vec<Chunk>> {
                 host.handle_job_result(job.run(&mut shards));
             }
         }
-        host.run_deferred_work();
+        host.run_deferred_work(usize::MAX);
         while let Some(output) = host.poll_output() {
             match output {
                 HostOutput::Send { connection, frame } => {

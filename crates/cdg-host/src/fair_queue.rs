@@ -27,6 +27,10 @@ impl<T> FairQueue<T> {
         self.threads.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.threads.is_empty()
+    }
+
     pub fn push_item(&mut self, thread: ThreadId, item: T) {
         let items = self.items.entry(thread).or_default();
         if items.is_empty() {

@@ -5,11 +5,15 @@ use std::sync::Arc;
 use cdg_host::HostConfig;
 use cdg_storage::{DiskFile, StorageConfig};
 
+const DEFAULT_LINK_WINDOW_BYTES: u64 = 64 << 20;
+
 #[derive(Clone)]
 pub struct NodeConfig {
     pub replication: cdg_replication::Config,
     pub host: HostConfig,
     pub storage: StorageConfig,
+    /// The most bytes of large downloads that may be queued on the node's link.
+    pub max_link_window_bytes: u64,
     /// A file of this node alone, which no copy of its disk contains and a reboot removes. Without it,
     /// every start waits for the reports of the other nodes.
     pub restart_marker: Option<Arc<dyn DiskFile>>,
@@ -24,6 +28,7 @@ impl NodeConfig {
             },
             storage: StorageConfig::default(),
             restart_marker: None,
+            max_link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
             replication,
         }
     }
@@ -34,6 +39,7 @@ impl NodeConfig {
             host: HostConfig::new_tiny(replication.shard_count),
             storage: StorageConfig::new_tiny(),
             restart_marker: None,
+            max_link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
             replication,
         }
     }

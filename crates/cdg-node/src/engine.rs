@@ -21,6 +21,7 @@ use cdg_wire::{ClientFrame, ClusterIdentity, Refusal, Version, get_thread_shard}
 
 use crate::deferred_sessions::DeferredSessions;
 use crate::host_jobs::HostWorkers;
+use crate::link_window::LinkWindow;
 use crate::load_meter::LoadMeter;
 use crate::restart_marker::RestartMarker;
 use crate::routes::RouteTable;
@@ -47,6 +48,7 @@ pub(crate) struct Engine {
     pub replication: Replication,
     pub store: ShardStore,
     pub outputs: VecDeque<NodeOutput>,
+    pub link_window: LinkWindow,
     pub commit_latency: LatencyHistogram,
     /// Isolated by the next call of [`Self::advance`].
     pub pending_damage: Vec<Damage>,
@@ -131,6 +133,7 @@ impl Engine {
             replication,
             store,
             outputs: VecDeque::new(),
+            link_window: LinkWindow::new(config.max_link_window_bytes),
             commit_latency: LatencyHistogram::default(),
             pending_damage: Vec::new(),
             restart_marker,
@@ -247,8 +250,17 @@ impl Engine {
             self.host.handle_tick(now.as_millis() as u64);
             self.resume_sessions();
         }
-        self.host.run_deferred_work();
+        let now_us = now.as_micros() as u64;
+        let link_bytes = self.link_window.get_available_bytes(now_us);
+        let sent_bytes = self.host.run_deferred_work(link_bytes);
+        self.link_window.record_sent_bytes(sent_bytes);
         self.process_outputs()?;
+        if let Some((probe, peers)) = self.link_window.poll_probe(now_us) {
+            let probes = peers
+                .into_iter()
+                .map(|peer| NodeOutput::SendProbe { peer, probe });
+            self.outputs.extend(probes);
+        }
 
         self.begin_required_checkpoint()?;
         self.report_storage_state();
@@ -388,6 +400,7 @@ impl Engine {
                 self.store.storage.append_record(sequence, record);
             }
             Output::Send { peer, lane, packet } => {
+                self.link_window.record_contact(peer);
                 self.outputs
                     .push_back(NodeOutput::SendPacket { peer, lane, packet });
             }

@@ -6,6 +6,7 @@ use cdg_host::store::WriteBatch;
 use cdg_replication::{Lane, NodeId, ShardId};
 use cdg_wire::{Refusal, Request, ServerFrame};
 
+use crate::link_window::Probe;
 use crate::scans::Page;
 use crate::{Job, NodeError};
 
@@ -23,6 +24,9 @@ pub enum NodeOutput {
         lane: Lane,
         packet: Bytes,
     },
+    /// Send `probe` behind the packets of [`Lane::Log`]. The peer's driver returns it at once with its
+    /// own time, for [`Node::handle_echo`](crate::Node::handle_echo). Loss is safe.
+    SendProbe { peer: NodeId, probe: Probe },
     /// See [`cdg_host::HostOutput::Forward`].
     Forward {
         id: u64,

@@ -19,6 +19,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::engine::{Engine, create_retry_refusal};
+use crate::link_window::Echo;
 use crate::snapshot_reader::SnapshotReader;
 use crate::thread_changes::ThreadChanges;
 use crate::{JobResult, NodeConfig, NodeError, NodeMetrics, NodeOutput, ShardRequest};
@@ -194,9 +195,11 @@ impl Node {
         }
     }
 
-    /// See [`cdg_host::Host::replace_bulk_quota`].
-    pub fn replace_bulk_quota(&mut self, byte_count: usize) -> usize {
-        self.engine.host.replace_bulk_quota(byte_count)
+    /// Handles the answer to a [`NodeOutput::SendProbe`], which has arrived at the time `now`.
+    pub fn handle_echo(&mut self, now: Duration, echo: &Echo) {
+        self.engine
+            .link_window
+            .handle_echo(now.as_micros() as u64, echo);
     }
 
     /// Processes the inputs so far, and the timers that are due at the monotonic time `now`.

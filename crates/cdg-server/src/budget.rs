@@ -35,10 +35,6 @@ impl ByteBudget {
             .ok()
     }
 
-    pub fn get_reserved_bytes(&self) -> usize {
-        self.capacity_bytes as usize - self.semaphore.available_permits()
-    }
-
     pub fn clamp_size(&self, byte_count: usize) -> u32 {
         byte_count.clamp(1, self.capacity_bytes as usize) as u32
     }

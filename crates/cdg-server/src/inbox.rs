@@ -15,10 +15,10 @@ use cdg_wire::{ClientFrame, Identity, Refusal};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::bulk_pacer::Echo;
 use crate::client::Outbox;
 use crate::forwarding::RequestForwarder;
 use crate::refusal::create_retry_refusal;
+use cdg_node::Echo;
 
 /// Bounds the client work of one turn of the node thread to a few milliseconds.
 const MAX_CLIENT_BYTES_PER_TURN: usize = 512 * 1024;

@@ -6,7 +6,8 @@
 //! peers   <-> peer runtime (TLS, membership proof) -------+            +-> compaction thread
 //! ```
 //!
-//! The node thread makes every decision; the other threads only move and validate bytes. Peers have
+//! The node thread orders, admits and schedules. The client runtime limits connections, authenticates
+//! them, validates their frames and relays the sessions of other hosts. Peers have
 //! their own runtime so that client load cannot delay heartbeats. Every queue is bounded.
 
 mod address;
@@ -15,7 +16,6 @@ mod admin_token;
 mod authenticator;
 pub mod backup;
 mod budget;
-mod bulk_pacer;
 mod certificates;
 mod client;
 mod cluster_id;
@@ -42,8 +42,8 @@ mod tls;
 mod token_quorum;
 pub mod tokens;
 mod transport;
-mod turn_pacer;
 mod viewer;
+mod wakeup_limiter;
 mod worker;
 mod write_buffer;
 

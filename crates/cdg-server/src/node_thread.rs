@@ -15,14 +15,13 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::ServerError;
-use crate::bulk_pacer::BulkPacer;
 use crate::client::Outbox;
 use crate::counters::Counters;
 use crate::forwarding::{RequestForwarder, RoutePublisher};
 use crate::inbox::{Event, Inbox, ShardReply};
 use crate::peer::PeerLinks;
 use crate::refusal::create_retry_refusal;
-use crate::turn_pacer::{ThreadGroup, TurnPacer};
+use crate::wakeup_limiter::{ThreadGroup, WakeupLimiter};
 
 /// Waking a task from outside its runtime can cost a system call. Beyond this many in one turn,
 /// the node thread starts one task that wakes the others.
@@ -43,7 +42,6 @@ struct NodeThread {
     replies: FxHashMap<u64, ShardReply>,
     request_count: u64,
     start_time: Instant,
-    bulk_pacer: BulkPacer,
     routes: RoutePublisher,
     is_slow: bool,
     /// The key `None` has this node's token.
@@ -56,7 +54,7 @@ pub(crate) fn spawn_node_thread(
     inbox: Arc<Inbox>,
     counters: Arc<Counters>,
     peers: PeerLinks,
-    (bulk_pacer, turn_pacer): (BulkPacer, Arc<TurnPacer>),
+    wakeup_limiter: Arc<WakeupLimiter>,
     routes: RoutePublisher,
     forwarder: RequestForwarder,
 ) -> Result<oneshot::Receiver<Result<(), NodeError>>, ServerError> {
@@ -81,14 +79,13 @@ pub(crate) fn spawn_node_thread(
         replies: FxHashMap::default(),
         request_count: 0,
         start_time: Instant::now(),
-        bulk_pacer,
         routes,
         is_slow: false,
         forwarders: FxHashMap::from_iter([(None, forwarder.into())]),
     };
     let (sender, result) = oneshot::channel();
     spawn_thread("cdg-node", move || {
-        drop(sender.send(node_thread.run_event_loop(&turn_pacer)))
+        drop(sender.send(node_thread.run_event_loop(&wakeup_limiter)))
     })?;
     Ok(result)
 }
@@ -127,7 +124,7 @@ pub(crate) fn spawn_thread(
 }
 
 impl NodeThread {
-    fn run_event_loop(mut self, pacer: &TurnPacer) -> Result<(), NodeError> {
+    fn run_event_loop(mut self, limiter: &WakeupLimiter) -> Result<(), NodeError> {
         let mut events = Vec::new();
         let mut timeout = Duration::ZERO;
         loop {
@@ -138,7 +135,7 @@ impl NodeThread {
                     return Ok(());
                 }
             }
-            let has_more_work = self.advance_node();
+            let has_more_work = self.node.advance(self.start_time.elapsed());
             timeout = if has_more_work {
                 Duration::ZERO
             } else {
@@ -149,7 +146,6 @@ impl NodeThread {
                 self.handle_output(output)?;
             }
             self.wake_writers();
-            self.send_probe();
             self.routes.publish_changes(&self.node, turn_start_time);
             let turn_duration = turn_start_time.elapsed();
             self.counters
@@ -157,29 +153,8 @@ impl NodeThread {
                 .lock()
                 .record_sample(turn_duration);
             if !has_more_work {
-                pacer.set_connection_count(self.outboxes.len());
-                pacer.wait_for_turn(ThreadGroup::Node);
-            }
-        }
-    }
-
-    /// Returns whether the node has work left.
-    fn advance_node(&mut self) -> bool {
-        self.node
-            .replace_bulk_quota(self.bulk_pacer.get_available_bytes(self.get_time_us()));
-        let has_more_work = self.node.advance(self.start_time.elapsed());
-        self.bulk_pacer
-            .record_sent_bytes(self.node.replace_bulk_quota(0));
-        has_more_work
-    }
-
-    fn send_probe(&mut self) {
-        let Some((probe, peers)) = self.bulk_pacer.poll_probe(self.get_time_us()) else {
-            return;
-        };
-        for peer in peers {
-            if let Some(address) = self.node.get_address(peer) {
-                self.peers.send_probe(peer, address, probe);
+                limiter.set_connection_count(self.outboxes.len());
+                limiter.wait_for_turn(ThreadGroup::Node);
             }
         }
     }
@@ -201,10 +176,6 @@ impl NodeThread {
                 self.outboxes_to_wake.push(outbox);
             }
         }
-    }
-
-    fn get_time_us(&self) -> u64 {
-        self.start_time.elapsed().as_micros() as u64
     }
 
     fn handle_event(&mut self, event: Event) -> ControlFlow<()> {
@@ -238,7 +209,7 @@ impl NodeThread {
                 }
             }
             Event::PeerDisconnected(peer) => self.node.handle_peer_disconnected(peer),
-            Event::Echo(echo) => self.bulk_pacer.handle_echo(self.get_time_us(), &echo),
+            Event::Echo(echo) => self.node.handle_echo(self.start_time.elapsed(), &echo),
             Event::JobFinished(result) => self.node.handle_job_result(result),
             Event::Request { request, reply } => {
                 self.request_count += 1;
@@ -261,9 +232,13 @@ impl NodeThread {
                 }
             }
             NodeOutput::SendPacket { peer, lane, packet } => {
-                self.bulk_pacer.record_contact(peer);
                 if let Some(address) = self.node.get_address(peer) {
                     self.peers.send_packet(peer, address, lane, packet);
+                }
+            }
+            NodeOutput::SendProbe { peer, probe } => {
+                if let Some(address) = self.node.get_address(peer) {
+                    self.peers.send_probe(peer, address, probe);
                 }
             }
             NodeOutput::Forward {

@@ -13,9 +13,8 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::admin::AdminService;
 use crate::authenticator::Authenticator;
-use crate::bulk_pacer::BulkPacer;
 use crate::client::{Backend, ClientContext, serve_clients};
-use crate::config::{Config, MIB};
+use crate::config::Config;
 use crate::counters::Counters;
 use crate::descriptors::{fit_descriptor_limit, reserve_segment_descriptors};
 use crate::forwarding::{
@@ -30,8 +29,8 @@ use crate::redaction::RedactionService;
 use crate::restart_marker::open_restart_marker;
 use crate::tls::Tls;
 use crate::transport::bind_listener;
-use crate::turn_pacer::{ThreadGroup, TurnPacer};
 use crate::viewer::ClusterThreads;
+use crate::wakeup_limiter::{ThreadGroup, WakeupLimiter};
 use crate::worker::WorkerCommandFactory;
 use crate::{ServerError, Service, TokenHash};
 
@@ -67,17 +66,17 @@ pub fn run_server(
     let worker_count = std::thread::available_parallelism()
         .map_or(1, usize::from)
         .min(MAX_CLIENT_WORKER_COUNT);
-    let turn_pacer = Arc::new(TurnPacer::new());
+    let wakeup_limiter = Arc::new(WakeupLimiter::new());
     let client_runtime = create_runtime(
         "cdg-client",
         worker_count,
-        turn_pacer.clone(),
+        wakeup_limiter.clone(),
         ThreadGroup::Clients,
     )?;
     let peer_runtime = create_runtime(
         "cdg-peer",
         PEER_WORKER_COUNT.min(worker_count),
-        turn_pacer.clone(),
+        wakeup_limiter.clone(),
         ThreadGroup::Peers,
     )?;
     let client_listener = bind_service(config, Service::Client, &client_runtime)?;
@@ -166,13 +165,12 @@ pub fn run_server(
     );
 
     let peers = PeerLinks::new(peer_context.clone(), peer_runtime.handle().clone());
-    let bulk_pacer = BulkPacer::new(u64::from(limits.bulk_window_mib.get()) * MIB as u64);
     let node_result = spawn_node_thread(
         node,
         inbox.clone(),
         counters,
         peers,
-        (bulk_pacer, turn_pacer),
+        wakeup_limiter,
         RoutePublisher::new(routes, config.node_id),
         forwarder,
     )?;
@@ -258,13 +256,13 @@ async fn hand_over_leadership(inbox: &Inbox) {
 fn create_runtime(
     thread_name: &str,
     worker_count: usize,
-    pacer: Arc<TurnPacer>,
+    limiter: Arc<WakeupLimiter>,
     group: ThreadGroup,
 ) -> Result<Runtime, ServerError> {
     Builder::new_multi_thread()
         .thread_name(thread_name)
         .worker_threads(worker_count)
-        .on_thread_park(move || pacer.wait_for_turn(group))
+        .on_thread_park(move || limiter.wait_for_turn(group))
         .enable_all()
         .build()
         .map_err(ServerError::Thread)

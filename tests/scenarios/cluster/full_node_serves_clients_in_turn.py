@@ -1,8 +1,8 @@
 """Overload only delays a sync: a node at `max_connections` serves its clients in turn.
 
-Sixteen clients of a node with three connections repeat one-shot syncs, and would keep their connections
-between them. Every client continues until all have finished a few. With --control, the limit is high
-enough for all clients.
+Sixteen clients of a node with three connections repeat one-shot syncs, and would keep their
+connections between them. Every client continues until all have finished a few. With --control, the
+limit is high enough for all clients.
 """
 
 # /// cases

@@ -36,12 +36,13 @@ use self::results::ResultKeys;
 use self::storage::{BlobOutcome, BlobScope, RelocationStep};
 pub use self::storage::{StoredBlob, is_blob_erasure_key, read_next_blobs};
 pub(super) use self::storage::{read_removal_ids, write_removal_id};
-use crate::ConnectionId;
+use crate::admission::{Admission, Grant, Stage, Waiter};
 use crate::context::Context;
 use crate::jobs::{BACKGROUND_QUEUE, Job, JobClass, get_request_queue};
 use crate::outbox::HostOutput;
 use crate::shards::{Completion, ConfirmedRead};
 use crate::store::{ReadError, WriteBatch};
+use crate::{ConnectionId, ThreadId};
 
 /// A shard that is unavailable for longer than this has more than a failover.
 const OUTAGE_DELAY_MS: u64 = 3000;
@@ -97,6 +98,16 @@ enum Requester {
     ResultQuery(BlobId),
 }
 
+impl Requester {
+    /// Returns the queue in which the requester's jobs and uploads wait for their turn.
+    fn get_queue(self) -> ThreadId {
+        match self {
+            Self::Client { connection, .. } => get_request_queue(connection),
+            _ => BACKGROUND_QUEUE,
+        }
+    }
+}
+
 struct PendingRequest {
     requester: Requester,
     results: Vec<BlobResult>,
@@ -128,6 +139,18 @@ struct Task {
     is_fallback_write: bool,
     /// They wait here for the commit.
     results: Vec<BlobResult>,
+    /// Held from the start of a large upload until its commit.
+    grant: Option<Grant>,
+}
+
+impl Task {
+    fn get_uploaded_bytes(&self) -> usize {
+        let sizes = self.operations.iter().map(|operation| match operation {
+            BlobOperation::Put { piece, .. } => piece.compressed.len(),
+            _ => 0,
+        });
+        sizes.sum()
+    }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -446,14 +469,40 @@ impl BlobService {
         }
     }
 
+    /// Starts the job of a task that may run, once the commit window has capacity for its pieces.
     fn run_task(&mut self, context: &mut Context, shard: ShardId, id: u64) {
         let task = self.tasks.get_mut(&id).expect("the task is pending");
+        context.admission.release_grant(task.grant.take());
+        let queue = self.requests[&task.request].requester.get_queue();
+        let byte_count = task.get_uploaded_bytes();
+        match context.admission.request_bytes(
+            Stage::Commit,
+            queue,
+            Waiter::BlobTask(id),
+            byte_count,
+        ) {
+            Admission::Exempt => {}
+            Admission::Granted(grant) => task.grant = Some(grant),
+            Admission::Queued => return,
+        }
+        self.spawn_task_job(context, shard, id);
+    }
+
+    /// Starts the job of the task `id` that has waited for `grant`, unless the task has failed meanwhile.
+    pub fn resume_task(&mut self, context: &mut Context, id: u64, grant: Grant) {
+        let Some(task) = self.tasks.get_mut(&id) else {
+            return context.admission.release_grant(Some(grant));
+        };
+        task.grant = Some(grant);
+        let shard = task.shard.expect("only local tasks wait");
+        self.spawn_task_job(context, shard, id);
+    }
+
+    fn spawn_task_job(&mut self, context: &Context, shard: ShardId, id: u64) {
+        let task = &self.tasks[&id];
         let (operations, project) = (task.operations.clone(), task.project.clone());
         let requester = self.requests[&task.request].requester;
-        let queue = match requester {
-            Requester::Client { connection, .. } => get_request_queue(connection),
-            _ => BACKGROUND_QUEUE,
-        };
+        let queue = requester.get_queue();
         let class = if task.access == Access::Read {
             JobClass::Read
         } else {
@@ -565,6 +614,7 @@ impl BlobService {
     pub fn finish_task(&mut self, context: &mut Context, id: u64) {
         let task = self.tasks.remove(&id).expect("a task ends once");
         (self.relocation.pending_shards).extend(task.shard.filter(|_| task.is_fallback_write));
+        context.admission.release_grant(task.grant);
         if let Some(shard) = task
             .shard
             .filter(|&shard| task.access != Access::Read && context.shards[shard].is_leader)

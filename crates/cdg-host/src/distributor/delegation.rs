@@ -25,22 +25,6 @@ const MIN_SOURCES_WITHOUT_HOST: usize = 7;
 const BALANCE_INTERVAL_MS: u64 = 20;
 /// Sessions move while one source has 1.5 times the downloads of another, plus this many.
 const BALANCE_TOLERANCE: usize = 2;
-/// A thread with this many sessions holds its transcripts while it is *busy*: while the following
-/// fraction of them lack files, or its uncommitted writes exceed the following fraction of their limit.
-const MIN_HOLD_SESSION_COUNT: usize = 16;
-const BUSY_SESSION_DIVISOR: usize = 4;
-const BUSY_PENDING_DIVISOR: usize = 256;
-/// A hold outlasts the gaps between uploads by this long.
-const HOLD_RELEASE_DELAY_MS: u64 = 100;
-/// Slow clients cannot hold the others' transcripts for longer.
-const MAX_HOLD_MS: u64 = 5000;
-
-/// Keeps a storm's transcripts off every node's link until most sessions have the files.
-#[derive(Default)]
-pub(super) struct TranscriptHold {
-    pub is_active: bool,
-    busy_ms: Option<Range<u64>>,
-}
 
 #[derive(Default)]
 pub(super) struct Balancer {
@@ -180,19 +164,16 @@ impl Distributor {
         let (Some(thread), Some(audience)) = (threads.get(id), self.audiences.get_mut(&id)) else {
             return;
         };
-        let (now_ms, session_count) = (context.now_ms, thread.sessions.len());
         let hold = &mut audience.transcript_hold;
-        if session_count >= MIN_HOLD_SESSION_COUNT
-            && (lagging_count > session_count / BUSY_SESSION_DIVISOR
-                || thread.pending_bytes > context.config.max_pending_bytes / BUSY_PENDING_DIVISOR)
-        {
-            hold.busy_ms.get_or_insert(now_ms..now_ms).end = now_ms + HOLD_RELEASE_DELAY_MS;
-        }
-        hold.busy_ms.take_if(|busy_ms| busy_ms.end <= now_ms);
-        let is_active =
-            (hold.busy_ms.as_ref()).is_some_and(|busy_ms| now_ms < busy_ms.start + MAX_HOLD_MS);
-        let was_active = std::mem::replace(&mut hold.is_active, is_active);
-        if is_active {
+        let is_receiving_backlog = context.admission.is_busy() && thread.pending_bytes > 0;
+        let was_active = hold.is_active;
+        hold.update(
+            context.now_ms,
+            thread.sessions.len(),
+            lagging_count,
+            is_receiving_backlog,
+        );
+        if hold.is_active {
             self.balancer.threads.insert(id);
         } else if was_active {
             for &connection in &thread.sessions {

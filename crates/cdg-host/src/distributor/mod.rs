@@ -12,6 +12,7 @@ mod downloads;
 mod reads;
 mod scheduler;
 mod streams;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -20,11 +21,11 @@ use rustc_hash::FxHashMap;
 
 use self::cache::{Cache, CacheKey};
 use self::credit::CreditPool;
-use self::delegation::{Balancer, TranscriptHold};
+use self::delegation::Balancer;
 use self::download_state::Download;
 pub(crate) use self::reads::DownloadJobOutput;
 use self::reads::FollowerState;
-use self::scheduler::Scheduler;
+use self::scheduler::{DownloadScheduler, TranscriptHold};
 use self::streams::DownloadContext;
 use crate::config::HostConfig;
 use crate::context::Context;
@@ -51,7 +52,7 @@ pub(crate) struct Distributor {
     followers: Vec<FollowerState>,
     cache: Cache,
     credits: CreditPool,
-    scheduler: Scheduler,
+    scheduler: DownloadScheduler,
     balancer: Balancer,
     jobs: VecDeque<Job<DownloadJobOutput>>,
 }
@@ -66,7 +67,7 @@ impl Distributor {
                 .collect(),
             cache: Cache::new(config.entry_cache_bytes),
             credits: CreditPool::new(config),
-            scheduler: Scheduler::default(),
+            scheduler: DownloadScheduler::default(),
             balancer: Balancer::default(),
             jobs: VecDeque::new(),
         }
@@ -79,7 +80,7 @@ impl Distributor {
     pub fn handle_tick(&mut self, context: &mut Context, threads: &ThreadTable) {
         self.credits.now_ms = context.now_ms;
         self.balance_downloads(context, threads);
-        self.limit_downloads_during_backlog(context);
+        self.scheduler.handle_tick(context.admission.is_busy());
     }
 
     pub fn get_cached_bytes(&self) -> usize {

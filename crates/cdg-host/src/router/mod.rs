@@ -15,6 +15,7 @@ use cdg_wire::{
 pub use self::jobs::{HostJob, HostJobResult};
 use self::requests::RequestJobOutput;
 use crate::ConnectionId;
+use crate::admission::Waiter;
 use crate::blobs::{BlobEvent, BlobJobOutput, BlobService};
 use crate::config::{HostConfig, HostMetrics};
 use crate::context::{Connection, Context, STARTUP_RETRY_DELAY_MS};
@@ -145,6 +146,7 @@ impl Host {
     pub fn handle_tick(&mut self, now_ms: u64) {
         let context = &mut self.context;
         context.now_ms = now_ms;
+        context.admission.handle_tick(now_ms);
         self.shard_host.handle_tick(context);
         self.blobs.handle_tick(context);
         context
@@ -155,23 +157,36 @@ impl Host {
         self.dispatch_events();
     }
 
-    /// Lets large downloads send `byte_count` more bytes, and finish the turn that exceeds them.
-    /// Returns what they sent since the previous call. Before the first call they have no limit.
-    pub fn replace_bulk_quota(&mut self, byte_count: usize) -> usize {
-        self.distributor.replace_bulk_quota(byte_count)
-    }
-
     /// Does a bounded amount of bulk work, so that live edits never wait long behind it.
-    pub fn run_deferred_work(&mut self) {
-        self.shard_host.grant_upload_slots(&mut self.context);
+    ///
+    /// Large downloads may send `link_bytes`, and finish the turn that exceeds them. Returns what they
+    /// have sent.
+    pub fn run_deferred_work(&mut self, link_bytes: usize) -> usize {
+        while let Some((waiter, grant)) = self.context.admission.poll_grant() {
+            let context = &mut self.context;
+            match waiter {
+                Waiter::Offer(connection) => {
+                    self.shard_host.resume_offer(context, connection, grant)
+                }
+                Waiter::Step(connection) => self
+                    .shard_host
+                    .resume_admitted_step(context, connection, grant),
+                Waiter::BlobTask(id) => self.blobs.resume_task(context, id, grant),
+            }
+            self.dispatch_events();
+        }
+        let sent_bytes = self.distributor.serve_downloads(
+            &mut self.context,
+            &self.shard_host.threads,
+            link_bytes,
+        );
         self.dispatch_events();
-        self.distributor
-            .serve_downloads(&mut self.context, &self.shard_host.threads);
-        self.dispatch_events();
+        sent_bytes
     }
 
     pub fn has_deferred_work(&self) -> bool {
-        self.distributor.has_ready_downloads()
+        self.context.admission.find_ready_stage().is_some()
+            || self.distributor.has_ready_downloads()
     }
 
     pub fn poll_output(&mut self) -> Option<HostOutput> {

@@ -46,6 +46,7 @@ impl ShardHost {
                 context.outbox.send_frame(connection, frame)
             }
             CommitWaiter::Reply(..) => {}
+            CommitWaiter::Release(grant) => context.admission.release_grant(Some(grant)),
             CommitWaiter::Step(connection, event) => self.resume_step(context, connection, event),
             CommitWaiter::Rewrite(rewrite) => self.continue_rewrite(context, id, rewrite),
         }

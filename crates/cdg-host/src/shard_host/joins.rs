@@ -14,8 +14,6 @@ use crate::joining::join_entries;
 
 /// A thread without sessions is joined at this fraction of the usual entry count.
 const IDLE_COUNT_DIVISOR: usize = 8;
-/// Joining pauses while the uncommitted writes exceed this fraction of their limit.
-const BUSY_PENDING_DIVISOR: usize = 64;
 
 #[derive(Default)]
 pub(super) struct JoinQueue {
@@ -40,10 +38,7 @@ impl ShardHost {
 
     /// Starts at most one join, which bounds the share of the node that joins take.
     pub(super) fn start_join(&mut self, context: &Context) {
-        if !context.admission.has_bulk_capacity()
-            || context.admission.pending_bytes
-                > context.config.max_pending_bytes / BUSY_PENDING_DIVISOR
-        {
+        if !context.admission.has_bulk_capacity() || context.admission.is_busy() {
             return;
         }
         while let Some(id) = self.join_queue.order.pop_front() {

@@ -21,7 +21,6 @@ mod sessions;
 mod steps;
 mod thread;
 mod thread_table;
-mod upload_slots;
 mod upload_state;
 mod uploads;
 
@@ -42,7 +41,6 @@ use self::sessions::Session;
 pub(crate) use self::sessions::SessionKind;
 pub(crate) use self::thread::Thread;
 pub(crate) use self::thread_table::ThreadTable;
-use self::upload_slots::UploadSlots;
 use self::upload_state::StepEvent;
 pub(crate) use self::upload_state::UploadStep;
 use crate::context::Context;
@@ -63,7 +61,6 @@ pub(crate) struct ShardHost {
     /// The threads that may have unfinished uploads in pieces.
     staging_threads: BTreeSet<ThreadId>,
     fingerprint_sets: FingerprintSets,
-    upload_slots: UploadSlots,
     join_queue: JoinQueue,
     migrations: MigrationQueue,
     events: VecDeque<ShardEvent>,

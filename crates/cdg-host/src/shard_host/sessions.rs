@@ -185,6 +185,8 @@ impl ShardHost {
         let Some(session) = self.sessions.remove(&connection) else {
             return;
         };
+        context.admission.release_grant(session.upload.client_grant);
+        context.admission.release_grant(session.upload.commit_grant);
         let id = session.thread;
         context.admission.pending_bytes -= session.upload.queued_bytes;
         let Some(thread) = self.threads.get_mut(id) else {

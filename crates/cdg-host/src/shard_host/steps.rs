@@ -12,12 +12,15 @@ use super::ShardHost;
 use super::events::ThreadJobOutput;
 use super::thread::CommitWaiter;
 use super::upload_state::{ChunkPurpose, StepEvent, UploadProofs, UploadStep};
-use crate::admission::OVERLOAD_RETRY_DELAY_MS;
+use crate::admission::{Admission, Grant, OVERLOAD_RETRY_DELAY_MS, Stage, Waiter, WriteClass};
 use crate::context::Context;
 use crate::entry::ENTRY_OVERHEAD_BYTES;
 use crate::jobs::JobClass;
 use crate::log_reader::LogReader;
 use crate::{ConnectionId, ThreadId};
+
+/// The size that the transfer window assumes for an announced chunk, in pieces.
+const ANNOUNCED_PIECE_COUNT: usize = 4;
 
 impl ShardHost {
     /// Returns the proofs that the next upload of `connection` will have.
@@ -42,6 +45,9 @@ impl ShardHost {
                 .check_role(thread.name.get_project(), AccessRole::Write)?;
         }
         let (state, outbox) = (&mut session.upload, &mut context.outbox);
+        if step.is_announcement() || !matches!(step, UploadStep::Piece { .. }) {
+            context.admission.release_grant(state.client_grant.take());
+        }
         if state.is_refused {
             return Ok(());
         }
@@ -79,9 +85,67 @@ impl ShardHost {
         connection: ConnectionId,
     ) -> Result<(), Refusal> {
         while let Some(step) = self.pop_step(context, connection) {
-            self.run_step(context, connection, step)?;
+            self.start_step(context, connection, step)?;
         }
         Ok(())
+    }
+
+    /// Runs `step`, or blocks it until the admission controller has capacity for it.
+    fn start_step(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        step: UploadStep,
+    ) -> Result<(), Refusal> {
+        let (stage, byte_count) = match step.get_class() {
+            WriteClass::Bulk if step.is_announcement() => (
+                Stage::Transfer,
+                ANNOUNCED_PIECE_COUNT * context.config.piece_bytes,
+            ),
+            WriteClass::Bulk => (Stage::Commit, step.get_memory_bytes()),
+            WriteClass::Live | WriteClass::Essential => {
+                return self.run_step(context, connection, step);
+            }
+        };
+        let (session, _) = self.get_session(connection)?;
+        let state = &mut session.upload;
+        match context.admission.request_bytes(
+            stage,
+            session.thread,
+            Waiter::Step(connection),
+            byte_count,
+        ) {
+            Admission::Exempt => {}
+            Admission::Granted(grant) => {
+                context.admission.release_grant(state.replace_grant(grant))
+            }
+            Admission::Queued => {
+                (state.is_blocked, state.waiting_step) = (true, Some(step.into()));
+                return Ok(());
+            }
+        }
+        self.run_step(context, connection, step)
+    }
+
+    /// Runs the step of `connection` that has waited for `grant`, if the session is still open.
+    pub fn resume_admitted_step(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        grant: Grant,
+    ) {
+        let Some((session, _)) = self.find_session(connection) else {
+            return context.admission.release_grant(Some(grant));
+        };
+        context
+            .admission
+            .release_grant(session.upload.replace_grant(grant));
+        let step = session
+            .upload
+            .waiting_step
+            .take()
+            .expect("a session waits for one grant at a time");
+        self.resume_step(context, connection, StepEvent::Admitted(step));
     }
 
     /// Ends the running step unless it is blocked, and returns the next one.
@@ -94,6 +158,10 @@ impl ShardHost {
         state.queued_bytes -= byte_count;
         thread.pending_bytes -= byte_count;
         context.admission.pending_bytes -= byte_count;
+        if let Some(grant) = state.commit_grant.take() {
+            let id = session.thread;
+            self.run_after_commit(context, id, CommitWaiter::Release(grant));
+        }
         step
     }
 
@@ -117,18 +185,6 @@ impl ShardHost {
                 hash,
                 offset,
                 bytes,
-            } if bytes.is_empty() => {
-                let offset = offset as usize;
-                self.wait_for_upload_slot(
-                    context,
-                    connection,
-                    StepEvent::SlotGranted { hash, offset },
-                )
-            }
-            UploadStep::Piece {
-                hash,
-                offset,
-                bytes,
             } => self.store_piece(context, connection, hash, offset as usize, bytes),
             UploadStep::Digest(digest) => self.check_digest(context, connection, digest),
         }
@@ -142,9 +198,7 @@ impl ShardHost {
         event: StepEvent,
     ) -> Result<(), Refusal> {
         match event {
-            StepEvent::SlotGranted { hash, offset } => {
-                self.store_piece(context, connection, hash, offset, Default::default())
-            }
+            StepEvent::Admitted(step) => self.run_step(context, connection, *step),
             StepEvent::ChunkReadable(chunk, ChunkPurpose::Append(proofs)) => {
                 self.validate_chunk(connection, chunk, proofs)
             }

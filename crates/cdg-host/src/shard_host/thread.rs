@@ -11,6 +11,7 @@ use cdg_wire::{
 
 use super::negotiation::Negotiation;
 use super::upload_state::StepEvent;
+use crate::admission::Grant;
 use crate::catalog::CatalogRecord;
 use crate::entry::Entry;
 use crate::fingerprints::FingerprintSet;
@@ -175,6 +176,7 @@ pub(super) enum CommitWaiter {
     Reply(ConnectionId, ServerFrame),
     Step(ConnectionId, StepEvent),
     Rewrite(PendingRewrite),
+    Release(Grant),
 }
 
 #[derive(Default)]

@@ -9,7 +9,8 @@ use cdg_wire::{
     ValidUpload,
 };
 
-use crate::admission::WriteClass;
+use super::negotiation::Offer;
+use crate::admission::{Grant, Stage, WriteClass};
 use crate::entry::ENTRY_OVERHEAD_BYTES;
 use crate::items::StagedItem;
 use crate::log_reader::Locator;
@@ -38,6 +39,12 @@ pub(crate) enum UploadStep {
 }
 
 impl UploadStep {
+    /// Returns whether this is the empty piece with which a client announces a large chunk. The
+    /// client sends no more before the reply.
+    pub(super) fn is_announcement(&self) -> bool {
+        matches!(self, Self::Piece { bytes, .. } if bytes.is_empty())
+    }
+
     pub(super) fn get_class(&self) -> WriteClass {
         match self {
             Self::Digest(_) => WriteClass::Essential,
@@ -121,11 +128,8 @@ pub(crate) enum ChunkPurpose {
 
 /// What a blocked step has waited for, with the state that it needs to continue.
 pub(crate) enum StepEvent {
-    /// The session may upload the chunk with `hash`, which it has announced with an empty piece.
-    SlotGranted {
-        hash: ContentHash,
-        offset: usize,
-    },
+    /// The admission controller lets the step run.
+    Admitted(Box<UploadStep>),
     /// A job can read the chunk.
     ChunkReadable(UploadedChunk, ChunkPurpose),
     Validated {
@@ -180,9 +184,24 @@ pub(super) struct UploadState {
     /// The memory of the steps in `queue`, and of the running one, which has `running_bytes`.
     pub queued_bytes: usize,
     pub(super) running_bytes: usize,
+    /// What waits for a window of the admission controller. Most sessions never have either.
+    pub(super) waiting_step: Option<Box<UploadStep>>,
+    pub(super) waiting_offer: Option<Offer>,
+    /// Held from the answer to an offer or an announcement until its upload has arrived.
+    pub(super) client_grant: Option<Grant>,
+    /// Held from the start of the running step until its commit.
+    pub(super) commit_grant: Option<Grant>,
 }
 
 impl UploadState {
+    /// Keeps `grant`, and returns the one that it replaces.
+    pub fn replace_grant(&mut self, grant: Grant) -> Option<Grant> {
+        match grant.stage {
+            Stage::Offer | Stage::Transfer => self.client_grant.replace(grant),
+            Stage::Commit => self.commit_grant.replace(grant),
+        }
+    }
+
     /// Returns whether the running step is the session's first, so that no reply precedes its own.
     pub fn is_first_step(&self) -> bool {
         self.accepted_count == 1

@@ -37,7 +37,6 @@ impl ShardHost {
             Upload::Chunk(chunk) => chunk,
             Upload::Valid(upload) => upload.chunk,
             Upload::Pieces(hash) => {
-                self.release_upload_slot(connection);
                 let Some(item) = self.get_session(connection)?.1.items.find_item(hash) else {
                     return self.restart_negotiation(context, connection);
                 };

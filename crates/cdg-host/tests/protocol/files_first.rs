@@ -73,13 +73,13 @@ fn transcripts_of_one_session_do_not_delay_the_files_of_another() {
     });
     sync_messages(&mut world, 50);
     for _ in 0..10 {
-        world.nodes[0].host.replace_bulk_quota(0);
+        world.nodes[0].link_bytes = 0;
         let reader = world.add_replica();
         let request = world.start_sync_until(reader, Until::Files);
         world.advance_time(20);
         for _ in 0..3 {
             if world.replicas[reader].store.get_delta_count() < 50 {
-                world.nodes[0].host.replace_bulk_quota(1);
+                world.nodes[0].link_bytes = 1;
                 world.advance_time(5);
             }
         }
@@ -280,7 +280,7 @@ fn new_files_do_not_wait_for_the_turn_of_their_sessions_transcripts() {
     let mut world = World::new();
     sync_messages(&mut world, 20);
     let reader = add_ready_replica(&mut world);
-    world.nodes[0].host.replace_bulk_quota(0);
+    world.nodes[0].link_bytes = 0;
     world.set_live_until(reader, Some(Until::Files));
     world.advance_time(50);
     world.save_run(AUTHOR, Writer::new(2).write_message("new"));
@@ -293,15 +293,15 @@ fn new_files_do_not_wait_for_the_turn_of_their_sessions_transcripts() {
 fn no_node_sends_transcripts_for_a_while_if_many_sessions_lack_files() {
     let mut world = World::new();
     sync_messages(&mut world, 20);
-    world.nodes[0].host.replace_bulk_quota(0);
-    world.nodes[1].host.replace_bulk_quota(0);
-    world.nodes[2].host.replace_bulk_quota(0);
+    world.nodes[0].link_bytes = 0;
+    world.nodes[1].link_bytes = 0;
+    world.nodes[2].link_bytes = 0;
     let readers = [(); 24].map(|()| world.add_replica());
     for reader in readers {
         world.set_live_until(reader, Some(Until::Files));
     }
     world.advance_time(50);
-    world.nodes[1].host.replace_bulk_quota(usize::MAX);
+    world.nodes[1].link_bytes = usize::MAX;
     world.advance_time(100);
     let has_files = |&reader: &usize| world.replicas[reader].store.get_delta_count() == 20;
     let ready = Vec::from_iter(readers.into_iter().filter(has_files));
@@ -312,7 +312,7 @@ fn no_node_sends_transcripts_for_a_while_if_many_sessions_lack_files() {
                 .all(|&reader| count_pending(&world, reader) == 20)
     );
     for node in &mut world.nodes {
-        node.host.replace_bulk_quota(usize::MAX);
+        node.link_bytes = usize::MAX;
     }
     world.advance_time(1000);
     assert!(

@@ -117,7 +117,7 @@ fn bulk_quota_holds_only_large_downloads_and_is_shared_between_threads() {
         world.save_run(author, Writer::new(1).write_random_message(byte_count));
         world.sync_replica(author).unwrap();
     }
-    world.nodes[0].host.replace_bulk_quota(0);
+    world.nodes[0].link_bytes = 0;
     let readers = threads.map(|(thread, _, reader_count)| {
         Vec::from_iter((0..reader_count).map(|_| {
             let reader = world.add_replica_with(thread, WRITER_TOKEN, MemoryStore::default());
@@ -126,7 +126,7 @@ fn bulk_quota_holds_only_large_downloads_and_is_shared_between_threads() {
         }))
     });
     let mut count_finished_readers = |quota_bytes| {
-        world.nodes[0].host.replace_bulk_quota(quota_bytes);
+        world.nodes[0].link_bytes = quota_bytes;
         world.advance_time(100);
         let is_finished = |reader: &&usize| world.replicas[**reader].store.get_delta_count() > 0;
         readers

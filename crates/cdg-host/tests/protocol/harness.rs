@@ -41,6 +41,8 @@ pub struct Node {
     pub is_lagging: bool,
     /// The time between two turns of the node.
     pub turn_interval_ms: u64,
+    /// What large downloads may still send.
+    pub link_bytes: usize,
     /// The results of each busy worker, and the time at which the host gets them.
     job_results: BTreeMap<u8, (u64, Vec<HostJobResult>)>,
 }
@@ -123,6 +125,7 @@ impl World {
             is_silent: false,
             is_lagging: false,
             turn_interval_ms: 1,
+            link_bytes: usize::MAX,
             job_results: BTreeMap::new(),
         };
         let mut world = Self {
@@ -424,6 +427,7 @@ impl World {
             shards,
             is_silent: false,
             turn_interval_ms,
+            link_bytes,
             job_results,
             ..
         } = &mut self.nodes[index]
@@ -459,7 +463,7 @@ impl World {
             }
         }
         loop {
-            host.run_deferred_work();
+            *link_bytes = link_bytes.saturating_sub(host.run_deferred_work(*link_bytes));
             for worker in 0..WORKER_COUNT {
                 job_results.entry(worker).or_insert_with(|| {
                     let results = host

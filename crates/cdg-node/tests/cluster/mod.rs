@@ -133,6 +133,7 @@ impl Cluster {
                 Some(node) => node.handle_packet(packet).unwrap(),
                 None => self.get_node(id).handle_peer_disconnected(peer),
             },
+            NodeOutput::SendProbe { .. } => {}
             NodeOutput::RunJob(job) => self.get_node(id).handle_job_result(job.run()),
             NodeOutput::Response { result, .. } => {
                 assert!(

@@ -1,7 +1,6 @@
 //! The client listener: one task for each connection decodes, authenticates and encodes, so that
 //! the node thread handles only validated frames.
 
-mod admission;
 mod connection;
 mod connection_queue;
 mod link_admission;

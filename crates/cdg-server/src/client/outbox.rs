@@ -36,7 +36,6 @@ struct Queue {
     /// With the approximate size of each.
     responses: VecDeque<(ServerFrame, usize, oneshot::Sender<()>)>,
     is_closed: bool,
-    answer_subscribers: VecDeque<oneshot::Sender<()>>,
     result_subscribers: FxHashMap<u64, oneshot::Sender<RequestResult>>,
     last_request_id: u64,
 }
@@ -56,12 +55,6 @@ impl Outbox {
         let mut queue = self.queue.lock();
         if queue.is_closed {
             return false;
-        }
-        if let ServerFrame::Acknowledged { .. }
-        | ServerFrame::PieceStored { .. }
-        | ServerFrame::Response { .. } = frame
-        {
-            queue.answer_subscribers.pop_front();
         }
         if let ServerFrame::Response { id, result } = frame {
             if let Some(subscriber) = queue.result_subscribers.remove(&id) {
@@ -159,15 +152,6 @@ impl Outbox {
             .result_subscribers
             .insert(queue.last_request_id, subscriber);
         (queue.last_request_id, result)
-    }
-
-    /// Each acknowledgement or response closes the oldest of the returned channels.
-    pub(super) fn subscribe_to_answer(&self) -> oneshot::Receiver<()> {
-        let (subscriber, answer) = oneshot::channel();
-        let subscribers = &mut self.queue.lock().answer_subscribers;
-        subscribers.retain(|subscriber| !subscriber.is_closed());
-        subscribers.push_back(subscriber);
-        answer
     }
 
     pub(super) async fn wait_until_empty(&self) {

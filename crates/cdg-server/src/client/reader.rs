@@ -15,7 +15,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::Outbox;
-use super::admission::AdmissionWindow;
 use crate::budget::ByteBudget;
 use crate::config::{Limits, MIB};
 use crate::forwarding::ClientHello;
@@ -53,7 +52,6 @@ pub(crate) struct ReceiveBudgets {
     pub(super) link_input: ByteBudget,
     /// Bounds the processor share and the decompression memory of large frames.
     decoder_slots: Arc<Semaphore>,
-    admission: AdmissionWindow,
 }
 
 impl ReceiveBudgets {
@@ -67,7 +65,6 @@ impl ReceiveBudgets {
             relayed_frames: ByteBudget::new(RELAY_BUDGET_BYTES),
             link_input: ByteBudget::new(LINK_INPUT_BUDGET_BYTES),
             decoder_slots: Arc::new(Semaphore::new(decoder_count)),
-            admission: AdmissionWindow::new(),
         }
     }
 }
@@ -152,7 +149,7 @@ impl FrameReader {
             let large_length = get_frame_bytes(&self.buffer)
                 .filter(|&length| length.min(buffered_bytes) >= MAX_SMALL_FRAME_BYTES);
             if let Some(length) = large_length.filter(|&length| length <= buffered_bytes) {
-                let batch = Box::pin(self.take_large_frame(length, budgets, outbox, is_relaying));
+                let batch = Box::pin(self.take_large_frame(length, budgets, is_relaying));
                 return report_progress_during(batch, outbox).await;
             }
             let (undecoded, mut frames) = self.take_small_frames(is_relaying)?;
@@ -298,7 +295,6 @@ impl FrameReader {
         &mut self,
         length: usize,
         budgets: &ReceiveBudgets,
-        outbox: &Outbox,
         is_relaying: bool,
     ) -> Result<FrameBatch, ReadError> {
         self.extend_reservation(length, budgets).await?;
@@ -313,12 +309,6 @@ impl FrameReader {
         // The rest must not keep the frame's allocation alive.
         self.buffer = BytesMut::from(&self.buffer[..]);
         if !is_relaying || ServerDecoder::is_request(&batch.undecoded) {
-            let earlier_bytes =
-                budgets.large_frames.get_reserved_bytes() - batch.permit.num_permits();
-            budgets
-                .admission
-                .admit_frame(length, earlier_bytes, outbox)
-                .await;
             batch.frames = self
                 .decode_large_frame(std::mem::take(&mut batch.undecoded), budgets)
                 .await?;

@@ -1,4 +1,4 @@
-//! The encoding of the bulk pacer's probes and their echoes. Integers are big-endian.
+//! The encoding of the link window's probes and their echoes. Integers are big-endian.
 //!
 //! ```text
 //! probe = 0: u32, sent_us: u64, sent_bytes: u64, queued_bytes: u64
@@ -14,9 +14,9 @@ use bytes::{Buf, BufMut};
 use cdg_node::NodeId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
-use crate::bulk_pacer::{Echo, Probe};
 use crate::inbox::{Event, Inbox};
 use crate::transport::Transport;
+use cdg_node::{Echo, Probe};
 
 /// Takes the position of a packet's length. No packet is empty.
 pub(super) const PROBE_MARKER: u32 = 0;

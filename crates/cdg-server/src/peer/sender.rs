@@ -17,12 +17,12 @@ use super::PeerContext;
 use super::handshake::{SuccessorError, authenticate_outbound};
 use super::probes::{receive_echoes, write_padding, write_probe};
 use crate::budget::ByteBudget;
-use crate::bulk_pacer::Probe;
 use crate::config::MIB;
 use crate::inbox::Event;
 use crate::transport::{Stream, connect_socket, run_with_timeout};
 use crate::write_buffer::WriteBuffer;
 use crate::{NodeAddress, Service};
+use cdg_node::Probe;
 
 /// Leaves room for a packet of the maximum size behind ordinary traffic.
 const MAX_QUEUED_BYTES: usize = cdg_replication::MAX_PACKET_BYTES + 32 * MIB;

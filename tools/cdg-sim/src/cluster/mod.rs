@@ -17,8 +17,8 @@ use bytes::Bytes;
 use cdg_host::ConnectionId;
 use cdg_host::store::{ShardReader, WriteBatch};
 use cdg_node::{
-    ClusterStatus, Node, NodeConfig, NodeError, NodeId, NodeMetrics, ShardId, ShardRequest,
-    ShardResponse, create_node,
+    ClusterStatus, Echo, Node, NodeConfig, NodeError, NodeId, NodeMetrics, Probe, ShardId,
+    ShardRequest, ShardResponse, create_node,
 };
 use cdg_storage::{Disk, DiskFile, SimulatedDisk};
 use cdg_wire::negotiation::ClusterHash;
@@ -320,6 +320,12 @@ impl Cluster {
                     origin,
                     request,
                 } => self.deliver_input(receiver, Input::Forward(origin, request)),
+                Event::Probe {
+                    sender,
+                    process_id,
+                    receiver,
+                    probe,
+                } => self.echo_probe(sender, process_id, receiver, probe),
                 Event::Restart { node } => {
                     if self
                         .machines
@@ -391,6 +397,35 @@ impl Cluster {
             scheduler, network, ..
         } = &mut self.environment;
         network.send_to_node(scheduler, connection, event);
+    }
+
+    /// Returns `probe` to the process `process_id` of `sender`, unless `peer` is stopped or paused.
+    fn echo_probe(&mut self, sender: NodeId, process_id: u64, peer: NodeId, probe: Probe) {
+        let Environment {
+            scheduler, network, ..
+        } = &mut self.environment;
+        let process = self
+            .machines
+            .get(&peer)
+            .and_then(|machine| machine.process.as_ref());
+        if let Some(process) = process.filter(|process| !process.conditions.is_paused) {
+            let received_us = process.get_clock(scheduler.now).as_micros() as u64;
+            let input = Input::Echo(Echo {
+                peer,
+                probe,
+                received_us,
+            });
+            network.send_event(
+                scheduler,
+                peer,
+                sender,
+                Event::Input {
+                    node: sender,
+                    process_id,
+                    input,
+                },
+            );
+        }
     }
 
     fn get_process_id(&self, node: NodeId) -> Option<u64> {

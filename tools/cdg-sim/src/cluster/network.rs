@@ -3,14 +3,18 @@
 //! Peer packets are datagrams that can be lost, duplicated, reordered and delivered to a later
 //! process, which is harsher than the real transport. Client connections are ordered streams.
 
+mod bandwidth;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_host::ConnectionId;
 use cdg_node::NodeId;
+use cdg_replication::Lane;
 use rand::Rng;
 
+use self::bandwidth::{Bandwidth, Flow};
 use super::scheduler::{Event, Input, Scheduler, SocketEvent};
 
 /// Longer than an election and a restart.
@@ -50,6 +54,8 @@ pub(super) struct Network {
     pub packet_faults: PacketFaults,
     /// Keyed by (sender, receiver). A missing link is open.
     pub links: BTreeMap<(NodeId, NodeId), LinkState>,
+    /// If it is set, it replaces the random delays and the packet faults.
+    bandwidth: Option<Bandwidth>,
     captured_packets: Vec<Event>,
     connections: BTreeMap<ConnectionId, Connection>,
 }
@@ -74,6 +80,7 @@ impl Network {
         scheduler: &mut Scheduler,
         sender: NodeId,
         receiver: NodeId,
+        lane: Lane,
         packet: &Bytes,
     ) {
         let create_event = || Event::Packet {
@@ -90,6 +97,14 @@ impl Network {
         {
             return;
         }
+        if let Some(bandwidth) = &mut self.bandwidth {
+            let flow = Flow::Peer {
+                sender,
+                receiver,
+                lane,
+            };
+            return bandwidth.send_event(scheduler, flow, packet.len(), create_event());
+        }
         for _ in 0..=u8::from(scheduler.random.random_bool(faults.duplication)) {
             let is_delayed = scheduler.random.random_bool(faults.long_delay);
             let delay = scheduler.draw_delay(if is_delayed {
@@ -103,16 +118,25 @@ impl Network {
 
     /// Delivers `event` at most once, as a connection between two nodes does.
     pub fn send_event(
-        &self,
+        &mut self,
         scheduler: &mut Scheduler,
         sender: NodeId,
         receiver: NodeId,
         event: Event,
     ) {
-        if self.get_link(sender, receiver) == LinkState::Open {
-            let delay = scheduler.draw_delay(self.max_latency);
-            scheduler.schedule_event(delay, event);
+        if self.get_link(sender, receiver) != LinkState::Open {
+            return;
         }
+        if let Some(bandwidth) = &mut self.bandwidth {
+            let flow = Flow::Peer {
+                sender,
+                receiver,
+                lane: Lane::Log,
+            };
+            return bandwidth.send_event(scheduler, flow, 0, event);
+        }
+        let delay = scheduler.draw_delay(self.max_latency);
+        scheduler.schedule_event(delay, event);
     }
 
     pub fn deliver_captured_packets(&mut self, scheduler: &mut Scheduler) {
@@ -143,22 +167,17 @@ impl Network {
         id: ConnectionId,
         event: SocketEvent,
     ) {
-        if let Some((
-            delay,
-            &Connection {
-                node, process_id, ..
-            },
-        )) = self.draw_stream_delay(scheduler, id)
+        if let Some(&Connection {
+            node, process_id, ..
+        }) = self.connections.get(&id)
         {
-            let input = Input::Socket(id, event);
-            scheduler.schedule_event(
-                delay,
-                Event::Input {
-                    node,
-                    process_id,
-                    input,
-                },
-            );
+            let (byte_count, input) = (event.get_byte_count(), Input::Socket(id, event));
+            let event = Event::Input {
+                node,
+                process_id,
+                input,
+            };
+            self.send_stream_event(scheduler, id, Flow::Upload(node, id), byte_count, event);
         }
     }
 
@@ -168,28 +187,35 @@ impl Network {
         id: ConnectionId,
         event: SocketEvent,
     ) {
-        if let Some((delay, _)) = self.draw_stream_delay(scheduler, id) {
-            scheduler.schedule_event(
-                delay,
-                Event::Client {
-                    connection: id,
-                    event,
-                },
-            );
+        if let Some(&Connection { node, .. }) = self.connections.get(&id) {
+            let byte_count = event.get_byte_count();
+            let event = Event::Client {
+                connection: id,
+                event,
+            };
+            self.send_stream_event(scheduler, id, Flow::Download(node, id), byte_count, event);
         }
     }
 
-    fn draw_stream_delay(
+    fn send_stream_event(
         &mut self,
         scheduler: &mut Scheduler,
         id: ConnectionId,
-    ) -> Option<(Duration, &Connection)> {
-        let connection = self.connections.get_mut(&id)?;
-        let arrival_time = scheduler.now + scheduler.draw_delay(self.max_latency);
-        connection.arrival_time = connection.arrival_time.max(arrival_time);
-        Some((connection.arrival_time - scheduler.now, connection))
+        flow: Flow,
+        byte_count: usize,
+        event: Event,
+    ) {
+        if let Some(bandwidth) = &mut self.bandwidth {
+            bandwidth.send_event(scheduler, flow, byte_count, event);
+        } else if let Some(connection) = self.connections.get_mut(&id) {
+            let arrival_time = scheduler.now + scheduler.draw_delay(self.max_latency);
+            connection.arrival_time = connection.arrival_time.max(arrival_time);
+            scheduler.schedule_event(connection.arrival_time - scheduler.now, event);
+        }
     }
 }
 
 #[cfg(test)]
 mod slow_links;
+#[cfg(test)]
+mod storms;

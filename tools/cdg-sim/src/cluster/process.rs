@@ -123,6 +123,9 @@ impl Process {
                 Err(PacketError::Mismatch(field)) if field.name == "restore_id" => {}
                 result => result.expect("a peer sent an invalid packet"),
             },
+            Input::Echo(echo) => self
+                .node
+                .handle_echo(self.get_clock(environment.scheduler.now), &echo),
             Input::PeerDisconnected(peer) => self.node.handle_peer_disconnected(peer),
             Input::RunJob(kind) => {
                 let result = self
@@ -158,6 +161,14 @@ impl Process {
         }
         self.schedule_advance(&mut environment.scheduler);
         Ok(())
+    }
+
+    /// Returns the process's clock at the virtual time `now`.
+    pub fn get_clock(&self, now: Duration) -> Duration {
+        match self.conditions.is_clock_stopped {
+            true => self.clock,
+            false => self.clock + (now - self.last_advance_time) * self.get_clock_rate(),
+        }
     }
 
     fn get_clock_rate(&self) -> u32 {
@@ -216,10 +227,7 @@ impl Process {
             notifications,
             ..
         } = environment;
-        let elapsed = scheduler.now - mem::replace(&mut self.last_advance_time, scheduler.now);
-        if !self.conditions.is_clock_stopped {
-            self.clock += elapsed * self.get_clock_rate();
-        }
+        (self.clock, self.last_advance_time) = (self.get_clock(scheduler.now), scheduler.now);
         if self.node.advance(self.clock) {
             self.schedule_advance(scheduler);
         }
@@ -289,8 +297,17 @@ impl Process {
                     self.sockets.remove(&connection);
                     network.send_to_client(scheduler, connection, SocketEvent::Closed);
                 }
-                NodeOutput::SendPacket { peer, packet, .. } => {
-                    network.send_packet(scheduler, self.node_id, peer, &packet);
+                NodeOutput::SendPacket { peer, lane, packet } => {
+                    network.send_packet(scheduler, self.node_id, peer, lane, &packet);
+                }
+                NodeOutput::SendProbe { peer, probe } => {
+                    let event = Event::Probe {
+                        sender: self.node_id,
+                        process_id: self.id,
+                        receiver: peer,
+                        probe,
+                    };
+                    network.send_event(scheduler, self.node_id, peer, event);
                 }
                 NodeOutput::RunJob(job) => new_jobs.push(job),
                 NodeOutput::Response { request_id, result } => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cdg_host::ConnectionId;
-use cdg_node::{JobKind, JobResult, NodeId, ShardRequest};
+use cdg_node::{Echo, JobKind, JobResult, NodeId, Probe, ShardRequest};
 use cdg_wire::{Refusal, Request, Response};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -22,6 +22,13 @@ pub(super) enum Event {
         receiver: NodeId,
         origin: ForwardOrigin,
         request: Request,
+    },
+    /// Is echoed by whichever process runs on `receiver`, to the process `process_id` of `sender`.
+    Probe {
+        sender: NodeId,
+        process_id: u64,
+        receiver: NodeId,
+        probe: Probe,
     },
     /// Is dropped when the process `process_id` has ended.
     Input {
@@ -42,6 +49,7 @@ pub(super) enum Input {
     /// Ends a batch of inputs.
     Advance,
     Packet(Bytes),
+    Echo(Echo),
     PeerDisconnected(NodeId),
     RunJob(JobKind),
     JobFinished(JobResult),
@@ -111,4 +119,13 @@ pub enum SocketEvent {
     Connected,
     Data(Vec<u8>),
     Closed,
+}
+
+impl SocketEvent {
+    pub fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Data(bytes) => bytes.len(),
+            Self::Connected | Self::Closed => 0,
+        }
+    }
 }

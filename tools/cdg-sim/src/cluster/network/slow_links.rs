@@ -56,13 +56,6 @@ struct Direction {
     carried_bytes: u64,
 }
 
-fn get_byte_count(event: &SocketEvent) -> usize {
-    match event {
-        SocketEvent::Data(bytes) => bytes.len(),
-        _ => 0,
-    }
-}
-
 impl Direction {
     fn send_event(&mut self, connection: ConnectionId, event: SocketEvent) {
         let unsent = self.unsent.entry(connection).or_default();
@@ -84,8 +77,8 @@ impl Direction {
         {
             self.unsent.retain(|&connection, events| {
                 let event = events.pop_front().expect("empty buffers are removed");
-                self.busy_until += get_byte_count(&event) as u64;
-                self.carried_bytes += get_byte_count(&event) as u64;
+                self.busy_until += event.get_byte_count() as u64;
+                self.carried_bytes += event.get_byte_count() as u64;
                 self.packets.push_back((
                     self.busy_until / link.bytes_per_ms + link.round_trip_ms / 2,
                     connection,
@@ -175,7 +168,11 @@ fn run_sync(cluster: &mut Cluster, link: Link, store: &mut MemoryStore) -> (u64,
                 .get(&socket)
                 .and_then(|connection| uplink.unsent.get(connection));
             LinkStatus {
-                unsent_bytes: unsent.into_iter().flatten().map(get_byte_count).sum(),
+                unsent_bytes: unsent
+                    .into_iter()
+                    .flatten()
+                    .map(SocketEvent::get_byte_count)
+                    .sum(),
                 round_trip_ms: 0,
             }
         });
@@ -202,8 +199,8 @@ fn run_sync(cluster: &mut Cluster, link: Link, store: &mut MemoryStore) -> (u64,
     panic!("the sync did not finish within an hour on {link:?}");
 }
 
-/// Starts a cluster with the limits of a real one.
-fn start_cluster(seed: u64) -> Cluster {
+/// Starts a cluster with the limits of a real one, which `configure` may change.
+pub(super) fn start_cluster(seed: u64, configure: impl Fn(&mut NodeConfig)) -> Cluster {
     let mut cluster = Cluster::new(ClusterOptions {
         seed,
         shard_count: 3,
@@ -217,6 +214,7 @@ fn start_cluster(seed: u64) -> Cluster {
             config.replication.max_retained_bytes,
         ) = (64 << 20, 64 << 20);
         *config = NodeConfig::new(config.replication.clone());
+        configure(config);
         cluster.start_node(node);
     }
     assert!(cluster.wait_until(Duration::from_secs(60), |cluster| {
@@ -256,7 +254,7 @@ fn create_store(random: &mut StdRng) -> (MemoryStore, u64) {
 #[test]
 fn every_sync_finishes_within_the_bounds_of_its_link() {
     for seed in 0..48 {
-        let mut cluster = start_cluster(seed);
+        let mut cluster = start_cluster(seed, |_| {});
         let random = cluster.get_random();
         let link = Link {
             bytes_per_ms: [8, 32, 125, 1250][seed as usize % 4],

@@ -1,8 +1,8 @@
 //! Limits the bulk downloads in this node's send queues, so that live traffic does not wait long.
 //!
 //! TCP gives each connection its own congestion window. A hundred downloads therefore build a long
-//! queue on the node's link, and leave a replication connection a hundredth of the bandwidth. The
-//! pacer is one window for all of them.
+//! queue on the node's link, and leave a replication connection a hundredth of the bandwidth. This
+//! is one window for all of them.
 //!
 //! After each part of the window, the node sends a [`Probe`] on the replication connections of its
 //! nearest peers. The probe leaves through the same link as the downloads, so its [`Echo`] releases
@@ -12,7 +12,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use cdg_node::NodeId;
+use cdg_replication::NodeId;
 
 const MIN_WINDOW_BYTES: u64 = 1 << 20;
 const INITIAL_WINDOW_BYTES: u64 = 2 << 20;
@@ -40,7 +40,7 @@ const BASELINE_SAMPLE_COUNT: usize = 7;
 const MAX_DRIFT_DIVISOR: u64 = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Probe {
+pub struct Probe {
     pub sent_us: u64,
     /// The bulk bytes that the node had sent since it started.
     pub sent_bytes: u64,
@@ -48,7 +48,7 @@ pub(crate) struct Probe {
     pub queued_bytes: u64,
 }
 
-pub(crate) struct Echo {
+pub struct Echo {
     pub peer: NodeId,
     pub probe: Probe,
     /// By the peer's clock, which need not agree with this node's.
@@ -83,7 +83,7 @@ impl MovingMedian {
 
 /// All `now_us` arguments are microseconds of one monotonic clock.
 #[derive(Default)]
-pub(crate) struct BulkPacer {
+pub(crate) struct LinkWindow {
     window_bytes: u64,
     max_window_bytes: u64,
     sent_bytes: u64,
@@ -96,7 +96,7 @@ pub(crate) struct BulkPacer {
     paths: BTreeMap<NodeId, Path>,
 }
 
-impl BulkPacer {
+impl LinkWindow {
     pub fn new(max_window_bytes: u64) -> Self {
         let max_window_bytes = max_window_bytes.max(MIN_WINDOW_BYTES);
         Self {
@@ -224,7 +224,7 @@ mod tests {
 
     /// A first-in, first-out link to one peer, whose clock is ahead and runs 100 ppm faster.
     struct Link {
-        pacer: BulkPacer,
+        window: LinkWindow,
         bytes_per_us: u64,
         round_trip_us: u64,
         is_peer_silent: bool,
@@ -237,7 +237,7 @@ mod tests {
     impl Link {
         fn new(bytes_per_us: u64, round_trip_us: u64) -> Self {
             let mut link = Self {
-                pacer: BulkPacer::new(64 << 20),
+                window: LinkWindow::new(64 << 20),
                 bytes_per_us,
                 round_trip_us,
                 is_peer_silent: false,
@@ -251,8 +251,8 @@ mod tests {
 
         fn advance_time(&mut self, duration_us: u64) {
             for _ in 0..duration_us / STEP_US {
-                self.pacer.record_contact(PEER);
-                if let Some((probe, peers)) = self.pacer.poll_probe(self.now_us)
+                self.window.record_contact(PEER);
+                if let Some((probe, peers)) = self.window.poll_probe(self.now_us)
                     && peers == [PEER]
                     && !self.is_peer_silent
                 {
@@ -271,17 +271,17 @@ mod tests {
                     .echoes
                     .pop_front_if(|(time_us, _)| *time_us <= self.now_us)
                 {
-                    self.pacer.handle_echo(self.now_us, &echo);
+                    self.window.handle_echo(self.now_us, &echo);
                 }
             }
         }
 
-        /// Sends whatever the pacer allows. Returns the link's utilization and its longest queue.
+        /// Sends whatever the window allows. Returns the link's utilization and its longest queue.
         fn send_downloads(&mut self, duration_us: u64) -> (f64, u64) {
             let (mut busy_us, mut max_queue_us) = (0, 0);
             for _ in 0..duration_us / STEP_US {
-                if self.pacer.get_available_bytes(self.now_us) > 0 {
-                    self.pacer.record_sent_bytes(TURN_BYTES as usize);
+                if self.window.get_available_bytes(self.now_us) > 0 {
+                    self.window.record_sent_bytes(TURN_BYTES as usize);
                     self.idle_us += TURN_BYTES / self.bytes_per_us;
                     busy_us += TURN_BYTES / self.bytes_per_us;
                 }
@@ -316,10 +316,10 @@ mod tests {
         link.send_downloads(SECOND_US);
         link.round_trip_us += 60_000;
         link.send_downloads(15 * SECOND_US);
-        assert_eq!(link.pacer.window_bytes, MIN_WINDOW_BYTES);
+        assert_eq!(link.window.window_bytes, MIN_WINDOW_BYTES);
         link.advance_time(2 * SECOND_US);
         link.send_downloads(5 * SECOND_US);
-        assert!(link.pacer.window_bytes > 8 * MIN_WINDOW_BYTES);
+        assert!(link.window.window_bytes > 8 * MIN_WINDOW_BYTES);
     }
 
     #[test]
@@ -336,7 +336,7 @@ mod tests {
         link.send_downloads(SECOND_US);
         link.is_peer_silent = true;
         link.advance_time(SECOND_US);
-        assert_eq!(link.pacer.get_available_bytes(link.now_us), usize::MAX);
+        assert_eq!(link.window.get_available_bytes(link.now_us), usize::MAX);
         link.is_peer_silent = false;
         link.advance_time(2 * BROADCAST_INTERVAL_US);
         link.assert_steady_state(3000);

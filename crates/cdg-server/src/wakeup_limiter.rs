@@ -23,14 +23,14 @@ pub(crate) enum ThreadGroup {
     Peers,
 }
 
-pub(crate) struct TurnPacer {
+pub(crate) struct WakeupLimiter {
     start_time: Instant,
     has_many_connections: AtomicBool,
     /// Indexed by [`ThreadGroup`].
     next_turn_times: [Mutex<Duration>; 3],
 }
 
-impl TurnPacer {
+impl WakeupLimiter {
     pub fn new() -> Self {
         Self {
             start_time: Instant::now(),
@@ -79,11 +79,11 @@ mod tests {
             (ThreadGroup::Clients, 300, 0),
             (ThreadGroup::Clients, 5000, 500),
         ] {
-            let pacer = TurnPacer::new();
-            pacer.set_connection_count(connection_count);
+            let limiter = WakeupLimiter::new();
+            limiter.set_connection_count(connection_count);
             for now in [1, 2].map(Duration::from_secs) {
-                assert!((0..BURST_TURN_COUNT).all(|_| pacer.record_turn(group, now).is_zero()));
-                assert_eq!(pacer.record_turn(group, now).as_micros(), expected_us);
+                assert!((0..BURST_TURN_COUNT).all(|_| limiter.record_turn(group, now).is_zero()));
+                assert_eq!(limiter.record_turn(group, now).as_micros(), expected_us);
             }
         }
     }

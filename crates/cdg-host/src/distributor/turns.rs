@@ -1,0 +1,228 @@
+//! Runs the turns that the scheduler grants: each sends part of one session's download.
+
+use cdg_wire::{Delivery, Stream};
+
+use super::Distributor;
+use super::cache::CacheKey;
+use super::scheduler::Priority;
+use super::streams::DownloadContext;
+use crate::ConnectionId;
+use crate::context::Context;
+use crate::entry::Entry;
+use crate::shard_host::{SessionKind, ThreadTable};
+
+/// The payload that a session receives in one round-robin turn.
+const TURN_BYTES: usize = 256 << 10;
+/// The number of small turns, and of large ones, in one call of [`crate::Host::run_deferred_work`].
+const TURN_COUNT: usize = 8;
+
+/// How a session's turn ended.
+enum ScheduleOutcome {
+    /// The session is at its target or out of credit. A later event schedules it again.
+    Blocked,
+    /// The session needs a turn of this priority next, at this log offset.
+    Requeue(Priority, u64),
+    Read(CacheKey),
+    Delegate(Stream),
+}
+
+impl DownloadContext<'_> {
+    /// Returns the priority of the rest of `stream` from `entry` on, and whether it is a *fan-out*:
+    /// so large that other nodes should share it.
+    fn classify_download(&self, stream: Stream, entry: &Entry) -> (Priority, bool) {
+        let download = &self.download;
+        let has_transcripts = stream == Stream::Transcripts
+            || (stream == Stream::Entries
+                && download.delivery == Delivery::Whole
+                && self.is_separated(entry));
+        let priority = if has_transcripts {
+            Priority::Transcripts
+        } else {
+            Priority::Files
+        };
+        // Another node has no index, and is only asked for large downloads.
+        if self.download.kind == SessionKind::Fetch {
+            return (priority, false);
+        }
+        let is_sequential = matches!(stream, Stream::Entries | Stream::Transcripts);
+        let later_bytes = self
+            .thread
+            .index
+            .end_position
+            .saturating_sub(entry.end_position);
+        let byte_count =
+            entry.chunk.byte_count as u64 + if is_sequential { later_bytes } else { 0 };
+        // The thread's other sessions probably lack as much.
+        let session_count = self.thread.sessions.len() as u64;
+        // Another node cannot skip the session's own uploads, so they must be a small share.
+        let is_fan_out = is_sequential
+            && byte_count >= self.config.min_delegated_bytes
+            && byte_count * (session_count - 1) >= self.config.min_fan_out_bytes
+            && byte_count >= 4 * download.count_own_bytes(entry.start.offset) as u64;
+        let is_large = byte_count * session_count >= self.config.min_bulk_bytes;
+        (
+            if is_large { priority } else { Priority::Small },
+            is_fan_out,
+        )
+    }
+
+    /// Sends frames of at most `priority`, and adds their size to `sent_bytes`.
+    fn run_turn(
+        &mut self,
+        priority: Priority,
+        may_delegate: bool,
+        is_holding_transcripts: bool,
+        sent_bytes: &mut usize,
+    ) -> ScheduleOutcome {
+        while let Some((stream, offset)) = self
+            .download
+            .select_stream(self.thread)
+            .filter(|_| self.has_credit())
+        {
+            if self.skip_own_range(stream, offset) {
+                continue;
+            }
+            let entry = match self.find_entry(offset) {
+                Ok(entry) => entry,
+                Err(key) => return ScheduleOutcome::Read(key),
+            };
+            let (needed_priority, is_fan_out) = self.classify_download(stream, &entry);
+            if is_fan_out && stream == Stream::Transcripts && is_holding_transcripts {
+                return ScheduleOutcome::Blocked;
+            }
+            if is_fan_out && may_delegate {
+                return ScheduleOutcome::Delegate(stream);
+            }
+            if needed_priority > priority || *sent_bytes >= TURN_BYTES {
+                return ScheduleOutcome::Requeue(needed_priority, offset);
+            }
+            match self.send_next_frame(stream, &entry) {
+                Ok(byte_count) => *sent_bytes += byte_count,
+                Err(key) => {
+                    self.download.read_result.entry = Some(entry);
+                    return ScheduleOutcome::Read(key);
+                }
+            }
+        }
+        ScheduleOutcome::Blocked
+    }
+}
+
+impl Distributor {
+    pub fn has_ready_downloads(&self) -> bool {
+        self.scheduler.is_ready()
+    }
+
+    pub(super) fn schedule_download(&mut self, threads: &ThreadTable, connection: ConnectionId) {
+        if let Some(download) = self.downloads.get_mut(&connection)
+            && !download.is_scheduled
+            && let Some(thread) = threads.get(download.thread)
+            && download.select_stream(thread).is_some()
+        {
+            download.is_scheduled = true;
+            self.scheduler
+                .push_download(Priority::Small, download.thread, connection, 0);
+        }
+    }
+
+    /// Runs a bounded number of turns. Large downloads may send `link_bytes`, and finish the turn that
+    /// exceeds them. Returns what they have sent.
+    pub fn serve_downloads(
+        &mut self,
+        context: &mut Context,
+        threads: &ThreadTable,
+        link_bytes: usize,
+    ) -> usize {
+        self.scheduler.set_link_budget(link_bytes);
+        let (mut small_bytes, mut large_bytes) = (0, 0);
+        while small_bytes < TURN_COUNT * TURN_BYTES
+            && let Some(connection) = self.scheduler.pop_small_download()
+        {
+            small_bytes += self
+                .serve_turn(context, threads, connection, Priority::Small)
+                .max(TURN_BYTES / TURN_COUNT);
+        }
+        for _ in 0..TURN_COUNT {
+            if let Some((connection, priority)) = self.scheduler.pop_large_download()
+                && (priority == Priority::Files || self.leave_transcript_queue(connection))
+            {
+                let sent_bytes = self.serve_turn(context, threads, connection, priority)
+                    / self.estimate_copy_count(threads, connection);
+                self.scheduler.record_large_turn(sent_bytes);
+                large_bytes += sent_bytes;
+            }
+        }
+        large_bytes
+    }
+
+    /// Returns whether the session takes its turn, because it is not scheduled for another.
+    fn leave_transcript_queue(&mut self, connection: ConnectionId) -> bool {
+        self.downloads.get_mut(&connection).is_some_and(|download| {
+            download.is_in_transcript_queue = false;
+            !download.is_scheduled
+        })
+    }
+
+    /// Returns about how many clients receive each byte that leaves this node for `connection`. A
+    /// relaying node gets each payload once for all its sessions.
+    fn estimate_copy_count(&self, threads: &ThreadTable, connection: ConnectionId) -> usize {
+        (self.downloads.get(&connection))
+            .filter(|download| download.credit.is_relayed())
+            .map_or(1, |download| {
+                threads[download.thread].sessions.len().isqrt()
+            })
+    }
+
+    /// Returns the size of what the session received.
+    fn serve_turn(
+        &mut self,
+        context: &mut Context,
+        threads: &ThreadTable,
+        connection: ConnectionId,
+        priority: Priority,
+    ) -> usize {
+        let (mut sent_bytes, mut may_delegate) = (0, true);
+        let is_holding_transcripts = (self.downloads.get(&connection))
+            .is_some_and(|download| self.audiences[&download.thread].transcript_hold.is_active);
+        while let Some(mut session) = self.find_context(context, threads, connection) {
+            let thread = session.download.thread;
+            let outcome = session.run_turn(
+                priority,
+                may_delegate,
+                is_holding_transcripts,
+                &mut sent_bytes,
+            );
+            session.report_skipped_transcripts();
+            session.download.is_scheduled = !matches!(
+                outcome,
+                ScheduleOutcome::Blocked | ScheduleOutcome::Requeue(Priority::Transcripts, _)
+            );
+            match outcome {
+                ScheduleOutcome::Blocked
+                    if session.download.select_stream(session.thread).is_none() =>
+                {
+                    session.download.read_result = Default::default()
+                }
+                ScheduleOutcome::Blocked => {}
+                ScheduleOutcome::Requeue(priority, offset) => {
+                    let is_queued = priority == Priority::Transcripts
+                        && std::mem::replace(&mut session.download.is_in_transcript_queue, true);
+                    if !is_queued {
+                        self.scheduler
+                            .push_download(priority, thread, connection, offset);
+                    }
+                }
+                ScheduleOutcome::Read(key) => {
+                    self.request_read(context, threads, thread, key, connection)
+                }
+                ScheduleOutcome::Delegate(stream) => {
+                    self.delegate_download(context, threads, connection, stream);
+                    may_delegate = false;
+                    continue;
+                }
+            }
+            break;
+        }
+        sent_bytes
+    }
+}

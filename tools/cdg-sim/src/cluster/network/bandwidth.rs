@@ -1,0 +1,157 @@
+//! Node links of a limited rate, shared by TCP connections.
+//!
+//! Each direction of a node's link is one first-in, first-out queue. A connection has at most its
+//! congestion window in flight, and its TCP acknowledgements wait in the queue of the other
+//! direction. So many downloads lengthen every round trip, and slow the few replication connections.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use cdg_host::ConnectionId;
+use cdg_node::NodeId;
+use cdg_replication::Lane;
+
+use crate::cluster::scheduler::{Event, Scheduler};
+
+const SEGMENT_BYTES: usize = 32 << 10;
+const CLIENT_WINDOW_BYTES: usize = 256 << 10;
+const PEER_WINDOW_BYTES: usize = 3 << 19;
+
+/// One direction of a connection.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Flow {
+    Upload(NodeId, ConnectionId),
+    Download(NodeId, ConnectionId),
+    Peer {
+        sender: NodeId,
+        receiver: NodeId,
+        lane: Lane,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Queue {
+    Ingress(NodeId),
+    Egress(NodeId),
+}
+
+impl Flow {
+    /// Returns the queue of the data, the queue of the acknowledgements, and the congestion window.
+    fn get_path(self) -> (Queue, Queue, usize) {
+        match self {
+            Self::Upload(node, _) => (
+                Queue::Ingress(node),
+                Queue::Egress(node),
+                CLIENT_WINDOW_BYTES,
+            ),
+            Self::Download(node, _) => (
+                Queue::Egress(node),
+                Queue::Ingress(node),
+                CLIENT_WINDOW_BYTES,
+            ),
+            Self::Peer {
+                sender, receiver, ..
+            } => (
+                Queue::Egress(sender),
+                Queue::Egress(receiver),
+                PEER_WINDOW_BYTES,
+            ),
+        }
+    }
+}
+
+#[derive(Default)]
+struct FlowState {
+    /// Each event with the number of its bytes that are not sent yet.
+    unsent: VecDeque<(usize, Event)>,
+    /// Each segment's size, with the arrival time of its acknowledgement.
+    in_flight: VecDeque<(usize, Duration)>,
+    in_flight_bytes: usize,
+}
+
+pub(super) struct Bandwidth {
+    bytes_per_second: u64,
+    one_way_delay: Duration,
+    flows: BTreeMap<Flow, FlowState>,
+    /// The time at which each queue is empty.
+    idle_times: BTreeMap<Queue, Duration>,
+}
+
+impl Bandwidth {
+    #[cfg(test)]
+    pub fn new(bytes_per_second: u64, one_way_delay: Duration) -> Self {
+        Self {
+            bytes_per_second,
+            one_way_delay,
+            flows: BTreeMap::new(),
+            idle_times: BTreeMap::new(),
+        }
+    }
+
+    /// Delivers `event` once `byte_count` bytes have followed the earlier events of `flow`.
+    pub fn send_event(
+        &mut self,
+        scheduler: &mut Scheduler,
+        flow: Flow,
+        byte_count: usize,
+        event: Event,
+    ) {
+        let state = self.flows.entry(flow).or_default();
+        state.unsent.push_back((byte_count, event));
+        while self.send_segment(scheduler, flow) {}
+    }
+
+    /// Sends what acknowledgements have allowed. Call it several times in a round trip.
+    #[cfg(test)]
+    pub fn advance(&mut self, scheduler: &mut Scheduler) {
+        self.flows.retain(|_, state| {
+            while let Some((byte_count, _)) = state
+                .in_flight
+                .pop_front_if(|(_, time)| *time <= scheduler.now)
+            {
+                state.in_flight_bytes -= byte_count;
+            }
+            !(state.unsent.is_empty() && state.in_flight.is_empty())
+        });
+        let mut flows = Vec::from_iter(self.flows.keys().copied());
+        while !flows.is_empty() {
+            flows.retain(|&flow| self.send_segment(scheduler, flow));
+        }
+    }
+
+    /// Returns whether `flow` had a segment to send, and the window for it.
+    fn send_segment(&mut self, scheduler: &mut Scheduler, flow: Flow) -> bool {
+        let (queue, reverse_queue, window_bytes) = flow.get_path();
+        let state = self.flows.entry(flow).or_default();
+        let Some((unsent_bytes, _)) = state
+            .unsent
+            .front_mut()
+            .filter(|_| state.in_flight_bytes < window_bytes)
+        else {
+            return false;
+        };
+        let (now, byte_count) = (scheduler.now, SEGMENT_BYTES.min(*unsent_bytes));
+        *unsent_bytes -= byte_count;
+        let reverse_delay = self
+            .idle_times
+            .entry(reverse_queue)
+            .or_default()
+            .saturating_sub(now);
+        let idle_time = self.idle_times.entry(queue).or_default();
+        *idle_time = now.max(*idle_time)
+            + Duration::from_nanos(byte_count as u64 * 1_000_000_000 / self.bytes_per_second);
+        let arrival_time = *idle_time + self.one_way_delay;
+        state.in_flight.push_back((
+            byte_count,
+            arrival_time + reverse_delay + self.one_way_delay,
+        ));
+        state.in_flight_bytes += byte_count;
+        if let Some((_, event)) = state
+            .unsent
+            .pop_front_if(|(unsent_bytes, _)| *unsent_bytes == 0)
+        {
+            scheduler.schedule_event(arrival_time - now, event);
+        }
+        true
+    }
+}

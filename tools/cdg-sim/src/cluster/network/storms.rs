@@ -1,0 +1,392 @@
+//! Storms over node links of a limited rate, beside a live thread. All times are virtual, and nodes
+//! and clients take no CPU time, so the results show admission and scheduling alone.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use cdg_delta::{Chunk, FileId, Operation, Role, Run, RunBody, RunHeader, SpliceWriter};
+use cdg_graph::{ActorId, DeltaId};
+use cdg_host::ConnectionId;
+use cdg_node::NodeConfig;
+use cdg_sync::{
+    ClientConfig, ClientOutput, MemoryStore, ReplicaStore, SocketId, SyncClient, SyncError, Until,
+};
+use cdg_wire::{ServerEncoder, ServerFrame, get_thread_shard};
+use rand::distr::{Alphanumeric, SampleString};
+use rand::prelude::*;
+
+use super::bandwidth::Bandwidth;
+use super::slow_links::start_cluster;
+use crate::cluster::{Cluster, Notification, SocketEvent, format_address};
+
+const STEP: Duration = Duration::from_micros(250);
+const ONE_WAY_DELAY: Duration = Duration::from_millis(1);
+const STORM_THREAD: &str = "storm/thread";
+const LIVE_INTERVAL_MS: u64 = 10;
+const MAX_DURATION_MS: u64 = 60_000;
+
+/// The encoded answer to the offer of a backlog.
+static EMPTY_INVENTORY: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let (frame, mut bytes) = (ServerFrame::Inventory { lengths: vec![0] }, Vec::new());
+    ServerEncoder::default().encode_frame(&frame, &mut bytes);
+    bytes
+});
+
+#[derive(Clone, Copy, Debug)]
+struct Storm {
+    replica_count: u64,
+    /// Each replica's backlog has this many keystrokes of about a byte, and a message of this
+    /// compressed size.
+    keystroke_count: u32,
+    transcript_bytes: usize,
+    /// The time that a replica takes to encode its backlog, once the host has answered its offer.
+    encoding_ms: u64,
+    link_bytes_per_second: u64,
+    /// Whether the storm ends with its last acknowledgement, before its downloads.
+    ends_with_uploads: bool,
+}
+
+/// Times are milliseconds from the start, for the slowest replica.
+#[derive(Debug, Default)]
+struct Outcome {
+    acknowledged_ms: u64,
+    ready_ms: u64,
+    rejoined_ms: u64,
+    /// The slowest acknowledgement of an edit in another thread of the storm's shard.
+    live_ms: u64,
+    uploaded_bytes: u64,
+    refusal_count: u64,
+}
+
+struct Replica {
+    client: SyncClient,
+    store: MemoryStore,
+    connections: BTreeMap<SocketId, ConnectionId>,
+    has_input: bool,
+    /// How long the backlog takes to encode. It is 0 once that has started.
+    encoding_ms: u64,
+    /// The client sends and receives nothing before this time.
+    busy_until_ms: u64,
+}
+
+impl Replica {
+    fn start(cluster: &mut Cluster, thread: &str, store: MemoryStore, encoding_ms: u64) -> Self {
+        let servers = cluster
+            .list_nodes()
+            .into_iter()
+            .map(format_address)
+            .collect();
+        let seed = cluster.get_random().random();
+        let config = ClientConfig::new(servers, "user".into(), thread.parse().unwrap(), seed);
+        let mut client = SyncClient::new(config);
+        client.set_live_until(Some(Until::Files));
+        Self {
+            client,
+            store,
+            connections: BTreeMap::new(),
+            has_input: true,
+            encoding_ms,
+            busy_until_ms: 0,
+        }
+    }
+
+    fn handle_event(&mut self, now_ms: u64, socket: SocketId, event: SocketEvent) {
+        self.has_input = true;
+        if matches!(&event, SocketEvent::Data(bytes) if *bytes == *EMPTY_INVENTORY) {
+            self.busy_until_ms = now_ms + std::mem::take(&mut self.encoding_ms);
+        }
+        match event {
+            SocketEvent::Connected => self.client.handle_connected(socket),
+            SocketEvent::Data(bytes) => self.client.handle_bytes(socket, &bytes),
+            SocketEvent::Closed => self
+                .client
+                .handle_closed(socket, SyncError::Unavailable("closed".into())),
+        }
+    }
+
+    /// Returns the connections that the client has opened.
+    fn advance(&mut self, cluster: &mut Cluster, now_ms: u64) -> Vec<(ConnectionId, SocketId)> {
+        let is_due = self
+            .client
+            .get_deadline_ms()
+            .is_some_and(|time_ms| time_ms <= now_ms);
+        let mut opened = Vec::new();
+        if now_ms < self.busy_until_ms || !(std::mem::take(&mut self.has_input) || is_due) {
+            return opened;
+        }
+        self.client.advance(now_ms, &mut self.store);
+        while let Some(output) = self.client.poll_output() {
+            match output {
+                ClientOutput::Connect { socket, address } => {
+                    let connection = cluster.open_connection(&address);
+                    self.connections.insert(socket, connection);
+                    opened.push((connection, socket));
+                }
+                ClientOutput::Send { socket, bytes } => {
+                    cluster.send_to_node(self.connections[&socket], SocketEvent::Data(bytes));
+                    self.has_input = true;
+                }
+                ClientOutput::Close { socket } => {
+                    cluster.send_to_node(self.connections[&socket], SocketEvent::Closed)
+                }
+                ClientOutput::SyncFinished { .. } => unreachable!("the replicas sync live"),
+            }
+        }
+        opened
+    }
+}
+
+fn create_run(actor: u64, sequence: u32, operation: Operation, body: RunBody) -> Run {
+    let id = DeltaId::new(ActorId(actor), sequence);
+    let parent = sequence
+        .checked_sub(1)
+        .map(|sequence| DeltaId::new(id.actor, sequence));
+    let header = RunHeader {
+        id,
+        parents: parent.into_iter().collect(),
+        branch: "main".into(),
+        author: "user".into(),
+        time_ms: 0,
+        cause: DeltaId::new(id.actor, 0),
+        certainty: Default::default(),
+        attribution: None,
+        operation,
+    };
+    Run { header, body }
+}
+
+fn create_message(actor: u64, sequence: u32, text: &str) -> Run {
+    let operation = Operation::Message {
+        role: Role::User,
+        external_id: None,
+    };
+    create_run(actor, sequence, operation, RunBody::from_text(text))
+}
+
+fn create_backlog(storm: Storm, actor: u64, random: &mut StdRng) -> MemoryStore {
+    // A random letter or digit takes six bits.
+    let transcript = Alphanumeric.sample_string(random, 1 + storm.transcript_bytes / 3 * 4);
+    let (keys, mut splices) = (
+        Alphanumeric.sample_string(random, storm.keystroke_count as usize),
+        SpliceWriter::default(),
+    );
+    for offset in 0..keys.len() {
+        splices.push(offset as u32, 0, &keys[offset..=offset]);
+    }
+    let typing = Operation::Splices {
+        file: FileId::Imported([7; 16]),
+        count: storm.keystroke_count,
+    };
+    let runs = [
+        create_message(actor, 0, &transcript),
+        create_run(actor, 1, typing, splices.finish()),
+    ];
+    let mut store = MemoryStore::default();
+    store.save_chunk(Chunk::encode(&runs)).unwrap();
+    store
+}
+
+fn find_live_thread(shard_count: u32) -> String {
+    let get_shard = |name: &str| get_thread_shard(&name.parse().unwrap(), shard_count);
+    let mut names = (0..).map(|index| format!("live/{index}"));
+    names
+        .find(|name| get_shard(name) == get_shard(STORM_THREAD))
+        .unwrap()
+}
+
+fn run_storm(storm: Storm, seed: u64, configure: impl Fn(&mut NodeConfig)) -> Outcome {
+    let mut cluster = start_cluster(seed, configure);
+    cluster.environment.network.bandwidth =
+        Some(Bandwidth::new(storm.link_bytes_per_second, ONE_WAY_DELAY));
+    let stores = Vec::from_iter(
+        (1..=storm.replica_count).map(|actor| create_backlog(storm, actor, cluster.get_random())),
+    );
+    let mut stores = Some(stores);
+    let live_thread = find_live_thread(cluster.get_options().shard_count);
+    // The live replica comes first.
+    let mut replicas = vec![Replica::start(
+        &mut cluster,
+        &live_thread,
+        MemoryStore::default(),
+        0,
+    )];
+    let (mut sockets, mut outcome) = (
+        BTreeMap::<ConnectionId, (usize, SocketId)>::new(),
+        Outcome::default(),
+    );
+    let (origin, mut live_save_times) = (cluster.get_time(), Vec::new());
+    // The nodes measure their unloaded links first.
+    let start_ms = 1000;
+    let delta_count = storm.replica_count * u64::from(storm.keystroke_count + 1);
+    for step in 1.. {
+        let now_ms = (STEP * step).as_millis() as u64;
+        assert!(
+            now_ms < MAX_DURATION_MS,
+            "{storm:?} has not ended: {outcome:?}"
+        );
+        while let Some(notification) = cluster.poll_notification(origin + STEP * step) {
+            if let Notification::Socket { connection, event } = notification {
+                let (index, socket) = sockets[&connection];
+                replicas[index].handle_event(now_ms, socket, event);
+            }
+        }
+        for store in stores.take_if(|_| now_ms >= start_ms).into_iter().flatten() {
+            replicas.push(Replica::start(
+                &mut cluster,
+                STORM_THREAD,
+                store,
+                storm.encoding_ms,
+            ));
+        }
+        let live = &mut replicas[0];
+        if now_ms >= live_save_times.len() as u64 * LIVE_INTERVAL_MS {
+            let edit = create_message(0, live_save_times.len() as u32, "edit");
+            live.store.save_chunk(Chunk::encode(&[edit])).unwrap();
+            live.client.handle_saved();
+            live.has_input = true;
+            live_save_times.push(now_ms);
+        }
+        for (index, replica) in replicas.iter_mut().enumerate() {
+            let opened = replica.advance(&mut cluster, now_ms).into_iter();
+            sockets.extend(opened.map(|(connection, socket)| (connection, (index, socket))));
+        }
+        let environment = &mut cluster.environment;
+        (environment.network.bandwidth.as_mut().unwrap()).advance(&mut environment.scheduler);
+
+        let (Some(elapsed_ms), [live, replicas @ ..]) =
+            (now_ms.checked_sub(start_ms), &mut replicas[..])
+        else {
+            continue;
+        };
+        let oldest_ms =
+            live_save_times.get(live.store.get_acknowledged_length(ActorId(0)) as usize);
+        outcome.live_ms = outcome
+            .live_ms
+            .max(oldest_ms.map_or(0, |saved_ms| now_ms - saved_ms));
+        if replicas
+            .iter()
+            .any(|replica| replica.store.get_unacknowledged_count() > 0)
+        {
+            (outcome.acknowledged_ms, outcome.ready_ms) = (elapsed_ms, elapsed_ms);
+        } else if storm.ends_with_uploads {
+            break;
+        } else if replicas
+            .iter()
+            .any(|replica| replica.store.get_delta_count() < delta_count)
+        {
+            outcome.ready_ms = elapsed_ms;
+        } else if replicas
+            .iter_mut()
+            .all(|replica| replica.store.list_pending_transcripts().unwrap().is_empty())
+        {
+            outcome.rejoined_ms = elapsed_ms;
+            break;
+        }
+    }
+    for metrics in cluster.list_metrics() {
+        outcome.uploaded_bytes += metrics.host.uploaded_bytes;
+        outcome.refusal_count += metrics.host.refusal_count;
+    }
+    outcome
+}
+
+#[test]
+fn uploads_go_first_and_live_edits_pass_a_storm() {
+    let storm = Storm {
+        replica_count: 120,
+        keystroke_count: 50_000,
+        transcript_bytes: 570_000,
+        encoding_ms: 0,
+        link_bytes_per_second: 400_000_000,
+        ends_with_uploads: true,
+    };
+    let outcome = run_storm(storm, 0, |_| {});
+    // The host sends two copies of each upload.
+    let link_ms = 2 * outcome.uploaded_bytes * 1000 / storm.link_bytes_per_second;
+    assert!(outcome.acknowledged_ms < 2 * link_ms, "{outcome:?}");
+    assert!(outcome.live_ms < link_ms / 3, "{outcome:?}");
+    assert_eq!(outcome.refusal_count, 0);
+    let control = run_storm(storm, 0, |config| {
+        config.host.min_large_upload_bytes = usize::MAX
+    });
+    assert!(
+        control.live_ms > 2 * outcome.live_ms,
+        "{outcome:?}; without the windows {control:?}"
+    );
+}
+
+#[test]
+fn downloads_keep_the_links_of_all_nodes_busy() {
+    let storm = Storm {
+        replica_count: 24,
+        keystroke_count: 50_000,
+        transcript_bytes: 250_000,
+        encoding_ms: 0,
+        link_bytes_per_second: 30_000_000,
+        ends_with_uploads: false,
+    };
+    let outcome = run_storm(storm, 0, |_| {});
+    // Three links carry each upload to two followers and to the other replicas.
+    let sent_bytes = (storm.replica_count + 1) * outcome.uploaded_bytes;
+    let link_ms = sent_bytes * 1000 / (3 * storm.link_bytes_per_second);
+    assert!(outcome.rejoined_ms < link_ms * 3 / 2, "{outcome:?}");
+    assert!(outcome.ready_ms < outcome.rejoined_ms / 2, "{outcome:?}");
+}
+
+#[test]
+#[ignore = "prints the figures of large storms, and needs several gigabytes"]
+fn measure_large_storms() {
+    let mixed = Storm {
+        replica_count: 300,
+        keystroke_count: 50_000,
+        transcript_bytes: 570_000,
+        encoding_ms: 100,
+        link_bytes_per_second: 700_000_000,
+        ends_with_uploads: true,
+    };
+    let storms = [
+        ("mixed uploads", mixed),
+        (
+            "mixed, 48 replicas",
+            Storm {
+                replica_count: 48,
+                ends_with_uploads: false,
+                ..mixed
+            },
+        ),
+        (
+            "typing uploads",
+            Storm {
+                transcript_bytes: 0,
+                keystroke_count: 65_000,
+                encoding_ms: 5,
+                ..mixed
+            },
+        ),
+        (
+            "typing, 120 replicas",
+            Storm {
+                replica_count: 120,
+                transcript_bytes: 0,
+                keystroke_count: 65_000,
+                encoding_ms: 5,
+                ends_with_uploads: false,
+                ..mixed
+            },
+        ),
+        (
+            "imports",
+            Storm {
+                replica_count: 60,
+                transcript_bytes: 6_000_000,
+                ..mixed
+            },
+        ),
+    ];
+    for (name, storm) in storms {
+        for seed in 0..3 {
+            println!("{name}: {:?}", run_storm(storm, seed, |_| {}));
+        }
+    }
+}
