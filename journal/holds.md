@@ -40,6 +40,9 @@ each checkout. A reader's store then had deltas that no host accepts, so the ann
 | Any text with another directory's origin is protected | `git reset` of a commit that git had merged was held | Only if the base has that origin |
 | The directory's own text is never received | After a switch away and back, a buffer of the other branch deleted it | A switch receives what it writes |
 | Protection can end with the thread | An editor's buffer outlives `cdg init` | The gate also reads the earlier threads |
+| A hold whose result is unchanged can stay | An own edit beside it was concurrent in the graph, so accepting it reported a conflict | It is written again if it conflicts only with the directory's own edits |
+| Only a file's removal must be repeated | A teammate's new word in a line whose deletion was held appeared on disk, joined to the next line | The deletion of that line is repeated too |
+| An upgraded directory has received everything | Its own lines were held | Not if no checkout has ever written its files |
 | One hold at a time is fast enough | See below | One listing of files and one load of the state; one merge for each directory's holds |
 
 Removing a merged directory of 10,000 files, with single runs of an optimized debug build on a machine that others kept busy (load 25 to 85 on 32 cores):

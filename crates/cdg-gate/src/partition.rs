@@ -106,7 +106,13 @@ pub fn partition_hunks(saved: &str, protection: &Protection, proofs: &[Proof]) -
         let mut texts = protection.baselines.to_vec();
         texts.dedup();
         texts.retain(|&text| text != base);
-        Vec::from_iter((texts.into_iter()).map(|text| Baseline::new(text, base, saved, &changes)))
+        let baselines = (texts.into_iter()).map(|text| Baseline::new(text, base, saved, &changes));
+        let mut baselines = Vec::from_iter(baselines);
+        // Git only returns to a baseline, whereas a formatter also makes whitespace changes of its own.
+        baselines.retain(|baseline| {
+            !*is_reformatted || changes.iter().all(|change| baseline.is_restored_by(change))
+        });
+        baselines
     });
     let find_observed_reason = |index: usize, change: &Change| {
         let reason = (received.iter()).find_map(|received| received.find_reason(index));

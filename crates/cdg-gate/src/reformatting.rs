@@ -1,8 +1,8 @@
 //! Recognizes a save that changes only whitespace.
 //!
 //! Such a save can come from a stale buffer only if that buffer had the same words and punctuation as
-//! the base. So it can undo a received change only if the file without that change, and without all
-//! that was written after it, has them too. The caller passes every other change as local.
+//! the base. So the caller finds the earlier versions that had them, and passes the received changes that
+//! precede all of those as local.
 
 use cdg_diff::split_tokens;
 

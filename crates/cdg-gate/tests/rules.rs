@@ -314,6 +314,26 @@ fn file_changes_are_held_only_by_the_facts_that_concern_them() {
 }
 
 #[test]
+fn reformatting_returns_to_a_baseline_only_if_it_does_nothing_else() {
+    let (base, baselines) = (" a\nb\nc\n", &["a\nb\nc\n"]);
+    check_cases(
+        &Context {
+            baselines,
+            ..Context::default()
+        },
+        &[
+            (base, "a\nb\nc\n", Some((base, ReturnsToBaseline))),
+            (
+                base,
+                "a\nb\nown\n",
+                Some((" a\nb\nown\n", ReturnsToBaseline)),
+            ),
+            (base, "a\nb\n c\n", None),
+        ],
+    );
+}
+
+#[test]
 fn a_change_that_an_earlier_thread_received_is_protected_in_a_base_that_has_changed_since() {
     let earlier_histories = [parse_segments("a\n«+one two\n»b\n«-old\n»c\n")];
     for (base, saved, expected) in [

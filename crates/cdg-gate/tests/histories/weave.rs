@@ -72,10 +72,14 @@ impl Weave {
         let mut received = version.clone();
         received.retain(|delta| ![directory, IMPORT_WRITER].contains(&self.writers[*delta]));
         if is_reformatting(&self.read_text(version), saved) {
-            received.retain(|delta| {
+            let cuts = Vec::from_iter(version.iter().filter(|&cut| {
                 let mut earlier = version.clone();
-                earlier.retain(|other| other != delta && !self.ancestors[*other].contains(delta));
+                earlier.retain(|other| other != cut && !self.ancestors[*other].contains(cut));
                 is_reformatting(&self.read_text(&earlier), saved)
+            }));
+            received.retain(|delta| {
+                cuts.iter()
+                    .any(|&&cut| !self.ancestors[cut].contains(delta))
             });
         }
         let is_received = |delta: &usize| received.contains(delta);

@@ -361,6 +361,12 @@ impl Recorder<'_> {
         Ok(paths.chain(other_paths.cloned()).collect())
     }
 
+    /// Returns whether a checkout has started to write any file of this thread.
+    pub(super) fn has_written_files(&self) -> Result<bool> {
+        let result: Option<CheckoutResult> = self.capture.get_database().get_value(RESULT_KEY)?;
+        Ok(result.is_some() || self.state.pending_checkout.is_some())
+    }
+
     /// Lists the files that the last checkout could not update.
     pub fn list_blocked_files(&self) -> Result<Vec<BlockedFile>> {
         let result: Option<CheckoutResult> = self.capture.get_database().get_value(RESULT_KEY)?;

@@ -182,6 +182,7 @@ impl Recorder<'_> {
                 .as_ref()
                 .is_some_and(|checkpoint| checkpoint.has_index)
         {
+            self.adopt_unlisted_deltas()?;
             return self.tag_actors();
         }
         if is_copy || has_clone {

@@ -163,6 +163,10 @@ impl EarlierThread {
         };
         let store = Store::open_existing(&layout.get_store_directory())?;
         let state = RecorderState::load(&store, layout)?;
+        if !state.has_joined() {
+            // The thread was pruned, and has been downloaded again.
+            return Ok(None);
+        }
         let mut replica = Replica::from_store(store, "")?;
         Ok(Some(Self {
             provenance: Provenance::load(replica.get_document(), layout, &state, &state.base)?,

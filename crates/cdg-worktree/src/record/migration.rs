@@ -3,6 +3,7 @@
 use cdg_core::HistoryFilter;
 use cdg_graph::Frontier;
 
+use super::provenance::DeltaLists;
 use super::{Recorder, read_content};
 use crate::error::Result;
 use crate::git::Conversion;
@@ -22,6 +23,25 @@ impl Recorder<'_> {
         {
             self.state.branches.owned.remove(branch);
             self.update_state(|state| state.branches.has_edits = true)?;
+        }
+        Ok(())
+    }
+
+    /// Releases up to 0.3.1 did not list the deltas that a directory recorded, so all would count as
+    /// received. An owner whose files no checkout has ever written has received none.
+    pub(super) fn adopt_unlisted_deltas(&mut self) -> Result<()> {
+        let (layout, store) = (self.capture.get_layout(), self.replica.get_store());
+        let is_upgraded = self.state.actor_tag.is_none()
+            && self.state.directory_id.is_none()
+            && DeltaLists::new(store, layout, &self.state)
+                .list_entries()?
+                .is_empty();
+        if is_upgraded && self.is_owner() && !self.has_written_files()? {
+            let (document, base) = (self.replica.get_document(), &self.state.base);
+            // The database of format 1 does not say what it has written.
+            if has_created_branch(layout, document, base)?.is_none() {
+                self.update_state(|state| state.start_version = state.base.clone())?;
+            }
         }
         Ok(())
     }

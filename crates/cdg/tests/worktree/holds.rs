@@ -132,6 +132,37 @@ fn an_edit_of_held_lines_supersedes_the_hold_and_keeps_all_causes() {
 }
 
 #[test]
+fn an_own_edit_beside_a_hold_is_no_conflict_when_that_is_accepted() {
+    for held in ["/remote/d", "s/remote/held/"] {
+        for published in ["/^e$/i own", "/^d$/a own", "s/^d$/own/", "/^e$/d"] {
+            let (_cluster, guest, owner) = receive_line();
+            guest.run_steps(&format!(
+                "sed -i '{held}' list; cdg sync; sed -i '{published}' list"
+            ));
+            sync_checkouts([&guest, &owner]);
+            assert_hold(&guest, &owner, true);
+            assert_eq!(
+                owner.run_json("conflicts")["conflicts"],
+                serde_json::json!([]),
+                "{held}; {published}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_held_deletion_of_a_line_outlasts_a_remote_edit_of_it() {
+    for should_accept in [true, false] {
+        let (_cluster, guest, owner) = receive_line();
+        guest.run_steps("sed -i /remote/d list; cdg sync");
+        owner.run_steps("sed -i 's/^remote$/remote = 1\\nlater/' list; cdg sync");
+        guest.run_cdg("sync");
+        assert_eq!(guest.read_file("list"), format_lines("a b c d e f g h"));
+        assert_hold(&guest, &owner, should_accept);
+    }
+}
+
+#[test]
 fn a_proven_edit_of_received_text_is_published() {
     let (_cluster, guest, owner) = receive_line();
     (guest.start_agent("claude")).run_edit("t1", "list", "remote", "edited");

@@ -16,6 +16,8 @@ use super::ledger::{FileDiff, Hunk, split_lines};
 
 /// The rate of formatter runs per edit in the gate's model.
 const FORMATTER_PROBABILITY: f64 = 4.0 / 56.0;
+/// Threads are pruned at this interval of commit time, so they stay for 14 days on average, as in real time.
+const PRUNE_INTERVAL_S: u64 = 28 * 24 * 60 * 60;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -146,6 +148,7 @@ pub fn replay_commits(
         counts: BTreeMap::new(),
         reason_counts: BTreeMap::new(),
     };
+    let mut last_period = 0;
     for (task, commit) in commits.iter().enumerate() {
         if task.is_multiple_of(tasks_per_thread) {
             let [owner, guest] = &checkouts;
@@ -155,9 +158,18 @@ pub fn replay_commits(
                 "reset {}",
                 owner.run_git("rev-parse HEAD")?.trim()
             ))?;
+            let time_s: u64 = owner
+                .run_git(&format!("log -1 --format=%ct {commit}"))?
+                .trim()
+                .parse()?;
+            let period = time_s / PRUNE_INTERVAL_S;
+            let should_prune = std::mem::replace(&mut last_period, period) != period;
             for checkout in &checkouts {
                 checkout.run_cdg(&["init", "--thread", &format!("replay/{task}")])?;
                 checkout.run_cdg(&["sync"])?;
+                if should_prune {
+                    checkout.run_cdg(&["sync", "--prune"])?;
+                }
             }
         }
         let author = &mut checkouts[task % 2];

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_client::Transaction;
+use cdg_core::Unit;
 use cdg_delta::Role;
 use cdg_gate::HoldReason;
 use cdg_graph::Frontier;
@@ -12,11 +13,12 @@ use super::causes::read_cause;
 use super::continuation::continue_creation;
 use super::gate::{PlannedHold, Reason, ScanFacts};
 use super::paths::{ChangedPaths, remove_collision_suffix};
+use super::remainders::remove_line_remainders;
 use crate::clock::get_time_ms;
-use crate::disk::content::FileChange;
+use crate::disk::content::{FileChange, FileContent};
 use crate::error::{Error, Result};
 use crate::record::origins::ChangeGroup;
-use crate::record::provenance::DeltaLists;
+use crate::record::provenance::{DeltaLists, Provenance};
 use crate::record::state::{ShownHold, add_tips};
 use crate::record::{
     FileUpdate, Recorder, find_claimed_path, list_suffixed_paths, read_content, write_updates,
@@ -160,7 +162,26 @@ impl Recorder<'_> {
                 return Ok(None);
             }
         }
-        Ok(Some(index))
+        Ok((!self.has_own_conflict(base, &holds[index].tip)?).then_some(index))
+    }
+
+    /// Returns whether the hold at `tip` conflicts with edits of `base` that this directory has made
+    /// beside it. They are concurrent only in the graph, so the hold must be written after them.
+    fn has_own_conflict(&mut self, base: &Frontier, tip: &Frontier) -> Result<bool> {
+        let (layout, document) = (self.capture.get_layout(), self.replica.get_document());
+        let conflicts = document.list_merge_conflicts(base, tip, None, Unit::Scalar)?;
+        let mut provenance = Provenance::load(document, layout, &self.state, base)?;
+        for conflict in conflicts {
+            let mut is_own = true;
+            for &delta in conflict.deltas.iter() {
+                is_own &= document.contains_version(tip, &[delta])?
+                    || !provenance.is_received(Some(delta))?;
+            }
+            if is_own {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Closes `holds` with a message that has `text`, and forgets them. The caller saves the state.
@@ -236,8 +257,8 @@ impl Recorder<'_> {
         format_held_branch(self.get_directory_id(), number, self.replica.get_branch())
     }
 
-    /// Returns `hold`, or its successor if `target` has edited a file that it removes. An edit wins
-    /// over a concurrent removal, so the checkout would otherwise undo that removal on disk.
+    /// Returns `hold`, or its successor if `target` has edited a file or a line that it removes. An edit
+    /// wins over a concurrent removal, so the checkout would otherwise undo a part of that removal on disk.
     pub(super) fn repeat_removals(
         &mut self,
         hold: &ShownHold,
@@ -249,14 +270,29 @@ impl Recorder<'_> {
         let version = Frontier::from_iter(target.iter().chain(tip.iter()).copied());
         let mut updates = Vec::new();
         for diff in document.list_changed_files(&base, &tip)? {
-            if let (Some(old), None) = (diff.old, diff.new)
-                && let Some(entry) = document.find_entry(&version, old.file)?
-            {
-                updates.push(FileUpdate {
-                    cause: Some(read_cause(document, hold.tip[0])?),
-                    ..FileUpdate::read(document, &version, &entry.path, None)?
-                });
-            }
+            let entry = diff.old.map(|old| document.find_entry(&version, old.file));
+            let Some(entry) = entry.transpose()?.flatten() else {
+                continue;
+            };
+            let (path, versions) = (&*entry.path, [&version, target, &tip]);
+            let new = match diff.new {
+                None => None,
+                Some(_) if entry.blob.or(entry.imported_blob).is_some() => continue,
+                Some(_) => match remove_line_remainders(document, versions, path)? {
+                    Some(text) => Some((
+                        path.to_owned(),
+                        FileContent {
+                            mode: entry.mode,
+                            bytes: text.into(),
+                        },
+                    )),
+                    None => continue,
+                },
+            };
+            updates.push(FileUpdate {
+                cause: Some(read_cause(document, hold.tip[0])?),
+                ..FileUpdate::read(document, &version, path, new)?
+            });
         }
         if updates.is_empty() {
             return Ok(hold.clone());
@@ -284,7 +320,7 @@ impl Recorder<'_> {
         self.state.add_logged_hold(next.clone());
         self.end_holds(
             std::slice::from_ref(hold),
-            "Repeated after a change of the removed file.",
+            "Repeated after a change of what it removes.",
         )?;
         self.update_state(|_| {})?;
         Ok(next)

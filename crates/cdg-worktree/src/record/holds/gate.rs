@@ -391,13 +391,12 @@ impl Recorder<'_> {
             && baselines.is_empty()
             && candidate.earlier_hold.is_none();
         if let Some(entry) = entry.filter(|_| has_hunks && !is_unprotected) {
-            let is_received = |delta| provenance.is_received_splice(delta);
             let partition_text = |document: &mut Document, seen_runs: &[(ActorId, Range<u32>)]| {
                 let is_protected = |delta: DeltaId| {
                     let has_delta = |(actor, sequences): &(_, Range<u32>)| {
                         *actor == delta.actor && sequences.contains(&delta.sequence)
                     };
-                    is_received(delta) && !seen_runs.iter().any(has_delta)
+                    provenance.is_received_splice(delta) && !seen_runs.iter().any(has_delta)
                 };
                 let segments = match entry.imported_blob {
                     Some(_) => vec![Segment::from_local_text(old)],
@@ -414,7 +413,7 @@ impl Recorder<'_> {
             };
             let mut partition = partition_text(document, &[])?;
             if partition.has_held_hunks() && is_reformatting(old, new) {
-                let seen_runs = list_seen_runs(document, entry.file, &writes, new, is_received)?;
+                let seen_runs = list_seen_runs(document, entry.file, &writes, new)?;
                 partition = partition_text(document, &seen_runs)?;
             }
             if let Some(reason) = partition.find_hold_reason() {

@@ -8,6 +8,7 @@
 //! | `causes` | keeps the cause of each hunk in both parts |
 //! | `branches` | opens, supersedes and ends held branches |
 //! | `continuation` | keeps the ID of a held file when its hold is superseded |
+//! | `remainders` | finds what the branch has inserted into lines that a hold deletes |
 //! | `checkout` | selects the holds that a checkout shows |
 
 mod branches;
@@ -18,6 +19,7 @@ mod continuation;
 mod gate;
 mod paths;
 mod reformatting;
+mod remainders;
 
 pub(super) use candidates::list_candidates;
 pub use checkout::ACCEPTED_BRANCH_PREFIX;

@@ -11,39 +11,39 @@ use cdg_graph::{ActorId, DeltaId, Frontier};
 use crate::error::Result;
 use crate::record::read_content;
 
-/// How many of a file's latest received runs are inspected. Earlier ones stay protected.
-const MAX_RUN_COUNT: usize = 64;
+/// Each run costs up to two reads of an earlier version. A file with more keeps all of its protection.
+const MAX_RUN_COUNT: usize = 100;
 
-/// Lists the received runs of `writes` that precede a change of the words of `file`, or are one. A
-/// buffer with the words of `saved` has them.
+/// Lists the runs of `writes` that precede every version in which `file` had the words of `saved`.
 pub fn list_seen_runs(
     document: &mut Document,
     file: FileId,
     writes: &FileWrites,
     saved: &str,
-    is_received: impl Fn(DeltaId) -> bool,
 ) -> Result<Vec<(ActorId, Range<u32>)>> {
-    let ends = Vec::from_iter(writes.splices.iter().map(|(actor, sequences)| {
-        [sequences.start, sequences.end - 1].map(|sequence| DeltaId::new(*actor, sequence))
-    }));
-    let received_ends = ends.iter().rev().filter(|[first, _]| is_received(*first));
-    let mut runs = Vec::new();
-    for &[first, last] in received_ends.take(MAX_RUN_COUNT) {
+    if writes.splices.len() > MAX_RUN_COUNT {
+        return Ok(Vec::new());
+    }
+    let mut runs = writes.splices.clone();
+    let get_last_id =
+        |(actor, sequences): &(_, Range<u32>)| DeltaId::new(*actor, sequences.end - 1);
+    for run in &writes.splices {
+        let (first, last) = (DeltaId::new(run.0, run.1.start), get_last_id(run));
         // A run can span several saves, so a buffer may lack all of it or only its end.
         let mut cuts = vec![(first, document.get_run_structure(first)?.parents)];
         cuts.extend(
             (first != last).then(|| (last, DeltaId::new(last.actor, last.sequence - 1).into())),
         );
-        let mut may_be_missed = false;
         for (cut, parents) in cuts {
-            let graph = document.get_graph();
-            let others = ends.iter().map(|[_, end]| *end);
-            let others = others.filter(|&end| end != last && !graph.is_ancestor(cut, end));
-            let tips = Vec::from_iter(others.chain(parents.iter().copied()));
-            let version = graph.reduce_frontier(&tips);
-            may_be_missed = may_be_missed || has_words(document, &version, file, saved)?;
+            let (graph, ends) = (document.get_graph(), writes.splices.iter().map(get_last_id));
+            let others = ends.filter(|&end| end != last && !graph.is_ancestor(cut, end));
+            let version =
+                graph.reduce_frontier(&Vec::from_iter(others.chain(parents.iter().copied())));
+            if has_words(document, &version, file, saved)? {
+                let graph = document.get_graph();
+                runs.retain(|other| other != run && graph.is_ancestor(get_last_id(other), cut));
+            }
         }
-        runs.extend((!may_be_missed).then(|| (first.actor, first.sequence..last.sequence + 1)));
     }
     Ok(runs)
 }
