@@ -14,6 +14,7 @@ mod overlays;
 mod redacted_lines;
 mod renames;
 mod target_hunks;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;

@@ -7,7 +7,6 @@ use cdg_client::{Document, Store, TranscriptFetcher};
 use cdg_graph::DeltaId;
 
 use crate::error::{Error, Result};
-use crate::worktree::start_sync_driver;
 
 /// The connection of the store that needed one last. A command reads many messages, one by one.
 static CONNECTION: Mutex<Option<(Store, SyncDriver, TranscriptFetcher)>> = Mutex::new(None);
@@ -36,7 +35,8 @@ fn fetch_transcript(store: &Store, delta: DeltaId) -> Result<()> {
     let (_, driver, fetcher) = match &mut *connection {
         Some(connection) => connection,
         connection => {
-            let driver = start_sync_driver(store, &ServerConfig::from_environment(None)?)?;
+            let server = ServerConfig::from_environment(None)?;
+            let driver = SyncDriver::start(server, store.get_thread().parse()?, store.clone())?;
             connection.insert((store.clone(), driver, TranscriptFetcher::default()))
         }
     };

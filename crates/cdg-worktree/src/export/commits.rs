@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use cdg_client::Document;
 use cdg_graph::{DeltaId, Frontier};
 
-use super::files::{has_later_changes, lacks_earlier_exports};
+use super::versions::{has_later_changes, lacks_earlier_exports};
 use super::{BRANCH_TRAILER, PREVIOUS_VERSION_TRAILER, VERSION_TRAILER};
 use crate::error::{Error, Result};
 use crate::git::Repository;

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use cdg_delta::FileMode;
 use serde::{Deserialize, Serialize};
 
-use super::unmerged_lines::UnscannedCommits;
 use super::{Repository, TreeEntry, split_fields};
 use crate::disk::content::{FileContent, decode_mode, encode_mode};
 use crate::error::Result;
@@ -51,6 +50,15 @@ pub struct GitBaseline {
     /// `None` unless `git commit` has run since the previous scan.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unscanned_commits: Option<UnscannedCommits>,
+}
+
+/// The commits that a scan has found together with changed files.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UnscannedCommits {
+    /// The new commits and `HEAD`.
+    pub commits: Vec<String>,
+    /// The changed files that git can have written, and that have no label.
+    pub paths: BTreeSet<String>,
 }
 
 /// A content is `None` if git lacks the path, or no longer has the object.

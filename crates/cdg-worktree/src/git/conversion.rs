@@ -11,9 +11,9 @@ use std::path::PathBuf;
 use cdg_delta::FileMode;
 use tempfile::TempDir;
 
-use super::export::quote_path;
 use super::{
-    ATTRIBUTES_FILE_NAME, Repository, Settings, TreeEntry, create_error, join_fields, split_fields,
+    ATTRIBUTES_FILE_NAME, Repository, Settings, TreeEntry, create_error, join_fields, quote_path,
+    split_fields,
 };
 use crate::disk::content::FileContent;
 use crate::disk::{is_recordable_path, join_path, list_ancestors};

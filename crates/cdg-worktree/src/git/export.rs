@@ -8,7 +8,7 @@ use std::process::{Child, ChildStdin};
 use bytes::Bytes;
 
 use super::scratch::create_private_directory;
-use super::{Repository, check_status, create_error, join_fields, split_fields};
+use super::{Repository, check_status, create_error, join_fields, quote_path, split_fields};
 use crate::disk::content::{FileContent, encode_mode};
 use crate::disk::list_ancestors;
 use crate::error::{IoContext, Result};
@@ -393,12 +393,4 @@ impl Repository {
         ];
         Ok(self.query(&arguments)?.is_some())
     }
-}
-
-pub(super) fn quote_path(path: &str) -> String {
-    let escaped = path
-        .replace('\\', "\\\\")
-        .replace('"', "\\\"")
-        .replace('\n', "\\n");
-    format!("\"{escaped}\"")
 }

@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-pub(crate) use baseline::{BaselineFile, GitBaseline, GitBlob, PathBlobs};
+pub(crate) use baseline::{BaselineFile, GitBaseline, GitBlob, PathBlobs, UnscannedCommits};
 pub(crate) use conversion::{Conversion, ConversionReport};
 pub(crate) use export::CommitBuilder;
 pub(crate) use history::{Movement, MovementKind};
@@ -35,7 +35,7 @@ pub(crate) use objects::{TreeEntry, compute_object_id};
 pub(crate) use settings::Settings;
 pub(crate) use snapshot::{DETACHED_HEAD, GitSnapshot, RepositoryChange};
 pub(crate) use submodules::is_in_submodule;
-pub(crate) use unmerged_lines::{UnmergedLines, UnscannedCommits};
+pub(crate) use unmerged_lines::UnmergedLines;
 
 use crate::disk::handle::Metadata;
 use crate::error::{Error, IoContext, Result};
@@ -241,4 +241,12 @@ fn split_fields(output: &[u8]) -> Vec<Option<&str>> {
     fields
         .map(|field| std::str::from_utf8(&field[..field.len() - 1]).ok())
         .collect()
+}
+
+fn quote_path(path: &str) -> String {
+    let escaped = path
+        .replace('\\', "\\\\")
+        .replace('"', "\\\"")
+        .replace('\n', "\\n");
+    format!("\"{escaped}\"")
 }

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use cdg_delta::{FileMode, limits};
 use ring::digest::{Context, SHA1_FOR_LEGACY_USE_ONLY, SHA256};
 
-use super::export::quote_path;
-use super::{Repository, check_status, create_error, split_fields, wait_for_output};
+use super::{Repository, check_status, create_error, quote_path, split_fields, wait_for_output};
 use crate::disk::content::{FileContent, decode_mode};
 use crate::error::{IoContext, Result};
 

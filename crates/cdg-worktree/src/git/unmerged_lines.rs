@@ -3,26 +3,17 @@
 //! `git commit` deletes all that `git merge --squash` or `git cherry-pick -n` leaves in the git
 //! directory. If the result has no label, it cannot be told from typing the same lines.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs;
 
 use cdg_delta::FileMode;
 use cdg_diff::{diff_text_lines, hash_line, is_word_character};
 use rustc_hash::FxHashSet;
-use serde::{Deserialize, Serialize};
 
+use super::baseline::UnscannedCommits;
 use super::history::{MAX_RECENT_COMMITS_OPTION, is_null_object};
 use super::{Repository, TreeEntry};
 use crate::error::{IoContext, Result};
-
-/// The commits that a scan has found together with changed files.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct UnscannedCommits {
-    /// The new commits and `HEAD`.
-    pub commits: Vec<String>,
-    /// The changed files that git can have written, and that have no label.
-    pub paths: BTreeSet<String>,
-}
 
 /// The hashes of the lines with a word that changes have removed from a file, and added to it.
 #[derive(Default)]
