@@ -42,3 +42,22 @@ The first version ran only in a healthy cluster. With 4 nodes and 50,000 connect
 clients, above the 17,952 that the descriptor limit allowed, and three such runs did not finish. `dd305b0` also balances while
 a node is down. With 5 nodes, the busiest survivor then had 13,400 connections 7 s after the crash, instead of the
 15,000 that the ring gives it. The 4-node case was not repeated.
+
+## Placing by bytes
+
+After three disks had filled, added nodes took their share of the replicas, but most shards kept two full nodes and refused uploads.
+
+| Option | Result |
+| --- | --- |
+| Move replicas off full nodes, without sizes | Tried and undone. When a runaway log kept three of five nodes in their reserve for 25 s, the moves filled the other two, and 14 of 20 threads refused uploads afterwards. |
+| Weigh the ring by free space | Not built. Free space changes all the time, so replicas would too, and two new nodes would get all data although even moves would have freed the old disks. |
+| Estimate a shard as its node's bytes divided by its replica count | Not built. One large thread makes that wrong by the shard count. |
+| Keep the ring, and afterwards move only the shards that still refuse uploads, by measured sizes | Chosen. |
+
+The sizes come from the offsets in each segment's index, so they need no new file format, and a segment of one shard needs no read. Nothing is measured or
+sent while every node has space.
+
+No reservation is stored. The leader plans all moves in one change of the membership, subtracts each from its target's spare bytes, and plans
+again only after they have ended. A shard moves only if that restores its majority, since one moved replica of two uses space and restores nothing.
+
+The replicas do not return when the old disks have space again. The next change of the members evens the counts.

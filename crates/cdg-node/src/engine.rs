@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cdg_host::{ConnectionId, DiskHeadroom, Host, HostOutput};
 use cdg_replication::{
-    Condition, MAX_PAYLOAD_BYTES, Output, Replication, ShardId, TICK_INTERVAL_MS,
+    Condition, DiskUsage, MAX_PAYLOAD_BYTES, Output, Replication, ShardId, TICK_INTERVAL_MS,
 };
 use cdg_storage::{Damage, Disk, SpaceLevel, Storage, StorageEvent};
 use cdg_wire::timeline::get_recovery_mask;
@@ -37,6 +37,7 @@ use crate::{
 pub const MAX_ADVANCE_INTERVAL: Duration = Duration::from_millis(10);
 
 const TICK_INTERVAL: Duration = Duration::from_millis(TICK_INTERVAL_MS);
+const DISK_USAGE_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY_MS: u32 = 100;
 /// The rate at which planned handovers move clients. All at once, their handshakes would time out.
 const REDIRECTED_CONNECTIONS_PER_TICK: u64 = 250;
@@ -65,6 +66,7 @@ pub(crate) struct Engine {
     is_checkpoint_requested: bool,
     now: Duration,
     next_tick_time: Duration,
+    next_disk_usage_time: Duration,
     next_host_tick_time: Duration,
 }
 
@@ -148,6 +150,7 @@ impl Engine {
             is_checkpoint_requested: false,
             now: Duration::ZERO,
             next_tick_time: Duration::ZERO,
+            next_disk_usage_time: Duration::ZERO,
             next_host_tick_time: Duration::ZERO,
         })
     }
@@ -235,6 +238,7 @@ impl Engine {
                 .handle_tick(|shard, load| self.replication.set_shard_load(shard, load));
             self.replication.handle_tick();
             self.store.storage.handle_tick();
+            self.report_disk_usage();
         }
         self.process_outputs()?;
 
@@ -570,6 +574,24 @@ impl Engine {
         replication.set_spare_disk_space(storage.has_spare_space());
         replication.set_condition(Condition::LowDiskSpace, level >= SpaceLevel::Low);
         replication.set_condition(Condition::FullDisk, level == SpaceLevel::Full);
+    }
+
+    fn report_disk_usage(&mut self) {
+        if !poll_timer(
+            &mut self.next_disk_usage_time,
+            DISK_USAGE_INTERVAL,
+            self.now,
+        ) {
+            return;
+        }
+        if !self.replication.needs_disk_usage() {
+            self.store.storage.clear_shard_sizes();
+        } else if let Some(shard_bytes) = self.store.storage.poll_shard_sizes() {
+            self.replication.report_disk_usage(DiskUsage {
+                spare_bytes: self.store.storage.get_spare_bytes(),
+                shard_bytes,
+            });
+        }
     }
 
     fn report_disk_space(&mut self) {

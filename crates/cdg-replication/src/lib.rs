@@ -16,6 +16,7 @@
 mod condition;
 mod config;
 mod context;
+mod disk_usage;
 mod error;
 mod format;
 mod group;
@@ -36,6 +37,7 @@ mod status;
 
 pub use condition::{Condition, Conditions};
 pub use config::{Config, DEFAULT_SHARD_COUNT, MAX_PACKET_BYTES, TICK_INTERVAL_MS, is_valid_zone};
+pub use disk_usage::DiskUsage;
 pub use error::{
     MembershipError, Mismatch, NotLeader, OpenError, PacketError, ProposalError, UpgradeError,
 };

@@ -6,7 +6,7 @@ also drains the old nodes.
 """
 
 # /// cases
-# default = { duration_s = 40, failure = 'got \d+ refused threads' }
+# default = { duration_s = 40 }
 # ///
 
 from concurrent.futures import ThreadPoolExecutor

@@ -53,6 +53,7 @@ fn draw_options(seed: u64) -> ClusterOptions {
         max_retained_bytes: choose_value(random, [4 << 10, 4 << 10, 1 << 20]),
         transfer_bytes_per_tick: choose_value(random, [2 << 10, 1 << 20]),
         lost_node_ticks: choose_value(random, [25, 3000]),
+        ..ClusterOptions::default()
     }
 }
 

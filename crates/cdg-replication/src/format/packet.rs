@@ -33,7 +33,9 @@ use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::latency::NodeLatency;
 use crate::limits::MAX_MEMBER_COUNT;
 use crate::replica_set::{LogPosition, ReplicaSet};
-use crate::{Conditions, Config, GroupId, Lane, NodeId, PacketError, ShardLoad, TransferRange};
+use crate::{
+    Conditions, Config, DiskUsage, GroupId, Lane, NodeId, PacketError, ShardLoad, TransferRange,
+};
 
 const RAFT: u8 = 0;
 const QUERY: u8 = 1;
@@ -47,6 +49,7 @@ const NO_CHUNK: u8 = 8;
 const FORCE_RECOVER: u8 = 9;
 const PING: u8 = 10;
 const PONG: u8 = 11;
+const DISK_USAGE: u8 = 12;
 
 /// The bits from here on hold the distance from version 3 to the sender's latest version.
 const LATEST_VERSION_SHIFT: u32 = 20;
@@ -121,6 +124,7 @@ pub(crate) enum Message {
     ForceRecover {
         command_id: u64,
     },
+    DiskUsage(DiskUsage),
     Ping(Ping),
     Pong {
         time_ms: u64,
@@ -241,6 +245,7 @@ impl Message {
             Self::ChunkPoll { .. } => CHUNK_POLL,
             Self::NoChunk { .. } => NO_CHUNK,
             Self::ForceRecover { .. } => FORCE_RECOVER,
+            Self::DiskUsage(_) => DISK_USAGE,
             Self::Ping(_) => PING,
             Self::Pong { .. } => PONG,
         }
@@ -322,6 +327,7 @@ pub(crate) fn write_envelope(output: &mut Vec<u8>, envelope: &Envelope) {
         | Message::NoChunk { request_id: value }
         | Message::ForceRecover { command_id: value }
         | Message::Pong { time_ms: value } => write_varint(output, *value),
+        Message::DiskUsage(usage) => usage.encode(output),
         Message::Ping(ping) => {
             write_varint(output, ping.time_ms);
             for latency_ms in [
@@ -469,6 +475,7 @@ fn read_message(reader: &mut Reader, packet: &Bytes, tag: u8) -> DecodeResult<Me
         FORCE_RECOVER => Message::ForceRecover {
             command_id: reader.read_varint()?,
         },
+        DISK_USAGE => Message::DiskUsage(DiskUsage::decode(reader)?),
         PING => Message::Ping(Ping {
             time_ms: reader.read_varint()?,
             round_trip_ms: read_latency(reader)?,

@@ -44,7 +44,7 @@ impl Replication {
     }
 
     /// Proposes `membership` if it is new, this node leads, and no other change is in progress.
-    fn propose_membership(&mut self, membership: Membership) {
+    pub(super) fn propose_membership(&mut self, membership: Membership) {
         let id = self.context.config.shard_count;
         let group = &mut self.groups[id as usize];
         if group.can_propose_replicas() && membership != *self.context.membership {

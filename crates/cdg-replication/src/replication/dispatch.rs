@@ -36,6 +36,7 @@ impl Replication {
                     .peers
                     .record_round_trip(peer, context.time_ms.saturating_sub(time_ms)),
                 Message::ForceRecover { command_id } => self.allow_forced_recovery(command_id),
+                Message::DiskUsage(usage) => self.handle_disk_usage(peer, usage),
                 _ => self.handle_group_message(peer, envelope),
             }
         }
@@ -106,7 +107,10 @@ impl Replication {
                 group.handle_chunk(context, chunk);
                 self.needs_transfer_scheduling = true;
             }
-            Message::Ping(_) | Message::Pong { .. } | Message::ForceRecover { .. } => {}
+            Message::Ping(_)
+            | Message::Pong { .. }
+            | Message::ForceRecover { .. }
+            | Message::DiskUsage(_) => {}
         }
     }
 }

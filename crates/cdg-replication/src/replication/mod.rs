@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod coordinator;
+mod disk_space;
 mod dispatch;
 mod version;
 
@@ -11,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use self::catch_up::TransferScheduler;
+use self::disk_space::DiskReports;
 use crate::config::{MAX_STALLED_TICKS, SUSPICION_TICKS};
 use crate::context::{Context, ForcedRecovery};
 use crate::format::checkpoint::{CheckpointWriter, read_checkpoint};
@@ -77,6 +79,7 @@ pub struct Replication {
     last_checkpoint_id: u64,
     max_handovers_per_tick: usize,
     stable_ticks: u64,
+    disk_reports: DiskReports,
     /// Ticks since every voter of this node was last recovered.
     recovery_ticks: u64,
     last_membership_read: u64,
@@ -123,6 +126,7 @@ impl Replication {
             last_checkpoint_id: 0,
             max_handovers_per_tick: usize::MAX,
             stable_ticks: 0,
+            disk_reports: DiskReports::default(),
             recovery_ticks: 0,
             last_membership_read: 0,
             slowness_detector: SlownessDetector::default(),
@@ -182,6 +186,7 @@ impl Replication {
         self.transfer_scheduler.handle_tick(context);
         self.needs_transfer_scheduling = true;
         self.update_members();
+        self.balance_disk_space();
         self.balance_load();
         self.enforce_retention_budget();
     }

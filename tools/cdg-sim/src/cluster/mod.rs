@@ -22,7 +22,7 @@ use cdg_node::{
 };
 use cdg_storage::{Disk, DiskFile, SimulatedDisk};
 use cdg_wire::negotiation::ClusterHash;
-use cdg_wire::{Refusal, ServerEncoder, ServerFrame};
+use cdg_wire::{Refusal, ServerEncoder, ServerFrame, Version};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rustc_hash::FxHasher;
@@ -42,6 +42,8 @@ pub struct ClusterOptions {
     /// The founders have the IDs 1 to `node_count`.
     pub node_count: u64,
     pub shard_count: u32,
+    /// The version with which the cluster is created.
+    pub version: Version,
     pub max_network_latency: Duration,
     pub max_disk_latency: Duration,
     pub max_retained_bytes: usize,
@@ -55,6 +57,7 @@ impl Default for ClusterOptions {
             seed: 0,
             node_count: 3,
             shard_count: 1,
+            version: Version::LATEST,
             max_network_latency: Duration::from_millis(2),
             max_disk_latency: Duration::from_millis(5),
             max_retained_bytes: 2 << 10,
@@ -165,6 +168,7 @@ impl Cluster {
             .map(|seed| (seed, format_address(seed)));
         let config = NodeConfig::new_tiny(cdg_replication::Config {
             shard_count: self.options.shard_count,
+            version: self.options.version,
             max_retained_bytes: self.options.max_retained_bytes,
             max_pending_bytes: 8 << 10,
             transfer_chunk_bytes: 512,

@@ -2,6 +2,7 @@
 
 mod degradation;
 mod demotion;
+mod disk_space;
 mod failover;
 mod identity;
 mod membership;
@@ -9,4 +10,5 @@ mod recovery;
 mod restart_marker;
 mod support;
 mod transfer;
+mod versions;
 mod witness;
