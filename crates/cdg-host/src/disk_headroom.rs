@@ -6,14 +6,16 @@ use crate::store::WriteBatch;
 const MIN_ERASED_STEP_BYTES: usize = 64 << 10;
 
 /// How much of the node's disk a migration may use.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DiskHeadroom {
     /// A second copy of all data fits.
     Ample,
     /// Each step must free the space of its input.
     Scarce,
-    /// Further steps must wait until space has been freed.
+    /// Further steps must wait until the running erasures have freed space.
     Exhausted,
+    /// Further steps must wait for an operator, so threads are served from memory.
+    Full,
 }
 
 impl DiskHeadroom {

@@ -11,7 +11,8 @@
 //!
 //! Each step appends the deltas that the new log lacks, in their order and with their IDs, and then
 //! deletes the old entries. The thread is served only when no old entry is left, so the migration is
-//! atomic for clients, and any host continues it after a failover or a restore.
+//! atomic for clients, and any host continues it after a failover or a restore. Without disk space, the same
+//! steps run on a copy in memory.
 
 use std::sync::Arc;
 
@@ -28,11 +29,11 @@ use super::catalog::{CatalogRecord, ThreadStatus, read_status};
 use super::disk_headroom::DiskHeadroom;
 use super::entry::StoredChunk;
 use super::index::LogIndex;
-use super::keys::{ThreadKey, build_thread_key};
+use super::keys::{ThreadKey, build_catalog_key, build_thread_key};
 use super::log_reader::LogReader;
 use super::redaction_records::write_redaction_record;
 use super::rewrite::LogWriter;
-use crate::store::{ReadError, WriteBatch};
+use crate::store::{MemoryShards, ReadError, WriteBatch};
 
 const CHECKPOINT_KIND: u8 = b'c';
 const ENTRY_KIND: u8 = b'e';
@@ -127,6 +128,35 @@ pub(crate) fn migrate_entries(
     }
     writer.batches.push_back(last_batch);
     Ok(stored_bytes)
+}
+
+/// Returns the thread's keys as its migration would leave them.
+pub(crate) fn migrate_in_memory(
+    log: &mut LogReader<'_>,
+    writer: &mut LogWriter,
+    step_bytes: usize,
+) -> Result<MemoryShards, ReadError> {
+    let (mut copy, mut batch) = (MemoryShards::default(), WriteBatch::default());
+    let [start, end] = build_bounds(&log.name, 0, u8::MAX - 1);
+    log.scan_keys(&start, &end, |key, value| {
+        batch.put(key.to_vec(), value);
+        Ok(true)
+    })?;
+    let catalog_key = build_catalog_key(log.name.as_str());
+    if let Some(record) = log.reader.get(log.shard, &catalog_key)? {
+        batch.put(catalog_key, record);
+    }
+    writer.batches.push_back(batch);
+    loop {
+        for batch in writer.batches.drain(..) {
+            copy.apply(log.shard, &batch);
+        }
+        let copied_log = &mut LogReader::new(&mut copy, log.shard, &log.name);
+        if !has_format_1_entries(copied_log)? {
+            return Ok(copy);
+        }
+        migrate_entries(copied_log, writer, step_bytes, DiskHeadroom::Ample)?;
+    }
 }
 
 /// Returns each run of an entry with its uploader.

@@ -158,6 +158,12 @@ pub trait ShardReader {
 pub struct MemoryShards(BTreeMap<ShardId, BTreeMap<Bytes, Bytes>>);
 
 impl MemoryShards {
+    /// Returns the total size of the keys and values.
+    pub fn get_byte_count(&self) -> usize {
+        let entries = self.0.values().flatten();
+        entries.map(|(key, value)| key.len() + value.len()).sum()
+    }
+
     pub fn apply(&mut self, shard: ShardId, batch: &WriteBatch) {
         let map = self.0.entry(shard).or_default();
         for operation in &batch.operations {
@@ -173,6 +179,22 @@ impl MemoryShards {
 }
 
 impl ShardReader for MemoryShards {
+    fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        ShardReader::get(&mut &*self, shard, key)
+    }
+
+    fn scan(
+        &mut self,
+        shard: ShardId,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut dyn FnMut(&[u8], Bytes) -> bool,
+    ) -> Result<(), ReadError> {
+        ShardReader::scan(&mut &*self, shard, start, end, visit)
+    }
+}
+
+impl ShardReader for &MemoryShards {
     fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         Ok(self.0.get(&shard).and_then(|map| map.get(key).cloned()))
     }

@@ -602,7 +602,9 @@ impl Engine {
         );
         let is_near_reserve = storage.get_headroom_bytes() == 0 || !shards.is_empty();
         let is_erasing = storage.get_pending_erasure_count() > 0;
-        let headroom = if level == SpaceLevel::Full || (is_near_reserve && is_erasing) {
+        let headroom = if level == SpaceLevel::Full {
+            DiskHeadroom::Full
+        } else if is_near_reserve && is_erasing {
             DiskHeadroom::Exhausted
         } else if is_near_reserve || !storage.has_space_for_copy() {
             DiskHeadroom::Scarce

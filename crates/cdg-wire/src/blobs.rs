@@ -36,6 +36,9 @@ pub const REMOVAL_ID_PREFIX: [u8; 12] = [u8::MAX; 12];
 /// these among the removal IDs.
 pub const RESULT_ID_PREFIX: [u8; 16] = [u8::MAX; 16];
 
+/// Why an operation waits after [`BlobResult::Unmigrated`].
+pub const MIGRATION_REASON: &str = "the project's blobs are being migrated to format 2";
+
 /// Compressed content with a verified hash. The hash is not sent: the receiver computes it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlobPiece {
@@ -95,8 +98,13 @@ pub enum BlobOperation {
         blob: Option<BlobId>,
         after: Bytes,
     },
-    /// Is unavailable while a blob of the project has yet to move to its own shard.
+    /// Succeeds once every blob of the project has moved to its own shard.
     AwaitMigration,
+    /// Reads a piece of a blob in format 1. It follows [`BlobResult::Unmigrated`], which shows that the nodes know it.
+    GetUnmigrated {
+        id: BlobId,
+        index: u32,
+    },
     /// Erases the pieces of an unfinished blob.
     Discard {
         id: BlobId,
@@ -133,6 +141,8 @@ pub enum BlobResult {
     },
     /// One step is committed, and the operation must be sent again.
     Incomplete,
+    /// The project has blobs in format 1. A client of version 3 gets [`Self::Unavailable`] instead.
+    Unmigrated,
     /// The operation must be sent again after a delay.
     Unavailable(Arc<str>),
 }
@@ -336,6 +346,7 @@ impl BlobOperation {
                 | Self::Get { .. }
                 | Self::ListRedactions { .. }
                 | Self::AwaitMigration
+                | Self::GetUnmigrated { .. }
         )
     }
 
@@ -343,6 +354,7 @@ impl BlobOperation {
     pub fn get_max_result_bytes(&self) -> usize {
         match self.get_inner() {
             Self::Get { max_bytes, .. } => MAX_ENCODED_PIECE_BYTES.min(*max_bytes as usize),
+            Self::GetUnmigrated { .. } => MAX_ENCODED_PIECE_BYTES,
             Self::ListRedactions { .. } => REDACTION_PAGE_BYTES,
             _ => 0,
         }
@@ -425,6 +437,10 @@ impl BlobOperation {
                 );
                 operation.encode(output);
             }
+            Self::GetUnmigrated { id, index } => {
+                write_head(16, id);
+                write_numbers(output, [*index]);
+            }
         }
     }
 
@@ -491,6 +507,10 @@ impl BlobOperation {
             8 => Self::AwaitMigration,
             9 => Self::Discard {
                 id: read_id(reader)?,
+            },
+            16 => Self::GetUnmigrated {
+                id: read_id(reader)?,
+                index: read_piece_count(reader)?,
             },
             _ => return Err(DecodeError::Invalid("unknown blob operation")),
         })
@@ -564,6 +584,7 @@ impl BlobResult {
                 write_bytes(output, next);
             }
             Self::Incomplete => output.push(6),
+            Self::Unmigrated => output.push(16),
             Self::Unavailable(reason) => {
                 output.push(7);
                 write_str(output, reason);
@@ -601,6 +622,7 @@ impl BlobResult {
             },
             6 => Self::Incomplete,
             7 => Self::Unavailable(reader.read_str()?.into()),
+            16 => Self::Unmigrated,
             _ => return Err(DecodeError::Invalid("unknown blob result")),
         })
     }

@@ -8,7 +8,7 @@ full: the thread is so large that less than half of the reserve is free.
 
 # /// cases
 # default = { duration_s = 40, needs = ["0.1"] }
-# full = { duration_s = 40, needs = ["0.1"], failure = 'sync did not finish' }
+# full = { duration_s = 40, needs = ["0.1"] }
 # ///
 
 import os

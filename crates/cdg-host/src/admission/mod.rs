@@ -242,7 +242,7 @@ impl AdmissionController {
 
     pub fn set_disk_headroom(&mut self, headroom: DiskHeadroom) {
         self.disk_headroom = headroom;
-        if headroom != DiskHeadroom::Exhausted {
+        if headroom < DiskHeadroom::Exhausted {
             self.migrated_bytes = 0;
         }
     }
@@ -254,7 +254,7 @@ impl AdmissionController {
     /// Without headroom, small steps continue up to the size of a full one, and so share an erasure.
     pub fn may_start_migration_step(&self) -> bool {
         self.overload_reason.is_none()
-            && (self.disk_headroom != DiskHeadroom::Exhausted
+            && (self.disk_headroom < DiskHeadroom::Exhausted
                 || self.migrated_bytes < self.migration_step_bytes)
     }
 

@@ -9,6 +9,7 @@
 //! The shard's leader uploads them as a client would, redactions first, and deletes each batch once it
 //! is committed elsewhere. Every step is idempotent, so the next leader continues with what is left.
 
+use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -49,7 +50,7 @@ pub(super) struct Migration {
     retry_ms: u64,
 }
 
-fn build_key(project: &str, suffix: &[u8]) -> Vec<u8> {
+pub(super) fn build_key(project: &str, suffix: &[u8]) -> Vec<u8> {
     [b"b", project.as_bytes(), suffix].concat()
 }
 
@@ -133,11 +134,15 @@ fn read_step(
     }))
 }
 
+pub(super) fn decode_blob(value: &[u8]) -> Result<Cow<'_, [u8]>, DecodeError> {
+    Reader::new(value).read_compressed(MAX_V3_BLOB_BYTES)
+}
+
 fn convert_blob(id: BlobId, value: &Bytes) -> Result<Vec<BlobOperation>, DecodeError> {
     if value.is_empty() {
         return Ok(vec![BlobRedaction::new_erasure(id).into()]);
     }
-    let content = Reader::new(value).read_compressed(MAX_V3_BLOB_BYTES)?;
+    let content = decode_blob(value)?;
     let pieces =
         (0..count_pieces(&content)).map(|index| BlobOperation::new_put(id, &content, index));
     Ok(pieces

@@ -13,6 +13,7 @@ mod results;
 mod routing;
 mod secret_search;
 mod storage;
+mod unmigrated;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -626,9 +627,14 @@ impl BlobService {
             .requests
             .remove(&task.request)
             .expect("the request is pending");
-        // A redaction has a result from each shard, and the first failure counts.
+        // An operation may have a result from each shard, and the first failure counts.
         for (index, result) in task.indexes.into_iter().zip(task.results) {
-            if request.results[index] == BlobResult::Done {
+            if result != BlobResult::Done
+                && matches!(
+                    request.results[index],
+                    BlobResult::Done | BlobResult::Unmigrated
+                )
+            {
                 request.results[index] = result;
             }
         }
@@ -636,11 +642,10 @@ impl BlobService {
         match request.requester {
             _ if request.task_count > 0 => drop(self.requests.insert(task.request, request)),
             Requester::Client { connection, id, .. } => {
-                let version = context
-                    .connections
-                    .get(&connection)
-                    .map(|state| state.client_version);
-                let result = check_readable(&request.results, version.unwrap_or_default());
+                let state = context.connections.get(&connection);
+                let version = state.map_or(Version::V3, |state| state.client_version);
+                unmigrated::adapt_results(&mut request.results, version);
+                let result = check_readable(&request.results, version);
                 context.answer_request(
                     connection,
                     id,

@@ -104,7 +104,7 @@ impl BlobService {
                 ..
             }
             | BlobOperation::ListRedactions { shard_key, .. } => (select_shard(*shard_key), false),
-            BlobOperation::AwaitMigration => {
+            BlobOperation::AwaitMigration | BlobOperation::GetUnmigrated { .. } => {
                 (select_shard(get_project_shard(project, shard_count)), false)
             }
         };

@@ -20,6 +20,7 @@ impl ShardHost {
     ) {
         self.threads.mark_active(id);
         let thread = &mut self.threads[id];
+        assert!(thread.is_writable(), "thread {} is converted", thread.name);
         thread.pending.push_back(PendingWrite {
             append,
             waiters: Vec::new(),

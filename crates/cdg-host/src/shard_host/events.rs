@@ -9,6 +9,7 @@ use cdg_wire::{
     ShardId, ThreadName,
 };
 
+use super::converted_threads::ConvertedThread;
 use super::thread::PendingRewrite;
 use super::upload_state::StepEvent;
 use crate::entry::Entry;
@@ -91,6 +92,7 @@ pub(crate) enum ThreadJobOutput {
         is_leader: bool,
         result: Result<(Option<LogIndex>, Box<Records>), Refusal>,
     },
+    Converted(Result<Box<ConvertedThread>, Refusal>),
     CursorsChecked {
         connection: ConnectionId,
         request: Box<OpenRequest>,

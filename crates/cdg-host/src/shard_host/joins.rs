@@ -30,6 +30,7 @@ impl ShardHost {
             1
         };
         if thread.index.unjoined_count as usize > (context.config.join_entry_count / divisor).max(1)
+            && thread.is_writable()
             && self.join_queue.members.insert(id)
         {
             self.join_queue.order.push_back(id);

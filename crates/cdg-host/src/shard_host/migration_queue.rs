@@ -22,6 +22,8 @@ pub(super) struct MigrationQueue {
     /// The loading threads that wait for their next step.
     waiting: VecDeque<ThreadId>,
     running: Vec<ThreadId>,
+    /// See [`super::converted_threads`]. Some may have been unloaded.
+    pub converted: Vec<ThreadId>,
 }
 
 impl ShardHost {
@@ -38,6 +40,16 @@ impl ShardHost {
     pub(super) fn migrate_thread(&mut self, context: &Context, id: ThreadId) {
         self.migrations.running.retain(|&other| other != id);
         self.migrations.waiting.push_back(id);
+        self.start_migration_steps(context);
+    }
+
+    /// Call it on each tick.
+    pub(super) fn continue_migrations(&mut self, context: &mut Context) {
+        if context.admission.get_disk_headroom() == DiskHeadroom::Full {
+            (self.migrations.converted).retain(|&id| self.threads.get(id).is_some());
+        } else {
+            self.unload_converted_threads(context);
+        }
         self.start_migration_steps(context);
     }
 
@@ -70,6 +82,17 @@ impl ShardHost {
             } else {
                 return;
             }
+        }
+        let has_sessions = |&id: &ThreadId| {
+            (self.threads.get(id)).is_some_and(|thread| !thread.sessions.is_empty())
+        };
+        if context.admission.get_disk_headroom() == DiskHeadroom::Full
+            && self.migrations.running.is_empty()
+            && let Some(index) = self.migrations.waiting.iter().position(has_sessions)
+            && let Some(id) = self.migrations.waiting.remove(index)
+        {
+            self.migrations.running.push(id);
+            self.start_conversion(context, id);
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod backfills;
 mod commit;
+mod converted_threads;
 mod duplicates;
 mod events;
 mod joins;
@@ -80,7 +81,7 @@ impl ShardHost {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.expire_pieces(context);
         self.start_join(context);
-        self.start_migration_steps(context);
+        self.continue_migrations(context);
         for thread in self.negotiating_threads.clone() {
             self.answer_offers(context, thread);
         }
@@ -99,6 +100,7 @@ impl ShardHost {
             ThreadJobOutput::Loaded { is_leader, result } => {
                 self.finish_load(context, id, is_leader, result)
             }
+            ThreadJobOutput::Converted(result) => self.finish_conversion(context, id, result),
             ThreadJobOutput::CursorsChecked {
                 connection,
                 request,

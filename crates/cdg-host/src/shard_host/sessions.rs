@@ -380,7 +380,11 @@ impl ShardHost {
                     .outbox
                     .send_frame(connection, ServerFrame::StateHashMismatch);
             }
-            None if has_capacity && thread.index.end.offset > 0 && session.has_write_role => {
+            None if has_capacity
+                && thread.is_writable()
+                && thread.index.end.offset > 0
+                && session.has_write_role =>
+            {
                 thread.state_hashes.insert(slot, report);
                 let mut batch = WriteBatch::default();
                 batch.put(

@@ -54,6 +54,7 @@ impl ShardHost {
         if !context
             .admission
             .has_capacity(step.get_class(), thread.shard)
+            || !(thread.is_writable() || matches!(step, UploadStep::Digest(_)))
             || thread.pending_bytes >= context.config.max_pending_bytes / 2
         {
             state.is_refused = true;

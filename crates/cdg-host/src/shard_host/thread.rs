@@ -22,7 +22,7 @@ use crate::log_reader::LogReader;
 use crate::pieces::UploadedChunk;
 use crate::redaction_records::Redactions;
 use crate::restorations::Restorations;
-use crate::store::WriteBatch;
+use crate::store::{MemoryShards, WriteBatch};
 use crate::{ConnectionId, ThreadId};
 
 /// A superset of the active fingerprints of a thread.
@@ -42,6 +42,8 @@ pub(crate) struct Thread {
     pub(super) load_waiters: Option<Vec<LoadWaiter>>,
     /// `None` before the first upload.
     pub(super) catalog: Option<CatalogRecord>,
+    /// See [`super::converted_threads`].
+    pub(super) converted_keys: Option<Arc<MemoryShards>>,
     pub index: LogIndex,
     /// The latest format of a committed or proposed entry.
     pub(super) reader_version: Version,
@@ -75,6 +77,7 @@ impl Thread {
             name,
             load_waiters: Some(Vec::new()),
             catalog: None,
+            converted_keys: None,
             index: LogIndex::default(),
             reader_version: Version::V3,
             redactions: Redactions::default(),
@@ -101,9 +104,13 @@ impl Thread {
         task: impl FnOnce(&mut LogReader<'_>) -> T + Send + 'static,
     ) -> Job<T> {
         let (shard, name, redactions) = (self.shard, self.name.clone(), self.redactions.clone());
+        let converted_keys = self.converted_keys.clone();
         Job::new(shard, id, class, move |reader| {
             task(&mut LogReader {
-                reader,
+                reader: match &mut converted_keys.as_deref() {
+                    Some(keys) => keys,
+                    None => reader,
+                },
                 shard,
                 name,
                 redactions,
@@ -129,6 +136,10 @@ impl Thread {
     }
 
     /// Returns whether the thread may be evicted.
+    pub fn is_writable(&self) -> bool {
+        self.converted_keys.is_none()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.sessions.is_empty()
             && self.pending.is_empty()
@@ -139,6 +150,7 @@ impl Thread {
 
     pub fn get_memory_bytes(&self) -> usize {
         self.index.get_memory_bytes()
+            + (self.converted_keys.as_deref()).map_or(0, MemoryShards::get_byte_count)
             + self.redactions.get_memory_bytes()
             + self.missing_transcripts.len() * size_of::<(u64, DeltaRanges)>()
             + self.restorations.get_memory_bytes()

@@ -850,6 +850,67 @@ fn format_1_blobs_migrate_across_failovers_while_a_replica_waits() {
 }
 
 #[test]
+fn format_1_blobs_are_read_with_their_redactions_while_their_migration_waits() {
+    let (content, secret) = (generate_bytes(9 * BLOB_PIECE_BYTES), Bytes::from("key=abc"));
+    let absent = Bytes::from("absent");
+    let range = BlobRange {
+        blob: BlobId::compute(&secret),
+        is_text: false,
+        offset: 4,
+        length: 3,
+    };
+    let redacted = Bytes::from(cdg_delta::redact_blob(range.blob, &secret, &[range]).unwrap());
+    let erased = Bytes::from("erased");
+    for (file, expected) in [
+        (&content, Some(&content)),
+        (&secret, Some(&redacted)),
+        (&erased, None),
+        (&absent, None),
+    ] {
+        let (mut world, id) = (World::new(), BlobId::compute(file));
+        let author = add_file(&mut world, THREAD, file);
+        world.sync_replica(author).unwrap();
+        let (mut deletion, mut batch) = (WriteBatch::default(), WriteBatch::default());
+        deletion.delete_range("B", "C");
+        for content in [&content, &secret, &erased] {
+            let mut compressed = Vec::new();
+            cdg_delta::binary::write_compressed(&mut compressed, content, 3);
+            let key = [&b"bproject\0v"[..], &BlobId::compute(content).0].concat();
+            batch.put(key, compressed);
+        }
+        let project_shard = cdg_wire::get_project_shard("project", SHARD_COUNT);
+        for node in &mut world.nodes {
+            (0..SHARD_COUNT).for_each(|shard| node.shards.apply(shard, &deletion));
+            node.shards.apply(project_shard, &batch);
+            node.host.set_overload(Some("the disk is full"));
+        }
+        world.elect_leader(1);
+        let mut redactions = BlobRedaction::from_ranges(&[range]);
+        redactions.push(BlobRedaction::new_erasure(BlobId::compute(&erased)));
+        send_operations(&mut world, redactions.into_iter().map(Into::into).collect());
+
+        let reader = world.add_replica();
+        assert!(sync_and_read(&mut world, reader, id).as_ref() == expected);
+        let operations = vec![
+            BlobOperation::AwaitMigration,
+            BlobOperation::GetUnmigrated {
+                id: range.blob,
+                index: 0,
+            },
+        ];
+        let piece = BlobResult::Piece {
+            piece_count: 1,
+            is_redacted: true,
+            content: Ok(cdg_wire::blobs::compress_piece(&redacted)),
+        };
+        assert_eq!(
+            send_operations(&mut world, operations),
+            [BlobResult::Unmigrated, piece]
+        );
+    }
+}
+
+#[test]
 fn lost_blob_reaches_a_replica_that_synced_before_it_was_restored() {
     let (mut world, content) = (World::new(), generate_bytes(100));
     let (author, id) = (

@@ -125,3 +125,34 @@ fn migration_waits_for_disk_space_and_records_the_size() {
     };
     assert!(threads[0].byte_count > 4000, "{threads:?}");
 }
+
+#[test]
+fn thread_is_read_while_the_disk_is_too_full_for_its_migration() {
+    let (mut world, run_count) = (World::new_tiny(), write_history().0.len());
+    let set_headroom = |world: &mut World, headroom| {
+        (world.nodes.iter_mut()).for_each(|node| node.host.set_disk_headroom(headroom))
+    };
+    (world.nodes.iter_mut()).for_each(|node| add_fixture(&mut node.shards));
+    set_headroom(&mut world, DiskHeadroom::Full);
+    let [reader, writer] = [(); 2].map(|()| world.add_replica());
+    world.sync_replica(reader).unwrap();
+    let (runs, shards) = (
+        world.list_replica_runs(reader),
+        world.nodes[0].shards.clone(),
+    );
+    assert!(runs.len() == run_count && world.list_stored_runs().len() < run_count);
+
+    world.save_run(writer, Writer::new(3).write_message("waits"));
+    world.set_live(writer, true);
+    world.advance_time(1000);
+    assert_eq!(world.list_replica_runs(writer).len(), run_count + 1);
+    assert!(world.nodes[0].shards == shards);
+
+    set_headroom(&mut world, DiskHeadroom::Scarce);
+    world.wait_until(|world| world.replicas[writer].store.get_unacknowledged_count() == 0);
+    let mut migrated_runs = world.list_host_runs();
+    migrated_runs.retain(|run| run.header.id.actor.0 != 3);
+    assert_eq!(migrated_runs, runs);
+    assert_eq!(world.sync_replica(reader).unwrap().downloaded_count, 1);
+    assert_eq!(world.get_metrics().cursor_mismatch_count, 0);
+}

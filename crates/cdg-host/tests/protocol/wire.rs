@@ -178,6 +178,10 @@ fn list_client_frames() -> Vec<ClientFrame> {
                     after: "x".into(),
                 },
                 BlobOperation::AwaitMigration,
+                BlobOperation::GetUnmigrated {
+                    id: BlobId([3; 32]),
+                    index: 2,
+                },
                 BlobOperation::Discard { id: BLOB },
             ],
         },
@@ -326,6 +330,7 @@ fn list_server_frames() -> Vec<ServerFrame> {
                 next: "x".into(),
             },
             BlobResult::Incomplete,
+            BlobResult::Unmigrated,
             BlobResult::Unavailable("reason".into()),
         ]),
     ];

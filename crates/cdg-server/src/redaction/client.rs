@@ -161,6 +161,10 @@ fn run_blob_operations(
                     failure = Some(reason);
                     operations.push(operation);
                 }
+                Some(BlobResult::Unmigrated) => {
+                    failure = Some(cdg_wire::blobs::MIGRATION_REASON.into());
+                    operations.push(operation);
+                }
                 Some(result @ (BlobResult::Done | BlobResult::Incomplete)) => {
                     progress_time = Instant::now();
                     operations.extend((result == BlobResult::Incomplete).then_some(operation));

@@ -38,8 +38,30 @@ struct PartialBlob {
     /// Whether the store has an unverified copy.
     is_replacement: bool,
     ranges: Vec<BlobRange>,
-    /// Whether the project was known to be migrated before the last request.
-    is_absence_final: bool,
+    lookup: Lookup,
+}
+
+/// Where a blob is requested. A migration moves it from format 1 to its shard, and never back.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+enum Lookup {
+    #[default]
+    First,
+    Unmigrated,
+    /// In its shard again, after it was known not to be in format 1.
+    Final,
+}
+
+impl Lookup {
+    fn create_request(self, id: BlobId, index: u32, max_bytes: u32) -> BlobOperation {
+        match self {
+            Self::Unmigrated => BlobOperation::GetUnmigrated { id, index },
+            Self::First | Self::Final => BlobOperation::Get {
+                id,
+                index,
+                max_bytes,
+            },
+        }
+    }
 }
 
 impl PartialBlob {
@@ -85,7 +107,7 @@ pub struct BlobDownload {
     /// Those of the missing and interrupted blobs that have several pieces.
     large: FxHashSet<BlobId>,
     operations: VecDeque<BlobOperation>,
-    /// Blobs that the cluster lacked, and that are requested again after its migration.
+    /// Blobs that the cluster lacked, and that wait for the state of its migration.
     absent: Vec<BlobId>,
     completed: Vec<(BlobId, Option<Bytes>)>,
     /// Whether a blob was skipped because the cluster lacks it.
@@ -248,6 +270,7 @@ impl BlobDownload {
                     PartialBlob {
                         is_manifest_part,
                         piece_count: 0,
+                        lookup: Lookup::First,
                         ..earlier
                     },
                 );
@@ -273,10 +296,18 @@ impl BlobDownload {
         result: BlobResult,
     ) -> Result<(), SyncError> {
         let (id, index) = match operation {
-            BlobOperation::Get { id, index, .. } => (id, index),
+            BlobOperation::Get { id, index, .. } | BlobOperation::GetUnmigrated { id, index } => {
+                (id, index)
+            }
             BlobOperation::ListRedactions { blob: Some(id), .. } => (id, 0),
             _ => {
-                self.request_absent_blobs();
+                let lookup = match result {
+                    BlobResult::Unmigrated => Lookup::Unmigrated,
+                    _ => Lookup::Final,
+                };
+                for id in mem::take(&mut self.absent) {
+                    self.advance_lookup(id, lookup);
+                }
                 return Ok(());
             }
         };
@@ -285,8 +316,13 @@ impl BlobDownload {
         };
         match result {
             BlobResult::Erased => self.complete_blob(id, None),
+            BlobResult::Missing { .. }
+                if matches!(operation, BlobOperation::GetUnmigrated { .. }) =>
+            {
+                self.advance_lookup(id, Lookup::Final)
+            }
             // Only a forced recovery causes this, and it must not stall the thread.
-            BlobResult::Missing { .. } if blob.is_absence_final => {
+            BlobResult::Missing { .. } if blob.lookup == Lookup::Final => {
                 self.missing.remove(&id);
                 self.has_lost_blob = true;
             }
@@ -305,11 +341,8 @@ impl BlobDownload {
             } => {
                 blob.is_redacted |= is_redacted;
                 self.large.extend((piece_count > 1).then_some(id));
-                let create_request = |index, max_bytes| BlobOperation::Get {
-                    id,
-                    index,
-                    max_bytes,
-                };
+                let lookup = blob.lookup;
+                let create_request = |index, max_bytes| lookup.create_request(id, index, max_bytes);
                 if mem::replace(&mut blob.piece_count, piece_count) == 0 {
                     let indexes = (1..piece_count).filter(|index| !blob.pieces.contains_key(index));
                     self.operations
@@ -353,20 +386,15 @@ impl BlobDownload {
         Ok(())
     }
 
-    fn request_absent_blobs(&mut self) {
-        for id in mem::take(&mut self.absent) {
-            if let Some(blob) = self
-                .missing
-                .get_mut(&id)
-                .filter(|blob| !blob.is_absence_final)
-            {
-                (blob.is_absence_final, blob.piece_count) = (true, 0);
-                self.operations.push_back(BlobOperation::Get {
-                    id,
-                    index: 0,
-                    max_bytes: PIECE_BYTES,
-                });
-            }
+    /// Requests the blob again, unless its lookup has reached `lookup` already.
+    fn advance_lookup(&mut self, id: BlobId, lookup: Lookup) {
+        if let Some(blob) = self
+            .missing
+            .get_mut(&id)
+            .filter(|blob| blob.lookup < lookup)
+        {
+            (blob.lookup, blob.piece_count) = (lookup, 0);
+            (self.operations).push_back(lookup.create_request(id, 0, PIECE_BYTES));
         }
     }
 

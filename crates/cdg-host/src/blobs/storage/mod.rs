@@ -44,6 +44,7 @@ use super::results::{
     get_listed_prefix,
 };
 use super::secret_search::SecretSearch;
+use super::unmigrated::UnmigratedBlob;
 use crate::fingerprints::FingerprintSet;
 use crate::store::{ReadError, ShardReader, WriteBatch};
 
@@ -319,6 +320,8 @@ struct BlobStorage<'a> {
     fingerprints: Option<Arc<FingerprintSet>>,
     /// The blobs of other shards whose copies `batch` redacts.
     redacted_copies: BTreeSet<BlobId>,
+    /// The last one that was read.
+    unmigrated: Option<(BlobId, UnmigratedBlob)>,
 }
 
 /// What is known about the content of an upload.
@@ -353,6 +356,7 @@ impl<'a> BlobStorage<'a> {
             query_ids: Vec::new(),
             fingerprints: None,
             redacted_copies: BTreeSet::new(),
+            unmigrated: None,
         }
     }
 
@@ -406,12 +410,11 @@ impl<'a> BlobStorage<'a> {
             }
             BlobOperation::AwaitMigration => Ok(
                 match format1::has_blobs(self.reader, self.scope.shard, &self.scope.project)? {
-                    true => BlobResult::Unavailable(
-                        "the project's blobs are being migrated to format 2".into(),
-                    ),
+                    true => BlobResult::Unmigrated,
                     false => BlobResult::Done,
                 },
             ),
+            BlobOperation::GetUnmigrated { id, index } => self.get_unmigrated_piece(id, index),
             BlobOperation::Discard { id } => {
                 let record = self.read_record(id)?;
                 if !record.is_final() && (self.is_own_shard(id) || self.has_pieces(id)?) {
@@ -420,6 +423,18 @@ impl<'a> BlobStorage<'a> {
                 Ok(BlobResult::Done)
             }
         }
+    }
+
+    fn get_unmigrated_piece(&mut self, id: BlobId, index: u32) -> Result<BlobResult, ReadError> {
+        let blob = match self.unmigrated.take() {
+            Some((last_id, blob)) if last_id == id => blob,
+            _ => {
+                let (redactions, _) = self.list_redactions(Some(id), &[], usize::MAX)?;
+                let BlobScope { shard, project, .. } = self.scope;
+                UnmigratedBlob::read(self.reader, *shard, project, id, &redactions)?
+            }
+        };
+        Ok(self.unmigrated.insert((id, blob)).1.get_piece(index))
     }
 
     fn issue_receipt(&self, kind: BlobKind, id: BlobId) -> BlobResult {
