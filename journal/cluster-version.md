@@ -32,7 +32,7 @@ So the client withholds them, as it does for a token without the write role. The
 ## What was checked
 
 The scenario `rolling_upgrade` runs the binary of 0.3.1: eight writers of both releases sync throughout an upgrade, a rollback, a second upgrade
-and the finish, with no failed sync and no lost message.
+and the finish, with no failed sync and no lost message. `format_4_waits_for_upgrades` follows a real merge through both refusals.
 
 What had been written since 0.3.1, before there was a version, is readable by it. Only a restore suspends tokens or starts a drill, and a restored
 cluster has version 4. The result IDs of blobs are erasures of IDs that no blob has, which 0.3.1 stores and ignores. The scenario redacts blobs in each mixed state.

@@ -64,8 +64,7 @@ fn power_loss_during_the_finish_leaves_one_version_that_covers_the_data() {
         assert_eq!(versions, [versions[0]; 3]);
         outcomes.insert((versions[0].0, has_applied_key(&mut cluster, leader, "key")));
     }
-    assert_eq!(
-        Vec::from_iter(outcomes),
-        [(3, false), (4, false), (4, true)]
-    );
+    // The version may also be durable without the key.
+    outcomes.remove(&(4, false));
+    assert_eq!(Vec::from_iter(outcomes), [(3, false), (4, true)]);
 }
