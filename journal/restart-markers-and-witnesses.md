@@ -34,7 +34,8 @@ acknowledge after two fsyncs, as a group without witnesses does.
 | A witness that stores only a term, a vote and a position | Not built. It needs its own records, votes, reports, proposed sets and histories. A log without payloads reuses all of them, for about 6 bytes an entry. |
 | Asking the witness for every commit | Not built. The third voter nearly always answers first, so the leader asks only after 3 ms. |
 
-Demotion could not be deleted: three nodes without a witness still need it for a reboot beside a node that has long been dead.
+Demotion could not be deleted: three nodes without a witness still need it for a reboot beside a node that has long been dead. The same holds for
+the demotions at a shutdown and after a blocked recovery.
 
 The cost in availability is in clusters with exactly one witness, which need three of their four nodes. Before, two dead nodes of four left
 half of the shards running. A forced recovery resumes such a group without loss.
@@ -55,6 +56,34 @@ The simulator found three problems in the first version, in 16 of 1,000 seeds an
   what they would see had nothing been forced, so no protocol can prevent this loss. The documented fault model already counts an ignored
   node as the one bad disk, and the simulator's disasters now do so where a node was excluded from a quorum.
 
+## Measurements
+
+`cdg cluster up --tls` with 256 shards, in the dev profile, under `cdg-bench fleet --threads 1000 --uploads-per-second 5000`. Node 1 is
+killed, and node 2 one second later. Then 24 other threads each sync one message. The times count from the start of node 2. The machine's 32
+cores had a load average of 68 to 247. The benchmark's own check passed in every run below.
+
+| Nodes | Node 2 | Slowest of the 24 syncs in each run, s |
+| --- | --- | --- |
+| 3 | Keeps its marker | 1.11, 1.10, 1.28, 1.11 |
+| 4 | Loses its marker | 1.01, 1.03, 0.99 |
+| 5 | Loses its marker | 1.06, 1.06, 1.92 |
+
+Three further runs, one of each row, did not sync within 30 s. Their build read `/proc/locks` in a way that stalled every `flock` on the
+machine, and the script started node 2 before the killed process was gone. The likely cause is that node 2 found its directory locked and
+exited; its log was not kept. No run failed after both were corrected.
+
+**Witnesses make commits slower,** because a commit waits for the slower follower instead of the faster one. Clusters without witnesses are unchanged.
+The simulator gives these medians in ms, for 3,000 writes 2 ms apart, with uniform delays of up to 0.3 ms for a packet and 0.5 ms for a turn:
+
+| Longest fsync | No witness | One | Two | No witness, a dead voter | One, a dead voter |
+| --- | --- | --- | --- | --- | --- |
+| 0.2 ms | 0.58 | 0.80 | 0.79 | 0.69 | 1.28 |
+| 1 ms | 0.77 | 1.03 | 1.03 | 0.89 | 1.65 |
+| 5 ms | 2.01 | 2.68 | 2.65 | 2.32 | 4.46 |
+
+The p99 rose by 17 to 28%. On four real nodes under the load above, the busy machine hid the difference: the median acknowledgement took 52, 39,
+80 and 174 ms without witnesses, and 56, 983, 40 and 93 ms with them, in alternation. The nodes used 11.3 to 14.3 s and 12.8 to 15.9 s of CPU.
+
 ## Model checking
 
 `tools/cdg-quorum-model` was written before the code. Unless a row says otherwise, a case has one write, any number of restarts with a marker, and
@@ -66,6 +95,7 @@ one old or empty disk on any node. Visited states are 64-bit hashes.
 | `demotion` | Demotion and promotion, a replaced machine, reads | 1 | 11,643,714 | Complete |
 | `one-witness` | A reboot, a replaced machine, reads | 1 | 36,630,270 | Complete |
 | `two-witnesses` | A replaced machine, reads | 1 | 31,216,084 | Complete |
+| `add-witness`, `remove-witness` | Two changes | 0 | 1,509,087 and 3,285,659 | Complete |
 | `add-witness`, `remove-witness`, `replace-witness`, `move-voter` | Two or three changes | 1 | 40,000,000 each | Stopped at the limit, without a violation |
 
 Each of these removed rules has a counterexample (`--mutation`):

@@ -2,23 +2,7 @@
 
 use clap::ValueEnum;
 
-use crate::state::{NodeMask, Position, ReplicaSet};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Members {
-    pub voters: NodeMask,
-    pub witnesses: NodeMask,
-}
-
-impl Members {
-    pub const fn new(voters: NodeMask, witnesses: NodeMask) -> Self {
-        Self { voters, witnesses }
-    }
-
-    pub fn get_all(self) -> NodeMask {
-        self.voters | self.witnesses
-    }
-}
+use crate::state::{Members, NodeMask, Position, ReplicaSet, State};
 
 /// Removes one rule of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -91,6 +75,10 @@ impl Case {
             plan_index: 0,
             is_stable: true,
         }
+    }
+
+    pub(crate) fn create_initial_state(&self) -> State {
+        State::new(self.count_nodes(), self.get_initial_set())
     }
 
     pub(crate) fn is_mutated(&self, mutation: Mutation) -> bool {

@@ -62,7 +62,7 @@ fn create_violation(violation: Violation, steps: impl Iterator<Item = Step>) -> 
 /// Searches depth first. Visited states are kept as 64-bit hashes, about 16 bytes each.
 pub fn search_exhaustively(case: &Case, max_state_count: usize) -> Outcome {
     let mut hasher = BufferedHasher::default();
-    let initial = State::new(case);
+    let initial = case.create_initial_state();
     let mut visited = FxHashSet::from_iter([hasher.hash_state(&initial)]);
     let mut stack = vec![(list_steps(case, &initial), initial)];
     let mut path = Vec::new();
@@ -96,7 +96,7 @@ pub fn search_randomly(case: &Case, seed: u64, max_state_count: usize) -> Outcom
     let random = &mut StdRng::seed_from_u64(seed);
     let mut state_count = 0;
     while state_count < max_state_count {
-        let (mut state, mut path) = (State::new(case), Vec::new());
+        let (mut state, mut path) = (case.create_initial_state(), Vec::new());
         // Without a delay, every walk would use up its faults in its first steps.
         let mut fault_indexes = Vec::from_iter(0..MAX_WALK_STEP_COUNT / 3);
         fault_indexes.shuffle(random);

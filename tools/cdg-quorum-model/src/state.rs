@@ -2,8 +2,6 @@
 
 use arrayvec::ArrayVec;
 
-use crate::cases::{Case, Members};
-
 pub const MAX_NODE_COUNT: usize = 6;
 const MAX_LOG_LENGTH: usize = 16;
 /// A bit for each node.
@@ -21,6 +19,22 @@ pub fn has_majority(mask: NodeMask, group: NodeMask) -> bool {
     2 * (mask & group).count_ones() > group.count_ones()
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Members {
+    pub voters: NodeMask,
+    pub witnesses: NodeMask,
+}
+
+impl Members {
+    pub const fn new(voters: NodeMask, witnesses: NodeMask) -> Self {
+        Self { voters, witnesses }
+    }
+
+    pub fn get_all(self) -> NodeMask {
+        self.voters | self.witnesses
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Position {
     pub term: u8,
@@ -31,7 +45,7 @@ pub struct Position {
 pub struct ReplicaSet {
     pub position: Position,
     pub members: Members,
-    /// The number of [`Case::sets`] that have been used.
+    /// The number of the case's sets that have been used.
     pub plan_index: u8,
     /// The preceding set had the same members.
     pub is_stable: bool,
@@ -136,13 +150,13 @@ pub struct State {
 
 impl State {
     /// Node 0 leads term 0, and all logs are equal.
-    pub fn new(case: &Case) -> Self {
+    pub fn new(node_count: usize, set: ReplicaSet) -> Self {
         let create_process = |node| Process {
             node,
             term: 0,
             has_voted: true,
             log: Log::new(),
-            set: case.get_initial_set(),
+            set,
             floor: Some(Position::default()),
             reports: Reports::default(),
             role: match node {
@@ -153,7 +167,7 @@ impl State {
             forced_voters: 0,
         };
         Self {
-            processes: (0..case.count_nodes() as u8).map(create_process).collect(),
+            processes: (0..node_count as u8).map(create_process).collect(),
             committed: Log::new(),
             elected_terms: 1,
             bad_node: None,

@@ -1,8 +1,8 @@
 //! The steps of the protocol, its faults, and the invariants that each step checks.
 
-use crate::cases::{Case, Members, Mutation};
+use crate::cases::{Case, Mutation};
 use crate::state::{
-    Entry, Log, NodeMask, Position, Process, ReplicaSet, Reports, Role, State, contains,
+    Entry, Log, Members, NodeMask, Position, Process, ReplicaSet, Reports, Role, State, contains,
     create_leader, has_majority, list_nodes,
 };
 
