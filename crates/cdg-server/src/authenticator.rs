@@ -24,8 +24,8 @@ use crate::admin_token::CurrentAdminToken;
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::refusal::create_retry_refusal;
-use crate::token_quorum::{self, TokenCopy};
-use crate::tokens::{CACHE_LIFETIME, TokenRecord};
+use crate::token_quorum;
+use crate::tokens::{CACHE_LIFETIME, TokenCopy, TokenRecord};
 use crate::{AdminTokenRecord, DRILL_TOKEN_PREFIX, ServerError, TokenHash};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);

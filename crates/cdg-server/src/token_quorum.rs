@@ -7,21 +7,9 @@
 use cdg_node::{ClusterStatus, NodeId};
 use cdg_replication::MemberState;
 use cdg_sync::SyncError;
-use serde::{Deserialize, Serialize};
 
 use crate::admin::AdminClient;
-use crate::tokens::TokenRecord;
-
-/// `None` before the first write to the token shard.
-pub(crate) type TokenVersion = Option<Vec<u8>>;
-
-/// The records that a node has last read from the token shard.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct TokenCopy {
-    pub version: TokenVersion,
-    /// Empty unless they were requested.
-    pub records: Vec<TokenRecord>,
-}
+use crate::tokens::{TokenCopy, TokenVersion};
 
 /// Returns the reachable members, the size of a majority, and the number of all members.
 fn list_reachable_members(status: &ClusterStatus) -> (Vec<NodeId>, usize, usize) {

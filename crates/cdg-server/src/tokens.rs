@@ -55,6 +55,17 @@ pub struct Suspension {
     pub expires_ms: Option<u64>,
 }
 
+/// `None` before the first write to the token shard.
+pub(crate) type TokenVersion = Option<Vec<u8>>;
+
+/// The records that a node has last read from the token shard.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TokenCopy {
+    pub version: TokenVersion,
+    /// Empty unless they were requested.
+    pub records: Vec<TokenRecord>,
+}
+
 impl TokenRecord {
     pub(crate) fn new(hash: TokenHash, identity: Identity, lifetime: Option<Duration>) -> Self {
         let now = get_unix_time();

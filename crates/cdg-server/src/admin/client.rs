@@ -18,7 +18,7 @@ use crate::AdminTokenRecord;
 use crate::TokenHash;
 use crate::admin_token::generate_admin_secret;
 use crate::secret::{append_certificate_pin, generate_token_secret};
-use crate::token_quorum::TokenCopy;
+use crate::tokens::TokenCopy;
 use crate::tokens::{self, KeyRange, TOKEN_SHARD, TokenRecord};
 
 /// Bounds the delay that silent servers add to an incomplete answer.

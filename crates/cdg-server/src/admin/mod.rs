@@ -44,7 +44,7 @@ pub(crate) enum AdminRequest {
     },
     PutToken(TokenRecord),
     DeleteToken(TokenHash),
-    /// Returns the [`crate::token_quorum::TokenCopy`] of the member `node_id`, or `null` if it has none.
+    /// Returns the [`crate::tokens::TokenCopy`] of the member `node_id`, or `null` if it has none.
     ReadTokenCopy {
         node_id: NodeId,
         has_records: bool,

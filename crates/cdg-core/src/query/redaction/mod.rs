@@ -8,6 +8,7 @@ mod message_copies;
 mod message_search;
 mod remnants;
 mod replacements;
+mod resolution;
 mod search;
 mod selection;
 mod traversal;

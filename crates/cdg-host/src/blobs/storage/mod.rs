@@ -26,9 +26,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cdg_delta::binary::{Reader, write_varint};
 use cdg_delta::{BlobId, BlobRange, DecodeError, decode_manifest_part, redact_blob};
-use cdg_wire::blobs::{
-    REDACTION_PAGE_BYTES, REMOVAL_ID_PREFIX, compress_piece, decompress_piece, merge_piece_hashes,
-};
+use cdg_wire::blobs::{REDACTION_PAGE_BYTES, compress_piece, decompress_piece, merge_piece_hashes};
 use cdg_wire::{
     BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobPiece, BlobReceipt, BlobRedaction, BlobResult,
     ClusterIdentity, MAX_PIECE_BYTES, ShardId,
@@ -39,6 +37,7 @@ pub use self::fallback::{
 };
 use super::format1;
 use super::piece_offsets::PieceOffsets;
+use super::redaction_keys::{build_key, encode_redaction};
 use super::results::{
     BLOB_PREFIX_BYTES, CollectedResults, ResultKeys, compute_query_id, compute_result_ids,
     get_listed_prefix,
@@ -203,49 +202,6 @@ impl BlobScope {
     fn compute_receipt(&self, kind: BlobKind, id: BlobId) -> BlobReceipt {
         BlobReceipt::compute(&self.keys.receipt_keys, &self.project, kind, id)
     }
-}
-
-fn build_key(project: &str, kind: u8, suffix: &[u8]) -> Vec<u8> {
-    [b"B", project.as_bytes(), &[0, kind], suffix].concat()
-}
-
-/// Returns the key and the value that record `redaction`.
-fn encode_redaction(project: &str, redaction: &BlobRedaction) -> (Vec<u8>, Vec<u8>) {
-    let mut value = Vec::new();
-    redaction.encode(&mut value);
-    let suffix = [&redaction.blob.0, &blake3::hash(&value).as_bytes()[..16]].concat();
-    (build_key(project, b'r', &suffix), value)
-}
-
-/// Records the removal of a fingerprint among the redactions of `project`, which replicas list.
-pub fn write_removal_id(batch: &mut WriteBatch, project: &str, id: BlobId) {
-    let (key, value) = encode_redaction(project, &BlobRedaction::new_erasure(id));
-    batch.put(key, value);
-}
-
-/// Reads the IDs that [`write_removal_id`] has recorded, or that a replica has restored.
-pub fn read_removal_ids(
-    reader: &mut dyn ShardReader,
-    shard: ShardId,
-    project: &str,
-) -> Result<BTreeSet<BlobId>, ReadError> {
-    let start = build_key(project, b'r', &REMOVAL_ID_PREFIX);
-    let mut ids = BTreeSet::new();
-    reader.scan(
-        shard,
-        &start,
-        &build_key(project, b'r' + 1, &[]),
-        &mut |_, value| {
-            ids.extend(value.first_chunk().copied().map(BlobId));
-            true
-        },
-    )?;
-    Ok(ids)
-}
-
-/// Returns whether `key` holds a redaction of a blob. Such keys are never deleted.
-pub fn is_blob_erasure_key(key: &[u8]) -> bool {
-    key.starts_with(b"B") && key.iter().skip_while(|&&byte| byte != 0).nth(1) == Some(&b'r')
 }
 
 /// Returns the project and the blob of a key within [`UNFINISHED_BOUNDS`].
