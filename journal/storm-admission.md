@@ -32,6 +32,16 @@ figures are worse, and its acknowledgements earlier, than the product's were.
 | Typing, 120 | Rejoined | 372, 366 | 370, 370, 371 |
 | Imports | Acknowledged; live | 1,173, 1,173; 156, 160 | 1,196, 1,199, 1,201; 21, 22, 21 |
 
+`cdg-bench storm` could not tell the two builds apart, and could not have shown a difference under about 2x: it ran in the development profile
+on one 32-core machine with a load average of 70 to 170. These are p99 seconds of four alternating runs.
+
+| Storm | Figure | Before | After |
+| --- | --- | --- | --- |
+| `mixed`, 30 replicas | Acknowledged | 1.2, 1.7, 3.1, 2.0 | 2.1, 2.4, 1.9, 1.9 |
+| | Rejoin | 2.0, 3.6, 5.8, 6.1 | 3.6, 5.9, 3.9, 6.9 |
+| `typing`, 45 replicas | Acknowledged | 0.42, 0.65, 0.34, 0.37 | 0.25, 0.58, 0.45, 0.34 |
+| | Rejoin | 4.4, 3.3, 1.9, 2.5 | 2.2, 3.5, 4.2, 2.5 |
+
 ## What each control gains
 
 These runs used the first design below, with one control switched off. With all of them, the mixed storm was acknowledged in 1,044 to
@@ -69,8 +79,7 @@ as an argument. The store's download lease and the client's buffer stay: they bo
 - One window of 4 MiB would serve all stages. By calculation it admits seven large uploads at a time, each still in TCP's slow start.
 - The shared credit would be redundant beside the link window.
 
-## A bug that it found
+## Bugs that it found
 
 Probes changed the simulator's random draws, and the test of slow links then met a
-[download that never finished](bugs/restarted_download_saves_no_pieces.md). On one of the further seeds, a download at 64 kbit/s with a restart
-every 17 s finishes, but carries four times its payload.
+[download that never finished](bugs/restarted_download_saves_no_pieces.md). Further seeds found [another](bugs/blob_piece_exceeds_connection.md).

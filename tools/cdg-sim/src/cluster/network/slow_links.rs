@@ -224,11 +224,10 @@ pub(super) fn start_cluster(seed: u64, configure: impl Fn(&mut NodeConfig)) -> C
 }
 
 /// Returns a store with about a megabyte in items of one size, and its compressed size.
-fn create_store(random: &mut StdRng) -> (MemoryStore, u64) {
+fn create_store(random: &mut StdRng, item_count: usize, is_blob: bool) -> (MemoryStore, u64) {
     let mut document = Document::new(MemorySource::default(), Options::default());
     let mut writer = Writer::new(ActorId(1), "user", MAIN_BRANCH);
     let mut transaction = document.begin_transaction(&mut writer, None, 0).unwrap();
-    let (item_count, is_blob) = (*[1, 5, 20, 200].choose(random).unwrap(), random.random());
     for index in 0..item_count {
         let text = Alphanumeric.sample_string(random, 1_400_000 / item_count);
         match is_blob {
@@ -267,8 +266,11 @@ fn every_sync_finishes_within_the_bounds_of_its_link() {
                 Outages::Restarting,
             ][seed as usize / 4 % 4],
         };
-        let ((mut author, payload_bytes), mut reader) =
-            (create_store(random), MemoryStore::default());
+        let (item_count, is_blob) = (*[1, 5, 20, 200].choose(random).unwrap(), random.random());
+        let ((mut author, payload_bytes), mut reader) = (
+            create_store(random, item_count, is_blob),
+            MemoryStore::default(),
+        );
         // A reset loses the queue and a piece, and costs a backoff and a handshake.
         let (byte_factor, time_factor) = match link.outages {
             Outages::None => (1.3, 1.3),
@@ -293,4 +295,26 @@ fn every_sync_finishes_within_the_bounds_of_its_link() {
             assert!(reader.read_blob(id) == author.read_blob(id));
         }
     }
+}
+
+/// An expected failure: see `journal/bugs/blob_piece_exceeds_connection.md`.
+#[test]
+#[should_panic(expected = "did not finish within an hour")]
+fn blob_download_finishes_although_no_connection_carries_a_whole_piece() {
+    let mut cluster = start_cluster(0, |_| {});
+    let (mut author, _) = create_store(cluster.get_random(), 1, true);
+    let fast_link = Link {
+        bytes_per_ms: 1250,
+        round_trip_ms: 20,
+        queue_ms: 100,
+        outages: Outages::None,
+    };
+    run_sync(&mut cluster, fast_link, &mut author);
+    let slow_link = Link {
+        bytes_per_ms: 4,
+        round_trip_ms: 200,
+        queue_ms: 100,
+        outages: Outages::Resetting,
+    };
+    run_sync(&mut cluster, slow_link, &mut MemoryStore::default());
 }
