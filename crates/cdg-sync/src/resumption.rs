@@ -28,6 +28,8 @@ const MAX_SAVED_BYTES_PER_MS: u64 = 1000;
 pub struct Resumption {
     is_loaded: bool,
     is_saved: bool,
+    /// Whether this download has needed a save. Its further pieces are then saved without a delay.
+    is_slow: bool,
     /// The size of the pieces at the last save or removal.
     byte_count: usize,
     /// The last save, or else the start of the download.
@@ -44,7 +46,7 @@ impl Resumption {
             return None;
         }
         let bytes = store.read_partial_download()?;
-        self.is_saved = true;
+        (self.is_saved, self.is_slow) = (true, true);
         let (reassembly, blobs) = decode_pieces(&bytes).ok()?;
         self.byte_count = reassembly.get_byte_count() + blobs.get_partial_bytes();
         Some((reassembly, blobs))
@@ -63,25 +65,32 @@ impl Resumption {
         // A piece can take longer than the interval to arrive, so the wait for it counts too.
         let start_ms = *self.growth_start_ms.get_or_insert(now_ms);
         if byte_count < self.byte_count {
-            self.remove_pieces(store);
-            (self.byte_count, self.growth_start_ms) = (0, Some(start_ms));
+            self.remove_saved_pieces(store);
+            self.byte_count = 0;
         }
         if byte_count == self.byte_count {
             return;
         }
         let elapsed_ms = now_ms.saturating_sub(start_ms);
-        let is_due = elapsed_ms >= SAVE_INTERVAL_MS
-            && (byte_count > self.byte_count + self.byte_count / GROWTH_DIVISOR
-                || byte_count as u64 <= elapsed_ms * MAX_SAVED_BYTES_PER_MS);
+        let is_late = elapsed_ms >= SAVE_INTERVAL_MS;
+        let is_within_rate = byte_count as u64 <= elapsed_ms * MAX_SAVED_BYTES_PER_MS;
+        let has_grown = byte_count > self.byte_count + self.byte_count / GROWTH_DIVISOR;
+        let is_due = (is_late && has_grown) || (is_within_rate && (is_late || self.is_slow));
         if is_due || is_stopping {
             let output = encode_pieces(reassembly, blobs, byte_count);
             store.replace_partial_download(output.ok().as_deref());
+            self.is_slow = true;
             (self.is_saved, self.byte_count, self.growth_start_ms) = (true, byte_count, None);
         }
     }
 
+    /// Reports that the download has ended.
     pub fn remove_pieces(&mut self, store: &mut dyn ReplicaStore) {
-        self.growth_start_ms = None;
+        (self.growth_start_ms, self.is_slow) = (None, false);
+        self.remove_saved_pieces(store);
+    }
+
+    fn remove_saved_pieces(&mut self, store: &mut dyn ReplicaStore) {
         if std::mem::take(&mut self.is_saved) {
             store.replace_partial_download(None);
         }
