@@ -16,6 +16,8 @@ use super::{Environment, Notification, SocketEvent, parse_address};
 
 /// Inputs that arrive within this time can share one call of `Node::advance`.
 const MAX_BATCH_DELAY: Duration = Duration::from_micros(500);
+/// As in the server, a frame that arrives slowly is reported at this interval.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -23,6 +25,8 @@ struct Socket {
     input: BytesMut,
     decoder: ServerDecoder,
     encoder: ServerEncoder,
+    /// The start of the incomplete frame, or its last report.
+    progress_time: Option<Duration>,
 }
 
 /// Faults that last until they are reset, or until the process ends.
@@ -157,7 +161,9 @@ impl Process {
                 );
             }
             Input::ForwardResult(id, result) => self.node.handle_forwarded(id, result),
-            Input::Socket(connection, event) => self.handle_socket_event(connection, event),
+            Input::Socket(connection, event) => {
+                self.handle_socket_event(environment.scheduler.now, connection, event)
+            }
         }
         self.schedule_advance(&mut environment.scheduler);
         Ok(())
@@ -189,7 +195,7 @@ impl Process {
         self.schedule_input(&mut environment.scheduler, delay, input);
     }
 
-    fn handle_socket_event(&mut self, connection: ConnectionId, event: SocketEvent) {
+    fn handle_socket_event(&mut self, now: Duration, connection: ConnectionId, event: SocketEvent) {
         match event {
             SocketEvent::Connected => drop(self.sockets.insert(connection, Socket::default())),
             SocketEvent::Closed => {
@@ -197,7 +203,13 @@ impl Process {
                 self.node.handle_disconnect(connection);
             }
             SocketEvent::Data(bytes) => {
-                let Some(Socket { input, decoder, .. }) = self.sockets.get_mut(&connection) else {
+                let Some(Socket {
+                    input,
+                    decoder,
+                    progress_time,
+                    ..
+                }) = self.sockets.get_mut(&connection)
+                else {
                     return;
                 };
                 input.extend_from_slice(&bytes);
@@ -205,6 +217,7 @@ impl Process {
                     .decode_frame(input)
                     .expect("a client sent an invalid frame")
                 {
+                    *progress_time = None;
                     match frame {
                         ClientFrame::Hello { token, version } => {
                             self.node.handle_connect(
@@ -215,6 +228,11 @@ impl Process {
                         }
                         frame => self.node.handle_frame(connection, frame),
                     }
+                }
+                if !input.is_empty() && now >= *progress_time.get_or_insert(now) + PROGRESS_INTERVAL
+                {
+                    *progress_time = Some(now);
+                    self.node.handle_frame(connection, ClientFrame::Progress);
                 }
             }
         }
