@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cdg_delta::{FileId, FileMode, Operation};
-use cdg_graph::{Clock, DeltaId, Frontier};
+use cdg_graph::{Clock, DeltaId};
 use rustc_hash::FxHashMap;
-use serde::Serialize;
 
 use super::file_index::FileIndex;
 use super::merge_sides::{MergeSides, are_concurrent, has_common_descendant};
@@ -16,44 +15,11 @@ use super::text_conflicts::{FileOverlaps, Overlap};
 use crate::index::{FileRecord, Index, Register, RunKind};
 use crate::tree::{FileState, Tree, list_parent_directories};
 use crate::unit::OffsetMap;
-use crate::{Document, Error, Result, Source, Unit};
+use crate::{Conflict, ConflictKind, Document, Error, Result, Source, Unit};
 
 const OVERLAP_INDEX_NAME: &str = "overlaps-7";
 /// Whether each file has an overlap. It is far smaller than the overlaps themselves.
 const CONFLICTED_FILE_INDEX_NAME: &str = "conflicted-files-6";
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ConflictKind {
-    /// Concurrent splices changed the same line or adjacent lines.
-    Overlap,
-    /// Concurrent renames gave one file different paths.
-    Rename,
-    /// Several files, or a file and a directory, have the same path.
-    PathCollision,
-    /// A change that is concurrent with a removal kept the file.
-    EditRemove,
-    /// Concurrent writes gave one file different binary contents, or binary content and text.
-    Binary,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Conflict {
-    pub kind: ConflictKind,
-    pub path: Arc<str>,
-    /// The messages that caused the conflicting deltas, sorted.
-    pub messages: Vec<DeltaId>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub offset: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub length: Option<u64>,
-    /// The causally maximal conflicting deltas.
-    #[serde(skip)]
-    pub deltas: Frontier,
-    /// For each of `deltas`, the edit whose message and author stand for that side.
-    #[serde(skip)]
-    pub edits: Vec<DeltaId>,
-}
 
 /// The result of [`Document::check_paths`]. All other paths have no conflict.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -195,12 +161,18 @@ impl ConflictFinder<'_> {
         (!self.has_later_change(record, &latest_sides)).then_some(sides)
     }
 
-    /// Finds the removals of a file that a merge has concurrently replaced by `record`, with that merge's.
+    /// Finds the removals of the other files that stand for `record`, each with a concurrent replacement by it.
     fn find_replaced_removal(self, record: &FileRecord) -> Option<Vec<DeltaId>> {
         let (graph, mut sides) = (&self.index.graph, Vec::new());
         let replacements = self.index.list_replacements(record.id, self.clock);
-        for &(replacement, removed) in &replacements {
-            for &(removal, ()) in removed.removals.list_past_writes(graph, self.clock) {
+        replacements.first()?;
+        let related_files = self.index.list_related_files(record.id, self.clock);
+        let others =
+            (related_files[1..].iter()).filter_map(|&file| self.index.files.find_record(file));
+        for &(removal, ()) in
+            others.flat_map(|other| other.removals.list_past_writes(graph, self.clock))
+        {
+            for &(replacement, _) in &replacements {
                 let pair = [replacement, removal];
                 if are_concurrent(graph, pair)
                     && self.index.find_replacement(removal, self.clock).is_none()

@@ -40,7 +40,8 @@ pub(super) struct RootSpan {
     original: (Root, Range<u32>),
     /// Their own root, if a user or git has restored them.
     restored: Option<(Root, Range<u32>)>,
-    /// Whether a user has restored or moved them. No deletion of the original then applies to them.
+    /// Whether no deletion of the original applies to them: a user has restored or moved them, or git has
+    /// brought them from another branch.
     is_rewritten: bool,
     /// The delta by which a merge has revived them, or else inserted them.
     pub merge_edit: Option<DeltaId>,
@@ -269,8 +270,12 @@ impl RootIndex {
                         offset,
                         restored: (original.is_some() && copy.is_none()).then(|| own.clone()),
                         original: original.clone().unwrap_or(own.clone()),
-                        is_rewritten: original.is_some()
-                            && insertion.is_some_and(|id| !index.is_git_write(id)),
+                        is_rewritten: (original.as_ref().zip(insertion)).is_some_and(
+                            |(((_, first), _), id)| {
+                                !(index.is_git_write(id)
+                                    && first.is_none_or(|first| graph.is_ancestor(first, id)))
+                            },
+                        ),
                         merge_edit: revival.or(copy),
                     });
                 }

@@ -122,7 +122,10 @@ impl<S: Source> Document<S> {
             tree_conflicts.extend(finder.list_remaining_conflicts(&self.tree, writes));
         }
         tree_conflicts.sort_by_key(|conflict| (conflict.path.clone(), conflict.kind));
-        files.extend(self.check_text_files(states, &doubts, &versions, sides, clock)?);
+        for mut check in self.check_text_files(states, &doubts, &versions, sides, clock)? {
+            self.plan_text_edits([None; 2], &mut check, sides, clock)?;
+            files.push(check);
+        }
         self.check_concurrent_moves(&mut files, sides, clock)?;
         let mut files = Vec::from_iter(files.into_iter().map(|file| {
             let path = self.find_assigned_path(&file.state);

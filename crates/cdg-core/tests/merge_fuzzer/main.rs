@@ -83,11 +83,3 @@ fn histories_that_once_violated_the_ledger_keep_every_edit() {
         Vec::from_iter(seeds.filter(|&seed| run_history(&History::generate(seed)).is_err()));
     assert!(seeds.is_empty(), "\n{}", describe_failures(&seeds));
 }
-
-/// An open bug, described in `journal/bugs/rare_merge_histories_lose_edits.md`.
-#[test]
-#[should_panic(expected = "violates the ledger")]
-fn the_known_rare_histories_keep_every_edit() {
-    let result = run_history(&History::generate(2009390));
-    assert!(result.is_ok(), "the history violates the ledger");
-}

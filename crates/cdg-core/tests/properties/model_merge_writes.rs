@@ -52,8 +52,22 @@ impl Version<'_> {
     /// Lists each replacement of a file by `file` with each other removal that is concurrent with it.
     pub fn list_replaced_removals(&self, file: FileId) -> Vec<[DeltaId; 2]> {
         let (all_replacements, mut pairs) = (self.list_all_replacements(), Vec::new());
-        for (replacement, removed) in self.list_replacements(file) {
-            for removal in self.list_file_deltas(removed, is_removal) {
+        let mut related_files = std::collections::BTreeSet::from([file]);
+        for &(_, removed, kept) in all_replacements
+            .iter()
+            .cycle()
+            .take(all_replacements.len().pow(2))
+        {
+            if related_files.contains(&removed) || related_files.contains(&kept) {
+                related_files.extend([removed, kept]);
+            }
+        }
+        related_files.remove(&file);
+        for replacement in self.list_replacements(file).into_keys() {
+            for removal in related_files
+                .iter()
+                .flat_map(|&other| self.list_file_deltas(other, is_removal))
+            {
                 if self.are_concurrent(replacement, removal)
                     && all_replacements.iter().all(|other| other.0 != removal)
                 {
@@ -161,8 +175,14 @@ impl Version<'_> {
             let is_copy = character
                 .origin
                 .is_some_and(|id| self.is_merge_splice(file, id));
+            let is_stashed = |&(_, first, _): &Root| {
+                character.origin.is_some_and(|id| {
+                    self.is_git_write(id)
+                        && first.is_none_or(|first| self.model.is_ancestor(first, id))
+                })
+            };
             let deleted_root = original
-                .filter(|_| is_copy || character.origin.is_some_and(|id| self.is_git_write(id)))
+                .filter(|root| is_copy || is_stashed(root))
                 .unwrap_or(own);
             Some((
                 id,

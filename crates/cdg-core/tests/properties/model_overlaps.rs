@@ -422,7 +422,20 @@ impl Text<'_> {
         ));
         let is_in_one_version = (record.sides.iter())
             .any(|version| sides.iter().all(|&side| self.is_in_version(side, version)));
-        let seen_deltas = if is_in_one_version { &[id] } else { &sides[..] };
+        let has_added_text = self.edits.iter().any(|edit| {
+            edit.deleted.is_none()
+                && lines.contains(&(edit.slot / 2))
+                && self.is_in_version(edit.id, &[id])
+                && !record
+                    .sides
+                    .iter()
+                    .any(|version| self.is_in_version(edit.id, version))
+        });
+        let seen_deltas = if is_in_one_version || has_added_text {
+            &[id]
+        } else {
+            &sides[..]
+        };
         let is_cleared = self.is_live_typing(&effects, &hidden_ids)
             || self.version.is_resolved(self.file, seen_deltas)
             || self.is_corrected(&lines, seen_deltas);

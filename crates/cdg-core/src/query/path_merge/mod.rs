@@ -13,7 +13,6 @@ mod restorations;
 mod squashed_bases;
 mod start_records;
 mod target_writes;
-mod text_edits;
 mod writes;
 
 use std::collections::BTreeSet;

@@ -273,6 +273,7 @@ impl<S: Source> WritePlanner<'_, S> {
     ) -> Result<Option<FileCheck>> {
         let is_undecided = merge.is_undecided()
             || merge.doubts.is_existence_doubtful
+            || self.is_recreated(merge, file)
             || self.is_kept_deliberately(file, side);
         if merge.base == merge.sides[side] && !is_undecided {
             self.remove_file(file, None, false);
@@ -366,6 +367,19 @@ impl<S: Source> WritePlanner<'_, S> {
         let mut clocks = [self.sides.target, self.sides.source];
         clocks.rotate_left(side);
         self.document.index.is_kept_deliberately(file, clocks)
+    }
+
+    /// Returns whether a user has removed the file of the base, and then created `file`.
+    fn is_recreated(&self, merge: &PathMerge, file: FileId) -> bool {
+        let index = &self.document.index;
+        let base = (merge.group.get_file(2)).and_then(|base| index.files.find_record(base));
+        let mut removals = (base.into_iter())
+            .flat_map(|base| base.removals.list_past_writes(&index.graph, self.clock));
+        !merge.has_git_writes
+            && removals.any(|&(id, ())| {
+                matches!(file, FileId::Created(creation) if index.graph.is_ancestor(id, creation))
+                    && index.is_user_removal(id)
+            })
     }
 
     fn is_visible(&self, file: FileId) -> bool {
@@ -626,7 +640,8 @@ impl<S: Source> Document<S> {
             );
         }
         for (merge, check) in &mut checks {
-            (planner.document).plan_text_edits(merge, check, sides, clock)?;
+            let states = [0, 1].map(|side| merge.group.states[side].as_ref());
+            (planner.document).plan_text_edits(states, check, sides, clock)?;
         }
         Ok((
             planner.writes,

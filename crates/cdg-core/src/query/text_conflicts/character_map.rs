@@ -11,17 +11,21 @@ use rustc_hash::FxHashMap;
 
 use super::excerpts::compute_visible_range;
 use super::later_edits::list_edits;
+use super::lost_text::find_lost_text;
 use crate::Result;
 use crate::index::Index;
 use crate::query::merge_sides::MergeSides;
 
 /// The index of the union among the texts of a [`CharacterMap`]. The sides have 0 and 1.
 pub(super) const UNION: usize = 2;
+/// The index of the text that [`find_lost_text`] finds.
+pub(super) const LOST: usize = 3;
 
 #[derive(Default)]
 pub(in crate::query) struct CharacterMap {
     /// For each text, the first offset and the positions of each range that it shows.
-    shown: [Vec<(u32, Range<u32>)>; 3],
+    shown: [Vec<(u32, Range<u32>)>; 4],
+    pub(super) lost_text: String,
     /// The sorted positions that a user has deleted.
     user_deletions: Vec<Range<u32>>,
 }
@@ -54,6 +58,12 @@ impl CharacterMap {
             }
             position = end;
         })?;
+        let (lost_ranges, mut offset);
+        ((lost_ranges, map.lost_text), offset) = (find_lost_text(index, (file, weave), clock)?, 0);
+        for range in lost_ranges {
+            map.shown[LOST].push((offset, range.clone()));
+            offset += range.len() as u32;
+        }
         Ok(map)
     }
 
@@ -75,6 +85,19 @@ impl CharacterMap {
         let last = shown[..shown.partition_point(|(_, run)| run.start < position)].last();
         last.map_or(0, |(offset, run)| {
             offset + run.end.min(position) - run.start
+        })
+    }
+
+    /// Lists the positions of the lost text that is in `range` of the union or at its ends.
+    pub(super) fn list_lost_positions(
+        &self,
+        range: Range<u32>,
+    ) -> impl Iterator<Item = Range<u32>> {
+        let ranges = self.shown[LOST]
+            .iter()
+            .map(|(_, positions)| positions.clone());
+        ranges.filter(move |positions| {
+            (range.start..=range.end).contains(&self.get_offset(UNION, positions.start))
         })
     }
 

@@ -199,9 +199,12 @@ fn find_second_copies(
 }
 
 /// Converts an offset of the merged text to one in the text without `duplicates`.
-pub(super) fn remove_duplicates(offset: u32, duplicates: &[Range<u32>]) -> u32 {
+pub(super) fn remove_duplicates<'a>(
+    offset: u32,
+    duplicates: impl IntoIterator<Item = &'a Range<u32>>,
+) -> u32 {
     let lengths =
-        (duplicates.iter()).map(|range| range.end.min(offset).saturating_sub(range.start));
+        (duplicates.into_iter()).map(|range| range.end.min(offset).saturating_sub(range.start));
     offset - lengths.sum::<u32>()
 }
 

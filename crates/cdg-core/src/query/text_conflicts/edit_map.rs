@@ -42,6 +42,10 @@ impl EditSpan {
         )
     }
 
+    pub fn is_deletion(&self) -> bool {
+        self.deleted.is_some()
+    }
+
     pub fn get_earliest_id(&self) -> DeltaId {
         self.first_id
             .min(self.get_id(self.positions.len() as u32 - 1))

@@ -20,6 +20,7 @@ use super::excerpts::{
 };
 use super::later_edits::list_revivals;
 use super::line_counts::LineEvidence;
+use super::lost_text::has_concurrent_merges;
 use super::merge_edits::MergeEdit;
 use super::mismatches::{Decision, MergeTexts, SharedLine, TextHistory};
 use super::overlap_finder::{Overlap, find_nearest_effects, list_merge_edits};
@@ -40,7 +41,7 @@ pub(crate) struct FileCheck {
     pub state: FileState,
     /// The second copies of equal changes, sorted.
     pub duplicates: Vec<Range<u32>>,
-    /// Sorted. Only a file that is merged by path has any.
+    /// Sorted. Unless the file is merged by path, they only restore text in conflicts.
     pub repairs: Vec<Repair>,
     /// The deltas that delete `duplicates` and make `repairs`. It is empty without `repairs`.
     pub edits: Vec<MergeEdit>,
@@ -141,8 +142,9 @@ struct FileChecker<'a> {
     length: u32,
     /// Replaces the whole text at `base`. A mismatch that is no conflict is then repaired.
     base_text: Option<&'a str>,
-    /// It is set with `base_text`.
-    characters: Option<&'a CharacterMap>,
+    file: FileId,
+    /// It is read for the first window in which a conflict can get text back.
+    characters: Option<CharacterMap>,
     /// It is set if git or a merge has edited the file.
     evidence: Option<&'a LineEvidence>,
     /// As for [`find_duplicates`].
@@ -335,16 +337,36 @@ impl FileChecker<'_> {
         if !mismatches.is_empty() {
             let edits = EditMap::build(self.weave, graph, self.clock, lines)?;
             let side_lines = [&target, &source].map(|text| Lines::new(text));
-            let mut shift = -i64::from(*deleted_count);
+            let mut shift = -i64::from(*deleted_count)
+                + check
+                    .repairs
+                    .iter()
+                    .map(Repair::get_length_change)
+                    .sum::<i64>();
+            // With `evidence`, the window is the whole file, as the missing lines require.
+            if self.characters.is_none()
+                && (evidence.is_some() || has_concurrent_merges(self.index, self.file, self.clock))
+            {
+                let file = (self.file, &mut *self.weave);
+                self.characters = Some(CharacterMap::read(
+                    self.index, file, self.sides, self.clock,
+                )?);
+            }
             for mismatch in mismatches {
                 let Range { start, end } = result_lines.get_range(&mismatch.lines);
                 let (start, range) = (i64::from(start) + shift, get_union_range(&mismatch.lines));
-                let repairs = match (&mismatch.decision, self.characters) {
+                let repairs = match (&mismatch.decision, &self.characters) {
                     (Decision::Repair(expected), _) => {
                         list_repairs(&result_lines, mismatch.lines, expected, &side_lines)
                     }
                     (Decision::Conflict { missing_lines }, Some(characters)) => {
-                        list_restoring_repairs(characters, missing_lines, &side_lines, &duplicates)
+                        let missing = (&missing_lines[..], &side_lines);
+                        list_restoring_repairs(
+                            characters,
+                            missing,
+                            range.clone(),
+                            [&check.duplicates, &duplicates],
+                        )
                     }
                     _ => Vec::new(),
                 };
@@ -374,19 +396,16 @@ impl FileChecker<'_> {
         Ok(())
     }
 
-    /// Returns whether a rewrite that `clock` has, and the base lacks, has edited text in `range`.
-    fn has_rewrite(&mut self, range: Range<u32>, clock: Clock) -> Result<bool> {
+    /// Returns whether a rewrite that the base lacks has edited text in `range`.
+    fn has_rewrite(&mut self, range: Range<u32>) -> Result<bool> {
         let (graph, mut is_found) = (self.graph, false);
         self.weave
             .visit_range_fragments(graph, self.clock, range, |fragment| {
                 let deletions = fragment.deleters.iter().map(|deleter| deleter.id);
                 let revivals = list_revivals(&fragment);
                 is_found = is_found
-                    || (deletions.chain(revivals).chain(fragment.span.origin)).any(|id| {
-                        graph.includes(clock, id)
-                            && !graph.includes(self.base, id)
-                            && (self.is_rewrite)(id)
-                    });
+                    || (deletions.chain(revivals).chain(fragment.span.origin))
+                        .any(|id| !graph.includes(self.base, id) && (self.is_rewrite)(id));
             })?;
         Ok(is_found)
     }
@@ -423,17 +442,34 @@ impl TextHistory for WindowHistory<'_, '_> {
         list_shared_lines(self.lines, self.versions)
     }
 
-    fn has_rewrite(&mut self, lines: &Range<usize>, side: Option<usize>) -> Result<bool> {
-        let FileChecker { sides, clock, .. } = *self.checker;
-        let clock = side.map_or(clock, |side| [sides.target, sides.source][side]);
-        self.checker
-            .has_rewrite((self.get_union_range)(lines), clock)
+    fn has_replaced_text(&mut self, lines: &Range<usize>, side: usize) -> Result<bool> {
+        let range = (self.get_union_range)(lines);
+        let FileChecker {
+            weave,
+            graph,
+            clock,
+            sides,
+            is_rewrite,
+            ..
+        } = self.checker;
+        let (side_clock, mut is_found) = ([sides.target, sides.source][side], false);
+        weave.visit_range_fragments(graph, *clock, range, |fragment| {
+            let get_count = |actor| graph.get_included_count(side_clock, actor);
+            is_found = is_found
+                || (!compute_visible_range(&fragment, get_count).is_empty()
+                    && fragment
+                        .deleters
+                        .iter()
+                        .any(|deleter| is_rewrite(deleter.id)));
+        })?;
+        Ok(is_found)
     }
 
     /// Where no text is a copy, the IDs prove that the line diff has matched the wrong lines.
     fn can_repair(&mut self, lines: &Range<usize>, is_misaligned: bool) -> Result<bool> {
         Ok(self.checker.base_text.is_some()
-            && (!(is_misaligned && self.is_base_unchanged) || self.has_rewrite(lines, None)?))
+            && (!(is_misaligned && self.is_base_unchanged)
+                || self.checker.has_rewrite((self.get_union_range)(lines))?))
     }
 }
 
@@ -522,7 +558,6 @@ impl<S: Source> Document<S> {
                 std::slice::from_ref(&range),
                 &ancestors,
             )?;
-            let characters = CharacterMap::read(index, (state.entry.file, weave), sides, clock)?;
             let mut checker = FileChecker {
                 weave,
                 index,
@@ -533,7 +568,8 @@ impl<S: Source> Document<S> {
                 clock,
                 length: range.end,
                 base_text: Some(base_text),
-                characters: Some(&characters),
+                file: state.entry.file,
+                characters: None,
                 is_git_copy: &|delta| has_exact_cause(index, delta, &git_causes),
                 is_rewrite: &|delta| index.is_rewrite(state.entry.file, clock, delta),
                 evidence: Some(evidence),
@@ -602,6 +638,7 @@ impl<S: Source> Document<S> {
                 base,
                 clock,
                 base_text: None,
+                file: state.entry.file,
                 characters: None,
                 is_git_copy: &|delta| has_exact_cause(index, delta, &git_causes),
                 is_rewrite: &|delta| index.is_rewrite(state.entry.file, clock, delta),

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use cdg_delta::{Origin, Revival};
 
-use super::character_map::{CharacterMap, UNION};
+use super::character_map::{CharacterMap, LOST, UNION};
 use super::repairs::{Repair, SideText};
 use super::three_way::{diff_lines, split_lines};
 use crate::query::lines::Lines;
@@ -29,7 +29,7 @@ pub(crate) enum MergeEdit {
 /// A line of the result, or a part of one.
 struct Item<'a> {
     text: &'a str,
-    /// It is `None` for text that the union shows.
+    /// It is `None` for text that the union shows, and for lost text. Those are never copied.
     source: Option<SideText>,
     /// The positions of equal characters in the file, each list sorted. The first are its own, if it has any.
     candidates: Vec<Vec<Range<u32>>>,
@@ -214,12 +214,21 @@ impl<'a> RepairedFile<'a> {
             ranges
         };
         let (mut items, mut offset) = (Vec::new(), 0);
+        let lost_text = Lines::new(&self.characters.lost_text);
         for repair in repairs {
             self.add_kept_items(&mut items, take_ranges(repair.range.start - offset));
             take_ranges(repair.range.len() as u32);
             offset = repair.range.end;
             items.extend(repair.pieces.iter().map(|piece| {
                 let SideText { side, range } = piece.clone();
+                if side == LOST {
+                    return Item {
+                        text: lost_text.get_text(range.clone()),
+                        source: None,
+                        candidates: vec![self.characters.list_positions(LOST, range)],
+                        is_conflicting: true,
+                    };
+                }
                 let positions = (self.has_side[side])
                     .then(|| self.characters.list_positions(side, range.clone()));
                 Item {

@@ -39,8 +39,8 @@ pub(super) struct Segment {
 pub(super) trait TextHistory {
     fn list_shared_lines(&self) -> Vec<SharedLine>;
 
-    /// Returns whether git or a merge has edited `lines` since the base, in `side` or in either.
-    fn has_rewrite(&mut self, lines: &Range<usize>, side: Option<usize>) -> Result<bool>;
+    /// Returns whether git or a merge has deleted, in `lines`, text that `side` shows.
+    fn has_replaced_text(&mut self, lines: &Range<usize>, side: usize) -> Result<bool>;
 
     /// `is_misaligned` says that `lines` has a shared line, which the three-way merge has aligned with another.
     fn can_repair(&mut self, lines: &Range<usize>, is_misaligned: bool) -> Result<bool>;
@@ -141,8 +141,8 @@ impl<'a> MergeTexts<'a> {
                 let mut lines = (0..2).flat_map(|side| &sides[side][side_lines[side].clone()]);
                 evidence.is_some_and(|evidence| lines.any(|line| evidence.resolved.contains(*line)))
             };
-            let decision = if (has_conflict[0] && history.has_rewrite(&lines, Some(1))?)
-                || (has_conflict[1] && history.has_rewrite(&lines, Some(0))?)
+            let decision = if (has_conflict[0] && history.has_replaced_text(&lines, 0)?)
+                || (has_conflict[1] && history.has_replaced_text(&lines, 1)?)
                 || (crossed_lines.iter()).any(|line| (lines.start..=lines.end).contains(line))
             {
                 CONFLICT

@@ -564,8 +564,20 @@ impl OverlapFinder<'_> {
                 continue;
             }
             let sides = list_merge_edits(graph, effects, &merge.record.sides).to_vec();
-            // What one merged version has done after all sides cannot have decided the merge's conflict.
-            let seen_deltas = match merge.sides.joins_deltas(graph, &sides) {
+            // What one merged version has done after all sides cannot have decided the merge's conflict, and
+            // neither can a user who lacks the text that the merge has added there.
+            let is_added = |span: &EditSpan| {
+                span.first_id.actor == merge.id.actor
+                    && merge.sides.joins_deltas(graph, &[span.first_id])
+                    && span.first_id < merge.id
+            };
+            let has_added_text = (lines.clone()).any(|line| {
+                self.edits
+                    .list_line_edits(line)
+                    .iter()
+                    .any(|span| !span.is_deletion() && is_added(span))
+            });
+            let seen_deltas = match merge.sides.joins_deltas(graph, &sides) && !has_added_text {
                 true => &sides[..],
                 false => std::slice::from_ref(&merge.id),
             };

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::character_map::{CharacterMap, UNION};
+use super::character_map::{CharacterMap, LOST, UNION};
 use super::duplicates::remove_duplicates;
 use super::three_way::diff_lines;
 use crate::query::lines::Lines;
@@ -13,7 +13,7 @@ pub(crate) struct Repair {
     pub pieces: Vec<SideText>,
 }
 
-/// A range of the text of one side. It has a line break at most at its end.
+/// A range of the text of one side, within one line, or of the text [`LOST`].
 #[derive(Clone)]
 pub(crate) struct SideText {
     pub side: usize,
@@ -54,14 +54,16 @@ pub(in crate::query) fn list_repairs<'a>(
 }
 
 /// Lists the repairs that show those characters of `lines` of `sides` again, each at its position, which
-/// only git or a merge has deleted. `duplicates` are sorted ranges of the union.
+/// only git or a merge has deleted, and the lost text in `range`. That and the `duplicates` of the earlier
+/// windows and of this one are in the union.
 pub(super) fn list_restoring_repairs(
     characters: &CharacterMap,
-    lines: &[(usize, usize)],
-    sides: &[Lines<'_>; 2],
-    duplicates: &[Range<u32>],
+    (lines, sides): (&[(usize, usize)], &[Lines<'_>; 2]),
+    range: Range<u32>,
+    duplicates: [&[Range<u32>]; 2],
 ) -> Vec<Repair> {
-    let mut hidden_ranges = Vec::new();
+    let lost_ranges = characters.list_lost_positions(range);
+    let mut hidden_ranges = Vec::from_iter(lost_ranges.map(|range| (range, LOST)));
     for &(side, line) in lines {
         let positions = characters.list_positions(side, sides[side].get_range(&(line..line + 1)));
         let parts = (positions.into_iter()).flat_map(|range| characters.split_by_visibility(range));
@@ -70,8 +72,15 @@ pub(super) fn list_restoring_repairs(
         }));
     }
     hidden_ranges.sort_by_key(|(range, _)| range.start);
+    hidden_ranges.dedup_by(|(next, _), (range, _)| {
+        next.start = next.start.max(range.end);
+        next.start >= next.end
+    });
     let repairs = hidden_ranges.into_iter().map(|(positions, side)| {
-        let offset = remove_duplicates(characters.get_offset(UNION, positions.start), duplicates);
+        let offset = remove_duplicates(
+            characters.get_offset(UNION, positions.start),
+            duplicates.into_iter().flatten(),
+        );
         let start = characters.get_offset(side, positions.start);
         Repair {
             range: offset..offset,

@@ -1,22 +1,24 @@
-//! Turns the repairs of a file that is merged by path into deletions, revivals and copies.
+//! Turns the repairs of a checked file into deletions, revivals and copies.
 
 use std::ops::Range;
 
 use cdg_delta::{CharacterId, FileId, Origin};
 use cdg_graph::Clock;
 
-use super::PathMerge;
+use super::character_map::CharacterMap;
+use super::merge_check::FileCheck;
+use super::merge_edits::{MergeEdit, RepairedFile};
 use crate::query::characters::collect_character_spans;
 use crate::query::lines::Lines;
 use crate::query::merge_sides::MergeSides;
-use crate::query::text_conflicts::{CharacterMap, FileCheck, MergeEdit, RepairedFile};
+use crate::tree::FileState;
 use crate::{CharacterSpan, Document, Result, Source};
 
 impl<S: Source> Document<S> {
-    /// Sets the edits of `check`, which belongs to `merge`. `clock` is the union of `sides`.
-    pub(super) fn plan_text_edits(
+    /// Sets the edits of `check`. `side_states` are the files of the sides, where they show others. `clock` is the union of `sides`.
+    pub(in crate::query) fn plan_text_edits(
         &mut self,
-        merge: &PathMerge,
+        side_states: [Option<&FileState>; 2],
         check: &mut FileCheck,
         sides: MergeSides,
         clock: Clock,
@@ -26,7 +28,7 @@ impl<S: Source> Document<S> {
         }
         let (file, clocks) = (check.state.entry.file, [sides.target, sides.source]);
         // A side that has removed the file still has its text.
-        let states = [0, 1].map(|side| merge.group.states[side].as_ref().unwrap_or(&check.state));
+        let states = side_states.map(|state| state.unwrap_or(&check.state));
         let (text, characters) = self.map_weave(&check.state, &[clock], |index, weave, _| {
             let text = weave.read_text(&index.graph, clock)?;
             Ok((
