@@ -1,5 +1,7 @@
 //! Event counts and durations that the server measures around the node, exported as metrics.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
@@ -31,6 +33,8 @@ pub(crate) struct Counters {
     pub refused_connections: Counter,
     /// Connections that arrived while the node had `max_connections`.
     pub excess_connections: Counter,
+    /// When each user last connected with a client below the latest version.
+    pub outdated_clients: Mutex<BTreeMap<Arc<str>, SystemTime>>,
     pub authentication_failures: Counter,
     pub peer_handshake_failures: Counter,
     pub dropped_packets: Counter,

@@ -7,6 +7,10 @@ Both refusals name the missing upgrade, and all saved deltas arrive after it.
 # default = { duration_s = 6, needs = ["0.3.1"] }
 # ///
 
+import re
+import ssl
+import urllib.request
+
 from support.case import run_comparison
 from support.directories import (
     THREAD,
@@ -21,6 +25,17 @@ from support.releases import select_release, upgrade_cluster
 def assert_refusal(owner):
     result = owner.run_shell("cdg sync", check=False)
     assert result.returncode != 0 and "cdg cluster upgrade --finish" in result.stderr, result.stderr
+
+
+def list_outdated_users(cluster):
+    host, port = cluster.addresses[1].split(":")
+    request = urllib.request.Request(
+        f"https://{host}:{int(port) + 2}/metrics",
+        headers={"Authorization": f"Bearer {cluster.variables['CDG_TOKEN']}"},
+    )
+    context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
+    text = urllib.request.urlopen(request, context=context).read().decode()
+    return re.findall(r'^cdg_outdated_client_timestamp_seconds\{user="(.*)"', text, re.MULTILINE)
 
 
 def compute_results():
@@ -41,8 +56,10 @@ def compute_results():
     assert_refusal(owner)
     upgrade_cluster(cluster)
     assert_refusal(owner)
+    assert list_outdated_users(cluster) == []
     select_release("0.3.1")
     cluster.write_messages(THREAD, ["before the finish"], "outdated")
+    assert list_outdated_users(cluster) == ["admin"]
     select_release("current")
     cluster.run_command("cluster", "upgrade", "--finish")
     owner.run_shell("cdg sync")

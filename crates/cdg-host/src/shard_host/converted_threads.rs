@@ -3,27 +3,17 @@
 //! A *converted* thread has the keys that the migration would write, and its jobs read those instead of
 //! the shard. It is never written: it accepts only digests, and is unloaded when the disk has space again.
 
-use std::sync::Arc;
-
 use cdg_wire::Refusal;
 
 use super::ShardHost;
-use super::events::ThreadJobOutput;
+use super::events::{ConvertedThread, ThreadJobOutput};
 use crate::ThreadId;
 use crate::context::Context;
-use crate::index::LogIndex;
 use crate::jobs::JobClass;
-use crate::loading::{Records, read_thread};
+use crate::loading::read_thread;
 use crate::log_reader::LogReader;
 use crate::migration::migrate_in_memory;
 use crate::rewrite::LogWriter;
-use crate::store::MemoryShards;
-
-pub(crate) struct ConvertedThread {
-    keys: Arc<MemoryShards>,
-    index: Option<LogIndex>,
-    records: Box<Records>,
-}
 
 fn convert_thread(
     log: &mut LogReader<'_>,

@@ -9,13 +9,13 @@ use cdg_wire::{
     ShardId, ThreadName,
 };
 
-use super::converted_threads::ConvertedThread;
 use super::thread::PendingRewrite;
 use super::upload_state::StepEvent;
 use crate::entry::Entry;
 use crate::index::LogIndex;
 use crate::jobs::Job;
 use crate::loading::Records;
+use crate::store::MemoryShards;
 use crate::{ConnectionId, ThreadId};
 
 pub(crate) enum ShardEvent {
@@ -85,6 +85,13 @@ pub(crate) enum ShardJobOutput {
         keys: Vec<Vec<u8>>,
     },
     Thread(ThreadId, Box<ThreadJobOutput>),
+}
+
+/// A thread of format 1 that was migrated in memory.
+pub(crate) struct ConvertedThread {
+    pub keys: Arc<MemoryShards>,
+    pub index: Option<LogIndex>,
+    pub records: Box<Records>,
 }
 
 pub(crate) enum ThreadJobOutput {

@@ -5,7 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use cdg_host::ConnectionId;
 use cdg_wire::negotiation::{
@@ -246,7 +246,12 @@ impl Connection {
                 {
                     (self.outbox).push_frame(ServerFrame::Restore(authenticator.restore_id));
                 }
-                result?
+                let grant = result?;
+                if hello.version < Version::LATEST && !grant.identity.is_node() {
+                    let user = grant.identity.user.clone();
+                    (context.counters.outdated_clients.lock()).insert(user, SystemTime::now());
+                }
+                grant
             }
             // Members authorize all that a site node forwards.
             Backend::Site(upstream) => {

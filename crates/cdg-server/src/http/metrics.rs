@@ -1,7 +1,7 @@
 //! Metrics in the Prometheus text format.
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -36,9 +36,12 @@ pub(super) async fn export_metrics(
     let (mut metrics, status) = context
         .query_node(|node| (node.get_metrics(), node.get_status()))
         .await?;
-    if !may_read_user_names(&context, &headers).await {
-        metrics.top_uploaders.clear();
-    }
+    let user_families = may_read_user_names(&context, &headers).await.then(|| {
+        [
+            create_top_uploaders(&metrics.top_uploaders),
+            create_outdated_clients(&context.counters),
+        ]
+    });
     metrics.storage.pending_erasure_count = count_pending_erasures(&context).await;
     let queued_event_count = context.inbox.get_client_event_count();
     let counters = &context.counters;
@@ -54,7 +57,7 @@ pub(super) async fn export_metrics(
     let families = (totals.into_iter().flatten().map(create_counter))
         .chain(gauges.into_iter().flatten().map(create_gauge))
         .chain(list_node_states(&metrics, &status))
-        .chain([create_top_uploaders(&metrics.top_uploaders)])
+        .chain(user_families.into_iter().flatten())
         .chain(list_histograms(&metrics, counters));
     Ok(([(CONTENT_TYPE, TEXT_FORMAT)], encode_families(families)))
 }
@@ -342,9 +345,7 @@ fn list_certificate_gauges(counters: &Counters) -> Vec<Sample> {
         (
             "certificate_expiry_timestamp_seconds",
             "Earliest expiry time in the served certificate chain",
-            time.duration_since(UNIX_EPOCH)
-                .unwrap_or_default()
-                .as_secs(),
+            convert_to_seconds(time),
         )
     }))
 }
@@ -380,6 +381,22 @@ fn create_top_uploaders(uploaders: &[(Arc<str>, u64)]) -> MetricFamily {
         "user",
         (uploaders.iter()).map(|(user, byte_count)| (user.to_string(), *byte_count)),
     )
+}
+
+fn create_outdated_clients(counters: &Counters) -> MetricFamily {
+    let times = counters.outdated_clients.lock();
+    create_labeled_gauge(
+        "outdated_client_timestamp_seconds",
+        "When each user last connected to this node with a client of an earlier version",
+        "user",
+        (times.iter()).map(|(user, &time)| (user.to_string(), convert_to_seconds(time))),
+    )
+}
+
+fn convert_to_seconds(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_secs()
 }
 
 fn list_histograms(metrics: &NodeMetrics, counters: &Counters) -> [MetricFamily; 3] {
