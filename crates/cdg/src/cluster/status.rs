@@ -216,6 +216,7 @@ fn print_report(report: StatusReport, thread: Option<ThreadName>) -> Result<()> 
             shard,
             host,
             replicas,
+            witnesses,
             ..
         },
     )) = thread.zip(report.thread)
@@ -225,6 +226,9 @@ fn print_report(report: StatusReport, thread: Option<ThreadName>) -> Result<()> 
             host.unwrap_or("none"),
             replicas.join(", ")
         );
+        if !witnesses.is_empty() {
+            println!("Its witnesses are {}", witnesses.join(", "));
+        }
     }
     Ok(())
 }

@@ -92,3 +92,27 @@ fn only_the_owner_can_read_the_index() {
     }
     assert!(path_count > 2);
 }
+
+#[test]
+fn node_keeps_its_restart_marker_in_the_runtime_directory() {
+    let cluster = start_cluster();
+    let directory = tempfile::TempDir::new_in("/dev/shm").unwrap();
+    let restart_node = || {
+        cluster
+            .restart_node_with(1, |command| {
+                command.env("RUNTIME_DIRECTORY", directory.path());
+            })
+            .unwrap();
+    };
+    restart_node();
+    cluster.wait_until_node_ready(1).unwrap();
+    let endpoint = cluster.get_endpoint();
+    cluster.wait_until_healthy().unwrap();
+    cluster.kill_node(0).unwrap();
+    upload_message(&endpoint, THREAD, "before");
+    restart_node();
+    upload_message(&endpoint, THREAD, "after");
+    let log = std::fs::read_to_string(cluster.get_node(1).log_file).unwrap();
+    // The first restart has changed the marker's directory, so only the second one resumes.
+    assert_eq!(log.matches("the restart marker proves").count(), 1, "{log}");
+}
