@@ -108,6 +108,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [Erasing a shared blob](blob-erasure.md)
 - [Quarantine instead of guessing which text is secret](quarantine.md)
 - [Delivering a redaction before its placeholders](redaction-order.md)
+- [Sandboxes: delegated tokens and launched commands](sandboxes.md)
 - [Searching a project on the nodes](redaction-scan.md)
 - [Finding what to redact](redaction-search.md)
 - [Blobs that cannot be verified](unverified-blobs.md)

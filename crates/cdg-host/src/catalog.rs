@@ -118,6 +118,12 @@ fn list_readable_ranges(identity: &Identity) -> Vec<(Vec<u8>, Vec<u8>)> {
     if identity.has_role(ALL_PROJECTS, AccessRole::Read) {
         return vec![build_prefix_range("")];
     }
+    if let Some((thread, _)) = identity.get_delegation() {
+        return vec![(
+            build_catalog_key(thread.as_str()),
+            build_successor_key(thread.as_str()),
+        )];
+    }
     let projects = identity.roles.keys().filter(|name| !name.contains('/'));
     let mut ranges = Vec::from_iter(projects.flat_map(|project| {
         // A thread without a `/` is its own project.

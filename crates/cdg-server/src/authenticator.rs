@@ -15,7 +15,7 @@ use bytes::Bytes;
 use cdg_client::sync::ServerConfig;
 use cdg_sync::SyncError;
 use cdg_wire::negotiation::ClusterHash;
-use cdg_wire::{Identity, NODE_USER, Refusal};
+use cdg_wire::{AccessRole, Identity, NODE_USER, Refusal, ThreadName};
 use parking_lot::RwLock;
 use tokio_util::sync::CancellationToken;
 
@@ -23,9 +23,10 @@ use crate::admin::AdminClient;
 use crate::admin_token::CurrentAdminToken;
 use crate::config::Config;
 use crate::counters::Counters;
+use crate::delegated_tokens::{Claims, DelegatedToken, DelegationRequest, TokenSigner};
 use crate::refusal::create_retry_refusal;
 use crate::token_quorum;
-use crate::tokens::{CACHE_LIFETIME, TokenCopy, TokenRecord};
+use crate::tokens::{CACHE_LIFETIME, TokenCopy, TokenRecord, get_unix_time};
 use crate::{AdminTokenRecord, DRILL_TOKEN_PREFIX, ServerError, TokenHash};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
@@ -135,6 +136,7 @@ pub(crate) struct Authenticator {
     node_token_hashes: Vec<TokenHash>,
     is_drill: bool,
     client_config: ServerConfig,
+    signer: TokenSigner,
     cache: RwLock<TokenCache>,
     refresher: Arc<tokio::sync::Mutex<Refresher>>,
     counters: Arc<Counters>,
@@ -165,6 +167,7 @@ impl Authenticator {
                 .map(|token| TokenHash::compute(token))
                 .collect(),
             is_drill: config.is_drill,
+            signer: TokenSigner::new(&config.get_member_secrets()),
             cache: RwLock::default(),
             refresher,
             counters,
@@ -174,7 +177,6 @@ impl Authenticator {
     pub async fn authenticate(self: &Arc<Self>, token: &str) -> Result<Grant, Refusal> {
         let drill_token = token.strip_prefix(DRILL_TOKEN_PREFIX);
         let token = drill_token.unwrap_or(token);
-        let hash = TokenHash::compute(token);
         let is_node = TokenHash::compute_alternatives(token)
             .any(|hash| self.node_token_hashes.contains(&hash));
         // The refusal is temporary, so that the client continues with its other servers.
@@ -191,6 +193,79 @@ impl Authenticator {
         if is_node {
             return Ok(Grant::new_permanent(Identity::new_admin(NODE_USER).into()));
         }
+        let Some(delegation) = self.signer.verify_token(token) else {
+            return self.verify_stored_token(TokenHash::compute(token)).await;
+        };
+        let (claims, thread) = delegation.map_err(|reason| self.refuse_token(reason))?;
+        let lifetime = Duration::from_millis(claims.expires_ms).saturating_sub(get_unix_time());
+        if lifetime.is_zero() {
+            return Err(self.refuse_token("the token has expired"));
+        }
+        let root = self.verify_stored_token(claims.root).await?;
+        root.identity.check_thread_role(&thread, claims.role)?;
+        Ok(Grant {
+            identity: Identity::new_delegate(root.identity.user.clone(), &thread, claims.role)
+                .into(),
+            lifetime: Some(lifetime.min(root.lifetime.unwrap_or(Duration::MAX))),
+            revocation: root.revocation,
+        })
+    }
+
+    /// Signs a token that ends with that of `request`, if not before. It has no certificate pin.
+    pub async fn delegate_token(
+        self: &Arc<Self>,
+        request: DelegationRequest,
+    ) -> Result<DelegatedToken, Refusal> {
+        let DelegationRequest {
+            token,
+            thread,
+            role,
+            lifetime_ms,
+        } = request;
+        let name: ThreadName = thread
+            .parse()
+            .map_err(|error| Refusal::Invalid(format!("{error}")))?;
+        let grant = self.authenticate(&token).await?;
+        if role == AccessRole::Admin || grant.identity.is_node() {
+            return Err(Refusal::Invalid(
+                "only the read and write roles of a user can be delegated".into(),
+            ));
+        }
+        grant.identity.check_thread_role(&name, role)?;
+        let secret = token.strip_prefix(DRILL_TOKEN_PREFIX).unwrap_or(&token);
+        let root = match self.signer.verify_token(secret) {
+            Some(Ok((parent, _))) => parent.root,
+            _ => TokenHash::compute(secret),
+        };
+        let lifetime =
+            Duration::from_millis(lifetime_ms).min(grant.lifetime.unwrap_or(Duration::MAX));
+        let expires_ms = ((get_unix_time() + lifetime).as_millis().try_into()).unwrap_or(u64::MAX);
+        let claims = Claims {
+            root,
+            thread,
+            role,
+            expires_ms,
+        };
+        let prefix = if self.is_drill {
+            DRILL_TOKEN_PREFIX
+        } else {
+            ""
+        };
+        Ok(DelegatedToken {
+            token: format!("{prefix}{}", self.signer.sign_claims(&claims)),
+            user: grant.identity.user.to_string(),
+            thread: claims.thread,
+            role,
+            expires_ms,
+        })
+    }
+
+    fn refuse_token(&self, reason: &str) -> Refusal {
+        self.counters.authentication_failures.increment();
+        Refusal::Unauthorized(reason.to_owned())
+    }
+
+    async fn verify_stored_token(self: &Arc<Self>, hash: TokenHash) -> Result<Grant, Refusal> {
         if let Some(grant) = (self.find_admin_grant(hash)).or_else(|| self.find_fresh_grant(hash)) {
             return Ok(grant);
         }
@@ -201,10 +276,7 @@ impl Authenticator {
         if let Some(grant) = self.find_admin_grant(hash) {
             return Ok(grant);
         }
-        self.cache.read().find_grant(hash).map_err(|reason| {
-            self.counters.authentication_failures.increment();
-            Refusal::Unauthorized(reason.to_owned())
-        })
+        (self.cache.read().find_grant(hash)).map_err(|reason| self.refuse_token(reason))
     }
 
     /// Keeps the cache fresh, which also ends the grants of revoked tokens.

@@ -132,12 +132,12 @@ pub fn run_server(
     let backend = Backend::Member {
         authenticator: authenticator.clone(),
         admin: AdminService {
+            authenticator: authenticator.clone(),
             node_id: config.node_id,
             configured_token_hashes: (config.get_member_secrets().list_node_tokens().iter())
                 .map(|token| TokenHash::compute(token))
                 .chain([config.admin_token_hash])
                 .collect(),
-            authenticator: authenticator.clone(),
             inbox: inbox.clone(),
             index: IndexService::start(
                 config,

@@ -166,7 +166,7 @@ fn create_record_key(hash: TokenHash) -> Vec<u8> {
     [RECORD_KEYS.start, &hash.0].concat()
 }
 
-fn get_unix_time() -> Duration {
+pub(crate) fn get_unix_time() -> Duration {
     SystemTime::now()
         .duration_since(UNIX_EPOCH)
         .unwrap_or_default()

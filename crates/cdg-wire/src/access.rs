@@ -7,10 +7,17 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Refusal;
+use crate::{Refusal, ThreadName};
 
 /// The key in [`Identity::roles`] that applies to every project.
 pub const ALL_PROJECTS: &str = "*";
+
+/// Precedes a thread's name in a key of [`Identity::roles`]. No project has it, so a check of a
+/// project's role never passes by such a key.
+const THREAD_KEY_PREFIX: char = '/';
+
+/// It has the version of the format, and starts like every token, for secret scanners.
+pub const DELEGATED_TOKEN_PREFIX: &str = "cdg_d1_";
 
 /// The user of the requests that a node makes on its own behalf.
 pub const NODE_USER: &str = "node";
@@ -65,6 +72,35 @@ impl Identity {
         }
     }
 
+    /// Returns an identity that has `role` in `thread` only, and cannot redact.
+    pub fn new_delegate(user: Arc<str>, thread: &ThreadName, role: AccessRole) -> Self {
+        Self {
+            user,
+            roles: [(format!("{THREAD_KEY_PREFIX}{thread}"), role)].into(),
+        }
+    }
+
+    /// Returns the only thread and the role of a delegated token.
+    pub fn get_delegation(&self) -> Option<(ThreadName, AccessRole)> {
+        (self.roles.iter()).find_map(|(key, &role)| {
+            Some((key.strip_prefix(THREAD_KEY_PREFIX)?.parse().ok()?, role))
+        })
+    }
+
+    pub fn has_thread_role(&self, thread: &ThreadName, role: AccessRole) -> bool {
+        self.has_role(thread.get_project(), role)
+            || (self.get_delegation())
+                .is_some_and(|(own, own_role)| own == *thread && own_role >= role)
+    }
+
+    /// As [`Self::check_role`], but a token that is delegated for `thread` suffices.
+    pub fn check_thread_role(&self, thread: &ThreadName, role: AccessRole) -> Result<(), Refusal> {
+        match self.has_thread_role(thread, role) {
+            true => Ok(()),
+            false => self.check_role(thread.get_project(), role),
+        }
+    }
+
     pub fn is_node(&self) -> bool {
         &*self.user == NODE_USER && self.has_role(ALL_PROJECTS, AccessRole::Admin)
     }
@@ -78,8 +114,11 @@ impl Identity {
         if self.has_role(project, role) {
             return Ok(());
         }
+        let reason = self.get_delegation().map_or_else(String::new, |(thread, role)| {
+            format!(": the token is delegated, with only the {role} role in thread {thread}, and cannot redact")
+        });
         Err(Refusal::Unauthorized(format!(
-            "user {:?} lacks the {role} role in project {project:?}",
+            "user {:?} lacks the {role} role in project {project:?}{reason}",
             self.user
         )))
     }

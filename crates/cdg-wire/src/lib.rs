@@ -35,7 +35,8 @@ mod uploaders;
 mod version;
 
 pub use access::{
-    ALL_PROJECTS, AccessRole, Identity, NODE_USER, compute_certificate_pin, split_token,
+    ALL_PROJECTS, AccessRole, DELEGATED_TOKEN_PREFIX, Identity, NODE_USER, compute_certificate_pin,
+    split_token,
 };
 pub use blobs::{BLOB_PIECE_BYTES, BlobOperation, BlobPiece, BlobRedaction, BlobResult};
 pub use client_frame::{

@@ -31,6 +31,12 @@ pub fn redact_target(
     request: Request,
     notify: NoticeHandler<'_>,
 ) -> Result<Report> {
+    // The host would refuse the saved redaction, and every later delta of this store with it.
+    ensure!(
+        !(request.server.as_ref())
+            .is_some_and(|server| server.token.contains(cdg_wire::DELEGATED_TOKEN_PREFIX)),
+        "a delegated token cannot redact; use the token from which it was delegated"
+    );
     let mut redactor = Redactor::new(request, notify);
     redactor.redact_project(store, layout)?;
     Ok(redactor.report)

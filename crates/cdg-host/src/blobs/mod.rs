@@ -272,6 +272,22 @@ fn check_readable(results: &[BlobResult], client_version: Version) -> Result<(),
     })
 }
 
+/// Returns whether `operation` belongs to an upload or a download, and so erases nothing.
+fn is_transfer(operation: &BlobOperation) -> bool {
+    match operation {
+        BlobOperation::Check { .. }
+        | BlobOperation::Put { .. }
+        | BlobOperation::Finish { .. }
+        | BlobOperation::Certify { .. }
+        | BlobOperation::Get { .. }
+        | BlobOperation::GetUnmigrated { .. }
+        | BlobOperation::ListRedactions { .. }
+        | BlobOperation::AwaitMigration => true,
+        BlobOperation::InShard { operation, .. } => is_transfer(operation),
+        BlobOperation::Redact { .. } | BlobOperation::Discard { .. } => false,
+    }
+}
+
 impl BlobService {
     pub fn handle_request(
         &mut self,
@@ -299,7 +315,16 @@ impl BlobService {
             .iter()
             .map(BlobOperation::get_min_piece_count)
             .max();
-        let permission = (state.identity.check_role(&project, role))
+        // The threads of a project share its blobs.
+        let permission = match state.identity.get_delegation() {
+            Some((thread, _))
+                if thread.get_project() == &*project && operations.iter().all(is_transfer) =>
+            {
+                state.identity.check_thread_role(&thread, role)
+            }
+            _ => state.identity.check_role(&project, role),
+        };
+        let permission = permission
             .and_then(|()| check_piece_count(piece_count.unwrap_or(0), context.cluster_version));
         match permission {
             Ok(()) => self.start_request(context, requester, project, operations),

@@ -116,7 +116,7 @@ impl ShardHost {
             ));
         }
         let identity = context.connections[&connection].identity.clone();
-        identity.check_role(name.get_project(), AccessRole::Read)?;
+        identity.check_thread_role(name, AccessRole::Read)?;
         let shard = get_thread_shard(name, context.config.shard_count);
         if kind == SessionKind::Host || !context.shards[shard].route.is_readable {
             context.shards[shard].check_leader()?;
@@ -126,7 +126,7 @@ impl ShardHost {
         let session = Session {
             thread: id,
             kind,
-            has_write_role: identity.has_role(name.get_project(), AccessRole::Write),
+            has_write_role: identity.has_thread_role(name, AccessRole::Write),
             identity,
             client_version: context.connections[&connection].client_version,
             deferred_frames: Some(Vec::new()),

@@ -42,7 +42,7 @@ impl ShardHost {
         if !session.has_write_role && !matches!(step, UploadStep::Digest(_)) {
             session
                 .identity
-                .check_role(thread.name.get_project(), AccessRole::Write)?;
+                .check_thread_role(&thread.name, AccessRole::Write)?;
         }
         let (state, outbox) = (&mut session.upload, &mut context.outbox);
         if step.is_announcement() || !matches!(step, UploadStep::Piece { .. }) {

@@ -130,6 +130,10 @@ impl ShardHost {
             let event = StepEvent::DuplicatesReadable(candidate.into());
             return self.wait_for_commit(context, connection, event);
         }
+        if !summary.redactions.is_empty() {
+            (session.identity)
+                .check_role(thread.name.get_project(), cdg_wire::AccessRole::Write)?;
+        }
         if !candidate.has_blob_receipt {
             return Err(Refusal::Invalid(
                 "the upload names a blob without a valid receipt".into(),

@@ -17,6 +17,7 @@ use super::{AdminRequest, ScanPage, ScanRequest};
 use crate::AdminTokenRecord;
 use crate::TokenHash;
 use crate::admin_token::generate_admin_secret;
+use crate::delegated_tokens::{DelegatedToken, DelegationRequest};
 use crate::secret::{append_certificate_pin, generate_token_secret};
 use crate::tokens::TokenCopy;
 use crate::tokens::{self, KeyRange, TOKEN_SHARD, TokenRecord};
@@ -129,6 +130,22 @@ impl AdminClient {
         let record = TokenRecord::new(TokenHash::compute(&secret), identity, lifetime);
         let pin = self.exchange_json(&AdminRequest::PutToken(record.clone()))?;
         Ok((append_certificate_pin(secret, pin), record))
+    }
+
+    /// Obtains a token with `role` in `thread` only. `token` is its parent.
+    pub fn delegate_token(
+        &mut self,
+        token: &str,
+        thread: &cdg_wire::ThreadName,
+        role: cdg_wire::AccessRole,
+        lifetime: Duration,
+    ) -> Result<DelegatedToken, SyncError> {
+        self.exchange_json(&AdminRequest::DelegateToken(DelegationRequest {
+            token: cdg_wire::split_token(token).0.to_owned(),
+            thread: thread.to_string(),
+            role,
+            lifetime_ms: lifetime.as_millis().try_into().unwrap_or(u64::MAX),
+        }))
     }
 
     /// Ends the suspension of `record`, if it has one. Returns the resulting record.

@@ -15,6 +15,7 @@ pub(crate) use scan::{KnownContent, MAX_PAGE_BYTES, PageDigest, ScanPage, ScanRe
 use serde::{Deserialize, Serialize};
 pub(crate) use service::AdminService;
 
+use crate::delegated_tokens::DelegationRequest;
 use crate::redaction::{BlobQuery, SearchPoll};
 use crate::tokens::TokenRecord;
 use crate::{AdminTokenRecord, TokenHash};
@@ -42,6 +43,8 @@ pub(crate) enum AdminRequest {
         node_id: NodeId,
         hash: TokenHash,
     },
+    /// Needs only the role that it delegates.
+    DelegateToken(DelegationRequest),
     PutToken(TokenRecord),
     DeleteToken(TokenHash),
     /// Returns the [`crate::tokens::TokenCopy`] of the member `node_id`, or `null` if it has none.

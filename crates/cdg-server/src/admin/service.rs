@@ -17,6 +17,7 @@ use crate::inbox::Inbox;
 use crate::index::IndexService;
 use crate::redaction::RedactionService;
 use crate::refusal::create_retry_refusal;
+use crate::secret::append_certificate_pin;
 use crate::tokens::{self, TOKEN_SHARD};
 
 const MAX_REQUEST_BYTES: usize = 256 * 1024;
@@ -46,6 +47,7 @@ impl AdminService {
             request,
             AdminRequest::GetStatus
                 | AdminRequest::GetMembers
+                | AdminRequest::DelegateToken(_)
                 | AdminRequest::QueryIndex(_)
                 | AdminRequest::PollSearch(_)
                 | AdminRequest::SearchBlobs(_)
@@ -117,6 +119,15 @@ impl AdminService {
                     Some(address) => Refusal::Redirect { address },
                     None => create_retry_refusal(format!("node {node_id} has no known address")),
                 })
+            }
+            AdminRequest::DelegateToken(request) => {
+                let version = self.inbox.call_node(|node| node.get_version()).await?;
+                version.require(cdg_wire::Version::V4, "a delegated token")?;
+                let mut delegated = self.authenticator.delegate_token(request).await?;
+                tracing::info!(user, thread = delegated.thread, "delegated a token");
+                delegated.token =
+                    append_certificate_pin(delegated.token, self.certificate_pin.clone());
+                encode_json(delegated)
             }
             AdminRequest::PutToken(record) => {
                 self.write_tokens(tokens::create_put_batch(&record)).await?;

@@ -237,7 +237,7 @@ impl ThreadSource for ClusterThreads {
         let identity = self.authenticate(token)?;
         let thread = parse_thread_name(thread)?;
         identity
-            .check_role(thread.get_project(), AccessRole::Read)
+            .check_thread_role(&thread, AccessRole::Read)
             .map_err(convert_refusal)?;
         let worker = self.get_or_start_worker(thread)?;
         let mut worker = worker.try_lock_for(REQUEST_TIMEOUT).ok_or_else(|| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cdg_server::admin::AdminClient;
 use cdg_server::tokens::TokenRecord;
-use cdg_wire::{AccessRole, Identity};
+use cdg_wire::{AccessRole, Identity, ThreadName};
 use serde_json::{Value, json};
 
 use super::connection::ConnectionArguments;
@@ -40,6 +40,17 @@ enum Command {
         /// Create a token that is valid until it is revoked
         #[arg(long, conflicts_with = "expires_in")]
         no_expiry: bool,
+    },
+    /// Print a token for one thread, as for a sandbox. It cannot redact, and ends with the current token
+    Delegate {
+        #[arg(long, value_name = "PROJECT/NAME")]
+        thread: ThreadName,
+        /// read or write
+        #[arg(long, default_value = "write")]
+        role: AccessRole,
+        /// The lifetime, such as 30m or 12h
+        #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
+        expires_in: Duration,
     },
     /// List the tokens that have not been revoked
     List,
@@ -80,6 +91,20 @@ pub fn run_token_command(arguments: Arguments) -> Result<()> {
                 println!("{description}");
             } else {
                 println!("{token}");
+            }
+            Ok(())
+        }
+        Command::Delegate {
+            thread,
+            role,
+            expires_in,
+        } => {
+            ensure!(!expires_in.is_zero(), "--expires-in must be above zero");
+            let parent = arguments.connection.load_config()?.token;
+            let delegated = client.delegate_token(&parent, &thread, role, expires_in)?;
+            match arguments.json {
+                true => println!("{}", json!(delegated)),
+                false => println!("{}", delegated.token),
             }
             Ok(())
         }

@@ -3,6 +3,7 @@
 mod backup;
 mod backup_faults;
 mod credentials;
+mod delegation;
 mod disaster;
 mod failover;
 mod forwarding;

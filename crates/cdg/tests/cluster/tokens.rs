@@ -8,7 +8,7 @@ use crate::support::{
     list_field, list_threads, start_cluster, upload_message,
 };
 
-fn wait_for_connection_state(client: &mut Client, expected: bool) {
+pub fn wait_for_connection_state(client: &mut Client, expected: bool) {
     wait_until("the connection state changes", DEFAULT_TIMEOUT, || {
         (client.is_connected() == expected).then_some(())
     })

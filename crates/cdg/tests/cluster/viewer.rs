@@ -11,7 +11,7 @@ use crate::support::{
     start_cluster, upload_message,
 };
 
-fn query_messages(cluster: &Cluster, index: usize, token: &str, thread: &str) -> HttpResponse {
+pub fn query_messages(cluster: &Cluster, index: usize, token: &str, thread: &str) -> HttpResponse {
     let address = cluster.get_node(index).http_address;
     let send_query = |query| post_json(&address, "/api/query", token, &query).unwrap();
     let response = send_query(json!({"thread": thread, "method": "get_status", "branch": "main"}));

@@ -147,3 +147,57 @@ fn a_wrong_cause_or_program_is_reported() {
         assert!(sandbox.run_cdg("status").contains(expected), "{value}");
     }
 }
+
+#[test]
+fn a_delegated_token_clones_and_uploads_blobs_but_cannot_redact() {
+    let (_cluster, launcher) = start_host();
+    launcher.write_file("old.bin", b"\xffimported value");
+    let cause = submit_task(&launcher);
+    launcher.run_cdg("sync");
+    let mut delegate = launcher.clone();
+    delegate.endpoint.as_mut().unwrap().token = (launcher
+        .run_cdg(&format!("token delegate --thread {THREAD}"))
+        .trim())
+    .to_owned();
+    let sandbox = delegate.clone_thread("sandbox");
+    assert!(
+        create_run(&sandbox, &cause, r"printf '\377new' > new.bin")
+            .status()
+            .unwrap()
+            .success()
+    );
+    launcher.run_cdg("sync");
+    assert_eq!(
+        std::fs::read(launcher.root.join("new.bin")).unwrap(),
+        b"\xffnew"
+    );
+
+    let expected =
+        launcher.run_shell("cksum *") + &launcher.run_cdg("log --oneline --grep Delegate");
+    assert!(
+        sandbox
+            .run_failing("redact --path tax.py")
+            .contains("cannot redact")
+    );
+    sandbox.run_cdg("sync");
+    for (index, target) in [
+        &format!("--message {cause}"),
+        "--path tax.py",
+        "--path old.bin",
+    ]
+    .iter()
+    .enumerate()
+    {
+        let eraser = delegate.clone_thread(&format!("eraser-{index}"));
+        let mut offline = eraser.clone();
+        offline.endpoint = None;
+        offline.run_cdg(&format!("redact {target}"));
+        let error = eraser.run_failing("sync");
+        assert!(error.contains("cannot redact"), "{error}");
+    }
+    let reader = launcher.clone_thread("reader");
+    assert_eq!(
+        reader.run_shell("cksum *") + &reader.run_cdg("log --oneline --grep Delegate"),
+        expected
+    );
+}
