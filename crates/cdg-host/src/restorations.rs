@@ -1,7 +1,7 @@
 //! The entries that name a restorer.
 //!
 //! A replica can miss that name: its cursor matches again once others have uploaded what it holds, and
-//! a fill changes an entry that it has passed. So a sync also delivers these records, unless the
+//! a backfill changes an entry that it has passed. So a sync also delivers these records, unless the
 //! replica has their hash.
 
 use std::collections::BTreeMap;

@@ -223,7 +223,7 @@ mod tests {
     const SECOND_US: u64 = 1_000_000;
 
     /// A first-in, first-out link to one peer, whose clock is ahead and runs 100 ppm faster.
-    struct Link {
+    struct SimulatedLink {
         window: LinkWindow,
         bytes_per_us: u64,
         round_trip_us: u64,
@@ -234,7 +234,7 @@ mod tests {
         echoes: VecDeque<(u64, Echo)>,
     }
 
-    impl Link {
+    impl SimulatedLink {
         fn new(bytes_per_us: u64, round_trip_us: u64) -> Self {
             let mut link = Self {
                 window: LinkWindow::new(64 << 20),
@@ -304,15 +304,15 @@ mod tests {
 
     #[test]
     fn links_are_full_and_their_queues_short() {
-        Link::new(1250, 200).assert_steady_state(3000);
-        Link::new(600, 2000).assert_steady_state(9000);
-        Link::new(125, 200).assert_steady_state(11_000);
-        Link::new(1250, 30_000).assert_steady_state(40_000);
+        SimulatedLink::new(1250, 200).assert_steady_state(3000);
+        SimulatedLink::new(600, 2000).assert_steady_state(9000);
+        SimulatedLink::new(125, 200).assert_steady_state(11_000);
+        SimulatedLink::new(1250, 30_000).assert_steady_state(40_000);
     }
 
     #[test]
     fn a_standing_queue_does_not_become_the_unloaded_delay() {
-        let mut link = Link::new(1250, 200);
+        let mut link = SimulatedLink::new(1250, 200);
         link.send_downloads(SECOND_US);
         link.round_trip_us += 60_000;
         link.send_downloads(15 * SECOND_US);
@@ -324,7 +324,7 @@ mod tests {
 
     #[test]
     fn window_follows_a_link_that_slows_down() {
-        let mut link = Link::new(3000, 1000);
+        let mut link = SimulatedLink::new(3000, 1000);
         link.assert_steady_state(5000);
         link.bytes_per_us = 400;
         link.assert_steady_state(5000);
@@ -332,7 +332,7 @@ mod tests {
 
     #[test]
     fn pacing_is_suspended_while_no_peer_answers() {
-        let mut link = Link::new(1250, 200);
+        let mut link = SimulatedLink::new(1250, 200);
         link.send_downloads(SECOND_US);
         link.is_peer_silent = true;
         link.advance_time(SECOND_US);

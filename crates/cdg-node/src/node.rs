@@ -151,9 +151,9 @@ impl Node {
         }
     }
 
-    /// See [`cdg_host::Host::set_detour`].
-    pub fn set_detour(&mut self, address: Option<String>) {
-        self.engine.host.set_detour(address);
+    /// See [`cdg_host::Host::set_indirect_route`].
+    pub fn set_indirect_route(&mut self, address: Option<String>) {
+        self.engine.host.set_indirect_route(address);
     }
 
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {

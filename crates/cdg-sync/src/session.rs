@@ -124,7 +124,7 @@ impl Session {
         let stored = &self.inbox.stored;
         (stored.blob_loss_count == stored.blob_recovery_count || self.inbox.blobs.is_finished())
             && self.new_timeline.is_none()
-            && !self.uploader.has_fills()
+            && !self.uploader.has_backfills()
             && !self.inbox.has_uploaders()
     }
 

@@ -57,7 +57,7 @@ impl SentDeltas {
 }
 
 pub struct QueuedUpload {
-    /// An upload, a digest or a fill.
+    /// An upload, a digest or a backfill.
     pub frame: ClientFrame,
     pub deltas: SentDeltas,
     pub blobs: Vec<(BlobKind, BlobId)>,
@@ -83,7 +83,7 @@ impl QueuedUpload {
     pub fn get_chunk_bytes(&self) -> Bytes {
         match &self.frame {
             ClientFrame::Upload(Upload::Chunk(chunk))
-            | ClientFrame::Fill {
+            | ClientFrame::TranscriptBackfill {
                 upload: Upload::Chunk(chunk),
                 ..
             } => chunk.as_bytes().clone(),
@@ -350,9 +350,9 @@ impl UploadQueue {
         Ok(())
     }
 
-    /// Queues a fill of the host's entry at `offset`, with the part of its text that the store holds.
+    /// Queues a backfill of the host's entry at `offset`, with the part of its text that the store holds.
     /// Returns false if that is none.
-    pub fn read_fill(
+    pub fn read_backfill(
         &mut self,
         store: &mut dyn ReplicaStore,
         offset: u64,
@@ -380,7 +380,7 @@ impl UploadQueue {
         }
         let upload = Upload::Chunk(Chunk::encode(&collector.runs));
         self.uploads.push_back(QueuedUpload::new(
-            ClientFrame::Fill { offset, upload },
+            ClientFrame::TranscriptBackfill { offset, upload },
             DeltaRanges::new(),
         ));
         Ok(true)

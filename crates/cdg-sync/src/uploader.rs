@@ -43,7 +43,7 @@ struct SentFrame {
     byte_count: usize,
     /// For a piece, the hash of its chunk.
     piece_hash: Option<ContentHash>,
-    fill_offset: Option<u64>,
+    backfill_offset: Option<u64>,
 }
 
 #[derive(Default)]
@@ -180,7 +180,7 @@ impl Uploader {
             && byte_count <= MAX_RESTART_BYTES
     }
 
-    pub fn has_fills(&self) -> bool {
+    pub fn has_backfills(&self) -> bool {
         !self.missing_transcripts.is_empty()
     }
 
@@ -250,7 +250,7 @@ impl Uploader {
                 .map_or(0, |&length| length)
                 .clamp(range.start, range.end);
         }
-        if let Some(offset) = sent.fill_offset {
+        if let Some(offset) = sent.backfill_offset {
             self.missing_transcripts.remove(&offset);
         }
         Ok(sent.deltas)
@@ -424,10 +424,13 @@ impl Uploader {
                     self.has_refused_saves = has_local_saves(store)?;
                 }
             } else if let Some(entry) = self.missing_transcripts.first_entry()
-                && self.in_flight.iter().all(|sent| sent.fill_offset.is_none())
+                && self
+                    .in_flight
+                    .iter()
+                    .all(|sent| sent.backfill_offset.is_none())
             {
-                // The store is drained, so the host has every redaction that the fill shows.
-                if !self.queue.read_fill(store, *entry.key(), entry.get())? {
+                // The store is drained, so the host has every redaction that the backfill shows.
+                if !self.queue.read_backfill(store, *entry.key(), entry.get())? {
                     entry.remove();
                 }
             } else {
@@ -494,13 +497,14 @@ impl Uploader {
             byte_count: bytes.len(),
             ..SentFrame::default()
         };
-        if let ClientFrame::Upload(upload) | ClientFrame::Fill { upload, .. } = &mut frame
+        if let ClientFrame::Upload(upload) | ClientFrame::TranscriptBackfill { upload, .. } =
+            &mut frame
             && let Some((hash, _)) = self.transfer.take()
         {
             (*upload, sent.byte_count) = (Upload::Pieces(hash), 0);
         }
-        if let ClientFrame::Fill { offset, .. } = frame {
-            sent.fill_offset = Some(offset);
+        if let ClientFrame::TranscriptBackfill { offset, .. } = frame {
+            sent.backfill_offset = Some(offset);
         }
         if !blobs.is_empty() {
             socket.send_frame(&ClientFrame::BlobReceipt(self.blobs.get_receipt(&blobs)));

@@ -43,7 +43,7 @@ mod tag {
     pub const RELAYED: u8 = 33;
     pub const FORMER_UPLOADERS: u8 = 17;
     pub const PIECE: u8 = 18;
-    pub const FILL: u8 = 19;
+    pub const TRANSCRIPT_BACKFILL: u8 = 19;
     pub const SET_DELIVERY: u8 = 20;
     pub const READ_DELTAS: u8 = 21;
 }
@@ -78,7 +78,7 @@ pub enum ClientFrame {
     },
     /// Supplies the deltas of the entry at `offset`, whose transcript the host lacks. It is
     /// acknowledged like an upload, also if the host does not accept the text.
-    Fill {
+    TranscriptBackfill {
         offset: u64,
         upload: Upload,
     },
@@ -217,8 +217,8 @@ impl ClientEncoder {
                 write_varint(output, (*offset).into());
                 return Some(bytes);
             }
-            ClientFrame::Fill { offset, upload } => {
-                output.push(tag::FILL);
+            ClientFrame::TranscriptBackfill { offset, upload } => {
+                output.push(tag::TRANSCRIPT_BACKFILL);
                 write_varint(output, *offset);
                 return upload.encode(output);
             }
@@ -412,7 +412,7 @@ impl ServerDecoder {
                 offset: reader.read_u32()?,
                 bytes: check_size(reader).map(|()| read_shared_bytes(reader, bytes))?,
             },
-            tag::FILL => ClientFrame::Fill {
+            tag::TRANSCRIPT_BACKFILL => ClientFrame::TranscriptBackfill {
                 offset: reader.read_varint()?,
                 upload: Upload::decode(reader, bytes)?,
             },

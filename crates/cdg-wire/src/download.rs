@@ -171,7 +171,7 @@ impl Delegation {
 pub enum ItemHeader {
     /// The chunk of the entry that ends at `end`.
     Redactions { end: Cursor, uploaders: Uploaders },
-    /// The same. A fill may have changed `uploaders` since the client received the files part.
+    /// The same. A backfill may have changed `uploaders` since the client received the files part.
     Requested { end: Cursor, uploaders: Uploaders },
     /// The chunk of the entry that ends at `end`, or its files part. It may repeat deltas that the
     /// client holds.

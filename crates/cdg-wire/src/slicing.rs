@@ -176,7 +176,8 @@ pub fn divide_chunk(files: &Chunk, mut offered: Vec<Run>) -> Result<Vec<Chunk>, 
         let filled = Chunk::encode(&runs);
         let is_equal = filled.decode_structure()? == part.decode_structure()?
             && are_file_deltas_equal(&runs, &file_runs)?;
-        (is_equal.then_some(filled)).ok_or(DecodeError::Invalid("a fill differs from its entry"))
+        (is_equal.then_some(filled))
+            .ok_or(DecodeError::Invalid("a backfill differs from its entry"))
     };
     let groups = pairs.chunk_by(|left, right| left.1.is_some() == right.1.is_some());
     groups.map(encode_group).collect()

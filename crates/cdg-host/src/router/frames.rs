@@ -87,7 +87,7 @@ impl Host {
                 };
                 shard_host.admit_step(context, connection, step)?
             }
-            ClientFrame::Fill { offset, upload } => shard_host.admit_step(
+            ClientFrame::TranscriptBackfill { offset, upload } => shard_host.admit_step(
                 context,
                 connection,
                 UploadStep::Backfill { offset, upload },

@@ -132,7 +132,7 @@ impl Host {
     }
 
     /// Sets the member that gets the blob operations of shards whose leader this node does not know.
-    pub fn set_detour(&mut self, address: Option<String>) {
+    pub fn set_indirect_route(&mut self, address: Option<String>) {
         self.blobs.indirect_route = address;
     }
 

@@ -153,7 +153,10 @@ fn holder_fills_the_transcript_that_a_restore_has_lost() {
     };
     let mut connection = world.open_raw_session("root:admin");
     let upload = Upload::Chunk(Chunk::encode(&[forgery]));
-    world.exchange_frames(&mut connection, ClientFrame::Fill { offset: 0, upload });
+    world.exchange_frames(
+        &mut connection,
+        ClientFrame::TranscriptBackfill { offset: 0, upload },
+    );
     world.elect_leader(1);
     assert!(!world.list_host_chunks()[0].has_transcript());
 

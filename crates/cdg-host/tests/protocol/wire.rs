@@ -91,7 +91,7 @@ fn list_client_frames() -> Vec<ClientFrame> {
             offset: 700,
             bytes: Bytes::from("piece"),
         },
-        ClientFrame::Fill {
+        ClientFrame::TranscriptBackfill {
             offset: 5,
             upload: Upload::Pieces([3; 16]),
         },

@@ -72,7 +72,7 @@ impl AdminService {
                 .await?
                 .encode()
                 .into()),
-            AdminRequest::QueryLocalIndex(scope, query) if hop == Hop::Detour => {
+            AdminRequest::QueryLocalIndex(scope, query) if hop == Hop::Indirect => {
                 let answer = self.index.query_leaders(scope, query, hop).await?;
                 Ok(answer.encode().into())
             }

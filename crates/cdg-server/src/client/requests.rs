@@ -95,9 +95,11 @@ impl Client {
         let address = match result {
             Err(Refusal::Redirect { address }) if incoming.hop != Hop::Final => address,
             // The leader may be a node from which this one receives nothing.
-            Err(refusal @ Refusal::Retry { .. }) if incoming.hop == Hop::Entry => {
-                self.forwarder.find_detour(None).ok_or(refusal)?.to_string()
-            }
+            Err(refusal @ Refusal::Retry { .. }) if incoming.hop == Hop::Entry => self
+                .forwarder
+                .find_indirect_route(None)
+                .ok_or(refusal)?
+                .to_string(),
             result => return result,
         };
         match self

@@ -188,11 +188,11 @@ impl Client {
             ClientFrame::Relayed { is_final } => {
                 state.hop = match (is_final, std::mem::replace(&mut state.is_relayed, true)) {
                     (true, _) => Hop::Final,
-                    (false, true) => Hop::Detour,
+                    (false, true) => Hop::Indirect,
                     (false, false) => Hop::Entry,
                 };
                 if state.hop != Hop::Entry {
-                    self.forwarder.forbid_detours();
+                    self.forwarder.forbid_indirect_routes();
                 }
             }
             _ if !(self.is_admitted || state.has_excess_slot) => {
@@ -277,8 +277,10 @@ impl Client {
             let (address, stream) = upstream.report_wait(&self.outbox, connection).await?;
             (address, stream, None)
         } else {
-            let route = match self.forwarder.find_detour(None) {
-                Some(detour) if !context.routes.has_host(thread) => Some(Route::Remote(detour)),
+            let route = match self.forwarder.find_indirect_route(None) {
+                Some(indirect_route) if !context.routes.has_host(thread) => {
+                    Some(Route::Remote(indirect_route))
+                }
                 _ => context.routes.wait_for_host(thread).await,
             };
             let address = match route {

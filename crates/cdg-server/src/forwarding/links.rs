@@ -59,11 +59,11 @@ pub(crate) enum Lane {
 /// How far the node that accepts a connection may forward what arrives on it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) enum Hop {
-    /// To a leader, also by a detour.
+    /// To a leader, also by an indirect route.
     #[default]
     Entry,
     /// Only directly to a leader. It is encoded as two `Relayed` frames that are not final.
-    Detour,
+    Indirect,
     /// Not at all.
     Final,
 }
@@ -160,7 +160,7 @@ impl Links {
             token: client.token.to_string(),
             version: client.version,
         });
-        let marker_count = 1 + usize::from(hop == Hop::Detour);
+        let marker_count = 1 + usize::from(hop == Hop::Indirect);
         bytes.extend(encode_frame(&ClientFrame::Relayed { is_final }).repeat(marker_count));
         let connection = async {
             let mut stream = self.open_stream(address, lane).await?;

@@ -17,8 +17,8 @@ use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::exchange::{create_admin_frame, create_route_refusal, exchange_frames};
 use super::payloads::PayloadReceiver;
-use super::upstream::{create_admin_frame, create_route_refusal, exchange_frames};
 use super::{ClientHello, Hop, Lane, Links};
 use crate::admin::AdminRequest;
 use crate::refusal::create_retry_refusal;

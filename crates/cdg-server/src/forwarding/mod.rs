@@ -4,6 +4,7 @@
 //! client's token. They are streams of a shared link, so they cost no handshake.
 
 mod activity;
+mod exchange;
 mod input_meter;
 mod links;
 mod members;

@@ -1,7 +1,7 @@
 //! Finds the members whose client ports this node reaches, and whether any reaches its own.
 //!
 //! Raft uses only the peer ports. Relays, blobs and token checks use the client ports, and need a path
-//! from every node to every leader. So each node probes the others, forwards through a [`Detour`] where
+//! from every node to every leader. So each node probes the others, forwards through an [`IndirectRoute`] where
 //! it has no direct path, and gives up its leaderships if it is isolated.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,13 +16,13 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
 use super::RequestForwarder;
-use super::routes::Detour;
+use super::routes::IndirectRoute;
 use crate::admin::AdminRequest;
 use crate::inbox::Inbox;
 
 /// Times are counted in rounds of this length, so that a pause of this node is no silence of others.
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
-const DETOUR_ROUND_COUNT: u32 = 3;
+const INDIRECT_ROUTE_ROUND_COUNT: u32 = 3;
 const ISOLATION_ROUND_COUNT: u32 = 10;
 
 /// Answers the probes of other members.
@@ -68,7 +68,7 @@ impl ProbedPeer {
     }
 
     fn is_reachable(&self) -> bool {
-        self.silent_round_count < DETOUR_ROUND_COUNT
+        self.silent_round_count < INDIRECT_ROUTE_ROUND_COUNT
     }
 }
 
@@ -119,12 +119,14 @@ impl Prober {
                 });
             *self.responder.reachable_nodes.lock() =
                 reachable.iter().map(|member| member.id).collect();
-            let (detour, is_isolated) = (
-                self.select_detour(reachable, &unreachable),
+            let (indirect_route, is_isolated) = (
+                self.select_indirect_route(reachable, &unreachable),
                 self.detect_isolation(),
             );
-            let address = detour.as_ref().map(|detour| detour.address.to_string());
-            self.forwarder.routes.set_detour(detour);
+            let address = indirect_route
+                .as_ref()
+                .map(|indirect_route| indirect_route.address.to_string());
+            self.forwarder.routes.set_indirect_route(indirect_route);
             inbox
                 .call_node(move |node| report_connectivity(node, address, is_isolated))
                 .await?;
@@ -133,11 +135,11 @@ impl Prober {
 
     /// Prefers a member that reaches all that any member reaches of `unreachable`. Otherwise those that
     /// reach a part take turns, so that a repeated request finds its path.
-    fn select_detour(
+    fn select_indirect_route(
         &self,
         mut candidates: Vec<NodeStatus>,
         unreachable: &[NodeStatus],
-    ) -> Option<Detour> {
+    ) -> Option<IndirectRoute> {
         let targets = BTreeSet::from_iter(unreachable.iter().map(|member| member.id));
         let list_targets = |member: &NodeStatus| &self.peers[&member.id].reachable_nodes & &targets;
         candidates.retain(|member| !list_targets(member).is_empty());
@@ -146,7 +148,7 @@ impl Prober {
             .iter()
             .position(|member| list_targets(member) == all_targets);
         let index = index.or(self.round_count.checked_rem(candidates.len()))?;
-        Some(Detour {
+        Some(IndirectRoute {
             address: candidates[index].address.as_str().into(),
             targets: unreachable
                 .iter()
@@ -167,8 +169,8 @@ impl Prober {
     }
 }
 
-fn report_connectivity(node: &mut Node, detour_address: Option<String>, is_isolated: bool) {
-    node.set_detour(detour_address);
+fn report_connectivity(node: &mut Node, indirect_route_address: Option<String>, is_isolated: bool) {
+    node.set_indirect_route(indirect_route_address);
     let replication = node.get_replication();
     // An invalid certificate has the same effect, and is the more precise diagnosis.
     let is_present = is_isolated && !replication.has_condition(Condition::InvalidCertificate);

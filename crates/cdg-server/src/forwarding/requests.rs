@@ -39,8 +39,8 @@ pub(crate) struct RequestForwarder {
     pub client_outbox: Option<Arc<Outbox>>,
     /// The queue of the connection to each address.
     queues: Mutex<RequestQueues>,
-    /// False if the requests have arrived by a detour.
-    may_detour: AtomicBool,
+    /// False if the requests have arrived by an indirect route.
+    may_route_indirectly: AtomicBool,
 }
 
 impl RequestForwarder {
@@ -53,27 +53,33 @@ impl RequestForwarder {
             runtime: Handle::current(),
             client_outbox: None,
             queues: Mutex::default(),
-            may_detour: true.into(),
+            may_route_indirectly: true.into(),
         }
     }
 
-    pub fn forbid_detours(&self) {
-        self.may_detour.store(false, Ordering::Relaxed);
+    pub fn forbid_indirect_routes(&self) {
+        self.may_route_indirectly.store(false, Ordering::Relaxed);
     }
 
-    /// See [`Routes::find_detour`].
-    pub fn find_detour(&self, target: Option<&str>) -> Option<Arc<str>> {
+    /// See [`Routes::find_indirect_route`].
+    pub fn find_indirect_route(&self, target: Option<&str>) -> Option<Arc<str>> {
         self.routes
-            .find_detour(target)
-            .filter(|_| self.may_detour.load(Ordering::Relaxed))
+            .find_indirect_route(target)
+            .filter(|_| self.may_route_indirectly.load(Ordering::Relaxed))
     }
 
-    /// Returns the member to dial for the leader at `address`. The detour's own address also stands for
+    /// Returns the member to dial for the leader at `address`. The indirect route's own address also stands for
     /// the leaders that this node does not know.
     pub fn select_next_hop(&self, address: &str) -> (Arc<str>, Hop) {
-        let own_detour = || self.find_detour(None).filter(|detour| **detour == *address);
-        match self.find_detour(Some(address)).or_else(own_detour) {
-            Some(detour) => (detour, Hop::Detour),
+        let own_indirect_route = || {
+            self.find_indirect_route(None)
+                .filter(|indirect_route| **indirect_route == *address)
+        };
+        match self
+            .find_indirect_route(Some(address))
+            .or_else(own_indirect_route)
+        {
+            Some(indirect_route) => (indirect_route, Hop::Indirect),
             // A site node knows no leaders, so the member routes its requests.
             None if !self.links.is_member => (address.into(), Hop::Entry),
             None => (address.into(), Hop::Final),

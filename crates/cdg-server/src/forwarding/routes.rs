@@ -20,7 +20,7 @@ pub(crate) enum Route {
 }
 
 /// A member that forwards to those that this node cannot reach.
-pub(super) struct Detour {
+pub(super) struct IndirectRoute {
     pub address: Arc<str>,
     pub targets: Vec<String>,
 }
@@ -34,7 +34,7 @@ pub(crate) struct Routes {
     leaders: watch::Sender<BTreeSet<Arc<str>>>,
     /// The addresses of the leaders that have fallen silent, until they return.
     silent_leaders: watch::Sender<BTreeSet<Arc<str>>>,
-    detour: Arc<Mutex<Option<Detour>>>,
+    indirect_route: Arc<Mutex<Option<IndirectRoute>>>,
 }
 
 impl Routes {
@@ -43,19 +43,19 @@ impl Routes {
             shards: (0..shard_count).map(|_| watch::Sender::default()).collect(),
             leaders: watch::Sender::default(),
             silent_leaders: watch::Sender::default(),
-            detour: Arc::default(),
+            indirect_route: Arc::default(),
         }
     }
 
-    pub(super) fn set_detour(&self, detour: Option<Detour>) {
-        *self.detour.lock() = detour;
+    pub(super) fn set_indirect_route(&self, indirect_route: Option<IndirectRoute>) {
+        *self.indirect_route.lock() = indirect_route;
     }
 
     /// Returns the member through which this node reaches `target`, if it has no direct path. `None`
     /// stands for a leader that this node does not know.
-    pub fn find_detour(&self, target: Option<&str>) -> Option<Arc<str>> {
-        let detour = self.detour.lock();
-        let Detour { address, targets } = detour.as_ref()?;
+    pub fn find_indirect_route(&self, target: Option<&str>) -> Option<Arc<str>> {
+        let indirect_route = self.indirect_route.lock();
+        let IndirectRoute { address, targets } = indirect_route.as_ref()?;
         let is_target = target.is_none_or(|target| targets.iter().any(|other| other == target));
         is_target.then(|| address.clone())
     }

@@ -4,20 +4,18 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::BytesMut;
 use cdg_wire::{
-    BlobResult, ClientDecoder, ClientFrame, Refusal, Request, Response, ServerFrame, ThreadName,
-    get_thread_shard,
+    BlobResult, ClientFrame, Refusal, Request, Response, ServerFrame, ThreadName, get_thread_shard,
 };
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
+use super::exchange::{create_admin_frame, create_route_refusal, exchange_frames};
 use super::members::Members;
-use super::{ClientHello, Hop, Lane, LinkConnection, Links, RequestForwarder, encode_frame};
+use super::{ClientHello, Hop, Lane, LinkConnection, Links, RequestForwarder};
 use crate::TokenHash;
 use crate::admin::AdminRequest;
 use crate::client::Outbox;
@@ -233,20 +231,6 @@ fn create_silence_refusal() -> Refusal {
     create_retry_refusal("no member of the cluster responds to the site node")
 }
 
-pub(super) fn create_admin_frame(request: &AdminRequest) -> ClientFrame {
-    let payload = serde_json::to_vec(request).expect("the request is serializable");
-    ClientFrame::Request {
-        id: 0,
-        request: Request::Admin(payload.into()),
-    }
-}
-
-pub(super) fn create_route_refusal(address: &str) -> Refusal {
-    create_retry_refusal(format!(
-        "the site node cannot reach the host through {address}"
-    ))
-}
-
 async fn ask_member(
     members: Arc<Members>,
     address: Arc<str>,
@@ -264,19 +248,4 @@ async fn ask_member(
         Some(_) => Ok((address, stream)),
         None => Err(create_route_refusal(&address)),
     }
-}
-
-/// Sends `frame`, which has exactly one answer, and reads that.
-pub(super) async fn exchange_frames(
-    stream: &mut LinkConnection,
-    frame: &ClientFrame,
-) -> Option<ServerFrame> {
-    stream.writer.write_all(&encode_frame(frame)).await.ok()?;
-    let mut input = BytesMut::new();
-    while stream.reader.read_buf(&mut input).await.ok()? > 0 {
-        if let Some(answer) = ClientDecoder::default().decode_frame(&mut input).ok()? {
-            return Some(answer);
-        }
-    }
-    None
 }

@@ -34,7 +34,7 @@ const MAX_QUEUED_QUERY_COUNT: usize = 64;
 enum Destination {
     Local,
     Leader(String),
-    Detour(Arc<str>),
+    Indirect(Arc<str>),
 }
 
 pub(crate) struct IndexService {
@@ -109,9 +109,11 @@ impl IndexService {
                     .get_leader(shard)
                     .filter(|&leader| !node.is_suspected(leader));
                 let address = leader.and_then(|id| node.get_address(id));
-                let destination = match routes.find_detour(address) {
+                let destination = match routes.find_indirect_route(address) {
                     _ if leader == Some(node_id) => Some(Destination::Local),
-                    Some(detour) if hop == Hop::Entry => Some(Destination::Detour(detour)),
+                    Some(indirect_route) if hop == Hop::Entry => {
+                        Some(Destination::Indirect(indirect_route))
+                    }
                     _ => address.map(|address| Destination::Leader(address.to_owned())),
                 };
                 groups.entry(destination).or_default().insert(shard);
@@ -160,7 +162,7 @@ impl IndexService {
                     .send_directly(&address, create_request(scope, query))
                     .await
             }
-            Destination::Detour(address) => {
+            Destination::Indirect(address) => {
                 self.forwarder
                     .send_request(&address, create_request(scope, query))
                     .await

@@ -43,7 +43,7 @@ type Nonce = [u8; 32];
 pub(super) struct SuccessorError;
 
 /// What both ends know before the first message.
-struct Session<'a> {
+struct HandshakeTranscript<'a> {
     cluster_id: ClusterId,
     restore_timeline: u64,
     secrets: &'a MemberSecrets,
@@ -69,7 +69,7 @@ pub(super) async fn authenticate_outbound(
         }
         None => ([0; 32], Box::new(socket)),
     };
-    Session {
+    HandshakeTranscript {
         cluster_id: context.cluster_id,
         restore_timeline: context.restore_timeline,
         secrets: &context.secrets,
@@ -92,7 +92,7 @@ pub(super) async fn authenticate_inbound(
         }
         None => ([0; 32], Box::new(socket)),
     };
-    Session {
+    HandshakeTranscript {
         cluster_id: context.cluster_id,
         restore_timeline: context.restore_timeline,
         secrets: &context.secrets,
@@ -103,7 +103,7 @@ pub(super) async fn authenticate_inbound(
     .await
 }
 
-impl Session<'_> {
+impl HandshakeTranscript<'_> {
     async fn run_dialer(&self, mut stream: Stream) -> io::Result<Stream> {
         let dialer_nonce: Nonce = rand::random();
         write_message(&mut stream, &[&MAGIC[..], &dialer_nonce].concat()).await?;
@@ -208,7 +208,10 @@ mod tests {
     use super::*;
     use crate::secret::ClusterSecret;
 
-    async fn run_handshake(dialer: &Session<'_>, acceptor: &Session<'_>) -> [bool; 2] {
+    async fn run_handshake(
+        dialer: &HandshakeTranscript<'_>,
+        acceptor: &HandshakeTranscript<'_>,
+    ) -> [bool; 2] {
         let (near, far) = tokio::io::duplex(1024);
         let results = tokio::join!(
             dialer.run_dialer(Box::new(near)),
@@ -222,7 +225,7 @@ mod tests {
         for magic in EARLIER_MAGICS {
             let (mut near, far) = tokio::io::duplex(1024);
             near.write_all(&magic).await.unwrap();
-            let session = Session {
+            let session = HandshakeTranscript {
                 cluster_id: ClusterId([1; 16]),
                 restore_timeline: 0,
                 secrets: &ClusterSecret::generate().into(),
@@ -239,7 +242,7 @@ mod tests {
         let first = create_timeline([0], 0, 0);
         let second = create_timeline([first], 0, 0);
         let [secret, other_secret] = [(); 2].map(|()| ClusterSecret::generate().into());
-        let dialer = Session {
+        let dialer = HandshakeTranscript {
             cluster_id: ClusterId([1; 16]),
             restore_timeline: first,
             secrets: &secret,
@@ -252,7 +255,7 @@ mod tests {
             (1, 0, false),
             (2, second, false),
         ] {
-            let acceptor = Session {
+            let acceptor = HandshakeTranscript {
                 cluster_id: ClusterId([id; 16]),
                 restore_timeline,
                 secrets: &other_secret,
@@ -272,7 +275,7 @@ mod tests {
     #[tokio::test]
     async fn handshake_requires_equal_secret_node_id_and_tls_session() {
         let [secret, other_secret] = [(); 2].map(|()| ClusterSecret::generate().into());
-        let acceptor = Session {
+        let acceptor = HandshakeTranscript {
             cluster_id: ClusterId([1; 16]),
             restore_timeline: 0,
             secrets: &secret,
@@ -281,15 +284,15 @@ mod tests {
         };
         assert_eq!(run_handshake(&acceptor, &acceptor).await, [true; 2]);
         for dialer in [
-            Session {
+            HandshakeTranscript {
                 secrets: &other_secret,
                 ..acceptor
             },
-            Session {
+            HandshakeTranscript {
                 acceptor_id: 2,
                 ..acceptor
             },
-            Session {
+            HandshakeTranscript {
                 tls_binding: [2; 32],
                 ..acceptor
             },

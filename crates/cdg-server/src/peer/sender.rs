@@ -45,10 +45,10 @@ type QueuedMessage = (Message, OwnedSemaphorePermit);
 pub(crate) struct PeerLinks {
     context: Arc<PeerContext>,
     runtime: Handle,
-    links: FxHashMap<(NodeId, Lane), Link>,
+    links: FxHashMap<(NodeId, Lane), PeerLink>,
 }
 
-struct Link {
+struct PeerLink {
     address: String,
     budget: ByteBudget,
     queue: mpsc::UnboundedSender<QueuedMessage>,
@@ -106,7 +106,7 @@ impl PeerLinks {
         self.runtime.spawn(task.maintain_connection());
         self.links.insert(
             (peer, lane),
-            Link {
+            PeerLink {
                 address,
                 budget: ByteBudget::new(MAX_QUEUED_BYTES),
                 queue,
