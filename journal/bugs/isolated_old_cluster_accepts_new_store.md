@@ -1,13 +1,12 @@
 # Old nodes that cannot reach the restored cluster acknowledge new stores
 - Status: limit
 - Kind: data loss
-- Known issue: If old nodes return after a restore and reach no restored node at a member's address, they acknowledge the deltas of a store that has not synced since and reaches no restored node either. The store keeps them, and uploads them again at its next sync with the restored cluster. A store that has synced with the old nodes also stays with them while it lists and reaches their majority
+- Known issue: If old nodes return after a restore and reach no restored node at a member's address, they acknowledge the deltas of a store that has not synced since and reaches no restored node either. The store keeps them, and uploads them again at its next sync with the restored cluster
 - Advice: Stop and disable the old nodes before a restore
 - Scripts: `isolated_old_cluster_accepts_new_store`
 - Finder: the model that fixed the wider bug; a model that listed the known issues reproduced it
 - Symptom: A quorum of old nodes returned after a restore at new addresses. A new store whose `CDG_SERVER` listed both clusters got an acknowledgement from them, and the restored cluster lacked its message.
 - Cause: Old nodes learn of a restore only from a restored node at the address of one of their members, and a new store has no timeline to compare. The fix of [the wider bug](new_store_accepts_abandoned_cluster.md) left this trigger.
 - Fix: None is possible. Take two executions: in one, all nodes are paused and resume; in the other, the operator also restores a backup at other addresses meanwhile, and those nodes are down or unreachable. A restore reads only the backup and the operator's directory, so the old nodes and a new store have the same disks and receive the same packets in both. In the first they must acknowledge, because a cluster recovers from a pause without an operator. So they do in the second. Asking every configured server changes nothing while the restored ones are down. Only a witness outside the cluster could tell them apart, and the fault model instead requires that old nodes are stopped.
-- Also: A store that knows the old cluster, and reaches both, has the evidence of a store beside a test restore without `--drill`, which must keep syncing (`drill_refuses_newer_token`). The review below did not cover this case.
 - Test: the scenario of the same name runs both executions, and checks that the restored cluster gets the delta. `new_store_syncs_with_drill` covers drills, which now refuse such stores.
-- Review: accepted by a model that did not write it: only while no restored node is reachable from the store either. Both executions then give equal disks and packets, both run, and the store keeps its deltas; a store that is deleted before its next sync loses them. A store that can reach the restored cluster has more evidence, so that part is [a separate bug](new_store_prefers_isolated_old_cluster.md).
+- Review: accepted by a model that did not write it: only while no restored node is reachable from the store either. Both executions then give equal disks and packets, both run, and the store keeps its deltas; a store that is deleted before its next sync loses them. A store that can reach the restored cluster has more evidence, so that part is [a separate bug](new_store_prefers_isolated_old_cluster.md). A second review found the same for [a store that knows the old cluster](known_store_stays_with_old_cluster.md).

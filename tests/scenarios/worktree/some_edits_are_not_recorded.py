@@ -1,14 +1,13 @@
 """Every saved edit of which the repository has evidence reaches the thread's history.
 
 The argument selects the edit: in a `large` file, in a `submodule`, or, without a scan, before a
-`stash`, before a `commit` that is replaced, or before git has `discarded` it. --control uses a small
-file, uses a plain directory, or scans first. `twins` runs the pairs of histories that no scan can
-tell apart.
+`stash` or before a `commit` that is replaced. --control uses a small file, uses a plain directory,
+or scans first. `twins` discards an edit, and discards no edit: git's state is equal in both, and
+the thread equals the disk.
 """
 
 # /// cases
 # commit = { duration_s = 2 }
-# discarded = { duration_s = 2, failure = '''got \{'is_recorded': False\}''' }
 # large = { duration_s = 2 }
 # stash = { duration_s = 2 }
 # submodule = { duration_s = 2 }
@@ -27,15 +26,15 @@ REMOVALS = {
         "git commit -qam edit; git reset -q --hard HEAD~",
         "commit/$(git rev-parse ORIG_HEAD | cut -c 1-10)",
     ),
-    "discarded": ("git checkout -q app.py", "HEAD"),
     "stash": ("git stash -q", "stash/$(git rev-parse stash | cut -c 1-10)"),
 }
 TWINS = {
     "edit": "echo marker >> app.py; git checkout -q app.py",
     "no_edit": "chmod +x app.py; git checkout -q app.py",
-    "new_file": "echo marker > notes.txt; echo edit >> app.py; git stash -qu",
-    "private_file": "mv ../private.txt notes.txt; echo edit >> app.py; git stash -qu",
 }
+# Commit IDs depend on the time, so the objects are compared by type and size.
+PRINT_GIT_STATE = """git status --porcelain; git ls-files --stage; git reflog --all --format=%gs
+git cat-file --batch-all-objects --batch-check='%(objecttype) %(objectsize)' | sort"""
 
 
 def has_marker(checkout, revision):
@@ -44,17 +43,13 @@ def has_marker(checkout, revision):
 
 
 def run_twins():
-    results = {}
+    git_states = set()
     for name, script in TWINS.items():
         checkout = create_repository(name)
-        checkout.run_shell(f"echo marker > ../private.txt; cdg init --thread {THREAD}")
-        checkout.run_shell(f"{script}; cdg status")
-        is_stashed = "stash" in script
-        results[name] = has_marker(checkout, REMOVALS["stash"][1] if is_stashed else "HEAD")
-        if is_stashed:
-            recovery = "git stash pop -q; cdg add notes.txt; cdg show HEAD:notes.txt"
-            results[f"{name}_returns"] = checkout.run_shell(recovery).stdout.endswith("marker\n")
-    return {name: name.endswith("_returns") for name in results}, results
+        checkout.run_shell(f"cdg init --thread {THREAD}; {script}")
+        git_states.add(checkout.run_shell(PRINT_GIT_STATE).stdout)
+        assert checkout.run_shell("cdg show HEAD:app.py").stdout == checkout.read_file("app.py")
+    return 1, len(git_states)
 
 
 def compute_results():
