@@ -6,3 +6,4 @@
 - Cause: Git's deletion is in the union and cannot be undone, so each merge inserts its own copy. RPC replicas do not check concurrent changes.
 - Fix: A worktree of an older commit [starts at the recorded version](../worktree-start-version.md) and deletes nothing. Where git does delete lines, each merge [revives](../revival.md) the same characters.
 - Test: the scenario
+- Review: by a model that did not write it: `reset` once accepted two copies in a conflict. It again requires one copy, and now also no conflict.

@@ -7,3 +7,4 @@
 - Fix: An upgraded node takes the rank from its `restore_id`. Clients no longer derive it for running nodes of 0.3, which are [not supported](../cluster-version.md).
 - Test: the scenario `forced_recovery_on_0_3_supersedes_cluster`
 - Scenario: keep
+- Review: by a model that did not write it: the recovery still runs on nodes of 0.3, and the assertions are unchanged. Only the unsupported pairing of current clients with those nodes has gone.

@@ -6,3 +6,4 @@
 - Cause: The access time of `info/attributes` shows only the first command that compared or wrote a file after a scan. `git status` is one if a file's times have changed, and so is `cdg export git`. A scan of another worktree resets that time, and a mount without `relatime` does not keep it.
 - Fix: Both histories are twins of a git command, and [get its result](../git-labels.md). The replacement is held, and the guest stays. The return to the committed blob, which git's index confirms, is still labelled as git's: no disk changes, the guest is told, and it can repeat the edit after `cdg switch`.
 - Test: the scenario of the same name, which runs both twins of each
+- Review: by a model that did not write it: the scenario restarts only if git has not refreshed its index, which it reads from git and not from the result. Its assertions are unchanged.

@@ -3,13 +3,14 @@
 `crash`: node 1 dies, and node 2 crashes and restarts 1 s later; --control waits 20 s between the
 two. `reboot`: the same, but node 2 loses its restart marker. `return`: node 1 is down for 20 s,
 node 2 dies, and node 1 returns; --control returns node 1 before node 2 dies. The last two cases
-have a witness.
+have a witness, unless `no_witness` is given.
 """
 
 # /// cases
 # crash = { duration_s = 5 }
 # reboot = { duration_s = 7 }
 # return = { duration_s = 27 }
+# "return no_witness" = { duration_s = 56, failure = 'got .unavailable: sync did not finish' }
 # ///
 
 import sys
@@ -22,7 +23,7 @@ from support.replicas import RpcError
 
 def compute_results():
     cluster = start_cluster(node_count=3)
-    if "crash" not in sys.argv:
+    if "crash" not in sys.argv and "no_witness" not in sys.argv:
         cluster.add_witness()
     cluster.write_messages(THREAD, ["before"])
     cluster.kill_nodes(1)
