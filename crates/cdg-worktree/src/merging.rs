@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cdg_core::{Conflict, GitBases, HistoryFilter, MAIN_BRANCH, Unit};
-use cdg_delta::Operation;
+use cdg_delta::{Operation, Role};
 use cdg_graph::{DeltaId, Frontier};
 
 use crate::error::Result;
@@ -149,13 +149,35 @@ impl Worktree {
         Ok(count)
     }
 
-    /// Lists the overlaid files of a git worktree that merging `branch` writes: all of them, if the
-    /// worktree has started from that branch, its parent is on it, or its start version contains it.
+    /// Lists the files of a git worktree whose overlays merging `branch` ends, although the branch has not
+    /// changed them: the local overlays, and the recorded ones if the directory's head contains `branch`.
     pub fn list_released_overlays(&mut self, branch: &str) -> Result<BTreeSet<String>> {
+        let mut paths = self.list_reverted_overlays(branch)?;
         let state = self.load_state()?;
-        if state.overlays.is_empty() {
-            return Ok(BTreeSet::new());
+        if !state.overlays.is_empty() && self.is_parent_branch(&state, branch)? {
+            paths.extend(state.overlays.get_paths().iter().cloned());
         }
+        Ok(paths)
+    }
+
+    /// Lists the recorded overlays that no merge has ended, if the directory's head contains its parent `branch`.
+    fn list_reverted_overlays(&mut self, branch: &str) -> Result<BTreeSet<String>> {
+        let (state, target) = (self.load_state()?, self.get_recorded_head()?);
+        let (source, mut bases) = (self.get_document().get_head(branch)?, GitBases::new());
+        if self.get_document().contains_version(&target, &source)?
+            && self.is_parent_branch(&state, branch)?
+        {
+            let changes = (self.get_document()).list_unmerged_git_changes(&target, &source)?;
+            self.add_recorded_overlays(&mut bases, &target, &changes)?;
+        }
+        Ok(bases
+            .into_values()
+            .flat_map(|files| files.into_keys())
+            .collect())
+    }
+
+    /// Returns whether the worktree has started from `branch`, its parent is on it, or its start version contains it.
+    fn is_parent_branch(&mut self, state: &RecorderState, branch: &str) -> Result<bool> {
         self.replica.refresh()?;
         let ancestry = self.get_document().list_branch_ancestry(&state.base, &[])?;
         let parent = self.get_layout().find_parent()?;
@@ -164,10 +186,7 @@ impl Worktree {
             || parent_branch.transpose()?.as_deref() == Some(branch);
         let source = self.get_document().get_head(branch)?;
         let is_in_start = (self.get_document()).contains_version(&state.start_version, &source)?;
-        Ok(match is_parent || is_in_start {
-            true => state.overlays.get_paths().clone(),
-            false => BTreeSet::new(),
-        })
+        Ok(is_parent || is_in_start)
     }
 
     /// Merges `branch` after any other merge in this directory. Returns its conflicts and its version.
@@ -177,7 +196,20 @@ impl Worktree {
         git_bases: &GitBases,
     ) -> Result<(Vec<Conflict>, Frontier)> {
         self.open_recorder()?.create_deferred_branch()?;
-        if !self.list_released_overlays(branch)?.is_empty() {
+        if !self.list_reverted_overlays(branch)?.is_empty() {
+            // Only a delta that the head lacks gives a marker, by which later merges know of this one.
+            let (head, text) = (
+                self.get_document().get_head(branch)?,
+                format!("Merged into {}.", self.get_branch()),
+            );
+            self.replica.use_branch(branch, |replica| {
+                replica.write_at(Some(&head), |transaction| {
+                    transaction.append_message(Role::System, &text, None, None)
+                })
+            })?;
+        }
+        let state = self.load_state()?;
+        if !state.overlays.is_empty() && self.is_parent_branch(&state, branch)? {
             (self.open_recorder()?).update_state(|state| state.overlays.release())?;
         }
         let _lock = self.get_layout().acquire_lock(LockKind::Record)?;

@@ -4,7 +4,7 @@ The control creates the parent's file after the worktree.
 """
 
 # /// cases
-# default = { duration_s = 2, failure = 'got \[.SUBAGENT_NOTES.\]' }
+# default = { duration_s = 2 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

@@ -3,7 +3,7 @@ its older commit lacks, if `main` has no new delta. The control appends a messag
 """
 
 # /// cases
-# default = { duration_s = 2, failure = 'got .*: 0' }
+# default = { duration_s = 2 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

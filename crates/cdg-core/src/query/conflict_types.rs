@@ -33,7 +33,7 @@ pub struct Conflict {
     /// The causally maximal conflicting deltas.
     #[serde(skip)]
     pub deltas: Frontier,
-    /// For each of `deltas`, the edit whose message and author stand for that side.
+    /// The edits whose messages and authors stand for the sides. An overlap has one for each of `deltas`.
     #[serde(skip)]
     pub edits: Vec<DeltaId>,
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cdg_delta::{FileId, FileMode, Operation};
-use cdg_graph::{Clock, DeltaId};
+use cdg_graph::{Clock, DeltaId, Frontier};
 use rustc_hash::FxHashMap;
 
 use super::file_index::FileIndex;
@@ -52,6 +52,40 @@ impl ConflictFinder<'_> {
             length: None,
             edits: deltas.to_vec(),
             deltas,
+        }
+    }
+
+    /// As [`Self::create_conflict`], for the `sides` that a merge has recorded for `file`. If the changes
+    /// of the file are not concurrent, the record also has the merged versions, which name no side.
+    fn create_recorded_conflict(
+        self,
+        kind: ConflictKind,
+        file: &FileState,
+        sides: &[DeltaId],
+    ) -> Conflict {
+        let conflict = self.create_conflict(kind, &file.entry.path, sides);
+        let changes_path = |delta: DeltaId| {
+            let number = self.index.runs.find_record(delta).and_then(|run| run.file);
+            number
+                .map(|number| &self.index.files[number])
+                .is_some_and(|record| {
+                    let writes = record.path.list_writes(&self.index.graph, self.clock);
+                    record.id == file.entry.file
+                        || writes.iter().any(|(_, path)| *path == file.entry.path)
+                })
+        };
+        let mut edits = sides.to_vec();
+        edits.retain(|&side| !conflict.deltas.contains(&side) || changes_path(side));
+        if edits.len() < 2 || (edits.len() == sides.len() && conflict.deltas.len() > 1) {
+            return conflict;
+        }
+        let messages = self
+            .create_conflict(kind, &file.entry.path, &edits)
+            .messages;
+        Conflict {
+            messages,
+            edits,
+            ..conflict
         }
     }
 
@@ -276,7 +310,13 @@ impl ConflictFinder<'_> {
             ]
         });
         (candidates.into_iter().flatten()).filter_map(move |(kind, sides)| {
-            Some(self.create_conflict(kind, &state.entry.path, &sides?))
+            let is_recorded = sides.is_some()
+                && (self.index.files.find_record(file))
+                    .is_some_and(|record| self.find_recorded_conflict(record, kind) == sides);
+            Some(match is_recorded {
+                true => self.create_recorded_conflict(kind, state, &sides?),
+                false => self.create_conflict(kind, &state.entry.path, &sides?),
+            })
         })
     }
 
@@ -300,7 +340,7 @@ impl ConflictFinder<'_> {
             conflicts.retain(|conflict| Some(conflict.kind) != kind);
             let recorded = kind.zip(sides);
             conflicts.extend(
-                recorded.map(|(kind, sides)| self.create_conflict(kind, &state.entry.path, sides)),
+                recorded.map(|(kind, sides)| self.create_recorded_conflict(kind, &state, sides)),
             );
         }
         conflicts
@@ -356,7 +396,14 @@ impl ConflictFinder<'_> {
             });
             let is_omitted = self.is_in_one_side(&sides)
                 || has_common_descendant(&self.index.graph, &sides, &resolutions);
-            (!is_omitted).then(|| self.create_conflict(ConflictKind::PathCollision, path, &sides))
+            (!is_omitted).then(|| {
+                let mut conflict = self.create_conflict(ConflictKind::PathCollision, path, &sides);
+                // A merge has brought back a file that precedes the other.
+                if conflict.deltas.len() == 1 {
+                    conflict.edits = Frontier::from_iter(sides).to_vec();
+                }
+                conflict
+            })
         });
         conflicts.collect()
     }

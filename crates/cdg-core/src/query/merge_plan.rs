@@ -47,7 +47,8 @@ impl<S: Source> Document<S> {
         limit: Option<usize>,
         unit: Unit,
     ) -> Result<Vec<Conflict>> {
-        if self.contains_version(target, source)? {
+        // A base that git has moved can differ from a source that the target contains.
+        if git_bases.is_empty() && self.contains_version(target, source)? {
             return Ok(Vec::new());
         }
         let check = self.check_merge(target, source, Some(git_bases))?;

@@ -91,7 +91,7 @@ impl Worktree {
 
     /// Adds to `bases` those of the `changes` of `target` that have recorded its own overlays. They are no
     /// work of `target`, so the first merge of a version without them brings the start version's edits.
-    fn add_recorded_overlays(
+    pub(super) fn add_recorded_overlays(
         &mut self,
         bases: &mut GitBases,
         target: &[DeltaId],

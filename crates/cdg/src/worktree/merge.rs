@@ -46,10 +46,13 @@ pub fn run_merge(arguments: MergeArguments) -> Result<ExitCode> {
     warn_of_source_holds(&mut worktree, &branch)?;
     let target = worktree.get_head()?;
     let source = worktree.get_document().get_head(&branch)?;
-    let git_bases = worktree.read_git_bases(&target, &source)?;
+    let mut git_bases = worktree.read_git_bases(&target, &source)?;
     let overlaid_paths = worktree.list_released_overlays(&branch)?;
     let document = worktree.get_document();
     let was_merged = document.contains_version(&target, &source)? && overlaid_paths.is_empty();
+    if was_merged {
+        git_bases.clear();
+    }
     let merged = document
         .get_graph()
         .reduce_frontier(&[&target[..], &source[..]].concat());

@@ -366,3 +366,59 @@ fn a_merge_of_the_parent_conflicts_with_an_edit_of_an_overlay() {
     assert_eq!(paths, json!(["numbers"]));
     worktree.run_shell("set -e; grep other numbers; grep draft numbers");
 }
+
+#[test]
+fn a_merge_of_an_unchanged_parent_ends_a_recorded_overlay_once() {
+    let [parent, worktree] = create_checkouts();
+    worktree.run_cdg("blame numbers:1");
+    let paths = worktree.run_json("merge main --dry-run")["paths"].take();
+    assert!(paths.as_array().unwrap().contains(&json!("numbers")));
+    assert_eq!(worktree.run_json("merge main")["conflicts"], json!([]));
+    assert_eq!(worktree.read_file("numbers"), parent.read_file("numbers"));
+    (worktree.start_agent("claude")).run_edit("t5", "numbers", "draft\n", "");
+    let expected = worktree.read_file("numbers");
+    assert!(
+        worktree
+            .run_cdg("merge main")
+            .contains("Already up to date")
+    );
+    assert_eq!(parent.run_json("merge task")["conflicts"], json!([]));
+    assert_eq!(
+        [&parent, &worktree].map(|checkout| checkout.read_file("numbers")),
+        [&*expected; 2]
+    );
+}
+
+#[test]
+fn a_conflict_with_an_overlay_names_the_calls_that_changed_the_file() {
+    for (command, expected_kind) in [
+        ("echo other > notes.txt", "path collision"),
+        ("rm numbers", "edited and removed"),
+        ("echo y >> unused.txt", "edited and removed"),
+    ] {
+        let [parent, worktree] = create_checkouts();
+        let agent = worktree.start_agent("claude");
+        agent.run_shell("t5", command);
+        agent.run_shell("t6", "echo later > later.txt");
+        for output in ["merge task", "conflicts"]
+            .map(|command| parent.run_steps(&format!("cdg {command} || true")))
+        {
+            assert_eq!(output.matches("CONFLICT").count(), 1, "{output}");
+            for expected in [expected_kind, command, "mv old.txt moved.txt"] {
+                assert!(output.contains(expected), "{expected}: {output}");
+            }
+            assert!(!output.contains("echo later"), "{output}");
+        }
+    }
+}
+
+#[test]
+fn a_merge_of_an_unchanged_parent_conflicts_with_an_edit_of_an_overlay() {
+    let [_parent, worktree] = create_checkouts();
+    (worktree.start_agent("claude")).run_edit("t5", "numbers", "20\n", "20\nother\n");
+    let output = worktree.run_steps("cdg merge main --dry-run || true");
+    assert!(output.contains("with 1 conflict"), "{output}");
+    let paths = list_conflicted_paths(&worktree, "merge main");
+    assert_eq!(paths, json!(["numbers"]));
+    worktree.run_shell("set -e; grep other numbers; grep draft numbers");
+}

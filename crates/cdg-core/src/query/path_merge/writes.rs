@@ -320,7 +320,12 @@ impl<S: Source> WritePlanner<'_, S> {
         // The collision ends with either file, but the return of a removed one remains to be decided.
         let is_revived = files.map(|file| !self.is_visible(file));
         for side in 0..2 {
-            if is_revived[side] || (side == 1 && !is_collision && !is_revived[0]) {
+            // A recorded overlay is nobody's removal, so the collision is the only conflict.
+            let is_overlaid = target.entry.path == source.entry.path
+                && is_revived[side]
+                && self.is_removed_by_overlay(files[side])?;
+            if (is_revived[side] && !is_overlaid) || (side == 1 && !is_collision && !is_revived[0])
+            {
                 writes[side]
                     .add_conflict(ConflictKind::EditRemove, self.list_conflict_sides(merge));
             }
@@ -348,6 +353,25 @@ impl<S: Source> WritePlanner<'_, S> {
         }
         self.writes.extend(writes);
         Ok(checks)
+    }
+
+    /// Returns whether each removal of `file` has only defined where a worktree's branch starts.
+    fn is_removed_by_overlay(&mut self, file: FileId) -> Result<bool> {
+        let index = &self.document.index;
+        let removals = (index.files.find_record(file).into_iter())
+            .flat_map(|record| record.removals.list_writes(&index.graph, self.clock));
+        let records = removals.map(|&(id, ())| {
+            let mut records = index.git_records.iter().map(|(record, _)| *record);
+            records.find(|&record| index.get_cause(record) == index.get_cause(id))
+        });
+        let Some(records) = Option::<Vec<_>>::from_iter(records) else {
+            return Ok(false);
+        };
+        let mut is_overlay = !records.is_empty();
+        for record in records {
+            is_overlay &= self.document.repeats_start_record(record)?;
+        }
+        Ok(is_overlay)
     }
 
     /// Returns whether a user has removed `file`, and `side` has not seen that.
@@ -507,9 +531,7 @@ impl<S: Source> WritePlanner<'_, S> {
         // A resolution in one side may follow both changes, and would clear the conflict in advance.
         match self.sides.joins_deltas(&self.document.index.graph, &sides) {
             true => sides,
-            false => self
-                .versions
-                .iter()
+            false => (self.versions.iter().chain([&sides]))
                 .flat_map(|version| version.iter().copied())
                 .collect(),
         }

@@ -95,8 +95,12 @@ impl<S: Source> Document<S> {
         };
         for group in conflicts.chunk_by(is_same_text) {
             let group_details = Vec::from_iter(group.iter().map(|conflict| {
+                let deltas = match conflict.offset {
+                    Some(_) => &conflict.deltas[..],
+                    None => &conflict.edits,
+                };
                 ConflictDetail {
-                    sides: (conflict.deltas.iter().zip(&conflict.edits))
+                    sides: (deltas.iter().zip(&conflict.edits))
                         .map(|(&delta, edit)| ConflictSide {
                             delta,
                             ..sides[edit].clone()
