@@ -2,40 +2,40 @@
 
 ## Problem
 
-A watcher, hook or command can be stopped, by Ctrl-Z or `SIGSTOP`, while it holds the record, scan, setup or claim lock, or a SQLite
-transaction of the capture or origin database. Other commands then failed after 1.5 s. The store has no such problem, because its log needs no lock.
+A watcher, hook or command can be stopped, by Ctrl-Z, a debugger or a container's freezer, while it holds the record, scan, setup or claim lock, or a SQLite
+lock of the capture or origin database. Other commands then waited or failed. The store has no such problem, because its log needs no lock.
 
 ## Options
 
 | Option | Result |
 | --- | --- |
-| Remove the record lock, retry on a lost race, defer checkouts, and record straight from the disk while the database is locked | Not built. It covers one of six locks, and a merge or switch would succeed without writing its files. A recording that cannot update the file index is repeated by the holder when it resumes. |
-| Take the lock over, and fence the holder by a new database file and an epoch in the store | Not built. The holder may be stopped between its check and a rename in the working tree, which nothing can fence. |
-| Block the stop signal while a lock is held | `SIGSTOP` cannot be blocked. |
-| Kill the holder, since every step is crash-safe | It would end a command that its user means to resume. |
-| **Let the holder run until it has released the lock, and stop it again** | Built. It is priority inheritance: mutual exclusion stays, so no step needs a second recovery path, and every command gives its complete result. |
+| Let the holder run by `SIGCONT` until it has released the lock, and stop it again | Built first, and removed. It worked only on Linux, for one user, and not beside a debugger or a freezer. It ran a process that its user had stopped. Finding the holder read `/proc/locks`, which blocks every file lock of the machine: at a load of 140, a `cdg sync` that normally takes milliseconds spent seconds there. |
+| No record lock: only a compare-and-swap of the recorder's state | Not built. It covers one of six locks. The recorder also writes the file index and the files, and two running recorders would keep failing each other. |
+| Keep the file index and the spool in a log without locks, as the store does | Not built. Each hook would load the whole index, or the log would need its own on-disk tables. |
+| Block the stop signal, or kill the holder | `SIGSTOP` cannot be blocked, and the user means to resume the process. |
+| **Leases with fences** | Built |
 
 ## Design
 
-One thread of the waiting process lists the locks of stopped processes. When two checks, 400 ms apart, find a cdg process in the same stop with a lock of this
-repository, the thread gives it slices of 20 ms until it has none. Its stopped children run too, because Ctrl-Z also stops the git that it waits for.
+Every step was already safe against a crash. Revoking a lease is a crash of its holder, if nothing that it writes later takes effect. So nobody needs to know
+*whether* a holder is paused: a wrong guess only repeats work.
 
-A thread does this instead of the code that waits, for two reasons. SQLite retries some locks of its log internally, without its busy
-handler. And the holder of the awaited lock may be running, but itself wait for a stopped process.
+- **Store.** Each commit of a recorder compares the lease's generation, which the next holder replaces before it reads the state.
+- **SQLite.** Its locks cannot be revoked, so the next writer copies the files and switches a pointer. Replacing the files under their old names would be wrong: SQLite opens and deletes
+  its log by name, so a resumed process could attach or delete the new one. A process that is paused while it *switches* is fenced by the removal of its staged pointer.
+- **Files.** A checkout installs a file by renaming its staged copy, and recovery moves or removes that copy first. An earlier version of this note held that such a rename cannot be fenced, which was wrong.
+  A removal has no staged copy, so its holder checks again afterwards and undoes it.
 
-Hooks resume nobody: they save their event and return. A watcher checks only while it waits.
+A released lease has no heartbeat. Otherwise a waiter would take the old time of the last holder for that of one which has just locked the file.
 
-The first version read `/proc/locks`, which takes the kernel's semaphore of all file locks for writing. On a busy machine many commands
-ran for over 400 ms, so each read it and slowed the others further: with a third of the CPU idle, 75 threads waited for that semaphore.
-A check now reads the state of each process, and the `fdinfo` files of the stopped ones and their ancestors.
+## Limits
 
-## Cost and limits
-
-A paused process makes a little progress that its user did not ask for: it finishes its step, and its other threads run meanwhile, so
-deltas that are already saved may be uploaded. If the waiting process ends during a slice, a shell that it has started stops the holder. Another user's process, one
-under a debugger or in a frozen container, and any process on macOS are not resumed.
+- A small state file, such as a directory's current thread, is checked only just before its rename. A holder that is paused between those two system calls still makes that one write. The same holds for a checkout's rename if the state is on another file system than the files.
+- A `cdg merge` that is revoked between its two commits does not print its conflicts in full. `cdg conflicts` has them.
+- A program of an earlier release sends no heartbeat and has no fence, so it must not keep running after an upgrade.
+- [Pruning and the migration from 0.1](bugs/paused_prune_blocks_commands.md) keep plain locks.
 
 ## Measured
 
 `paused_process_fails_no_command` stops a watcher, hook, `sync`, `merge` or `init` at random points at which it holds a lock, 12 times for each of six
-cases. All commands succeeded, and every line arrived once.
+cases. It requires that all commands succeed, that the stopped process does not run meanwhile and succeeds afterwards, and that every line arrives once.

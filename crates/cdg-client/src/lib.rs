@@ -46,8 +46,8 @@ pub use origins::{
 pub use parent_message::{InvalidParentMessage, PARENT_MESSAGE_VARIABLE, find_parent_message};
 pub use replica::{Replica, TranscriptFetcher, WriteRequest, get_default_author};
 pub use store::{
-    ActorState, Batch, Commit, Counts, ErasedDigest, FRAGMENT_BYTES, Lease, LeaseKind, Listener,
-    NewChunks, RequestKey, SpaceCheck, Store, StoreError, Upload, find_digest_matches,
+    ActorState, Batch, Commit, Counts, ErasedDigest, FRAGMENT_BYTES, Fence, Lease, LeaseKind,
+    Listener, NewChunks, RequestKey, SpaceCheck, Store, StoreError, Upload, find_digest_matches,
     register_vfs,
 };
 pub use verify::{VerifyReport, verify_store};

@@ -15,7 +15,7 @@ use rustix::fs::RenameFlags;
 
 use crate::disk::handle::{Fingerprint, Metadata};
 use crate::error::{IoContext, Result};
-use crate::layout::{Layout, acquire_setup_lock};
+use crate::layout::{Layout, acquire_setup_lease};
 use crate::platform::rename_with_flags;
 use crate::state_files::list_names;
 use crate::threads::{LocalThread, list_blob_directories};
@@ -64,7 +64,7 @@ impl Layout {
             }
         }
         Store::open_existing(&directory.join(name))?.copy_blobs(&ids, &staging_directory)?;
-        let setup_lock = acquire_setup_lock(directory)?;
+        let setup_lock = acquire_setup_lease(directory)?;
         let locks = self.try_lock_stores()?;
         let is_unchanged = locks.is_some() && self.read_log_fingerprints()? == fingerprints;
         if is_unchanged {

@@ -7,7 +7,7 @@ use crate::digest::compute_digest;
 use crate::disk::STATE_DIRECTORY_NAME;
 use crate::error::{Error, Result};
 use crate::json::write_json_file;
-use crate::layout::{Directory, Layout, MEMBERSHIP_FILE_NAME, acquire_setup_lock, resolve_path};
+use crate::layout::{Directory, Layout, MEMBERSHIP_FILE_NAME, acquire_setup_lease, resolve_path};
 use crate::migration::{load_read_only_layout, migrate_directory};
 
 impl Layout {
@@ -46,7 +46,7 @@ impl Layout {
             Some(known) => {
                 let id = compute_digest(&format!("{} {}", directory.id, root.display()));
                 let copy = Directory { id, ..directory };
-                let _lock = acquire_setup_lock(&copy.repository_directory)?;
+                let _lease = acquire_setup_lease(&copy.repository_directory)?;
                 copy.save_links(&root.join(STATE_DIRECTORY_NAME))?;
                 let original = layout.membership;
                 let mut layout = copy.join_thread(layout.thread, &original.first_branch, None)?;

@@ -16,7 +16,7 @@
 //!     queries/                 FIFOs on which the watcher answers hooks
 //!     threads/KEY/
 //!       membership.json        kept so that `cdg init` can return to this thread
-//!       capture.sqlite         file index and spool
+//!       capture.*              file index and spool; see `locks::database`
 //!       seed.sqlite            its copy from the import, with which a nested git worktree starts
 //!       thread.json            names the thread, if it was pruned while the directory was absent
 //!       displaced/             files that a checkout replaced in the last few seconds
@@ -31,9 +31,8 @@ use crate::disk::STATE_DIRECTORY_NAME;
 use crate::error::{Error, IoContext, Result};
 use crate::git::Repository;
 use crate::json::{read_json_file, write_json_file};
-use crate::state_files::{
-    create_private_directory, generate_id, list_names, lock_file, open_lock_file,
-};
+use crate::locks::{Lease, open_lock_file, wait_for_writer};
+use crate::state_files::{create_private_directory, generate_id, list_names};
 use crate::threads::LocalThread;
 
 pub(crate) const GIT_STATE_DIRECTORY_NAME: &str = "cdg";
@@ -103,12 +102,10 @@ pub struct Layout {
     pub(crate) thread: LocalThread,
 }
 
-/// Advisory file locks. A process that needs several takes them in this order.
+/// A directory's leases. A process that needs both takes them in this order.
 #[derive(Clone, Copy)]
-pub(crate) enum LockKind {
-    /// Held by the repository's one watcher.
-    Watch,
-    /// Guards the recorder's state in the store.
+pub(crate) enum LeaseKind {
+    /// Spares two recorders from failing each other's commits. See [`crate::record::RecordLease`].
     Record,
     /// Guards the file index and the files on disk.
     Scan,
@@ -473,34 +470,39 @@ impl Layout {
         }
     }
 
-    /// Blocks until the lock is free. Dropping the file releases it.
-    pub(crate) fn acquire_lock(&self, kind: LockKind) -> Result<File> {
-        let path = self.get_lock_path(kind);
-        let file = self.open_lock(&path)?;
-        crate::lock_timeout::lock_file(&file).add_context("lock", path)?;
-        Ok(file)
+    pub(crate) fn acquire_lease(&self, kind: LeaseKind) -> Result<Lease> {
+        let path = self.state_directory.join(match kind {
+            LeaseKind::Record => "record.lock",
+            LeaseKind::Scan => "scan.lock",
+        });
+        let lease = match Lease::acquire(&path) {
+            Err(_) if self.is_read_only() => Lease::default(),
+            result => result?,
+        };
+        // A revoked holder may be inside a transaction that has passed its check.
+        if !lease.get_generation().is_empty() {
+            wait_for_writer(&self.get_database_path())?;
+        }
+        Ok(lease)
     }
 
-    /// Also works on a read-only file system, because `flock` needs no write access.
-    fn open_lock(&self, path: &Path) -> Result<File> {
-        open_lock_file(path).or_else(|error| {
-            let access = rustix::fs::access(
-                self.get_repository_directory(),
-                rustix::fs::Access::WRITE_OK,
-            );
-            let file = match (access, path.exists()) {
-                (Err(rustix::io::Errno::ROFS), true) => File::open(path),
-                // No process holds the lock of a file that does not exist.
-                (Err(rustix::io::Errno::ROFS), false) => tempfile::tempfile(),
-                _ => return Err(error),
-            };
-            file.add_context("open", path)
-        })
+    fn is_read_only(&self) -> bool {
+        let access = rustix::fs::access(
+            self.get_repository_directory(),
+            rustix::fs::Access::WRITE_OK,
+        );
+        access == Err(rustix::io::Errno::ROFS)
     }
 
-    pub(crate) fn try_acquire_lock(&self, kind: LockKind) -> Result<Option<File>> {
-        let path = self.get_lock_path(kind);
-        let file = self.open_lock(&path)?;
+    /// The repository's one watcher holds this lock. No command waits for it.
+    pub(crate) fn get_watcher_lock_path(&self) -> PathBuf {
+        self.get_repository_directory().join("watcher.lock")
+    }
+
+    pub(crate) fn try_acquire_watcher_lock(&self) -> Result<Option<File>> {
+        let path = self.get_watcher_lock_path();
+        // `flock` needs no write access.
+        let file = File::open(&path).or_else(|_| open_lock_file(&path))?;
         match file.try_lock() {
             Ok(()) => Ok(Some(file)),
             Err(TryLockError::WouldBlock) => Ok(None),
@@ -510,25 +512,17 @@ impl Layout {
 
     /// Returns whether a watcher is running in this repository.
     pub fn is_watched(&self) -> Result<bool> {
-        let path = self.get_lock_path(LockKind::Watch);
+        let path = self.get_watcher_lock_path();
         Ok(path.try_exists().add_context("read", path)?
-            && self.try_acquire_lock(LockKind::Watch)?.is_none())
-    }
-
-    fn get_lock_path(&self, kind: LockKind) -> PathBuf {
-        match kind {
-            LockKind::Watch => self.get_repository_directory().join("watcher.lock"),
-            LockKind::Record => self.state_directory.join("record.lock"),
-            LockKind::Scan => self.state_directory.join("scan.lock"),
-        }
+            && self.try_acquire_watcher_lock()?.is_none())
     }
 }
 
 /// Guards the creation, migration and deletion of a repository's threads and directories. It
-/// precedes [`LockKind::Record`].
-pub(crate) fn acquire_setup_lock(repository_directory: &Path) -> Result<File> {
+/// precedes [`LeaseKind::Record`].
+pub(crate) fn acquire_setup_lease(repository_directory: &Path) -> Result<Lease> {
     create_private_directory(repository_directory)?;
-    lock_file(&repository_directory.join("setup.lock"))
+    Lease::acquire(&repository_directory.join("setup.lock"))
 }
 
 /// Lists where the pointer of `root` may be, in order of precedence.

@@ -36,7 +36,7 @@ mod hold_status;
 pub mod hooks;
 mod json;
 mod layout;
-mod lock_timeout;
+mod locks;
 mod merging;
 mod migration;
 mod nested;
@@ -44,7 +44,6 @@ mod origins;
 mod other_directories;
 mod other_threads;
 mod overlays;
-mod paused_processes;
 mod platform;
 mod quarantine;
 mod quarantine_digests;
@@ -78,10 +77,9 @@ pub use export::export_commit;
 pub use git_records::{find_last_commit, find_start_record, list_commit_records};
 pub use hold_status::HoldStatus;
 pub use layout::Layout;
-pub use lock_timeout::run_with_pause_detection;
+pub use locks::retry_after_revocation;
 pub use origins::TracedSpan;
 pub use other_threads::OtherThreads;
-pub use paused_processes::{PauseChecks, run_resuming_holders};
 pub use quarantine::QUARANTINE_ADVICE;
 pub use record::{
     BlockedFile, BranchStatus, CheckoutReport, Departure, PendingInputs, is_saved_commit_branch,

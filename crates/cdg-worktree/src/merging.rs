@@ -12,8 +12,10 @@ use cdg_delta::{Operation, Role};
 use cdg_graph::{DeltaId, Frontier};
 
 use crate::error::Result;
-use crate::layout::{Layout, LockKind};
+use crate::layout::Layout;
+use crate::locks::retry_after_revocation;
 use crate::record::DeltaLists;
+use crate::record::RecordLease;
 use crate::record::state::RecorderState;
 use crate::worktree::Worktree;
 
@@ -212,7 +214,7 @@ impl Worktree {
         if !state.overlays.is_empty() && self.is_parent_branch(&state, branch)? {
             (self.open_recorder()?).update_state(|state| state.overlays.release())?;
         }
-        let _lock = self.get_layout().acquire_lock(LockKind::Record)?;
+        let _lease = RecordLease::acquire(self.capture.get_layout(), &mut self.replica)?;
         self.is_checkout_requested = true;
         self.replica.refresh()?;
         let mut head = Frontier::default();
@@ -230,22 +232,25 @@ impl Worktree {
     /// Adds `comment` to the directory's base if that changes no file, so that a branch which git
     /// leads to before the next checkout has it.
     pub fn merge_comment(&mut self, comment: DeltaId) -> Result<()> {
-        loop {
-            let base = self.load_state()?.base;
-            self.replica.refresh()?;
-            let document = self.get_document();
-            let union = (document.get_graph()).reduce_frontier(&[&base[..], &[comment]].concat());
-            if !document.list_changed_files(&base, &union)?.is_empty() {
-                return Ok(());
+        retry_after_revocation(|| {
+            loop {
+                let base = self.load_state()?.base;
+                self.replica.refresh()?;
+                let document = self.get_document();
+                let union =
+                    (document.get_graph()).reduce_frontier(&[&base[..], &[comment]].concat());
+                if !document.list_changed_files(&base, &union)?.is_empty() {
+                    return Ok(());
+                }
+                let mut recorder = self.open_recorder()?;
+                // Another process may have recorded changes before this one had the lock.
+                if recorder.get_state().base == base {
+                    recorder.update_state(|state| state.base = union)?;
+                    drop(recorder);
+                    return Ok(self.get_store().flush()?);
+                }
             }
-            let mut recorder = self.open_recorder()?;
-            // Another process may have recorded changes before this one had the lock.
-            if recorder.get_state().base == base {
-                recorder.update_state(|state| state.base = union)?;
-                drop(recorder);
-                return Ok(self.get_store().flush()?);
-            }
-        }
+        })
     }
 
     /// Lists the repository's other threads in which a directory started on `branch`.

@@ -29,9 +29,10 @@ use crate::git::{Repository, get_common_directory};
 use crate::json::{decode_json, read_json_file, write_json_file};
 use crate::layout::{
     Directory, GIT_STATE_DIRECTORY_NAME, Layout, MEMBERSHIP_FILE_NAME, Membership,
-    acquire_setup_lock, get_repository_directory, list_pointer_directories, resolve_path,
+    acquire_setup_lease, get_repository_directory, list_pointer_directories, resolve_path,
 };
-use crate::state_files::{create_private_directory, list_names, lock_file};
+use crate::locks::{Lease, lock_file};
+use crate::state_files::{create_private_directory, list_names};
 use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
 
 const CONFIG_FILE_NAME: &str = "config.json";
@@ -120,12 +121,14 @@ pub fn migrate_directory(root: &Path) -> Result<bool> {
                 repository: repository_directory,
             });
         }
-        let _lock = match acquire_setup_lock(&repository_directory) {
+        let _lease = match acquire_setup_lease(&repository_directory) {
             Err(Error::Io { source, .. }) if source.kind() == ErrorKind::ReadOnlyFilesystem => {
                 return Ok(false);
             }
             result => result?,
         };
+        // Nothing fences its renames, so another migration waits for a paused one.
+        let _migration_lock = lock_file(&repository_directory.join("migration.lock"))?;
         write_json_file(&repository_directory.join(PENDING_FILE_NAME), &true)?;
         migrate_worktrees(&repository_directory)?;
         migrate_root(root)?;
@@ -281,7 +284,7 @@ fn list_unmigrated_worktrees(repository_directory: &Path) -> Result<Vec<(PathBuf
 fn confirm_synced_name(thread: &LocalThread, store: &Store) -> Result<()> {
     let counts = store.get_counts()?;
     if counts.unacknowledged_count < counts.delta_count {
-        let _lock = lock_file(&thread.get_directory().join("claim.lock"))?;
+        let _lease = Lease::acquire(&thread.get_directory().join("claim.lock"))?;
         if !thread.is_claimed() {
             let marker = thread.get_directory().join(UNCLAIMED_FILE_NAME);
             fs::remove_file(&marker).add_context("remove", &marker)?;

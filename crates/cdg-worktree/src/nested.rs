@@ -18,7 +18,8 @@ use crate::disk::STATE_DIRECTORY_NAME;
 use crate::error::{IoContext, Result};
 use crate::git::Repository;
 use crate::hooks::event::{EventKind, HookEvent};
-use crate::layout::{Directory, Layout, LockKind, acquire_setup_lock};
+use crate::layout::{Directory, Layout, LeaseKind, acquire_setup_lease};
+use crate::locks::run_with_timeout;
 use crate::overlays::find_overlays;
 use crate::record::{Overlays, Recorder, Timeouts, append_import_message};
 use crate::setup::load_commit;
@@ -68,7 +69,7 @@ pub fn select_layout(
         return Ok(layout);
     }
     before_setup(root)?;
-    let _lock = acquire_setup_lock(parent.get_repository_directory())?;
+    let _lease = acquire_setup_lease(parent.get_repository_directory())?;
     match load_current()? {
         Some(layout) => Ok(layout),
         None => create_fork(parent, root, &repository, call_start_ms),
@@ -194,7 +195,7 @@ fn create_fork(
         capture.inherit_marked_files(&previous)?;
     }
     layout.activate()?;
-    if parent.try_acquire_lock(LockKind::Record)?.is_some() {
+    if run_with_timeout(Duration::ZERO, || parent.acquire_lease(LeaseKind::Record)).is_ok() {
         Worktree::open(layout.clone())?.start_nested_branch()?;
     }
     Ok(layout)

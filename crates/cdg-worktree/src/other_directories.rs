@@ -14,7 +14,8 @@ use crate::disk::scan::Scope;
 use crate::error::{IoContext, Result};
 use crate::json::read_json_file;
 use crate::layout::{
-    Directory, Layout, ListedLayout, LockKind, MEMBERSHIP_FILE_NAME, Membership, acquire_setup_lock,
+    Directory, Layout, LeaseKind, ListedLayout, MEMBERSHIP_FILE_NAME, Membership,
+    acquire_setup_lease,
 };
 use crate::record::{BatchFilter, Timeouts};
 use crate::state_files::{create_private_directory, list_names};
@@ -154,7 +155,7 @@ impl Layout {
             false => store.has_unconfirmed_data(),
         };
         let repository_directory = self.get_repository_directory();
-        let _lock = acquire_setup_lock(repository_directory)?;
+        let lease = acquire_setup_lease(repository_directory)?;
         let members = self.list_members(thread)?;
         for listed in &members {
             if listed.is_active || listed.layout.has_spool_entries()? {
@@ -181,6 +182,8 @@ impl Layout {
         if !store.try_lock_exclusively()? || is_needed(&store)? {
             return Ok(false);
         }
+        // From here on, the store's lock keeps others from using the thread.
+        lease.check()?;
         let reservation = thread.reserve_name();
         let request_path = self.get_collection_request_path();
         File::create(&request_path).add_context("create", &request_path)?;
@@ -322,7 +325,10 @@ impl Worktree {
         if layout.get_root().exists() {
             recorder.collect_displaced_files(BatchFilter::All)?;
         }
-        let (_lock, database) = (layout.acquire_lock(LockKind::Scan)?, capture.get_database());
+        let (_lock, database) = (
+            layout.acquire_lease(LeaseKind::Scan)?,
+            capture.get_database(),
+        );
         // The directory may have returned since it was listed.
         if Layout::list_active(layout.get_repository_directory())?.contains(&layout) {
             return Ok(());

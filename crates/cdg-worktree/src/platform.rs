@@ -12,6 +12,11 @@ use rustix::fs::RenameFlags;
 
 use crate::disk::handle::Metadata;
 
+/// Grows the descriptor table. Once a process has threads, Linux waits for an RCU grace period to do that.
+pub fn reserve_descriptors(file: &File) {
+    rustix::io::fcntl_dupfd_cloexec(file, 512).ok();
+}
+
 /// `renameat2` on Linux and `renameatx_np` on macOS.
 pub fn rename_with_flags(
     directory: impl AsFd,

@@ -22,7 +22,7 @@ use crate::disk::{STATE_DIRECTORY_NAME, is_recordable_path};
 use crate::error::{Error, IoContext, Result};
 use crate::git::{DETACHED_HEAD, Repository, TreeEntry};
 use crate::json::write_json_file;
-use crate::layout::{Directory, Layout, acquire_setup_lock, resolve_path};
+use crate::layout::{Directory, Layout, acquire_setup_lease, resolve_path};
 use crate::overlays::find_overlays;
 use crate::quarantine_digests::QuarantineDigests;
 use crate::record::{CheckoutReport, append_first_import_message, format_root_id};
@@ -60,7 +60,7 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
     let (root, repository) = find_checkout(start)?;
     let previous = Layout::load(&root)?;
     let directory = Directory::prepare(&root)?;
-    let lock = acquire_setup_lock(&directory.repository_directory)?;
+    let lock = acquire_setup_lease(&directory.repository_directory)?;
     crate::automatic::exclude_unrecorded_files(&directory.repository_directory)?;
     if let Some(layout) = previous
         .as_ref()

@@ -7,12 +7,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use crate::error::{IoContext, Result};
-
-pub(crate) fn lock_file(path: &Path) -> Result<File> {
-    let file = open_lock_file(path)?;
-    crate::lock_timeout::lock_file(&file).add_context("lock", path)?;
-    Ok(file)
-}
+use crate::locks::HeldLeases;
 
 pub(crate) fn create_private_directory(path: &Path) -> Result<()> {
     fs::DirBuilder::new()
@@ -36,29 +31,29 @@ pub(crate) fn list_names(directory: &Path) -> Result<Vec<String>> {
     Ok(names)
 }
 
-/// Replaces the file at `path` atomically and durably.
+/// Replaces the file at `path` atomically and durably, unless this thread has lost a lease.
 pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
     let directory = path.parent().expect("a file path has a parent");
     let write = || {
         fs::create_dir_all(directory)?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         file.write_all(bytes)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(directory)?.sync_all()
+        file.as_file().sync_all().map(|()| file)
     };
-    write().add_context("write", path)
+    let file = write().add_context("write", path)?;
+    HeldLeases::list().check()?;
+    file.persist(path).add_context("write", path)?;
+    (File::open(directory).and_then(|directory| directory.sync_all())).add_context("write", path)
 }
 
 pub(crate) fn generate_id() -> String {
     format!("{:016x}", rand::random::<u64>())
 }
 
-pub(crate) fn open_lock_file(path: &Path) -> Result<File> {
-    let mut options = File::options();
-    options
-        .create(true)
-        .append(true)
-        .open(path)
-        .add_context("open", path)
+/// Succeeds if the file is absent. A process that has lost its lease may have removed it.
+pub(crate) fn remove_file(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.add_context("remove", path),
+    }
 }

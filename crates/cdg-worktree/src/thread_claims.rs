@@ -8,8 +8,9 @@ use cdg_client::sync::SyncError;
 use cdg_sync::Cause;
 
 use crate::error::{Error, IoContext, Result};
+use crate::locks::{Lease, open_lock_file};
 use crate::origins::record_rename;
-use crate::state_files::{list_names, lock_file, open_lock_file};
+use crate::state_files::list_names;
 use crate::threads::{LocalThread, UNCLAIMED_FILE_NAME};
 
 const CLAIM_LOCK_FILE_NAME: &str = "claim.lock";
@@ -101,7 +102,7 @@ impl LocalThread {
         let probe = self.create_probe_directory()?;
         let remote_store = self.open_store_at(&probe.get_store_directory())?;
         download(&remote_store)?;
-        let _lock = lock_file(&self.get_directory().join(CLAIM_LOCK_FILE_NAME))?;
+        let _lock = Lease::acquire(&self.get_directory().join(CLAIM_LOCK_FILE_NAME))?;
         let mut thread = self.reload_description()?;
         let is_free = remote_store.get_counts()?.delta_count == 0;
         if thread == self && store.get_pending_name_check()?.is_some() {
@@ -183,7 +184,7 @@ impl LocalThread {
             }
             result => result.map(|()| false)?,
         };
-        let _lock = lock_file(&directory.join(CLAIM_LOCK_FILE_NAME))?;
+        let _lock = Lease::acquire(&directory.join(CLAIM_LOCK_FILE_NAME))?;
         let mut thread = self.reload_description()?;
         if !marker.exists() {
             return Ok(thread);

@@ -28,8 +28,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, IoContext, Result};
 use crate::json::{read_json_file, write_json_file};
+use crate::locks::Lease;
 use crate::record::{find_first_import, list_git_changes};
-use crate::state_files::{create_private_directory, generate_id, list_names, lock_file};
+use crate::state_files::{create_private_directory, generate_id, list_names};
 
 const BLOB_DIRECTORY_NAME: &str = "blobs";
 const BLOB_PROJECT_FILE_NAME: &str = "blobs.json";
@@ -406,7 +407,7 @@ impl LocalThread {
     fn find_blob_project(&self, store_directory: &Path) -> Result<Option<String>> {
         let path = self.repository_directory.join(BLOB_PROJECT_FILE_NAME);
         if !path.exists() && !Store::exists(store_directory) {
-            let _lock = lock_file(&path.with_extension("lock"))?;
+            let _lock = Lease::acquire(&path.with_extension("lock"))?;
             let mut threads = Self::list_all(&self.repository_directory)?;
             threads.retain(|thread| Store::exists(&thread.get_store_directory()));
             let project = threads.first().unwrap_or(self).get_project();

@@ -16,6 +16,7 @@ use crate::disk::scan::Scope;
 use crate::disk::split_path;
 use crate::error::{Error, Result};
 use crate::layout::Layout;
+use crate::locks::retry_after_revocation;
 use crate::migration::finish_migration;
 use crate::origins::OriginSources;
 use crate::record::state::RecorderState;
@@ -313,15 +314,17 @@ impl Worktree {
     pub(crate) fn prepare_recording(&mut self) -> Result<()> {
         self.verify_state()?;
         // A damaged parent must not stop the recording of this directory.
-        self.record_parent_resumptions()
-            .and_then(|()| self.record_other_prompts())
-            .or_else(|error| {
-                let message = format!(
-                    "cannot record the parent directory: {}",
-                    error.format_chain()
-                );
-                self.capture.get_database().add_warning(&message, 1)
-            })
+        retry_after_revocation(|| {
+            self.record_parent_resumptions()
+                .and_then(|()| self.record_other_prompts())
+        })
+        .or_else(|error| {
+            let message = format!(
+                "cannot record the parent directory: {}",
+                error.format_chain()
+            );
+            self.capture.get_database().add_warning(&message, 1)
+        })
     }
 
     /// Records the spool, without a scan.
@@ -358,6 +361,10 @@ impl Worktree {
     }
 
     fn record_with_timeouts(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
+        retry_after_revocation(|| self.scan_and_record(timeouts))
+    }
+
+    fn scan_and_record(&mut self, timeouts: Timeouts) -> Result<Vec<String>> {
         if self.get_store().is_read_only() {
             return Ok(Vec::new());
         }
@@ -406,10 +413,12 @@ impl Worktree {
             std::mem::take(&mut self.is_checkout_requested),
         );
         for _ in 0..MAX_CHECKOUT_ATTEMPT_COUNT {
-            self.record_changes()?;
-            let mut recorder = self.open_recorder()?;
-            report.append_report(recorder.check_out_head(is_requested)?);
-            recorder.save_checkpoint(true)?;
+            retry_after_revocation(|| {
+                self.record_changes()?;
+                let mut recorder = self.open_recorder()?;
+                report.append_report(recorder.check_out_head(is_requested)?);
+                recorder.save_checkpoint(true)
+            })?;
             if !report.has_unrecorded_changes {
                 break;
             }

@@ -9,7 +9,7 @@ mod worktree;
 use std::io::Write;
 use std::process::ExitCode;
 
-use cdg_worktree::{PauseChecks, run_resuming_holders};
+use cdg_worktree::retry_after_revocation;
 use clap::{CommandFactory, Parser};
 
 #[global_allocator]
@@ -68,13 +68,15 @@ fn main() -> ExitCode {
         report_panic(panic);
     }));
     let result = match Command::parse() {
+        Command::Worktree(command) if command.is_repeatable() => {
+            retry_after_revocation(|| match Command::parse() {
+                Command::Worktree(command) => worktree::run_command(command),
+                _ => unreachable!("the arguments have not changed"),
+            })
+        }
         Command::Worktree(command) => worktree::run_command(command),
-        Command::Web(command) => {
-            run_resuming_holders(PauseChecks::WhileWaiting, || web::run_command(command))
-        }
-        Command::Replica(command) => {
-            run_resuming_holders(PauseChecks::WhileWaiting, || replica::run_command(command))
-        }
+        Command::Web(command) => web::run_command(command),
+        Command::Replica(command) => replica::run_command(command),
         Command::Cluster(command) => cluster::run_command(command),
         Command::Completions { shell } => {
             let mut output = Vec::new();

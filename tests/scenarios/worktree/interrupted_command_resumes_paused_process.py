@@ -1,7 +1,8 @@
 """A paused process stays paused when the command that waits for its lock is interrupted.
 
 The paused `cdg status` holds a lock while its git waits for a file. The second command gets the
-signal in the argument while it lets the first one run. --control sends no signal.
+signal in the argument, a third one takes the lock over, and the first then succeeds too.
+--control sends no signal.
 """
 
 # /// cases
@@ -47,14 +48,15 @@ def compute_results():
     holder.send_signal(signal.SIGSTOP)
     assert wait_until(lambda: is_stopped(holder))
     command = start_process(["diff"], cwd=checkout.root, process_group=0)
-    assert wait_until(lambda: not is_stopped(holder), interval_s=0.001)
-    if IS_CONTROL:
-        (ROOT / "released").touch()
-        command.wait(60)
-        return True, wait_until(lambda: holder.poll() is not None or is_stopped(holder))
-    os.killpg(command.pid, signal.Signals[sys.argv[1]])
+    assert wait_until(lambda: len(os.listdir(f"/proc/{command.pid}/task")) > 1)
+    if not IS_CONTROL:
+        os.killpg(command.pid, signal.Signals[sys.argv[1]])
     command.wait(60)
-    return True, wait_until(lambda: is_stopped(holder), timeout_s=10)
+    has_edit = "+1" in checkout.run_shell("cdg diff").stdout
+    was_stopped = is_stopped(holder)
+    (ROOT / "released").touch()
+    holder.send_signal(signal.SIGCONT)
+    return [True, True, 0], [has_edit, was_stopped, holder.wait(60)]
 
 
 run_comparison(compute_results)

@@ -2,7 +2,7 @@
 
 The argument selects the paused process. In each round it is stopped at a random point at which it
 holds a lock of the next kind. With `group`, its git processes are stopped too, as by Ctrl-Z. It
-must still be stopped after the commands. --control resumes it before them.
+must not run during the commands, and must succeed afterwards. --control resumes it before them.
 """
 
 # /// cases
@@ -23,15 +23,15 @@ import sys
 import time
 from pathlib import Path
 
-from support.case import IS_CONTROL, run_comparison, wait_until
+from support.case import IS_CONTROL, run_comparison
 from support.directories import THREAD, create_fork, create_shared_checkouts, sync_directories
 
 VARIANT = sys.argv[1]
 ROUND_COUNT = 12
 LOCK_KINDS = {
-    "hook": ["scan.lock", "sqlite"],
+    "hook": ["scan.lock", "sqlite", "capture.lock"],
     "init": ["setup.lock", "record.lock", "sqlite"],
-}.get(VARIANT, ["record.lock", "scan.lock", "sqlite"])
+}.get(VARIANT, ["record.lock", "scan.lock", "sqlite", "scan.lock", "capture.lock"])
 ARGUMENTS = {
     "hook": ["hook", "claude"],
     "init": ["init", "--thread", THREAD],
@@ -52,8 +52,9 @@ def list_locked_paths(process_id):
             yield link.readlink().name
 
 
-def is_stopped(process):
-    return "State:\tT" in Path(f"/proc/{process.pid}/status").read_text()
+def count_context_switches(process):
+    lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+    return [line for line in lines if "ctxt_switches" in line]
 
 
 def send_signal(process, number):
@@ -110,12 +111,12 @@ def compute_results():
         if IS_CONTROL:
             send_signal(process, signal.SIGCONT)
         owner.run_shell_call(f"echo {line} >> app.py")
+        switch_counts = IS_CONTROL or count_context_switches(process)
         output = owner.run_shell(COMMANDS[index % len(COMMANDS)].format(line=line)).stderr
         assert "paused" not in output, output
         if not IS_CONTROL:
-            assert wait_until(lambda p=process: p.poll() is not None or is_stopped(p))
-            if process.poll() is None:
-                send_signal(process, signal.SIGCONT)
+            assert count_context_switches(process) == switch_counts, "the paused process has run"
+            send_signal(process, signal.SIGCONT)
     if VARIANT != "watch":
         assert process.wait() == 0
     owner.run_shell("cdg merge fork")

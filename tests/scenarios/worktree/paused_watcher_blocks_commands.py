@@ -1,6 +1,6 @@
 """A paused watcher must not block reads and syncs of the other processes on its store.
 
-The first argument is the command. With `holder` after it, a paused process that cdg may not resume
+The first argument is the command. With `holder` after it, a paused process of another program
 holds the lock.
 """
 
@@ -8,7 +8,7 @@ holds the lock.
 # "blame holder" = { duration_s = 4, needs = ["flock"] }
 # blame = { duration_s = 6 }
 # sync = { duration_s = 6 }
-# "sync holder" = { duration_s = 4, needs = ["flock"], failure = 'got exit status 1$' }
+# "sync holder" = { duration_s = 4, needs = ["flock"] }
 # ///
 
 import os

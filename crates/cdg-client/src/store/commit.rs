@@ -1,5 +1,7 @@
 //! The store's only write: an atomic batch of chunks, blobs, acknowledgements and metadata.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cdg_delta::{BlobId, BlobRange, Chunk, limits};
 use cdg_graph::{ActorId, DeltaId};
@@ -47,6 +49,12 @@ pub struct Batch {
     pub metadata: Vec<(String, Option<Vec<u8>>)>,
 }
 
+/// A precondition of all commits through a handle: the metadata `key` has `value`.
+pub struct Fence {
+    pub key: String,
+    pub value: Option<Vec<u8>>,
+}
+
 /// What a commit added.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Commit {
@@ -71,6 +79,11 @@ struct Payloads<'a> {
 }
 
 impl Store {
+    /// Makes the commits through this handle and its later clones depend on `fence`, until that is dropped.
+    pub fn set_fence(&mut self, fence: &Arc<Fence>) {
+        self.fence = Arc::downgrade(fence);
+    }
+
     /// Applies `batch` atomically and returns after its fsync.
     pub fn commit(&self, batch: Batch) -> Result<Commit> {
         let commit = self.commit_unsynced(batch)?;
@@ -228,6 +241,11 @@ impl<'a> PreparedBatch<'a> {
     }
 
     fn check_preconditions(&self, state: &State) -> Result<()> {
+        if let Some(fence) = self.store.fence.upgrade()
+            && state.metadata.get(&fence.key).map(|value| &value[..]) != fence.value.as_deref()
+        {
+            return Err(StoreError::Fenced);
+        }
         for (key, expected) in &self.batch.expected_metadata {
             if state.metadata.get(key).map(|value| &value[..]) != expected.as_deref() {
                 return Err(StoreError::MetadataChanged(key.clone()));

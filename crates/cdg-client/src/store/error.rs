@@ -30,6 +30,8 @@ pub enum StoreError {
     ConflictingRun(DeltaId),
     #[error("metadata {0:?} does not have the expected value")]
     MetadataChanged(String),
+    #[error("another process took over the writes of this one while it was paused")]
+    Fenced,
     #[error("invalid chunk: {0}")]
     InvalidChunk(DecodeError),
     #[error("a blob of {0} bytes exceeds the limit of {limit} bytes", limit = limits::MAX_BLOB_BYTES)]
@@ -70,9 +72,10 @@ impl StoreError {
             | Self::InvalidChunk(_) => ErrorKind::InvalidArgument,
             Self::BlobTooLarge(_) => ErrorKind::LimitExceeded,
             Self::RequestExists => ErrorKind::AlreadyExists,
-            Self::MetadataChanged(_) | Self::Outdated | Self::ConcurrentRedaction => {
-                ErrorKind::Unavailable
-            }
+            Self::Fenced
+            | Self::MetadataChanged(_)
+            | Self::Outdated
+            | Self::ConcurrentRedaction => ErrorKind::Unavailable,
             Self::Corrupt { .. } => ErrorKind::Corrupt,
             Self::UnsupportedFormat(_)
             | Self::Poisoned

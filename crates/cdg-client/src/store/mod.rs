@@ -62,7 +62,7 @@ use std::sync::{Arc, OnceLock};
 
 pub use actors::{ActorState, Counts};
 pub use chunks::NewChunks;
-pub use commit::{Batch, Commit};
+pub use commit::{Batch, Commit, Fence};
 pub use digest_search::{ErasedDigest, FRAGMENT_BYTES, find_digest_matches};
 pub use error::StoreError;
 pub use format1::register_vfs;
@@ -95,6 +95,8 @@ pub struct Store {
     /// See [`Self::with_name_resolver`].
     name_resolver: Option<Arc<name_resolver::NameResolver>>,
     is_name_check_due: bool,
+    /// See [`Self::set_fence`].
+    fence: std::sync::Weak<Fence>,
 }
 
 struct SharedState {
@@ -237,6 +239,7 @@ impl Store {
             free_name_check: None,
             name_resolver: None,
             is_name_check_due: false,
+            fence: Default::default(),
         };
         if !store.is_read_only() {
             store.try_finish_erasure();

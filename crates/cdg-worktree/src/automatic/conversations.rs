@@ -18,10 +18,10 @@ use crate::git::Repository;
 use crate::hooks::failures::log_error;
 use crate::hooks::{LOCK_TIMEOUT, SETUP_TIMEOUT};
 use crate::json::{read_json_file, write_json_file};
-use crate::layout::{Layout, LockKind, acquire_setup_lock, get_repository_directory};
-use crate::lock_timeout::run_with_timeout;
+use crate::layout::{Layout, LeaseKind, acquire_setup_lease, get_repository_directory};
+use crate::locks::{Lease, run_with_timeout};
 use crate::setup::init_worktree;
-use crate::state_files::{generate_id, list_names, lock_file};
+use crate::state_files::{generate_id, list_names};
 
 /// A conversation in the middle of a turn has ended, without a hook, after this long.
 const MAX_TURN_SILENCE: Duration = Duration::from_secs(2 * 60 * 60);
@@ -264,13 +264,15 @@ fn start_conversation(
         false => SETUP_TIMEOUT,
     };
     let directory = get_repository_directory(root)?;
-    let _lock = run_with_timeout(timeout, || lock_file(&directory.join("conversations.lock")))?;
+    let _lease = run_with_timeout(timeout, || {
+        Lease::acquire(&directory.join("conversations.lock"))
+    })?;
     let layout = match Layout::load(root)? {
         Some(layout) if !needs_new_thread(&layout)? => layout,
         _ => {
             // A timeout inside `init_worktree` would leave an unused thread.
             drop(run_with_timeout(timeout, || {
-                acquire_setup_lock(&directory)
+                acquire_setup_lease(&directory)
             })?);
             let time = jiff::Timestamp::now().strftime("%Y%m%d-%H%M");
             let thread = format!("{}/{time}-{:.10}", settings.project, generate_id());
@@ -315,9 +317,9 @@ fn needs_new_thread(layout: &Layout) -> Result<bool> {
         }
     }
     let is_recorder_free = || {
-        [LockKind::Record, LockKind::Scan]
+        [LeaseKind::Record, LeaseKind::Scan]
             .into_iter()
-            .all(|kind| layout.acquire_lock(kind).is_ok())
+            .all(|kind| layout.acquire_lease(kind).is_ok())
     };
     Ok(is_used
         && Repository::open(layout.get_root()).is_some()

@@ -28,9 +28,10 @@ use crate::git::Repository;
 use crate::hooks::{install_user_hooks, uninstall_hooks};
 use crate::json::{read_json_file, write_json_file};
 use crate::layout::{Layout, get_repository_directory};
+use crate::locks::Lease;
 use crate::record::read_content;
 use crate::setup::find_checkout;
-use crate::state_files::{create_private_directory, lock_file};
+use crate::state_files::create_private_directory;
 use crate::watch::replacement::can_replace_watcher;
 use crate::worktree::{Worktree, parse_thread_name};
 
@@ -92,7 +93,7 @@ impl Recording {
     /// Saves `replacement`, if any, and lists the repository under its current path if it is enabled.
     /// Returns whether any repository remains listed.
     fn update_registry(repository_directory: &Path, replacement: Option<Self>) -> Result<bool> {
-        let _settings_lock = lock_file(&repository_directory.join("automatic.lock"))?;
+        let _settings_lock = Lease::acquire(&repository_directory.join("automatic.lock"))?;
         let current = Self::load(repository_directory);
         let old_path = match &current {
             Ok(Some(Self::Enabled(settings))) => settings.registered_path.clone(),
@@ -115,7 +116,7 @@ impl Recording {
         let directory = cdg_client::get_config_directory().ok_or(Error::NoHomeDirectory)?;
         create_private_directory(&directory)?;
         let (_lock, path) = (
-            lock_file(&directory.join("repositories.lock"))?,
+            Lease::acquire(&directory.join("repositories.lock"))?,
             directory.join("repositories.json"),
         );
         let mut repositories: BTreeSet<PathBuf> = read_json_file(&path)?.unwrap_or_default();
@@ -204,7 +205,7 @@ pub fn disable_repository(start: &Path) -> Result<()> {
     if !was_disabled {
         // After a failure, `cdg enable` excludes more files.
         for layout in Layout::list_active(&directory).unwrap_or_default() {
-            crate::lock_timeout::run_with_timeout(crate::hooks::LOCK_TIMEOUT, || {
+            crate::locks::run_with_timeout(crate::hooks::LOCK_TIMEOUT, || {
                 Capture::open(layout)?.note_new_files()
             })
             .ok();

@@ -4,191 +4,142 @@
 //! download. The index and the spool change in one transaction, which is fsynced.
 
 use std::collections::HashMap;
-use std::fs::{self, File};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::path::Path;
 
-use rusqlite::config::DbConfig;
-use rusqlite::{Connection, Params, Row, Transaction, TransactionBehavior, params};
+use rusqlite::{Connection, Params, Row, params};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::checksum::{append_checksum, remove_checksum};
 use super::event_files::EventFiles;
 use super::large_values::LargeValues;
-use super::migration::migrate_database;
+use super::migration::{has_current_format, migrate_database};
 use crate::disk::index::DirectoryRecord;
 use crate::disk::scan::Scope;
 use crate::error::{IoContext, Result};
 use crate::json::{decode_json, encode_json};
-use crate::lock_timeout;
+use crate::locks::{Schema, SharedDatabase};
 
-const MAX_KEPT_LOG_BYTES: u64 = 1 << 20;
 const MAX_WARNING_COUNT: u32 = 200;
-const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
+const SCHEMA: Schema = Schema {
+    configure: configure_connection,
+    migrate: migrate_database,
+};
 
 pub struct Database {
-    connection: Connection,
-    path: PathBuf,
-    /// That of the open file. `None` for a database in memory.
-    inode: Option<u64>,
-    log_path: PathBuf,
+    shared: SharedDatabase,
     pub(super) large_values: LargeValues,
     pub(super) event_files: EventFiles,
 }
 
-impl Drop for Database {
-    /// By default, closing checkpoints and deletes the write-ahead log, which costs each hook three
-    /// more fsyncs. A short log is kept instead, and the next process replays it.
-    fn drop(&mut self) {
-        if self
-            .log_path
-            .metadata()
-            .is_ok_and(|log| log.len() < MAX_KEPT_LOG_BYTES)
-        {
-            // A failure only causes the default checkpoint.
-            self.connection
-                .set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)
-                .ok();
-        }
-    }
-}
-
-fn read_inode(path: &Path) -> Option<u64> {
-    Some(path.metadata().ok()?.ino())
-}
-
-/// A new database must not share its log with a process that has the deleted one open.
-fn open_connection(path: &Path) -> Result<Connection> {
-    let directory = path
-        .parent()
-        .filter(|directory| !path.exists() && directory.is_dir());
-    let _lock = directory
-        .map(|directory| -> io::Result<File> {
-            let lock = File::open(directory)?;
-            lock_timeout::lock_file(&lock)?;
-            for suffix in ["-wal", "-shm"] {
-                let mut log_path = path.to_owned();
-                log_path.as_mut_os_string().push(suffix);
-                if !path.try_exists()? && log_path.try_exists()? {
-                    fs::remove_file(log_path)?;
-                }
-            }
-            Ok(lock)
-        })
-        .transpose()
-        .add_context("create", path)?;
-    Ok(Connection::open(path)?)
+fn configure_connection(connection: &Connection) -> Result<bool> {
+    connection.execute_batch(
+        "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;",
+    )?;
+    has_current_format(connection)
 }
 
 impl Database {
     pub fn open(path: &Path) -> Result<Self> {
-        Self::from_connection(open_connection(path)?, path)
+        Ok(Self::new(SharedDatabase::open(path, SCHEMA)?, path))
     }
 
     /// Needs no disk space for a shared memory file, but excludes other connections until it is dropped.
     pub fn open_exclusive(path: &Path) -> Result<Self> {
-        let connection = open_connection(path)?;
-        connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
-        Self::from_connection(connection, path)
+        let configure = |connection: &Connection| {
+            connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
+            configure_connection(connection)
+        };
+        Ok(Self::new(
+            SharedDatabase::open(
+                path,
+                Schema {
+                    configure,
+                    ..SCHEMA
+                },
+            )?,
+            path,
+        ))
     }
 
-    fn from_connection(connection: Connection, path: &Path) -> Result<Self> {
-        let inode = read_inode(path);
-        // A checkpoint after a failed migration would write pages without the checksums of format 1.
-        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-        connection.busy_handler(Some(|attempt_count| {
-            lock_timeout::wait_for_retry(attempt_count as u32, BUSY_TIMEOUT)
-        }))?;
-        connection.execute_batch(
-            "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;",
-        )?;
-        migrate_database(&connection, path)?;
-        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
-        let mut log_path = path.to_owned();
-        log_path.as_mut_os_string().push("-wal");
-        Ok(Self {
-            connection,
-            path: path.to_owned(),
-            inode,
-            log_path,
+    pub fn open_in_memory() -> Result<Self> {
+        Ok(Self::new(
+            SharedDatabase::open_in_memory(SCHEMA)?,
+            ":memory:".as_ref(),
+        ))
+    }
+
+    fn new(shared: SharedDatabase, path: &Path) -> Self {
+        Self {
+            shared,
             event_files: EventFiles::new(path),
             large_values: LargeValues {
                 directory: path.with_file_name(""),
             },
-        })
+        }
     }
 
-    /// Fails if the file was deleted or replaced, so that other processes no longer see this database.
+    /// See [`SharedDatabase::check_file`].
     pub fn check_file(&self) -> Result<()> {
-        if self.inode == read_inode(&self.path) {
-            return Ok(());
-        }
-        let error = io::Error::new(ErrorKind::NotFound, "it was deleted while it was open");
-        Err(error).add_context("use", &self.path)
+        self.shared.check_file()
     }
 
     /// Creates or replaces a copy of this database at `path`, atomically.
     pub fn save_copy(&self, path: &Path) -> Result<()> {
         let file =
             tempfile::NamedTempFile::new_in(path.with_file_name("")).add_context("create", path)?;
-        self.execute(
-            "VACUUM INTO CAST(? AS TEXT)",
-            [file.path().as_os_str().as_encoded_bytes()],
-        )?;
+        self.shared.read(|connection| {
+            file.as_file().set_len(0).add_context("create", path)?;
+            let name = file.path().as_os_str().as_encoded_bytes();
+            Ok(connection.execute("VACUUM INTO CAST(? AS TEXT)", [name])?)
+        })?;
         file.persist(path).add_context("create", path).map(drop)
     }
 
     /// Returns unused pages and the write-ahead log to the file system.
     pub fn compact(&self) -> Result<()> {
-        Ok(self
-            .connection
-            .execute_batch("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")?)
+        (self.shared).run_maintenance(|connection| Ok(connection.execute_batch("VACUUM")?))?;
+        self.truncate_log()
     }
 
-    /// Inside another transaction, `write` becomes part of that one.
+    /// See [`SharedDatabase::run_transaction`].
     pub fn run_transaction<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
-        if !self.connection.is_autocommit() {
-            return write();
-        }
-        self.check_file()?;
-        let transaction =
-            Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
-        let value = write()?;
-        transaction.commit()?;
-        Ok(value)
+        self.shared.run_transaction(write)
     }
 
-    pub(super) fn execute(&self, sql: &str, parameters: impl Params) -> Result<()> {
-        self.connection.prepare_cached(sql)?.execute(parameters)?;
-        Ok(())
+    pub(super) fn execute(&self, sql: &str, parameters: impl Params + Copy) -> Result<()> {
+        let execute =
+            |connection: &Connection| Ok(connection.prepare_cached(sql)?.execute(parameters)?);
+        self.run_transaction(|| self.shared.read(execute).map(drop))
     }
 
     pub(super) fn query_rows<T, C: FromIterator<T>>(
         &self,
         sql: &str,
-        parameters: impl Params,
-        read_row: impl FnMut(&Row<'_>) -> Result<T>,
+        parameters: impl Params + Copy,
+        mut read_row: impl FnMut(&Row<'_>) -> Result<T>,
     ) -> Result<C> {
-        self.connection
-            .prepare_cached(sql)?
-            .query_and_then(parameters, read_row)?
-            .collect()
+        self.shared.read(|connection| {
+            connection
+                .prepare_cached(sql)?
+                .query_and_then(parameters, &mut read_row)?
+                .collect()
+        })
     }
 
     pub(super) fn query_row<T>(
         &self,
         sql: &str,
-        parameters: impl Params,
-        read_row: impl FnMut(&Row<'_>) -> Result<T>,
+        parameters: impl Params + Copy,
+        mut read_row: impl FnMut(&Row<'_>) -> Result<T>,
     ) -> Result<Option<T>> {
-        let mut statement = self.connection.prepare_cached(sql)?;
-        statement
-            .query_and_then(parameters, read_row)?
-            .next()
-            .transpose()
+        self.shared.read(|connection| {
+            let mut statement = connection.prepare_cached(sql)?;
+            statement
+                .query_and_then(parameters, &mut read_row)?
+                .next()
+                .transpose()
+        })
     }
 
     fn query_blob(&self, sql: &str, key: &str) -> Result<Option<Vec<u8>>> {
@@ -234,9 +185,12 @@ impl Database {
     }
 
     pub fn get_directory_count(&self) -> Result<u32> {
-        Ok(self
-            .connection
-            .query_row("SELECT count(*) FROM directories", [], |row| row.get(0))?)
+        let count = self.query_row(
+            "SELECT count(*) FROM directories",
+            [],
+            |row| Ok(row.get(0)?),
+        )?;
+        Ok(count.unwrap_or(0))
     }
 
     pub fn list_directories(&self) -> Result<Vec<String>> {
@@ -267,9 +221,17 @@ impl Database {
     /// Erases the earlier versions of all pages.
     pub(super) fn truncate_log(&self) -> Result<()> {
         // A passive checkpoint does the fsyncs without blocking hooks.
-        Ok(self
-            .connection
-            .execute_batch("PRAGMA wal_checkpoint(PASSIVE); PRAGMA wal_checkpoint(TRUNCATE)")?)
+        (self.shared)
+            .read(|connection| Ok(connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?))?;
+        self.shared.run_maintenance(|connection| {
+            let is_blocked =
+                connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
+            let code = rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_BUSY);
+            match is_blocked {
+                true => Err(rusqlite::Error::SqliteFailure(code, None).into()),
+                false => Ok(()),
+            }
+        })
     }
 
     pub(super) fn add_ignored_paths(&self, paths: &[String]) -> Result<()> {

@@ -23,8 +23,9 @@ use crate::disk::handle::Metadata;
 use crate::error::{IoContext, Result};
 use crate::hooks::event::HookEvent;
 use crate::json::{decode_json, encode_json};
-use crate::layout::{Layout, acquire_setup_lock, get_repository_directory};
-use crate::lock_timeout::run_with_timeout;
+use crate::layout::{Layout, acquire_setup_lease, get_repository_directory};
+use crate::locks::run_with_timeout;
+use crate::state_files::remove_file;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EventId {
@@ -108,7 +109,7 @@ impl EventFiles {
             return Ok(());
         }
         let directory = layout.get_repository_directory();
-        match run_with_timeout(Duration::ZERO, || acquire_setup_lock(directory).map(drop)) {
+        match run_with_timeout(Duration::ZERO, || acquire_setup_lease(directory).map(drop)) {
             Err(error) if error.is_lock_timeout() => Ok(()),
             result => result.and_then(|()| Self::adopt_deferred(layout)),
         }
@@ -193,7 +194,7 @@ impl EventFiles {
     pub fn remove_events(&self, should_remove: impl Fn(&EventId) -> bool) -> Result<()> {
         let ids = Vec::from_iter(self.list_events()?.into_iter().filter(should_remove));
         for path in ids.iter().map(|id| self.directory.join(id.format_name())) {
-            fs::remove_file(&path).add_context("remove", path)?;
+            remove_file(&path)?;
         }
         if !ids.is_empty() {
             let result = File::open(&self.directory).and_then(|directory| directory.sync_all());

@@ -13,7 +13,7 @@ use crate::disk::content::FileContent;
 use crate::disk::ignore_rules::is_ignored_by_default;
 use crate::disk::scan::Scope;
 use crate::error::{IoContext, Result};
-use crate::layout::{Layout, LockKind};
+use crate::layout::{Layout, LeaseKind};
 use crate::renames::match_renames;
 
 /// Gives a directory its first scan time. Releases up to 0.3.1 stored none, but wrote their database
@@ -111,7 +111,7 @@ impl Capture {
     }
 
     /// Saves the decisions of a scan of all files, but no content. `revise` may change them first, and
-    /// returns the paths to name. The caller holds the scan lock.
+    /// returns the paths to name. The caller holds the scan lease.
     pub(super) fn save_decisions(
         &self,
         revise: impl FnOnce(&mut DiskState) -> Result<Vec<String>>,
@@ -148,7 +148,7 @@ impl Capture {
 
     /// Call this when recording is disabled. The files that are new now stay so.
     pub(crate) fn note_new_files(&self) -> Result<()> {
-        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let _lease = self.layout.acquire_lease(LeaseKind::Scan)?;
         self.save_decisions(|_| Ok(Vec::new()))
     }
 
@@ -158,7 +158,7 @@ impl Capture {
         &self,
         mut read_recorded: impl FnMut(&str) -> Result<Option<FileContent>>,
     ) -> Result<()> {
-        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let _lease = self.layout.acquire_lease(LeaseKind::Scan)?;
         ScanTime::create_maximum().save(&self.layout)?;
         self.save_decisions(|state| {
             let (mut removed, mut created) = (Vec::new(), Vec::new());

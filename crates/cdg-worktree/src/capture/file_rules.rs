@@ -18,7 +18,7 @@ use crate::disk::ignore_rules::{IGNORE_FILE_NAME, IgnoreRules, update_ignore_tex
 use crate::disk::{is_recordable_path, list_ancestors, split_path};
 use crate::error::{IoContext, Result};
 use crate::git::{Conversion, ConversionReport, Settings};
-use crate::layout::LockKind;
+use crate::layout::LeaseKind;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct FileRules {
@@ -82,7 +82,7 @@ impl Capture {
     }
 
     /// Returns the current rules, and applies changes of git's index to the file index. The caller
-    /// holds the scan lock, unless the directory is not active yet.
+    /// holds the scan lease, unless the directory is not active yet.
     pub(crate) fn refresh_rules(&self) -> Result<FileRules> {
         let (rules, listing) = self.load_rules()?;
         let Some(listing) = listing else {
@@ -316,7 +316,7 @@ impl Capture {
 
     /// Drops the ignore rules that are no longer in any `.gitignore`, and names the files that they ignored.
     pub fn reset_ignore_rules(&mut self) -> Result<()> {
-        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let _lease = self.layout.acquire_lease(LeaseKind::Scan)?;
         let mut index = IndexEditor::new(&self.database);
         let mut digests = Vec::new();
         for path in self.database.list_directories()? {

@@ -11,7 +11,7 @@ use crate::disk::join_path;
 use crate::disk::scan::Scope;
 use crate::error::Result;
 use crate::git::{Conversion, Settings};
-use crate::layout::LockKind;
+use crate::layout::LeaseKind;
 
 impl Capture {
     pub fn may_have_unfiltered_files(&self) -> Result<bool> {
@@ -64,7 +64,7 @@ impl Capture {
 
     /// Makes the next scan read the files at `paths` again, and so record their filter's output.
     pub fn finish_filter_migration(&self, paths: Vec<String>) -> Result<()> {
-        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let _lease = self.layout.acquire_lease(LeaseKind::Scan)?;
         let mut index = IndexEditor::new(&self.database);
         let IndexEntry {
             fingerprint,

@@ -92,5 +92,5 @@ impl LargeValues {
 pub fn remove_files(paths: Vec<PathBuf>) -> Result<()> {
     paths
         .iter()
-        .try_for_each(|path| fs::remove_file(path).add_context("remove", path))
+        .try_for_each(|path| crate::state_files::remove_file(path))
 }

@@ -36,6 +36,13 @@ fn read_version(connection: &Connection) -> Result<u32> {
     Ok(connection.pragma_query_value(None, "user_version", |row| row.get(0))?)
 }
 
+pub fn has_current_format(connection: &Connection) -> Result<bool> {
+    match read_version(connection)? {
+        version if version > FORMAT_VERSION => Err(Error::UnsupportedDatabase(version)),
+        version => Ok(version == FORMAT_VERSION),
+    }
+}
+
 /// `connection` is open on the database at `path`.
 pub fn migrate_database(connection: &Connection, path: &Path) -> Result<()> {
     match read_version(connection)? {

@@ -51,7 +51,7 @@ use crate::error::{IoContext, Result};
 use crate::git::Repository;
 use crate::hooks::event::{EventKind, HookEvent, ToolEffect};
 use crate::hooks::failures::{clear_failures, list_failures};
-use crate::layout::{Layout, LockKind};
+use crate::layout::{Layout, LeaseKind};
 use database::Database;
 use disk_state::DiskState;
 use event_files::EventId;
@@ -80,7 +80,10 @@ pub struct Capture {
 impl Capture {
     pub fn open(layout: Layout) -> Result<Self> {
         existing_files::create_scan_time(&layout)?;
-        Self::open_at(&layout.get_database_path(), layout)
+        Ok(Self::from_database(
+            Database::open(&layout.get_database_path())?,
+            layout,
+        ))
     }
 
     /// See [`Database::open_exclusive`].
@@ -91,11 +94,7 @@ impl Capture {
 
     /// For a directory that cannot be written: the index and the spool are empty, and in memory.
     pub fn open_empty(layout: Layout) -> Result<Self> {
-        Self::open_at(":memory:".as_ref(), layout)
-    }
-
-    fn open_at(database_path: &std::path::Path, layout: Layout) -> Result<Self> {
-        Ok(Self::from_database(Database::open(database_path)?, layout))
+        Ok(Self::from_database(Database::open_in_memory()?, layout))
     }
 
     fn from_database(database: Database, layout: Layout) -> Self {
@@ -128,7 +127,7 @@ impl Capture {
         scope: &Scope,
         should_keep: impl FnOnce(&mut DiskState) -> bool,
     ) -> Result<bool> {
-        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let _lease = self.layout.acquire_lease(LeaseKind::Scan)?;
         let mut state = self.scan_disk(scope, None)?;
         let is_kept = should_keep(&mut state);
         if is_kept {
@@ -146,7 +145,7 @@ impl Capture {
                 database.append_event(id, event, text)
             });
         };
-        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let _lease = self.layout.acquire_lease(LeaseKind::Scan)?;
         event.scan_start_ms = Some(get_time_ms());
         let EventKind::ToolEnd(call) = &event.kind else {
             let state = self.scan_disk(&scope, None)?;

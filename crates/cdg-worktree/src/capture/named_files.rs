@@ -16,7 +16,7 @@ use crate::disk::index::{DirectoryRecord, IndexEntry};
 use crate::disk::scan::Scope;
 use crate::disk::{is_recordable_path, is_within_path, join_path, split_path};
 use crate::error::{IoContext, Result};
-use crate::layout::LockKind;
+use crate::layout::LeaseKind;
 
 /// The paths that `cdg add` has exempted from the ignore rules.
 const NAMED_PATHS_KEY: &str = "named_paths";
@@ -189,7 +189,7 @@ impl Capture {
         if statements.is_empty() {
             return Ok(());
         }
-        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let _lease = self.layout.acquire_lease(LeaseKind::Scan)?;
         let (mut index, named_paths) = (
             IndexEditor::new(&self.database),
             self.load_paths(NAMED_PATHS_KEY)?,
@@ -221,7 +221,7 @@ impl Capture {
     /// Makes scans record the file at `path`, even if it is ignored. For a directory, it names the listed
     /// files inside it, and accepts what it has now if a file system was mounted or unmounted there.
     pub fn add_path(&mut self, path: &str) -> Result<()> {
-        let _lock = self.layout.acquire_lock(LockKind::Scan)?;
+        let _lease = self.layout.acquire_lease(LeaseKind::Scan)?;
         let (root, rules) = (self.open_root()?, self.refresh_rules()?);
         let mut index = IndexEditor::new(&self.database);
         if root

@@ -75,7 +75,7 @@ impl Capture {
     }
 
     /// Lists the private paths that were removed since `start_time_ms`. Returns `None` unless a watcher
-    /// has observed all of that time. The caller holds the scan lock.
+    /// has observed all of that time. The caller holds the scan lease.
     pub(super) fn list_watched_removals(&self, start_time_ms: u64) -> Result<Option<Vec<String>>> {
         let directory_count = self.database.get_directory_count()? as usize;
         let Some(changed) = query_changed_paths(&self.layout).filter(|changed| {

@@ -246,7 +246,7 @@ impl Database {
     fn query_entries(
         &self,
         condition: &str,
-        parameters: impl rusqlite::Params,
+        parameters: impl rusqlite::Params + Copy,
     ) -> Result<Vec<SpoolEntry>> {
         let sql = format!(
             "SELECT sequence, time_ms, observation, nonce FROM spool WHERE {condition} ORDER BY sequence"

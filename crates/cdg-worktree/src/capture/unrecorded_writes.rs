@@ -53,7 +53,7 @@ impl Capture {
         Ok(self.is_ignored(path)? || self.find_listed_reason(path)?.is_some())
     }
 
-    /// As [`Self::inspect_call`], in the closing hook. It holds the scan lock, so it can ask a watcher.
+    /// As [`Self::inspect_call`], in the closing hook. It holds the scan lease, so it can ask a watcher.
     pub(super) fn inspect_ended_call(
         &self,
         call: &mut ToolCall,

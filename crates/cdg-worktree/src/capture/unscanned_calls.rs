@@ -38,7 +38,7 @@ impl Database {
 }
 
 impl Capture {
-    /// The caller holds the scan lock.
+    /// The caller holds the scan lease.
     pub(super) fn admit_unscanned_writes(&self) -> Result<()> {
         let (database, mut calls) = (&self.database, BTreeMap::new());
         // The events stay unspooled, because their calls' commands explain this scan's changes.

@@ -24,7 +24,6 @@ use crate::error::{IoContext, Result};
 /// About 1,500 files. Starting a thread for fewer costs a hook more than it saves.
 const INDEX_BYTES_PER_THREAD: usize = 100_000;
 const MAX_RETAINED_FILE_BYTES: usize = 256 << 10;
-const RESERVED_DESCRIPTOR_COUNT: i32 = 512;
 const NESTED_CHECKOUT_REASON: &str =
     "it is another checkout, or a submodule that git ignores; run `cdg init` there";
 const CHANGED_MOUNT_REASON: &str =
@@ -168,10 +167,6 @@ pub fn scan_tree(
     let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
     let needs_pool = thread_count > 1 && matches!(scope, Scope::All);
     let handle = DirectoryHandle::open_root(root).add_context("open", root)?;
-    if needs_pool {
-        // Once a process has threads, Linux waits for an RCU grace period to grow its descriptor table.
-        rustix::io::fcntl_dupfd_cloexec(&handle, RESERVED_DESCRIPTOR_COUNT).ok();
-    }
     let pool = needs_pool.then(|| builder.build().ok()).flatten();
     let scanner = Scanner {
         root,

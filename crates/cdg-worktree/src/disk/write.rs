@@ -18,6 +18,7 @@ use super::displaced::{FileSwap, compute_content_digest};
 use super::handle::{DirectoryHandle, FilePermissions};
 use super::index::IndexEntry;
 use super::{TEMPORARY_PREFIX, open_parent, split_path};
+use crate::locks::HeldLeases;
 
 #[derive(Debug, thiserror::Error)]
 pub enum WriteError {
@@ -195,10 +196,18 @@ impl<'a> StagedFile<'a> {
     }
 
     /// Applies the change. With either result, the temporary name may hold an unrecorded save.
-    pub fn install(&self) -> Result<(), WriteError> {
+    pub fn install(&self, leases: &HeldLeases) -> Result<(), WriteError> {
         let (directory, name) = open_parent(self.root, &self.swap.path, false)?;
         read_expected(&directory, name, self.expected.as_ref())?;
+        leases.check().map_err(|_| WriteError::InUse)?;
         self.apply_swap(&directory, name)?;
+        // A removal has no staged file whose absence would fail its rename.
+        if self.entry.is_none()
+            && leases.check().is_err()
+            && (directory.rename_to_free_name(&self.swap.format_temporary_name(), name)).is_ok()
+        {
+            return Err(WriteError::InUse);
+        }
         self.undo_swap_if_modified(&directory, name)
     }
 
@@ -363,7 +372,7 @@ mod tests {
             .unwrap();
             std::fs::write(&path, "unrecorded").unwrap();
 
-            assert!(staged.install().is_err());
+            assert!(staged.install(&HeldLeases::default()).is_err());
             assert!(StagedFile::create_removal(&root, "a.txt", IndexEntry::new(&content)).is_err());
             assert_eq!(std::fs::read_to_string(&path).unwrap(), "unrecorded");
             open_displaced_files(directory.path())

@@ -15,7 +15,7 @@ use crate::capture::Capture;
 use crate::capture::event_files::{EventFiles, EventId};
 use crate::error::{Error, Result};
 use crate::layout::Layout;
-use crate::lock_timeout::{run_with_extended_timeout, run_with_timeout};
+use crate::locks::{run_with_extended_timeout, run_with_timeout};
 use crate::nested::select_layout;
 use crate::worktree::Worktree;
 
@@ -243,7 +243,7 @@ impl SavedEvent {
     /// After a failure, the next writer spools the event, and a later scan finds the files.
     fn spool_event(&mut self, capture: Result<Capture>) -> Result<()> {
         ignore_timeout(capture.and_then(|capture| {
-            // If an earlier hook timed out and nothing has been written since, the holder is still paused.
+            // If an earlier hook timed out and nothing has been written since, the holder is still busy.
             let is_stalled = !capture.get_database().list_unspooled_events()?.is_empty();
             let (timeout, extended_timeout) = match self.event.kind {
                 _ if is_stalled => (Duration::ZERO, Duration::ZERO),

@@ -37,7 +37,7 @@ use crate::automatic::{HookContext, prepare_hook, prepare_worktree};
 use crate::capture::event_files::{EventFiles, EventId};
 use crate::error::{Error, Result};
 use crate::layout::Layout;
-use crate::lock_timeout::run_with_timeout;
+use crate::locks::run_with_timeout;
 use delivery::Delivery;
 use event::ToolEffect;
 use hold_reports::create_hook_output;

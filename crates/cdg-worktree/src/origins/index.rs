@@ -3,11 +3,10 @@
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use cdg_delta::BlobId;
 use cdg_graph::{DeltaId, Frontier, Graph};
-use rusqlite::{Connection, OptionalExtension, Params, Transaction, TransactionBehavior, params};
+use rusqlite::{Connection, OptionalExtension, Params, params};
 use serde::{Deserialize, Serialize};
 
 use super::TracedSpan;
@@ -15,16 +14,23 @@ use super::matching::Lines;
 use crate::capture::checksum::{append_checksum, remove_checksum};
 use crate::error::Result;
 use crate::json::{decode_json, encode_json};
+use crate::locks::{Schema, SharedDatabase};
 
 const RETENTION_MS: u64 = 30 * DAY_MS;
 const DAY_MS: u64 = 24 * 3600 * 1000;
 /// A longer change is sampled. A match extends from any one of its lines.
 const MAX_INDEXED_LINE_COUNT: usize = 4096;
-const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
 
-const SCHEMA: &str = "
+const SCHEMA: Schema = Schema {
+    configure: |connection| {
+        connection.execute_batch("PRAGMA synchronous = NORMAL")?;
+        // This table is created last.
+        Ok(connection.table_exists(None, "imports")?)
+    },
+    migrate: |connection, _| Ok(connection.execute_batch(TABLES)?),
+};
+const TABLES: &str = "
     PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = NORMAL;
     CREATE TABLE IF NOT EXISTS versions (
         id INTEGER PRIMARY KEY AUTOINCREMENT, thread TEXT NOT NULL, path TEXT NOT NULL,
         blob BLOB NOT NULL, time_ms INTEGER NOT NULL, record BLOB NOT NULL);
@@ -69,7 +75,7 @@ pub struct FileVersion {
 pub type VersionId = i64;
 
 pub struct OriginIndex {
-    connection: Connection,
+    database: SharedDatabase,
 }
 
 fn has_write_ahead_log(database_path: &Path) -> bool {
@@ -85,41 +91,57 @@ impl OriginIndex {
         if !is_writable {
             return Self::open_read_only(path);
         }
-        match Self::from_connection(Connection::open(path)?) {
+        match SharedDatabase::open(path, SCHEMA) {
             // A read-only connection would not see the commits in a write-ahead log.
-            Err(error) if error.is_disk_full() && !has_write_ahead_log(path) => {
+            Err(error)
+                if error.is_disk_full()
+                    && !has_write_ahead_log(&SharedDatabase::locate_file(path)?) =>
+            {
                 Self::open_read_only(path)
             }
-            result => result,
+            result => result.map(|database| Self { database }),
         }
     }
 
     fn open_read_only(path: &Path) -> Result<Self> {
+        let path = SharedDatabase::locate_file(path)?;
         if path.exists() {
             // Otherwise SQLite would create a shared memory file beside the database.
             let bytes = path.as_os_str().as_encoded_bytes().iter();
             let escaped_path = String::from_iter(bytes.map(|byte| format!("%{byte:02x}")));
             let connection = Connection::open(format!("file:{escaped_path}?immutable=1"))?;
             if connection.table_exists(None, "imports")? {
-                return Ok(Self { connection });
+                let database = SharedDatabase::from_private_connection(connection);
+                return Ok(Self { database });
             }
         }
-        Self::from_connection(Connection::open_in_memory()?)
+        SharedDatabase::open_in_memory(SCHEMA).map(|database| Self { database })
     }
 
-    fn from_connection(connection: Connection) -> Result<Self> {
-        connection.busy_handler(Some(|attempt_count| {
-            crate::lock_timeout::wait_for_retry(attempt_count as u32, BUSY_TIMEOUT)
-        }))?;
-        connection.execute_batch(SCHEMA)?;
-        Ok(Self { connection })
+    /// Returns the ID of the last inserted row.
+    fn execute(&self, sql: &str, parameters: impl Params + Copy) -> Result<i64> {
+        self.database.run_transaction(|| {
+            self.database.read(|connection| {
+                connection.prepare_cached(sql)?.execute(parameters)?;
+                Ok(connection.last_insert_rowid())
+            })
+        })
+    }
+
+    fn query_blob(&self, sql: &str, parameters: impl Params + Copy) -> Result<Option<Vec<u8>>> {
+        self.database.read(|connection| {
+            Ok(connection
+                .prepare_cached(sql)?
+                .query_row(parameters, |row| row.get(0))
+                .optional()?)
+        })
     }
 
     pub fn add_versions<'a>(
         &self,
         versions: impl IntoIterator<Item = (FileVersion, &'a Lines<'a>)>,
     ) -> Result<()> {
-        let transaction = self.connection.unchecked_transaction()?;
+        self.database.run_transaction(|| {
         let mut latest_time_ms = 0;
         for (version, lines) in versions {
             let sql =
@@ -137,71 +159,67 @@ impl OriginIndex {
                 *time_ms as i64,
                 append_checksum("", encode_json(&version))
             ];
-            let id = transaction.prepare_cached(sql)?.insert(values)?;
-            let mut statement =
-                transaction.prepare_cached("INSERT OR IGNORE INTO lines VALUES (?, ?)")?;
+            let id = self.execute(sql, values)?;
             let indexes = version.lines.iter().flat_map(Range::clone);
             for (hash, _) in lines.sample_hashes(indexes, MAX_INDEXED_LINE_COUNT) {
-                statement.execute([hash as i64, id])?;
+                self.execute("INSERT OR IGNORE INTO lines VALUES (?, ?)", [hash as i64, id])?;
             }
             latest_time_ms = *time_ms;
         }
-        self.remove_versions_before(latest_time_ms.saturating_sub(RETENTION_MS) as i64)?;
-        Ok(transaction.commit()?)
+        self.remove_versions_before(latest_time_ms.saturating_sub(RETENTION_MS) as i64)
+})
     }
 
     /// Gives `new_name` to the versions of `old_name` that `graph` contains.
     pub fn rename_thread(&self, old_name: &str, new_name: &str, graph: &Graph) -> Result<()> {
-        let transaction =
-            Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
-        for id in self.query_ids("SELECT id FROM versions WHERE thread = ?", [old_name])? {
-            let file = FileVersion {
-                thread: new_name.into(),
-                ..self.read_version(id)?
-            };
-            if file.version.iter().all(|delta| graph.contains(*delta)) {
-                let sql = "UPDATE versions SET thread = ?, record = ? WHERE id = ?";
-                transaction.execute(
-                    sql,
-                    params![new_name, append_checksum("", encode_json(&file)), id],
-                )?;
+        self.database.run_transaction(|| {
+            for id in self.query_ids("SELECT id FROM versions WHERE thread = ?", [old_name])? {
+                let file = FileVersion {
+                    thread: new_name.into(),
+                    ..self.read_version(id)?
+                };
+                if file.version.iter().all(|delta| graph.contains(*delta)) {
+                    let sql = "UPDATE versions SET thread = ?, record = ? WHERE id = ?";
+                    self.execute(
+                        sql,
+                        params![new_name, append_checksum("", encode_json(&file)), id],
+                    )?;
+                }
             }
-        }
-        transaction.execute("DELETE FROM imports", [])?;
-        Ok(transaction.commit()?)
+            self.execute("DELETE FROM imports", []).map(drop)
+        })
     }
 
     /// Reads every row, and so does nothing until a day of versions has expired.
     fn remove_versions_before(&self, time_ms: i64) -> Result<()> {
         let sql =
             "SELECT 1 FROM versions WHERE id = (SELECT min(id) FROM versions) AND time_ms < ?";
-        if self
-            .connection
-            .prepare_cached(sql)?
-            .exists([time_ms - DAY_MS as i64])?
-        {
-            self.connection
-                .execute("DELETE FROM versions WHERE time_ms < ?", [time_ms])?;
-            self.connection.execute_batch(
-                "DELETE FROM lines WHERE version NOT IN (SELECT id FROM versions);
-                 DELETE FROM imports WHERE thread NOT IN (SELECT thread FROM versions);",
+        if !self.query_ids(sql, [time_ms - DAY_MS as i64])?.is_empty() {
+            self.execute("DELETE FROM versions WHERE time_ms < ?", [time_ms])?;
+            self.execute(
+                "DELETE FROM lines WHERE version NOT IN (SELECT id FROM versions)",
+                [],
+            )?;
+            self.execute(
+                "DELETE FROM imports WHERE thread NOT IN (SELECT thread FROM versions)",
+                [],
             )?;
         }
         Ok(())
     }
 
-    fn query_ids(&self, sql: &str, parameters: impl Params) -> Result<Vec<VersionId>> {
-        let mut statement = self.connection.prepare_cached(sql)?;
-        statement
-            .query_and_then(parameters, |row| Ok(row.get(0)?))?
-            .collect()
+    fn query_ids(&self, sql: &str, parameters: impl Params + Copy) -> Result<Vec<VersionId>> {
+        self.database.read(|connection| {
+            connection
+                .prepare_cached(sql)?
+                .query_and_then(parameters, |row| Ok(row.get(0)?))?
+                .collect()
+        })
     }
 
     pub fn read_version(&self, id: VersionId) -> Result<FileVersion> {
-        let mut statement = self
-            .connection
-            .prepare_cached("SELECT record FROM versions WHERE id = ?")?;
-        let record: Vec<u8> = statement.query_row([id], |row| row.get(0))?;
+        let record = self.query_blob("SELECT record FROM versions WHERE id = ?", [id])?;
+        let record = record.ok_or(rusqlite::Error::QueryReturnedNoRows)?;
         decode_json(&remove_checksum("", record)?, "the origin index")
     }
 
@@ -250,10 +268,7 @@ impl OriginIndex {
     }
 
     pub fn read_import(&self, key: &str) -> Result<Option<Vec<TracedSpan>>> {
-        let mut statement = self
-            .connection
-            .prepare_cached("SELECT spans FROM imports WHERE key = ?")?;
-        let spans: Option<Vec<u8>> = statement.query_row([key], |row| row.get(0)).optional()?;
+        let spans = self.query_blob("SELECT spans FROM imports WHERE key = ?", [key])?;
         spans
             .map(|spans| decode_json(&remove_checksum(key, spans)?, "the origin index"))
             .transpose()
@@ -261,7 +276,7 @@ impl OriginIndex {
 
     pub fn write_import(&self, key: &str, thread: &str, spans: &[TracedSpan]) -> Result<()> {
         let sql = "INSERT OR REPLACE INTO imports VALUES (?, ?, ?)";
-        self.connection.execute(
+        self.execute(
             sql,
             params![key, thread, append_checksum(key, encode_json(&spans))],
         )?;
@@ -283,11 +298,8 @@ mod tests {
         let path = directory.path().join("index");
         let connection = Connection::open(&path).unwrap();
         connection.pragma_update(None, "max_page_count", 1).unwrap();
-        assert!(OriginIndex::from_connection(connection).is_err_and(|error| error.is_disk_full()));
-        let connection = OriginIndex::open_read_only(&path).unwrap().connection;
-        assert_eq!(
-            connection.query_row("SELECT count(*) FROM lines", [], |row| row.get(0)),
-            Ok(0)
-        );
+        assert!((SCHEMA.migrate)(&connection, &path).is_err_and(|error| error.is_disk_full()));
+        let index = OriginIndex::open_read_only(&path).unwrap();
+        assert!(index.list_line_versions(0, 1).unwrap().is_empty());
     }
 }

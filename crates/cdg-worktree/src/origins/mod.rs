@@ -26,9 +26,10 @@ pub(crate) use search::{LineStatus, Search};
 pub(crate) use thread_names::record_rename;
 
 use crate::capture::Capture;
-use crate::error::{Error, IoContext, Result};
+use crate::error::{Error, Result};
 use crate::git_records::IMPORT_AUTHOR;
 use crate::layout::Layout;
+use crate::locks::SharedDatabase;
 use crate::other_threads::OtherThreads;
 
 const INDEX_FILE_NAME: &str = "origins.sqlite";
@@ -120,7 +121,7 @@ impl OriginSources {
             Err(error) if is_index_damage(&error) => {
                 let message = "the origin index was damaged, so earlier text may lose its origin";
                 capture.get_database().add_warning(message, 1)?;
-                std::fs::remove_file(&path).add_context("remove", &path)?;
+                crate::state_files::remove_file(&SharedDatabase::locate_file(&path)?)?;
                 try_run()
             }
             result => result,

@@ -17,7 +17,7 @@ use crate::capture::index_editor::IndexEditor;
 use crate::disk::content::FileChange;
 use crate::editor::apply_evidence;
 use crate::error::{Error, Result};
-use crate::layout::LockKind;
+use crate::layout::LeaseKind;
 use crate::renames::ProvenMoves;
 
 /// What explains the files of one spool entry.
@@ -312,7 +312,7 @@ impl Recorder<'_> {
         if refusals.is_empty() {
             return Ok(());
         }
-        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
+        let _lease = self.capture.get_layout().acquire_lease(LeaseKind::Scan)?;
         let database = self.capture.get_database();
         database.run_transaction(|| {
             let mut index = IndexEditor::new(database);

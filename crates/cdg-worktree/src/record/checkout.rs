@@ -35,7 +35,8 @@ use crate::disk::write::{FileWrite, StagedFile, WriteError, sync_directory};
 use crate::disk::{list_ancestors, split_path};
 use crate::error::{IoContext, Result};
 use crate::git::{ATTRIBUTES_FILE_NAME, Conversion, Settings};
-use crate::layout::LockKind;
+use crate::layout::LeaseKind;
+use crate::locks::HeldLeases;
 
 const RESULT_KEY: &str = "checkout";
 /// Bounds the file contents in memory.
@@ -189,7 +190,7 @@ impl Recorder<'_> {
             (CheckoutReport::default(), self.state.path_bases.clone());
         other_bases.retain(|path, _| !paths.contains(path));
         let mut overlaid_paths = self.skip_overlaid_files(&mut paths, &target)?;
-        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
+        let _lease = self.capture.get_layout().acquire_lease(LeaseKind::Scan)?;
         let database = self.capture.get_database();
         let Some(paths_in_use) = self.list_paths_in_use(&paths)? else {
             report.has_unrecorded_changes = true;
@@ -543,6 +544,14 @@ impl Recorder<'_> {
         let sync_batch =
             || sync_names(progress.root, &files, progress.is_bulk).add_context("sync", root_path);
         sync_batch()?;
+        let (leases, displaced_files) = (HeldLeases::list(), self.open_displaced_files()?);
+        if let Err(error) = leases.check() {
+            for file in &files {
+                // A leftover file is harmless: scans skip reserved names.
+                displaced_files.remove_file(&file.swap).ok();
+            }
+            return Err(error);
+        }
         let path_bases = files.iter().filter_map(|file| {
             let version = self.state.get_shown_version(&file.swap.path);
             (version != self.state.base).then(|| (file.swap.path.clone(), version))
@@ -558,10 +567,9 @@ impl Recorder<'_> {
             .get_database()
             .run_transaction(|| self.save_journal(&progress.journal))?;
 
-        let results: Vec<_> = files.par_iter().map(StagedFile::install).collect();
+        let results: Vec<_> = files.par_iter().map(|file| file.install(&leases)).collect();
         let batch = progress.journal.last_mut().expect("pushed above");
         batch.time_ms = get_time_ms();
-        let displaced_files = self.open_displaced_files()?;
         for (file, result) in files.iter().zip(results) {
             let path = &file.swap.path;
             let has_temporary_file = file.swap.old_digest.is_some() || result.is_err();

@@ -258,7 +258,7 @@ impl Recorder<'_> {
         let _lock = self
             .capture
             .get_layout()
-            .acquire_lock(crate::layout::LockKind::Scan)?;
+            .acquire_lease(crate::layout::LeaseKind::Scan)?;
         let database = self.capture.get_database();
         let mut index = IndexEditor::new(database);
         let mut paths: HashSet<String> = self.state.path_bases.keys().cloned().collect();

@@ -18,7 +18,7 @@ use crate::disk::displaced::{DisplacedFiles, DisplacedState, FileSwap, compute_c
 use crate::disk::split_path;
 use crate::disk::write::{create_entry, remove_temporary_files};
 use crate::error::{IoContext, Result};
-use crate::layout::LockKind;
+use crate::layout::LeaseKind;
 use crate::renames::ProvenMoves;
 
 const JOURNAL_KEY: &str = "checkout_journal";
@@ -67,7 +67,7 @@ impl Recorder<'_> {
         let Some(checkout) = self.state.pending_checkout.clone().filter(has_root) else {
             return Ok(());
         };
-        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
+        let _lease = self.capture.get_layout().acquire_lease(LeaseKind::Scan)?;
         let (journal, displaced_files) = (self.load_journal()?, self.open_displaced_files()?);
         let database = self.capture.get_database();
         let mut index = IndexEditor::new(database);

@@ -8,7 +8,7 @@ use cdg_graph::Frontier;
 use super::Recorder;
 use crate::capture::markers::{MarkedFile, MarkerState};
 use crate::error::Result;
-use crate::layout::LockKind;
+use crate::layout::LeaseKind;
 
 pub(super) enum MarkerAction {
     Write(String),
@@ -54,7 +54,7 @@ impl Recorder<'_> {
         if self.state.branches.is_deferred() || self.capture.load_marked_files()?.0.is_empty() {
             return Ok(());
         }
-        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
+        let _lease = self.capture.get_layout().acquire_lease(LeaseKind::Scan)?;
         let mut files = self.capture.load_marked_files()?;
         let (spooled_paths, mut is_changed) =
             (self.capture.get_database().list_spooled_paths()?, false);
@@ -100,7 +100,7 @@ impl Recorder<'_> {
 
     /// Makes the next checkout write conflict markers into the files at `paths`.
     pub fn request_markers(&mut self, paths: &[String]) -> Result<()> {
-        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
+        let _lease = self.capture.get_layout().acquire_lease(LeaseKind::Scan)?;
         let mut files = self.capture.load_marked_files()?;
         for path in paths {
             let state = (files.0.get(path)).map_or(Ok(MarkerState::Absent), |file| {
@@ -135,7 +135,7 @@ impl Recorder<'_> {
             return Ok(actions);
         }
         // A scan adds the item of a moved file.
-        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
+        let _lease = self.capture.get_layout().acquire_lease(LeaseKind::Scan)?;
         let mut files = self.capture.load_marked_files()?;
         let conflicted_paths =
             self.list_conflicted_paths(target, &Vec::from_iter(files.0.keys().cloned()))?;

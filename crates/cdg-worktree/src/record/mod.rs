@@ -7,7 +7,7 @@
 //! the base with the tips of those branches. No published delta descends from a held one.
 //!
 //! Each step saves [`RecorderState`] with its deltas, and repeating a step writes nothing, so the
-//! process may be killed at any point.
+//! process may be killed at any point. Another process takes over from one that is paused.
 
 mod attribution;
 mod bases;
@@ -22,6 +22,7 @@ mod holds;
 mod identity;
 mod inheritance;
 mod journal;
+mod lease;
 mod location;
 mod markers;
 mod migration;
@@ -40,7 +41,6 @@ mod unscanned_edits;
 mod untracked_files;
 
 use std::collections::BTreeSet;
-use std::fs::File;
 
 use cdg_client::{Replica, Transaction};
 
@@ -54,6 +54,7 @@ pub use files::{find_claimed_path, list_suffixed_paths, read_content, write_upda
 pub use holds::ACCEPTED_BRANCH_PREFIX;
 pub use identity::find_start_version;
 pub use journal::BatchFilter;
+pub use lease::RecordLease;
 pub use overlays::Overlays;
 pub use provenance::DeltaLists;
 pub use saved_commits::is_saved_commit_branch;
@@ -64,7 +65,6 @@ use crate::capture::Capture;
 use crate::capture::spool::{Observation, SpoolEntry};
 use crate::clock::get_time_ms;
 use crate::error::Result;
-use crate::layout::LockKind;
 use crate::origins::OriginSources;
 use changes::{BaseKind, DiskChanges, Origin};
 use holds::ScanFacts;
@@ -92,13 +92,13 @@ pub struct Recorder<'a> {
     origin_sources: Option<OriginSources>,
     /// Whether the current spool entry has led to a new branch.
     has_created_branch: bool,
-    _lock: File,
+    _lease: RecordLease,
 }
 
 impl<'a> Recorder<'a> {
     pub fn open(capture: &'a Capture, replica: &'a mut Replica, author: &'a str) -> Result<Self> {
         let layout = capture.get_layout();
-        let lock = layout.acquire_lock(LockKind::Record)?;
+        let lease = RecordLease::acquire(layout, replica)?;
         let state = RecorderState::load(replica.get_store(), layout)?;
         replica.refresh()?;
         let mut recorder = Self {
@@ -108,7 +108,7 @@ impl<'a> Recorder<'a> {
             state,
             origin_sources: None,
             has_created_branch: false,
-            _lock: lock,
+            _lease: lease,
         };
         recorder.select_branch()?;
         recorder.adopt_checkout_result()?;

@@ -130,7 +130,7 @@ impl ChangeLog {
     }
 }
 
-/// Returns `None` unless a watcher lists all changed paths. The caller holds the scan lock.
+/// Returns `None` unless a watcher lists all changed paths. The caller holds the scan lease.
 pub fn query_changed_paths(layout: &Layout) -> Option<ChangedPaths> {
     let directory = layout.get_query_directory();
     if !directory.exists() || !layout.is_watched().ok()? {

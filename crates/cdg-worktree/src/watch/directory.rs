@@ -16,6 +16,7 @@ use crate::error::Result;
 use crate::git::Repository;
 use crate::hold_status::HoldStatus;
 use crate::layout::Layout;
+use crate::locks::retry_after_revocation;
 use crate::record::{BlockedFile, BranchStatus, Timeouts};
 use crate::worktree::Worktree;
 
@@ -87,7 +88,7 @@ impl DirectoryWatcher {
                 report,
             );
         }
-        worktree.prepare_recording()?;
+        retry_after_revocation(|| worktree.prepare_recording())?;
         let notifier = Notifier::start(&layout);
         report(WatchEvent::Started(&layout));
         Ok(Self {
@@ -131,14 +132,14 @@ impl DirectoryWatcher {
             return false;
         }
         let old_delta_count = self.checked_out_delta_count;
-        let result = self
-            .scan_disk(report)
-            .and_then(|()| self.drain_spool(driver, report))
-            .and_then(|()| match self.is_checkout_deferred(driver) {
-                true => Ok(()),
-                false => self.check_out_head(report),
-            })
-            .and_then(|()| self.announce_directory(driver));
+        let result = retry_after_revocation(|| {
+            self.scan_disk(report)?;
+            self.drain_spool(driver, report)?;
+            if !self.is_checkout_deferred(driver) {
+                self.check_out_head(report)?;
+            }
+            self.announce_directory(driver)
+        });
         if self.failure.check_result(result, report).is_none() {
             self.retry_time = Instant::now() + RETRY_DELAY;
             self.next_rescan_time = self.retry_time;

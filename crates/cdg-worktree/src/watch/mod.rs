@@ -20,7 +20,8 @@ use cdg_delta::BlobId;
 use crate::automatic::Recording;
 use crate::error::{Error, Result};
 use crate::hold_status::HoldStatus;
-use crate::layout::{Layout, LockKind};
+use crate::layout::Layout;
+use crate::locks::lock_file;
 use crate::record::{BlockedFile, BranchStatus};
 use crate::threads::LocalThread;
 use connection::Connection;
@@ -81,13 +82,13 @@ pub fn watch_repository(
     idle_timeout: Option<Duration>,
     report: Reporter<'_>,
 ) -> Result<()> {
-    let mut lock = layout.try_acquire_lock(LockKind::Watch)?;
+    let mut lock = layout.try_acquire_watcher_lock()?;
     let is_replacement = lock.is_none() && request_exit(layout, servers);
     let start_time = Instant::now();
     while lock.is_none() {
         // Hooks and `cdg status` hold the lock for a moment to test it.
         std::thread::sleep(DIRECTORY_CHECK_INTERVAL);
-        lock = layout.try_acquire_lock(LockKind::Watch)?;
+        lock = layout.try_acquire_watcher_lock()?;
         if !is_replacement || start_time.elapsed() >= REPLACEMENT_TIMEOUT {
             break;
         }
@@ -98,7 +99,7 @@ pub fn watch_repository(
         None => {
             report(WatchEvent::Waiting);
             report(WatchEvent::Started(layout));
-            layout.acquire_lock(LockKind::Watch)?
+            lock_file(&layout.get_watcher_lock_path())?
         }
     };
     let mut marker = BlockedMarker::new(layout);

@@ -192,7 +192,7 @@ fn add_event(
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
-    use crate::layout::{Directory, LockKind};
+    use crate::layout::Directory;
     use crate::threads::LocalThread;
     use crate::watch::change_log::query_changed_paths;
 
@@ -203,7 +203,7 @@ mod tests {
         let thread =
             LocalThread::start(&working_directory.repository_directory, "shop/tax").unwrap();
         let layout = working_directory.join_thread(thread, "main", None).unwrap();
-        let _lock = layout.acquire_lock(LockKind::Watch).unwrap();
+        let _lock = layout.try_acquire_watcher_lock().unwrap();
         let mut notifier = Notifier::start(&layout).unwrap();
         notifier
             .watch_directories(vec![String::new()], true)

@@ -44,7 +44,7 @@ pub struct RestoreArguments {
 
 pub fn run_diff(arguments: DiffArguments) -> Result<()> {
     // A patch that lacks the latest edits would look complete.
-    let mut worktree = super::open_current_worktree(Worktree::record_changes)?;
+    let mut worktree = super::open_worktree_for_reading(Worktree::record_changes)?;
     let (versions, filter) = split_revisions(&mut worktree, &arguments.revisions, arguments.paths)?;
     let (from, to) = match &versions[..] {
         [] => (

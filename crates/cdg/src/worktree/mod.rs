@@ -33,7 +33,7 @@ use std::io::Write;
 use std::path::Path;
 use std::process::ExitCode;
 
-use cdg_worktree::{Layout, PauseChecks, Worktree, run_resuming_holders};
+use cdg_worktree::{Layout, Worktree};
 
 use self::command_worktree::CommandWorktree;
 
@@ -95,18 +95,19 @@ pub enum Command {
     Export(export::ExportCommand),
 }
 
+impl Command {
+    /// Returns whether running the command again completes an interrupted run. The others read their
+    /// input only once, or repeat their own steps.
+    pub fn is_repeatable(&self) -> bool {
+        !matches!(
+            self,
+            Self::Hook(_) | Self::Lsp | Self::Mcp(_) | Self::Run(_) | Self::Watch(_)
+        )
+    }
+}
+
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    let result = match command {
-        // A hook has its own timeout, after which it leaves its event to a later scan.
-        Command::Hook(_) => dispatch_command(command),
-        Command::Watch(_) | Command::Lsp | Command::Mcp(_) => {
-            run_resuming_holders(PauseChecks::WhileWaiting, || dispatch_command(command))
-        }
-        _ => run_resuming_holders(PauseChecks::Always, || {
-            cdg_worktree::run_with_pause_detection(|| dispatch_command(command))
-        }),
-    };
-    result.or_else(|error| match error.downcast_ref::<std::io::Error>() {
+    dispatch_command(command).or_else(|error| match error.downcast_ref::<std::io::Error>() {
         // The reader, such as `head`, has closed the pipe.
         Some(error) if error.kind() == ErrorKind::BrokenPipe => Ok(ExitCode::SUCCESS),
         _ => Err(anyhow::anyhow!(
@@ -126,7 +127,7 @@ fn dispatch_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Watch(arguments) => watch::run_watch(arguments),
         Command::Lsp => lsp::run_language_server(),
         Command::Run(arguments) => return run::run_linked_command(arguments),
-        Command::Sync(arguments) => sync::run_sync(arguments),
+        Command::Sync(arguments) => sync::run_sync(&arguments),
         Command::Status(arguments) => status::run_status(arguments),
         Command::Blame(arguments) => blame::run_blame(arguments),
         Command::Log(arguments) => log::run_log(arguments),
@@ -158,23 +159,8 @@ fn open_recorded_worktree() -> cdg_worktree::Result<CommandWorktree> {
     Ok(worktree.into())
 }
 
-/// For commands that only read: runs `record` first, unless a full disk or a paused process prevents that.
+/// For commands that only read: runs `record` first, unless a full disk prevents that.
 fn open_worktree_for_reading(
-    record: fn(&mut Worktree) -> cdg_worktree::Result<Vec<String>>,
-) -> cdg_worktree::Result<CommandWorktree> {
-    match open_current_worktree(record) {
-        Err(error) if error.is_lock_holder_paused() => {
-            let reason = output::escape_controls(&error.format_chain()).into_owned();
-            let warning = "warning: the latest changes are neither recorded nor shown";
-            writeln!(std::io::stderr(), "{warning}: {reason}").ok();
-            Worktree::open_for_reading(discover_layout()?).map(Into::into)
-        }
-        result => result,
-    }
-}
-
-/// As [`open_worktree_for_reading`], but fails beside a paused process.
-fn open_current_worktree(
     record: fn(&mut Worktree) -> cdg_worktree::Result<Vec<String>>,
 ) -> cdg_worktree::Result<CommandWorktree> {
     let mut worktree = Worktree::open_for_reading(discover_layout()?)?;

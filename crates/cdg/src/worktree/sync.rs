@@ -195,22 +195,7 @@ pub fn record_other_worktrees(worktree: &Worktree) -> Result<()> {
     Ok(())
 }
 
-pub fn run_sync(arguments: SyncArguments) -> Result<()> {
-    sync_worktree(&arguments).or_else(|error| {
-        if !error
-            .downcast_ref()
-            .is_some_and(cdg_worktree::Error::is_lock_holder_paused)
-        {
-            return Err(error);
-        }
-        // The store needs no lock.
-        Worktree::open(super::discover_layout()?)?
-            .sync_thread(|store| arguments.sync_store(store))?;
-        Err(error.context("the thread's saved deltas are synced, but the files on disk are not"))
-    })
-}
-
-fn sync_worktree(arguments: &SyncArguments) -> Result<()> {
+pub fn run_sync(arguments: &SyncArguments) -> Result<()> {
     let mut worktree = match super::discover_layout() {
         Err(error @ cdg_worktree::Error::NotInitialized(_)) => {
             let other = record_removed_directories(".".as_ref())?.ok_or(error)?;

@@ -28,7 +28,7 @@ use crate::disk::content::{FileChange, FileContent};
 use crate::disk::index::IndexEntry;
 use crate::disk::{is_within_path, split_path};
 use crate::error::{IoContext, Result};
-use crate::layout::LockKind;
+use crate::layout::LeaseKind;
 use crate::quarantine_digests::QuarantineDigests;
 use crate::record::Recorder;
 use crate::record::files::read_content;
@@ -523,7 +523,7 @@ impl Recorder<'_> {
     /// Makes the next scan record the quarantined file at `path` with its erased characters.
     pub fn begin_release(&mut self, path: &str) -> Result<()> {
         self.set_phase(path, Some(Phase::Released))?;
-        let _lock = self.capture.get_layout().acquire_lock(LockKind::Scan)?;
+        let _lease = self.capture.get_layout().acquire_lease(LeaseKind::Scan)?;
         let database = self.capture.get_database();
         database.run_transaction(|| {
             let mut index = IndexEditor::new(database);

@@ -7,7 +7,8 @@ use cdg_graph::DeltaId;
 
 use crate::capture::Capture;
 use crate::error::Result;
-use crate::layout::{Layout, LockKind};
+use crate::layout::{Layout, LeaseKind};
+use crate::locks::retry_after_revocation;
 use crate::sessions::InputStatus;
 use crate::worktree::Worktree;
 
@@ -33,10 +34,12 @@ impl Layout {
     pub fn redact_spooled_events(&self, text: &str, is_dry_run: bool) -> Result<usize> {
         let mut event_count = 0;
         for listed in Self::list_all(self.get_repository_directory())? {
-            let _lock = listed.layout.acquire_lock(LockKind::Record)?;
-            event_count += Capture::open(listed.layout)?
-                .get_database()
-                .redact_events(text, is_dry_run)?;
+            event_count += retry_after_revocation(|| {
+                let _lease = listed.layout.acquire_lease(LeaseKind::Record)?;
+                Capture::open(listed.layout.clone())?
+                    .get_database()
+                    .redact_events(text, is_dry_run)
+            })?;
         }
         Ok(event_count)
     }
