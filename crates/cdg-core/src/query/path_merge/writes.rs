@@ -1,7 +1,7 @@
 //! The writes that turn the union of two versions into the result of a [`PathMerge`].
 
 use cdg_delta::{ConflictRecord, FileId, Operation};
-use cdg_graph::{Clock, Frontier};
+use cdg_graph::{Clock, DeltaId, Frontier};
 use rustc_hash::FxHashSet;
 
 use super::PathMerge;
@@ -523,9 +523,13 @@ impl<S: Source> WritePlanner<'_, S> {
         let clocks = [self.sides.target, self.sides.source].into_iter();
         let sides = clocks.zip(self.versions).filter_map(|(clock, version)| {
             let changes = self.document.list_group_changes(&merge.group, clock);
-            let ids = changes.into_iter().map(|(id, _)| id);
-            (ids.max_by_key(|&id| self.document.index.get_order_key(id)))
-                .or(version.first().copied())
+            let mut ids = Vec::from_iter(changes.into_iter().map(|(id, _)| id));
+            if ids.is_empty() {
+                ids = self.list_path_removals(&merge.group.path, clock);
+            }
+            (ids.into_iter()
+                .max_by_key(|&id| self.document.index.get_order_key(id)))
+            .or(version.first().copied())
         });
         let sides = Frontier::from_iter(sides);
         // A resolution in one side may follow both changes, and would clear the conflict in advance.
@@ -535,6 +539,18 @@ impl<S: Source> WritePlanner<'_, S> {
                 .flat_map(|version| version.iter().copied())
                 .collect(),
         }
+    }
+
+    /// Lists the removals in `clock` of the files at `path`.
+    fn list_path_removals(&self, path: &str, clock: Clock) -> Vec<DeltaId> {
+        let (index, tree) = (&self.document.index, &self.document.tree);
+        let records = index.files.list_records().iter().filter(|record| {
+            !record.removals.is_empty()
+                && (tree.compute_state(record.id, index))
+                    .is_some_and(|state| *state.entry.path == *path)
+        });
+        let removals = records.flat_map(|record| record.removals.list_writes(&index.graph, clock));
+        removals.map(|(id, ())| *id).collect()
     }
 
     /// Gives `file` the text of `side`, unless that is binary.
