@@ -14,6 +14,7 @@ pub(crate) mod masking;
 pub(crate) mod patches;
 mod payload;
 pub(crate) mod proxies;
+mod sed_scripts;
 pub(crate) mod shell_commands;
 pub(crate) mod shell_paths;
 mod tools;

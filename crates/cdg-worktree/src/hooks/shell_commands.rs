@@ -1,5 +1,7 @@
 //! What the text of a shell command proves about its effects. Syntax that is not understood proves nothing.
 
+use super::sed_scripts::is_plain_sed_command;
+
 /// The programs that write no file without a redirection, whatever their options.
 const READING_PROGRAMS: [&str; 14] = [
     "cat", "cd", "diff", "echo", "grep", "head", "ls", "nl", "printf", "pwd", "sleep", "tail",
@@ -11,17 +13,26 @@ const WRITING_PROGRAMS: [&str; 4] = ["cp", "sed", "sort", "tee"];
 const NEUTRAL_PROGRAMS: [&str; 7] = ["chmod", "cut", "mkdir", "rg", "rmdir", "touch", "tr"];
 /// The programs that can remove a file, but write no argument to one in the working directory.
 const REMOVING_PROGRAMS: [&str; 3] = ["git", "mv", "rm"];
-/// With one of these arguments, `git` writes another argument to a file of the working directory.
-const WRITING_GIT_ARGUMENTS: [&str; 2] = ["config", "--output"];
+/// These write no argument to a file of the working directory, and run none. No alias can replace them.
+const PLAIN_GIT_COMMANDS: &str = "add blame branch checkout cherry-pick clean commit diff fetch init log ls-files \
+    merge mv pull push rebase remote reset restore rev-parse revert rm show stash status switch tag worktree";
+/// With one of these options, a program above runs an argument, or `git` writes one to a file.
+const UNKNOWN_EFFECT_OPTIONS: [(&str, &str); 7] = [
+    ("git", "--exec"),
+    ("git", "--output"),
+    ("git", "--receive-pack"),
+    ("git", "--upload-pack"),
+    ("rg", "--hostname-bin"),
+    ("rg", "--pre"),
+    ("sort", "--compress-program"),
+];
 
 #[derive(Default)]
 struct Script<'a> {
-    /// The first word of each simple command.
-    programs: Vec<&'a str>,
+    /// The words of each simple command.
+    commands: Vec<Vec<&'a str>>,
     /// The files to which output is redirected.
     targets: Vec<&'a str>,
-    /// Whether `git` has one of [`WRITING_GIT_ARGUMENTS`].
-    has_writing_git: bool,
 }
 
 fn has_substitution(text: &str) -> bool {
@@ -106,29 +117,67 @@ fn parse_script(command: &str) -> Option<Script<'_>> {
                     return None;
                 }
                 if std::mem::take(&mut is_command_start) {
-                    script.programs.push(word);
-                } else if script.programs.last() == Some(&"git") {
-                    let name = word.split_once('=').map_or(word, |(name, _)| name);
-                    script.has_writing_git |= WRITING_GIT_ARGUMENTS.contains(&name);
+                    script.commands.push(Vec::new());
                 }
+                script.commands.last_mut()?.push(word);
             }
         }
     }
 }
 
+/// Returns whether the arguments of the simple command `words` give its program no further effects.
+fn has_plain_arguments(words: &[&str]) -> bool {
+    let unquoted = words[1..].iter().map(|word| shlex::split(word)?.pop());
+    let Some(arguments) = Option::<Vec<_>>::from_iter(unquoted) else {
+        return false;
+    };
+    // A long option may be abbreviated.
+    let mut names =
+        (arguments.iter()).map(|argument| argument.split('=').next().unwrap_or_default());
+    let has_unknown_effect = names.any(|name| {
+        let mut options = UNKNOWN_EFFECT_OPTIONS.iter();
+        name.len() > 2
+            && options.any(|(program, option)| *program == words[0] && option.starts_with(name))
+    });
+    !has_unknown_effect
+        && match words[0] {
+            "git" => is_plain_git_command(&arguments),
+            "sed" => is_plain_sed_command(&arguments),
+            _ => true,
+        }
+}
+
+fn is_plain_git_command(arguments: &[String]) -> bool {
+    match arguments {
+        [option, _, rest @ ..] if option == "-C" => is_plain_git_command(rest),
+        [option, rest @ ..] if option == "--no-pager" => is_plain_git_command(rest),
+        [command, rest @ ..] => {
+            let is_exec = |word: &String| {
+                word.starts_with('-') && !word.starts_with("--") && word.contains('x')
+            };
+            PLAIN_GIT_COMMANDS.split(' ').any(|plain| plain == command)
+                && !(command == "rebase" && rest.iter().any(is_exec))
+        }
+        [] => true,
+    }
+}
+
 impl Script<'_> {
     fn runs_only(&self, lists: &[&[&str]]) -> bool {
-        (self.programs.iter()).all(|program| lists.iter().any(|list| list.contains(program)))
+        (self.commands.iter()).all(|words| {
+            lists.iter().any(|list| list.contains(&words[0])) && has_plain_arguments(words)
+        })
     }
 }
 
 /// Lists the names of the programs and of the redirected files of `command`, as far as they are known.
 pub fn list_command_names(command: &str) -> Vec<&str> {
-    let Script {
-        programs, targets, ..
-    } = parse_script(command).unwrap_or_default();
-    let programs = programs.into_iter().filter(|word| !word.contains('='));
-    programs.chain(targets).collect()
+    let Script { commands, targets } = parse_script(command).unwrap_or_default();
+    let programs = commands.into_iter().map(|words| words[0]);
+    programs
+        .filter(|word| !word.contains('='))
+        .chain(targets)
+        .collect()
 }
 
 /// Returns whether `command` cannot write a file.
@@ -142,7 +191,6 @@ pub fn leaves_written_files(command: &str) -> bool {
     parse_script(command).is_some_and(|script| {
         script.runs_only(&[&READING_PROGRAMS, &NEUTRAL_PROGRAMS, &WRITING_PROGRAMS])
             || (script.targets.is_empty()
-                && !script.has_writing_git
                 && script.runs_only(&[&READING_PROGRAMS, &NEUTRAL_PROGRAMS, &REMOVING_PROGRAMS]))
     })
 }
@@ -175,6 +223,13 @@ mod tests {
             ("echo a > b; rm b", (false, false)),
             ("echo a | tee b; git clean -fX", (false, false)),
             ("echo a | sort -o b; rm b", (false, false)),
+            ("git -C a status; git rebase main; rm a", (false, true)),
+            ("git sign word", (false, false)),
+            ("git -c alias.a=b status", (false, false)),
+            ("git rebase -x 'sh sign.sh word' main", (false, false)),
+            ("git rebase --exe=a main", (false, false)),
+            ("rg --pre ./sign.sh word", (false, false)),
+            ("sed '1e sh sign.sh word' a", (false, false)),
             ("ls(echo)", (false, false)),
             ("echo \"$(make)\"", (false, false)),
             ("cat <(make)", (false, false)),

@@ -271,3 +271,17 @@ fn a_target_that_only_resembles_an_outside_path_keeps_the_input() {
         assert!(!checkout.run_cdg("log").contains(SECRET), "{command}");
     }
 }
+
+#[test]
+fn a_program_that_sed_or_git_runs_may_hide_a_private_write() {
+    let checkout = create_checkout();
+    checkout.run_shell("git config alias.sign '!sh release.sh'");
+    assert_inputs_omitted(
+        &checkout,
+        &[
+            "sed -n '1e sh release.sh % first' tax.py",
+            "sed '1s/.*/sh release.sh % second/e' tax.py",
+            "git sign % third",
+        ],
+    );
+}
