@@ -44,6 +44,7 @@ mod origins;
 mod other_directories;
 mod other_threads;
 mod overlays;
+mod pending_inputs;
 mod platform;
 mod quarantine;
 mod quarantine_digests;
@@ -80,10 +81,9 @@ pub use layout::Layout;
 pub use locks::retry_after_revocation;
 pub use origins::TracedSpan;
 pub use other_threads::OtherThreads;
+pub use pending_inputs::PendingInputs;
 pub use quarantine::QUARANTINE_ADVICE;
-pub use record::{
-    BlockedFile, BranchStatus, CheckoutReport, Departure, PendingInputs, is_saved_commit_branch,
-};
+pub use record::{BlockedFile, BranchStatus, CheckoutReport, Departure, is_saved_commit_branch};
 pub use setup::{InitOutcome, clone_thread, find_checkout, fork_worktree, init_worktree};
 pub use threads::LocalThread;
 pub use transcripts::read_with_transcripts;

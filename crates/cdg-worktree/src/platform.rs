@@ -10,8 +10,6 @@ use std::path::Path;
 
 use rustix::fs::RenameFlags;
 
-use crate::disk::handle::Metadata;
-
 /// Grows the descriptor table. Once a process has threads, Linux waits for an RCU grace period to do that.
 pub fn reserve_descriptors(file: &File) {
     rustix::io::fcntl_dupfd_cloexec(file, 512).ok();
@@ -127,7 +125,7 @@ pub struct DirectoryReader {
 /// Lists the other processes that have `root`, or a directory inside it, open for reading.
 /// Only Linux has `/proc`, and only root sees the descriptors of other users.
 pub fn list_directory_readers(root: &Path) -> Vec<DirectoryReader> {
-    use std::os::unix::fs::PermissionsExt;
+    use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
     let list_entries = |path: &Path| std::fs::read_dir(path).into_iter().flatten().flatten();
     let read_change_time_ms = |descriptor: std::fs::DirEntry| {
@@ -138,8 +136,9 @@ pub fn list_directory_readers(root: &Path) -> Vec<DirectoryReader> {
         {
             return None;
         }
-        let target = Metadata::read(&link).ok()?;
-        target.is_directory().then(|| target.get_change_time_ms())
+        let target = link.metadata().ok()?;
+        let change_time_ms = target.ctime() * 1000 + target.ctime_nsec() / 1_000_000;
+        target.is_dir().then_some(change_time_ms.max(0) as u64)
     };
     list_entries(Path::new("/proc"))
         .filter_map(|process| {

@@ -16,10 +16,9 @@ use crate::digest::compute_digest;
 use crate::error::{Error, IoContext, Result};
 use crate::git::Repository;
 use crate::hooks::failures::log_error;
-use crate::hooks::{LOCK_TIMEOUT, SETUP_TIMEOUT};
 use crate::json::{read_json_file, write_json_file};
 use crate::layout::{Layout, LeaseKind, acquire_setup_lease, get_repository_directory};
-use crate::locks::{Lease, run_with_timeout};
+use crate::locks::{LOCK_TIMEOUT, Lease, SETUP_TIMEOUT, run_with_timeout};
 use crate::setup::init_worktree;
 use crate::state_files::{generate_id, list_names};
 

@@ -205,7 +205,7 @@ pub fn disable_repository(start: &Path) -> Result<()> {
     if !was_disabled {
         // After a failure, `cdg enable` excludes more files.
         for layout in Layout::list_active(&directory).unwrap_or_default() {
-            crate::locks::run_with_timeout(crate::hooks::LOCK_TIMEOUT, || {
+            crate::locks::run_with_timeout(crate::locks::LOCK_TIMEOUT, || {
                 Capture::open(layout)?.note_new_files()
             })
             .ok();

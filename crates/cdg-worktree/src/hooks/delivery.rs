@@ -9,13 +9,12 @@ use super::event::{EventKind, HookEvent, ToolEffect};
 use super::masking::mask_credentials;
 use super::payload::Payload;
 use super::proxies::{create_proxy_event, list_proxy_paths};
-use super::{LOCK_TIMEOUT, SETUP_TIMEOUT};
 use crate::agents::Agent;
 use crate::capture::Capture;
 use crate::capture::event_files::{EventFiles, EventId};
 use crate::error::{Error, Result};
 use crate::layout::Layout;
-use crate::locks::{run_with_extended_timeout, run_with_timeout};
+use crate::locks::{LOCK_TIMEOUT, SETUP_TIMEOUT, run_with_extended_timeout, run_with_timeout};
 use crate::nested::select_layout;
 use crate::worktree::Worktree;
 

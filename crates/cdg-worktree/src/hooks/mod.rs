@@ -22,7 +22,6 @@ pub(crate) mod transcript;
 
 use std::cell::RefCell;
 use std::path::Path;
-use std::time::Duration;
 
 use serde_json::Value;
 
@@ -38,16 +37,11 @@ use crate::automatic::{HookContext, prepare_hook, prepare_worktree};
 use crate::capture::event_files::{EventFiles, EventId};
 use crate::error::{Error, Result};
 use crate::layout::Layout;
-use crate::locks::run_with_timeout;
+use crate::locks::{LOCK_TIMEOUT, SETUP_TIMEOUT, run_with_timeout};
 use delivery::Delivery;
 use event::ToolEffect;
 use hold_reports::create_hook_output;
 use payload::Payload;
-
-/// Enough for the hooks of parallel calls to take turns. After it, the event is saved without a scan.
-pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_millis(250);
-/// The first hook in a directory creates its state, without which a call's new files are not recorded.
-pub(crate) const SETUP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Captures one hook payload. Outside a working directory it does nothing. A failure is logged for
 /// `cdg status`, and is returned only if that is impossible.

@@ -390,7 +390,8 @@ impl SharedDatabase {
         let mut lease = self.acquire_lease()?;
         let result = self
             .run_statements(Some(&mut lease), |connection| {
-                Ok(connection.execute_batch("BEGIN IMMEDIATE")?)
+                // `VACUUM INTO` leaves a rollback journal, with which a reader would fail the commit.
+                Ok(connection.execute_batch("PRAGMA journal_mode = WAL; BEGIN IMMEDIATE")?)
             })
             .and_then(|()| write())
             .and_then(|value| Ok(execute("COMMIT").map(|()| value)?));
@@ -452,6 +453,23 @@ mod tests {
         insert_number(&paused, 4).unwrap();
         assert_eq!([&paused, &other].map(list_numbers), ["1,3,4"; 2]);
         assert!(!path.exists());
+    }
+
+    #[test]
+    fn a_reader_fails_no_commit_in_a_database_that_had_a_rollback_journal() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("test.sqlite");
+        let reader = Connection::open(&path).unwrap();
+        reader
+            .execute_batch("CREATE TABLE numbers (value INTEGER)")
+            .unwrap();
+        let writer = SharedDatabase::open(&path, SCHEMA).unwrap();
+        let write = || {
+            reader.execute_batch("BEGIN; SELECT * FROM numbers")?;
+            insert_number(&writer, 1)
+        };
+        writer.run_transaction(write).unwrap();
+        assert_eq!(list_numbers(&writer), "1");
     }
 
     #[test]

@@ -8,6 +8,10 @@ use std::time::{Duration, Instant};
 
 use crate::error::{IoContext, Result};
 
+/// Enough for the hooks of parallel calls to take turns. After it, the event is saved without a scan.
+pub const LOCK_TIMEOUT: Duration = Duration::from_millis(250);
+/// The first hook in a directory creates its state, without which a call's new files are not recorded.
+pub const SETUP_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_micros(250);
 
 thread_local! {

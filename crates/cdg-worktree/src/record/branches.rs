@@ -17,7 +17,7 @@ use cdg_graph::{DeltaId, Frontier};
 use serde::{Deserialize, Serialize};
 
 use super::duplicates::reconcile_changes;
-use super::{Cause, Origin, Recorder};
+use super::{Cause, Recorder};
 use crate::error::Result;
 use crate::git_records::IMPORT_AUTHOR;
 use cdg_client::holds::parse_held_branch;
@@ -130,19 +130,13 @@ impl BranchState {
             .flat_map(|deferred| deferred.paths.values().flatten())
     }
 
-    /// Notes that the directory has recorded changes up to `version`.
-    pub(super) fn note_change(&mut self, origin: &Origin<'_>, version: &Frontier) {
-        match origin {
-            Origin::Git(..) => {
-                self.accepted = self
-                    .accepted
-                    .iter()
-                    .chain(version.iter())
-                    .copied()
-                    .collect()
-            }
-            Origin::Disk(..) => self.has_edits = true,
-        }
+    /// Notes that the directory has recorded git's changes up to `version`.
+    pub(super) fn note_git_change(&mut self, version: &Frontier) {
+        self.accepted = (self.accepted.iter().chain(version.iter()).copied()).collect();
+    }
+
+    pub(super) fn note_edit(&mut self) {
+        self.has_edits = true;
     }
 }
 

@@ -260,7 +260,10 @@ impl Recorder<'_> {
                 let refusals = write_updates(transaction, &updates, &suffixed_paths)?;
                 recorded.add_recorded_writes(transaction, &origins, batch)?;
                 let version = transaction.get_version();
-                state.branches.note_change(origin, version);
+                match origin {
+                    Origin::Git(..) => state.branches.note_git_change(version),
+                    Origin::Disk(..) => state.branches.note_edit(),
+                }
                 match kind {
                     BaseKind::Displaced(id) => {
                         drop(state.displaced_bases.insert(id, version.clone()))

@@ -12,66 +12,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cdg_delta::GitRecord;
 use cdg_graph::{DeltaId, Frontier};
-use serde::{Deserialize, Serialize};
 
 use super::files::plan_updates;
 use super::{Origin, Recorder, read_content};
 use crate::clock::get_time_ms;
 use crate::disk::content::{FileChange, FileContent};
-use crate::disk::list_ancestors;
 use crate::error::Result;
 use crate::overlays::{Overlay, read_overlays};
 use crate::renames::ProvenMoves;
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Overlays {
-    /// The git record that follows the fork marker, and names the commit.
-    start: Option<DeltaId>,
-    paths: BTreeSet<String>,
-    /// Whether the next checkout writes the branch's files at `paths`.
-    is_released: bool,
-}
-
-impl Overlays {
-    pub fn new(start: DeltaId, paths: BTreeSet<String>) -> Self {
-        Self {
-            start: Some(start),
-            paths,
-            is_released: false,
-        }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.paths.is_empty()
-    }
-
-    pub fn get_paths(&self) -> &BTreeSet<String> {
-        &self.paths
-    }
-
-    /// Lists the paths that the next checkout writes, although the branch has not changed them.
-    pub fn list_released_paths(&self) -> impl Iterator<Item = &String> {
-        self.paths.iter().filter(|_| self.is_released)
-    }
-
-    pub fn release(&mut self) {
-        self.is_released = true;
-    }
-
-    /// Call this when the disk has the branch's file at `path`.
-    pub fn remove_path(&mut self, path: &str) {
-        self.paths.remove(path);
-    }
-
-    /// Lists the overlaid paths that are a directory of `path`, or in the directory `path`.
-    fn list_nested_paths(&self, path: &str) -> Vec<String> {
-        let ancestors = list_ancestors(path).filter_map(|ancestor| self.paths.get(ancestor));
-        // '0' is the character after '/'.
-        let descendants = self.paths.range(format!("{path}/")..format!("{path}0"));
-        ancestors.chain(descendants).cloned().collect()
-    }
-}
 
 impl Recorder<'_> {
     fn read_start_record(&mut self) -> Result<(DeltaId, GitRecord)> {

@@ -7,7 +7,7 @@ use cdg_graph::Frontier;
 use serde::{Deserialize, Serialize};
 
 use super::branches::BranchState;
-use super::overlays::Overlays;
+use super::overlay_state::Overlays;
 use super::redactions::Quarantine;
 use crate::error::Result;
 use crate::json::{decode_json, encode_json};

@@ -1,12 +1,9 @@
 //! Records the spool's hook events as [messages](crate::sessions).
 
 mod other_directories;
-mod pending_inputs;
 mod threads;
 
 use cdg_graph::DeltaId;
-
-pub use pending_inputs::PendingInputs;
 
 use super::Recorder;
 use super::state::RecorderState;
