@@ -1,7 +1,7 @@
 """Without a watcher, a call that only creates a source file loses words of its input.
 
-The argument selects the call. `twins` runs a harmless script, and one that also writes its argument to
-an ignored file and removes that. --control changes an existing file instead.
+The argument selects the call. `twins` runs a harmless script, and one that also writes its argument
+to an ignored file and removes that. --control changes an existing file instead.
 """
 
 # /// cases

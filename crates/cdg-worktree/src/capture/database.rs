@@ -24,6 +24,8 @@ const MAX_WARNING_COUNT: u32 = 200;
 const SCHEMA: Schema = Schema {
     configure: configure_connection,
     migrate: migrate_database,
+    // A checkpoint would cost each hook three more fsyncs.
+    max_kept_log_bytes: 1 << 20,
 };
 
 pub struct Database {

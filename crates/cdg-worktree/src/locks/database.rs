@@ -29,7 +29,6 @@ use crate::error::{Error, IoContext, Result};
 const LOG_SUFFIX: &str = "-wal";
 const SHARED_MEMORY_SUFFIX: &str = "-shm";
 const NEXT_EXTENSION: &str = "next";
-const MAX_KEPT_LOG_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Schema {
@@ -37,6 +36,8 @@ pub struct Schema {
     pub configure: fn(&Connection) -> Result<bool>,
     /// Creates or migrates the tables of the database at the path.
     pub migrate: fn(&Connection, &Path) -> Result<()>,
+    /// Closing leaves a shorter write-ahead log for the next process to replay.
+    pub max_kept_log_bytes: u64,
 }
 
 pub struct SharedDatabase {
@@ -51,14 +52,14 @@ struct Session {
     generation: String,
     path: PathBuf,
     inode: Option<u64>,
+    max_kept_log_bytes: u64,
 }
 
 impl Drop for Session {
-    /// By default, closing checkpoints and deletes the write-ahead log, which costs each hook three
-    /// more fsyncs. A short log is kept instead, and the next process replays it.
+    /// By default, closing checkpoints and deletes the write-ahead log.
     fn drop(&mut self) {
         let log = add_suffix(&self.path, LOG_SUFFIX).metadata();
-        if log.is_ok_and(|log| log.len() < MAX_KEPT_LOG_BYTES) {
+        if log.is_ok_and(|log| log.len() < self.max_kept_log_bytes) {
             // A failure only causes the default checkpoint.
             (self.connection)
                 .set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)
@@ -225,6 +226,7 @@ impl DatabaseFiles {
                 generation,
                 path,
                 inode,
+                max_kept_log_bytes: schema.max_kept_log_bytes,
             },
             is_current,
         ))
@@ -318,6 +320,7 @@ impl SharedDatabase {
             generation: String::new(),
             path: PathBuf::new(),
             inode: None,
+            max_kept_log_bytes: 0,
         };
         Self {
             files: None,
@@ -415,6 +418,7 @@ mod tests {
                 "PRAGMA journal_mode = WAL; CREATE TABLE IF NOT EXISTS numbers (value INTEGER)";
             Ok(connection.execute_batch(sql)?)
         },
+        max_kept_log_bytes: 1 << 20,
     };
 
     fn insert_number(database: &SharedDatabase, value: u32) -> Result<()> {

@@ -28,6 +28,8 @@ const SCHEMA: Schema = Schema {
         Ok(connection.table_exists(None, "imports")?)
     },
     migrate: |connection, _| Ok(connection.execute_batch(TABLES)?),
+    // On a full disk, only a database without a log can be read.
+    max_kept_log_bytes: 0,
 };
 const TABLES: &str = "
     PRAGMA journal_mode = WAL;
