@@ -90,6 +90,7 @@ so a later one may replace its design. [bugs/](bugs) has one file for each bug, 
 - [State for a repository, and asking git what a file is](repository-state.md)
 - [Where the branch of a git worktree starts](worktree-start-version.md)
 - [Recording large files, submodules and unscanned commits](large-files-and-submodules.md)
+- [Where the lines of `cdg-worktree` are](worktree-size.md)
 - [Writing remote changes to a directory in use](writing-remote-changes.md)
 
 ## Causes, blame and search
