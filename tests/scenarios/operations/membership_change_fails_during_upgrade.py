@@ -1,10 +1,10 @@
-"""`add-node` must succeed while nodes restart in turn during the rolling upgrade from 0.3.
+"""`add-node` must succeed while nodes restart in turn during the rolling upgrade from 0.3.1.
 
 --control uses the current release on all nodes.
 """
 
 # /// cases
-# default = { duration_s = 3 }
+# default = { duration_s = 30, needs = ["0.3.1"] }
 # ///
 
 import threading
@@ -17,7 +17,7 @@ from support.releases import select_release
 
 
 def compute_results():
-    select_release("current" if IS_CONTROL else "0.3")
+    select_release("current" if IS_CONTROL else "0.3.1")
     cluster, errors, is_finished = Cluster(), set(), threading.Event()
     select_release("current")
 
