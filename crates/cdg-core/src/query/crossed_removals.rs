@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId, Frontier};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::merge_sides::MergeSides;
 use super::path_merge::FileWrites;
@@ -21,9 +21,7 @@ impl<S: Source> Document<S> {
         let (index, mut files) = (&self.index, FxHashMap::<_, Vec<_>>::default());
         let [changed_files, _] = index.diff_files(clocks[0], clocks[1]);
         for record in changed_files.into_iter().map(|number| &index.files[number]) {
-            if let Some(&(removal, _)) = index.list_user_removals(record, clocks).first()
-                && self.tree.find_claim(record.id).is_none()
-            {
+            if let Some(&(removal, _)) = index.list_user_removals(record, clocks).first() {
                 let paths = record.path.list_past_values(&index.graph, clocks[0]);
                 for path in paths.chain(self.tree.find_imported_path(record.id)) {
                     files
@@ -36,24 +34,38 @@ impl<S: Source> Document<S> {
         files
     }
 
-    /// Returns the writes that keep such files, apart from `skipped_files`. It moves the tree.
+    /// Adds to `writes` those that keep such files, unless it keeps or replaces them. It moves the tree.
     pub(super) fn keep_crossed_removals(
         &mut self,
         versions: &[Frontier; 2],
         sides: MergeSides,
-        skipped_files: &FxHashSet<FileId>,
-    ) -> Result<Vec<FileWrites>> {
+        writes: &mut Vec<FileWrites>,
+    ) -> Result<()> {
+        let planned_removals = FxHashMap::from_iter((writes.iter()).map(|writes| {
+            (
+                writes.file,
+                writes.state.is_none() && writes.replacement.is_none(),
+            )
+        }));
         let (union, mut kept_files) = ([&versions[0][..], &versions[1]].concat(), Vec::new());
         self.check_out(&union)?;
-        let source_files = self.list_removed_files_by_path([sides.source, sides.target]);
-        for (path, target_files) in self.list_removed_files_by_path([sides.target, sides.source]) {
+        let clocks = [[sides.target, sides.source], [sides.source, sides.target]];
+        let [target_files, source_files] = clocks.map(|clocks| {
+            let mut files = self.list_removed_files_by_path(clocks);
+            for files in files.values_mut() {
+                files.retain(|(file, _)| {
+                    (planned_removals.get(file).copied())
+                        .unwrap_or_else(|| self.tree.find_claim(*file).is_none())
+                });
+            }
+            files
+        });
+        for (path, target_files) in target_files {
             let pairs = (source_files.get(&path).into_iter().flatten())
                 .flat_map(|&source| target_files.iter().map(move |&target| [source, target]));
             for pair in pairs {
                 let files = pair.map(|(file, _)| file);
-                if files.iter().all(|file| !skipped_files.contains(file))
-                    && self.are_files_similar(versions, files)?
-                {
+                if self.are_files_similar(versions, files)? {
                     let removals = Frontier::from_iter(pair.map(|(_, removal)| removal));
                     kept_files.extend(files.map(|file| (file, removals.clone())));
                 }
@@ -62,7 +74,12 @@ impl<S: Source> Document<S> {
         kept_files.sort_by_key(|(file, _)| *file);
         kept_files.dedup_by_key(|(file, _)| *file);
         self.check_out(&union)?;
-        let writes = kept_files.into_iter().map(|(file, removals)| {
+        writes.retain(|writes| {
+            kept_files
+                .binary_search_by_key(&writes.file, |(file, _)| *file)
+                .is_err()
+        });
+        let new_writes = kept_files.into_iter().map(|(file, removals)| {
             let mut writes = FileWrites {
                 file,
                 state: self.tree.compute_state(file, &self.index),
@@ -73,6 +90,7 @@ impl<S: Source> Document<S> {
             writes.add_conflict(ConflictKind::EditRemove, removals);
             writes
         });
-        Ok(writes.collect())
+        writes.extend(new_writes);
+        Ok(())
     }
 }

@@ -81,7 +81,7 @@ impl<S: Source> Document<S> {
             written_files.insert(overriding.file);
             writes.push(overriding);
         }
-        writes.extend(self.keep_crossed_removals(&versions, sides, &written_files)?);
+        self.keep_crossed_removals(&versions, sides, &mut writes)?;
         let doubts =
             self.find_line_doubts(common_files.iter().copied(), [target, source], sides)?;
         let version = [target, source].concat();

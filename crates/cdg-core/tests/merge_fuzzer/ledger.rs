@@ -30,6 +30,8 @@ pub enum WordEvent {
     RemoveUnseen,
     /// A user has deleted one of two copies in a file. Another may concurrently delete the other one.
     DeleteRepetition,
+    /// A user has ended a conflict with two copies in a file, which a concurrent rewrite of one does not undo.
+    KeepRepetition,
     /// A user has kept a file with the word, which outlasts the concurrent removals of that file.
     KeepFile,
     /// A merge has left it in one of several files, so a deletion need not apply to all equal words.
@@ -103,7 +105,10 @@ impl Ledger {
         self.select_events(word, version, |event| {
             !matches!(
                 event,
-                WordEvent::Insert | WordEvent::Unite | WordEvent::RemoveUnseen
+                WordEvent::Insert
+                    | WordEvent::Unite
+                    | WordEvent::RemoveUnseen
+                    | WordEvent::KeepRepetition
             )
         }) == 0
     }
@@ -233,6 +238,12 @@ impl Ledger {
         let line_deletions = line_deletions.fold(0, |set: Version, index| set | 1 << index);
         let kept_files =
             select(|event| event == WordEvent::KeepFile) & !self.list_proper_ancestors(deletions);
+        let is_repetition_kept = |index: usize| {
+            version >> index & 1 == 1
+                && self.list_proper_ancestors(rewrites) >> index & 1 == 0
+                && deletions & !self.versions[index] == 0
+                && confirmations & !self.versions[index] != 0
+        };
         // Each concurrent deletion deletes one of the kept copies.
         let mut skipped_counts = BTreeMap::new();
         let mut is_kept = |index: usize| {
@@ -244,6 +255,7 @@ impl Ledger {
         let events = self.words.get(word).into_iter().flatten();
         let counts = events.map(|&(index, event)| match event {
             WordEvent::KeepFile => usize::from(is_kept(index)),
+            WordEvent::KeepRepetition => usize::from(is_repetition_kept(index)),
             _ if (live & !deleted) >> index & 1 == 0 => 0,
             WordEvent::Confirm(count) => count,
             WordEvent::Insert => 1,

@@ -313,12 +313,17 @@ impl Simulation {
                 }
             }
         }
+        let mut repeated_words = std::collections::BTreeSet::new();
         // Another user's deletion of the lines between two accepted copies makes them adjacent.
         for line in new.list_lines().filter(|line| new.count_line(line) > 1) {
             let deviation = Deviation::Mixed(line.repeat(2));
             if old.is_in_conflict(&deviation) && !new.is_in_conflict(&deviation) {
                 self.ledger.known_lines.insert(line.repeat(2));
+                repeated_words.extend(list_words(line));
             }
+        }
+        for word in repeated_words {
+            self.ledger.add_word_event(word, WordEvent::KeepRepetition);
         }
         self.add_file_events(head, &old, &new);
         self.check_head(head, action)

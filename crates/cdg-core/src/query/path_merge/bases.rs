@@ -80,6 +80,28 @@ fn is_merged_by_git(
     is_merged
 }
 
+/// Returns the base after git has brought `version` into the `target`. It keeps its mode if neither the target
+/// nor one of its `writes` shows that the new one has arrived.
+fn adopt_version(
+    base: Option<FileVersion>,
+    version: &Option<FileVersion>,
+    target: &Option<FileVersion>,
+    writes: &[GitWrite],
+) -> Option<FileVersion> {
+    let mut result = version.clone()?;
+    let has_mode =
+        |file: &Option<FileVersion>| file.as_ref().is_some_and(|file| file.mode == result.mode);
+    if let Some(base) = base.filter(|_| target.is_some())
+        && !has_mode(target)
+        && !writes
+            .iter()
+            .any(|write| has_mode(&write.new) && !has_mode(&write.old))
+    {
+        result.mode = base.mode;
+    }
+    Some(result)
+}
+
 impl<S: Source> BaseFinder<'_, S> {
     /// `base` is the file in the common ancestors. The writes are those of the target and the source.
     pub fn find_base(
@@ -224,7 +246,7 @@ impl<S: Source> BaseFinder<'_, S> {
                         &version,
                     ))
             {
-                base = version.clone();
+                base = adopt_version(base, &version, target, target_writes);
             }
             history.push((version, base.clone(), Some(id)));
         }

@@ -247,6 +247,7 @@ impl<S: Source> Document<S> {
                         side_writes,
                     )
                 });
+                let common_file = base.clone();
                 let base = match squashed_base {
                     None => finder.find_base(&group, base, &sides.0, side_writes)?,
                     base => base,
@@ -255,14 +256,17 @@ impl<S: Source> Document<S> {
                     &mut *finder.document,
                     [0, 1].map(|side| group.get_file(side)),
                 );
+                let mut doubts =
+                    document.find_doubts(&group.files, files, &common_version, [target, source])?;
+                if let [Some(common_text), Some(base_text)] =
+                    [&common_file, &base].map(|file| file.as_ref()?.content.as_text())
+                    && writes.1.iter().any(|write| write.defines_start)
+                {
+                    doubts.add_base_doubts([common_text, base_text]);
+                }
                 Ok(PathMerge {
                     has_git_writes: !(writes.0.is_empty() && writes.1.is_empty()),
-                    doubts: document.find_doubts(
-                        &group.files,
-                        files,
-                        &common_version,
-                        [target, source],
-                    )?,
+                    doubts,
                     group,
                     base,
                     sides: sides.into(),

@@ -1,4 +1,4 @@
-//! Finds a line that was inserted twice concurrently, and of which each side of a merge has deleted another
+//! Finds a line that was inserted twice, concurrently or as a copy, and of which each side of a merge has deleted another
 //! copy. Each side has meant to keep one, but the union has none.
 
 use cdg_graph::{Clock, DeltaId};
@@ -40,20 +40,22 @@ pub(super) fn find_crossed_deletions(
             }
         }
     })?;
-    // A copy stands for its original.
-    for (_, insertion, _) in deleted.iter_mut().flatten() {
-        let origin = index
-            .get_attribution(*insertion)
-            .and_then(|found| found.origin.as_ref());
-        if let Some(origin) = origin.filter(|origin| origin.thread.is_none()) {
-            *insertion = origin.character.delta;
-        }
-    }
+    // A copy stands for its original too.
+    let find_original = |id| {
+        let origin = index.get_attribution(id)?.origin.as_ref()?;
+        origin.thread.is_none().then_some(origin.character.delta)
+    };
+    let are_twins = |pair: [DeltaId; 2]| {
+        let roots = pair.map(|id| find_original(id).unwrap_or(id));
+        (pair[0] != pair[1] && roots[0] == roots[1])
+            || are_concurrent(graph, pair)
+            || are_concurrent(graph, roots)
+    };
     let mut insertions = Vec::from_iter(deleted.iter().flatten().map(|&(_, id, _)| id));
     insertions.sort_by_cached_key(|&id| graph.get_depth(id));
-    if deleted.iter().any(Vec::is_empty)
-        || (insertions.windows(2)).all(|pair| graph.is_ancestor(pair[0], pair[1]))
-    {
+    let is_sequential = (insertions.windows(2)).all(|pair| graph.is_ancestor(pair[0], pair[1]))
+        && insertions.iter().all(|&id| find_original(id).is_none());
+    if is_sequential || deleted.iter().any(Vec::is_empty) {
         return Ok(Vec::new());
     }
     let mut copies = FxHashMap::<String, [Vec<(u32, DeltaId)>; 2]>::default();
@@ -72,7 +74,7 @@ pub(super) fn find_crossed_deletions(
     for (line, [first, second]) in copies {
         let mut pairs =
             (first.iter()).flat_map(|left| second.iter().map(move |right| [left, right]));
-        if let Some(pair) = pairs.find(|pair| are_concurrent(graph, pair.map(|&(_, id)| id)))
+        if let Some(pair) = pairs.find(|pair| are_twins(pair.map(|&(_, id)| id)))
             && !lines.text.lines().any(|other| other == line)
         {
             offsets.extend(pair.map(|&(offset, _)| offset));
