@@ -33,14 +33,14 @@ figures are worse, and its acknowledgements earlier, than the product's were.
 | Imports | Acknowledged; live | 1,173, 1,173; 156, 160 | 1,196, 1,199, 1,201; 21, 22, 21 |
 
 `cdg-bench storm` could not tell the two builds apart, and could not have shown a difference under about 2x: it ran in the development profile
-on one 32-core machine with a load average of 70 to 170. These are p99 seconds of four alternating runs.
+on one 32-core machine with a load average of 70 to 170. These are p99 seconds of two sets of four alternating runs.
 
 | Storm | Figure | Before | After |
 | --- | --- | --- | --- |
-| `mixed`, 30 replicas | Acknowledged | 1.2, 1.7, 3.1, 2.0 | 2.1, 2.4, 1.9, 1.9 |
-| | Rejoin | 2.0, 3.6, 5.8, 6.1 | 3.6, 5.9, 3.9, 6.9 |
-| `typing`, 45 replicas | Acknowledged | 0.42, 0.65, 0.34, 0.37 | 0.25, 0.58, 0.45, 0.34 |
-| | Rejoin | 4.4, 3.3, 1.9, 2.5 | 2.2, 3.5, 4.2, 2.5 |
+| `mixed`, 30 replicas | Acknowledged | 1.2, 1.7, 3.1, 2.0; 1.9, 2.4, 3.5, 3.2 | 2.1, 2.4, 1.9, 1.9; 2.2, 3.1, 2.6, 2.8 |
+| | Rejoin | 2.0, 3.6, 5.8, 6.1; 3.5, 4.3, 5.8, 5.2 | 3.6, 5.9, 3.9, 6.9; 3.7, 5.1, 4.6, 4.3 |
+| `typing`, 45 replicas | Acknowledged | 0.42, 0.65, 0.34, 0.37; 0.38, 0.57, 0.33, 0.44 | 0.25, 0.58, 0.45, 0.34; 0.36, 0.34, 0.63, 0.40 |
+| | Rejoin | 4.4, 3.3, 1.9, 2.5; 3.1, 3.5, 2.6, 3.3 | 2.2, 3.5, 4.2, 2.5; 3.4, 2.8, 2.7, 2.5 |
 
 ## What each control gains
 
