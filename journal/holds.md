@@ -54,4 +54,8 @@ Removing a merged directory of 10,000 files, with single runs of an optimized de
 
 A `cdg status` with 10,000 open holds took 76 s. With 5,000 it now takes 1.2 s. Recording still commits twice for each hold: to the store, and to the index of origins.
 
+Those 86 s were suspected to be superlinear. A later run of the same removal took 0.74 s of user time for 2,500 holds and 3.2 s for 10,000
+(4.9 s and 9.3 s in all, under `perf`, at a load of 250), so the work is linear. The earlier run had spent 79 s outside user code; its cause was not
+determined. Batching the two commits would save a constant factor, and was not built.
+
 Later threads, merged forks and cloned machines have [their own entry](hold-scope.md).
