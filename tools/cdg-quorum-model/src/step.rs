@@ -383,6 +383,10 @@ impl Transition<'_> {
             return None;
         }
         let (members, plan_index) = match process.forced_voters {
+            // The first leader of an epoch publishes its history, in a set with the same members.
+            0 if process.term >= EPOCH_TERM && process.set.position.term < EPOCH_TERM => {
+                (process.set.members, process.set.plan_index)
+            }
             0 => {
                 let plan_index = process.set.plan_index + 1;
                 (*self.case.sets.get(usize::from(plan_index))?, plan_index)
