@@ -56,6 +56,13 @@ The simulator found three problems in the first version, in 16 of 1,000 seeds an
   what they would see had nothing been forced, so no protocol can prevent this loss. The documented fault model already counts an ignored
   node as the one bad disk, and the simulator's disasters now do so where a node was excluded from a quorum.
 
+## Fault runs
+
+The simulator passed 20,000 seeds from 30522619536036, with 18,223 restarts beside a dead node, 24,391 wiped or rolled-back disks, 17,485 power losses
+of all nodes and 3.9M acknowledged deltas. Two small changes followed, and then 3,000 seeds from 13424035357228 passed. The fault harness passed 18 runs on new
+seeds, and 4 runs that hold a restart or reboot beside a dead node. A fifth failed when the shell that had started it exited, and the kernel sent SIGHUP
+to its clients.
+
 ## Measurements
 
 `cdg cluster up --tls` with 256 shards, in the dev profile, under `cdg-bench fleet --threads 1000 --uploads-per-second 5000`. Node 1 is
@@ -97,6 +104,14 @@ one old or empty disk on any node. Visited states are 64-bit hashes.
 | `two-witnesses` | A replaced machine, reads | 1 | 31,216,084 | Complete |
 | `add-witness`, `remove-witness` | Two changes | 0 | 1,509,087 and 3,285,659 | Complete |
 | `add-witness`, `remove-witness`, `replace-witness`, `move-voter` | Two or three changes | 1 | 40,000,000 each | Stopped at the limit, without a violation |
+| `force-demoted`, `force-witness` | One forced recovery | 1 | 1,335,184 and 1,152,148 | Complete |
+| The same, before the last two corrections of forcing in the model | | 2 | 22,834,562 and 31,145,682 | Complete |
+| Each case with a change of the set or a forced recovery, except `demotion` | Random walks | 3 | At least 20,000,000 steps each | No violation |
+| `everything` | Random walks: six nodes, seven changes, three writes, three reboots, all faults | 4 | 70,000,000 steps | No violation |
+
+The exhaustive searches of `replace-witness`, `move-voter` and `force-move` did not finish, nor did that of `three-voters` with two campaigns.
+One counterexample of `force-move` was a gap of the model: its first leader of an epoch did not publish the history in a set of its own, which is
+what ends the other nodes' forced quorum.
 
 Each of these removed rules has a counterexample (`--mutation`):
 
