@@ -84,7 +84,8 @@ fn split_lines(text: &str) -> Vec<&str> {
     text.split_inclusive('\n').collect()
 }
 
-fn count_lines(texts: [&str; 3]) -> FxHashMap<&str, [usize; 3]> {
+/// Counts each line in each of `texts`.
+pub fn count_lines(texts: [&str; 3]) -> FxHashMap<&str, [usize; 3]> {
     let mut counts = FxHashMap::<&str, [usize; 3]>::default();
     for (index, text) in texts.into_iter().enumerate() {
         for line in split_lines(text) {

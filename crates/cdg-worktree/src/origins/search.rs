@@ -47,7 +47,7 @@ pub struct Search<'a> {
     pub path: &'a str,
     /// The other paths that the file has had.
     pub earlier_paths: &'a [Arc<str>],
-    /// The version and the path at which the inode of a created file was last recorded.
+    /// The version and the path at which the file's inode was last recorded, if `old` is not that text.
     pub predecessor: Option<(Frontier, &'a str)>,
     pub old: &'a Lines<'a>,
     pub new: &'a Lines<'a>,
@@ -296,7 +296,10 @@ impl OriginFinder<'_> {
         let text = self.document.read_file(&version, path)?;
         let (lines, mut runs) = (Lines::new(&text), Vec::new());
         let all_lines = 0..lines.lines.len();
-        let is_open = |index| search.is_open(index);
+        // A line that `old` has too is open only for a move that explains it better.
+        let blocks = search.old.diff_to(search.new).into_iter();
+        let changed_lines = Vec::from_iter(blocks.map(|block| block.new));
+        let is_open = |index| search.is_open(index) && contains_index(&changed_lines, index);
         for run in align_lines(
             &lines,
             std::slice::from_ref(&all_lines),
@@ -357,7 +360,8 @@ impl OriginFinder<'_> {
                     ..
                 } = &source.version;
                 let latest_text = match search.changed_texts.get(path.as_str()) {
-                    Some(text) if !search.is_same_file(&source.version) => (*text).to_owned(),
+                    // Another file may have taken an earlier path of this one.
+                    Some(text) if *text != search.new.text => (*text).to_owned(),
                     _ => self.read_later_text(id, path, search.end)?,
                 };
                 let common_lines =

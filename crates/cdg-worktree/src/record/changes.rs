@@ -175,6 +175,10 @@ impl Recorder<'_> {
         if updates.is_empty() {
             return Ok(());
         }
+        if !earlier_holds.is_empty() {
+            // The save may cut text that only a hold has.
+            self.index_removals(&origin.create_group(&shown, time_ms), &updates)?;
+        }
         let candidates = list_candidates(self.replica.get_document(), [&base, &shown], updates)?;
         let git_facts;
         let facts = match origin {
@@ -199,13 +203,7 @@ impl Recorder<'_> {
             .copied()
             .flatten()
             .flat_map(FileUpdate::list_paths);
-        let mut held_paths = BTreeSet::from_iter(held_paths.map(str::to_owned));
-        held_paths.extend(
-            self.state
-                .holds
-                .iter()
-                .flat_map(|hold| hold.paths.iter().cloned()),
-        );
+        let held_paths = BTreeSet::from_iter(held_paths.map(str::to_owned));
         let group = origin.create_group(&version, time_ms);
         self.assign_origins(&group, &mut split.published, &held, |path| {
             !held_paths.contains(path)

@@ -13,10 +13,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::files::{FileUpdate, Hunk};
 use super::replaced_versions::list_replaced_files;
+use super::state::RecorderState;
 use super::unscanned_edits::RETENTION_MS;
-use super::{Cause, Recorder, find_first_import};
+use super::{Cause, Recorder, find_first_import, read_content};
 use crate::clock::get_time_ms;
 use crate::diff::{Replacement, hash_line};
+use crate::disk::content::FileContent;
 use crate::error::Result;
 use crate::origins::{
     FileVersion, LineEvent, LineStatus, Lines, OriginFinder, OriginSources, Search, TracedSpan,
@@ -46,16 +48,23 @@ struct Paste {
 }
 
 impl Recorder<'_> {
-    /// Origins never stop an edit from being recorded, so a failure of `run` is a warning.
     fn use_origin_finder(
         &mut self,
-        run: impl FnMut(&mut OriginFinder<'_>) -> Result<()>,
+        mut run: impl FnMut(&mut OriginFinder<'_>) -> Result<()>,
+    ) -> Result<()> {
+        self.use_finder_with_state(|finder, _| run(finder))
+    }
+
+    /// Origins never stop an edit from being recorded, so a failure of `run` is a warning.
+    fn use_finder_with_state(
+        &mut self,
+        mut run: impl FnMut(&mut OriginFinder<'_>, &RecorderState) -> Result<()>,
     ) -> Result<()> {
         let result = OriginSources::use_finder(
             &mut self.origin_sources,
             self.capture,
             self.replica.get_document(),
-            run,
+            |finder| run(finder, &self.state),
         );
         result.or_else(|error| {
             let message = format!(
@@ -117,15 +126,8 @@ impl Recorder<'_> {
             true => self.load_earlier_renames()?,
             false => Renames::new(),
         };
-        let former_paths = updates
-            .iter()
-            .filter_map(|update| update.former_path.clone());
-        let shown_versions = BTreeMap::from_iter(former_paths.map(|path| {
-            let version = self.state.get_shown_version(&path);
-            (path, version)
-        }));
         let held = rebase_held_updates(updates, held);
-        self.use_origin_finder(|finder| {
+        self.use_finder_with_state(|finder, state| {
             for file in list_replaced_files(finder.document, group.base, &held)? {
                 let indexes = file.line_indexes.iter();
                 let indexed = IndexedFile {
@@ -146,13 +148,24 @@ impl Recorder<'_> {
             for updates in [&held[..], &updates[..]] {
                 group.index_removed_lines(finder, updates, &mut pasted_lines)?;
             }
-            for (path, Paste { cause, .. }) in &pasted_lines {
+            for (path, Paste { cause, line_hashes }) in &pasted_lines {
                 if can_add_update(path)
                     && updates
                         .iter()
                         .flat_map(FileUpdate::list_paths)
                         .all(|other| other != path)
                 {
+                    // Writing a line again would bring it back, if an earlier hold deletes it.
+                    let shown = state.get_shown_version(path);
+                    if shown != *state.get_base(path) {
+                        let content = read_content(finder.document, &shown, path)?;
+                        let text = content.as_ref().and_then(FileContent::as_text);
+                        let shown_hashes =
+                            FxHashSet::from_iter(text.unwrap_or_default().lines().map(hash_line));
+                        if !line_hashes.is_subset(&shown_hashes) {
+                            continue;
+                        }
+                    }
                     let mut update = FileUpdate::read(finder.document, group.base, path, None)?;
                     (update.new, update.cause) = (update.old.clone(), cause.clone());
                     updates.extend(update.old.is_some().then_some(update));
@@ -163,16 +176,7 @@ impl Recorder<'_> {
             let (changed_texts, mut hunk_lists) = (texts.collect(), Vec::new());
             for update in updates.iter() {
                 let pasted = update.list_paths().find_map(|path| pasted_lines.get(path));
-                let predecessor = match &update.former_path {
-                    Some(path) => {
-                        let version = group.find_replaced_version(finder, path)?;
-                        Some((
-                            version.unwrap_or_else(|| shown_versions[path].clone()),
-                            &**path,
-                        ))
-                    }
-                    None => None,
-                };
+                let predecessor = group.find_predecessor(finder, state, update)?;
                 hunk_lists.push(group.find_hunks(
                     finder,
                     update,
@@ -394,15 +398,27 @@ fn add_versions(
 }
 
 impl ChangeGroup<'_> {
-    /// Returns the version of the file at `path` before this scan, if another group of the scan, such
-    /// as git's, has already changed it.
-    fn find_replaced_version(
+    /// Returns the version and the path that had the lines which `update` writes again: those of the
+    /// file's inode, or of its earlier hold.
+    fn find_predecessor<'u>(
         &self,
         finder: &OriginFinder<'_>,
-        path: &str,
-    ) -> Result<Option<Frontier>> {
-        let version = (finder.index).find_first_version_at(&finder.thread, path, self.time_ms)?;
-        Ok((version.map(|file| file.version)).filter(|version| version != self.base))
+        state: &RecorderState,
+        update: &'u FileUpdate,
+    ) -> Result<Option<(Frontier, &'u str)>> {
+        if let Some(path) = &update.former_path {
+            // Another group of this scan, such as git's, may have changed that path already.
+            let first = (finder.index).find_first_version_at(&finder.thread, path, self.time_ms)?;
+            let version = (first.map(|file| file.version)).filter(|version| version != self.base);
+            return Ok(Some((
+                version.unwrap_or_else(|| state.get_shown_version(path)),
+                path,
+            )));
+        }
+        Ok(update.new.as_ref().and_then(|(path, _)| {
+            let has_hold = state.holds.iter().any(|hold| hold.paths.contains(path));
+            has_hold.then(|| (state.get_shown_version(path), &**path))
+        }))
     }
 
     /// Adds to `pasted_lines`, by path, the removed lines that a recent edit has inserted there.
@@ -528,7 +544,10 @@ impl ChangeGroup<'_> {
         let renamed = earlier_paths.iter().filter_map(|path| renames.get(path));
         earlier_paths.extend(Vec::from_iter(renamed.flat_map(BTreeMap::keys).cloned()));
         let prompt = find_prompt(finder.document, update)?;
-        let spans = finder.find_origins(Search {
+        let held_version = (predecessor.as_ref())
+            .filter(|_| update.former_path.is_none())
+            .map(|(version, _)| version.clone());
+        let mut spans = finder.find_origins(Search {
             path,
             earlier_paths: &earlier_paths,
             predecessor,
@@ -541,6 +560,16 @@ impl ChangeGroup<'_> {
             is_checkout: self.is_checkout,
             end,
         })?;
+        if let Some(version) = held_version {
+            // Text that the hold itself wrote keeps its cause, and has not moved.
+            let graph = finder.document.get_graph();
+            let is_held = |delta: DeltaId| {
+                let contains =
+                    |tips: &Frontier| tips.iter().any(|tip| graph.is_ancestor(delta, *tip));
+                contains(&version) && !contains(self.base)
+            };
+            spans.retain(|span| !is_held(span.origin.character.delta));
+        }
         let thread = finder.thread.clone();
         let old_spans = match &update.old {
             _ if spans.is_empty() => return Ok(hunks),

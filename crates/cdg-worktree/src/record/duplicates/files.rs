@@ -36,7 +36,7 @@ pub fn remove_duplicates(
 }
 
 /// Lists the sorted groups of `creations` that are concurrent and have one source.
-fn group_copies(
+pub fn group_copies(
     document: &mut Document,
     creations: &[DeltaId],
     keys: &mut SourceKeys,

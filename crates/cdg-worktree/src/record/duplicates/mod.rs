@@ -19,7 +19,7 @@ mod merged_file;
 mod moves;
 mod source_keys;
 
-use cdg_client::Replica;
+use cdg_client::{Document, Replica};
 use cdg_core::Unit;
 use cdg_delta::Certainty;
 use cdg_graph::{DeltaId, Frontier};
@@ -58,15 +58,49 @@ fn merge_sides(replica: &mut Replica, sides: [&[DeltaId]; 2]) -> Result<Frontier
     let (_, mut merged) = replica.write_at(Some(&union), |transaction| {
         transaction.reconcile_changes(sides[0])
     })?;
-    match remove_duplicates(replica, sides, &mut merged) {
-        // The evidence is in transcripts, which can lag only behind a bulk download.
-        Ok(()) | Err(Error::Document(cdg_core::Error::MissingTranscript(_))) => Ok(merged),
-        Err(error) => Err(error),
+    remove_duplicates(replica, sides, &mut merged)?;
+    Ok(merged)
+}
+
+/// Returns whether the union of `sides` shows text or a file that a directory and its copy have both recorded.
+pub fn has_repeated_recordings(document: &mut Document, sides: [&[DeltaId]; 2]) -> Result<bool> {
+    let union = document.get_graph().reduce_frontier(&sides.concat());
+    let mut keys = SourceKeys::default();
+    let mut find_duplicate = || {
+        for path in document.list_merged_paths(&union, sides)? {
+            let file = MergedFile::read(document, &union, &path, sides)?;
+            if !(insertions::find_duplicates(document, &file, &mut keys)?.deletions).is_empty() {
+                return Ok(true);
+            }
+        }
+        for creations in document.list_repeated_creations(sides)? {
+            if !files::group_copies(document, &creations, &mut keys)?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    };
+    skip_without_transcript(find_duplicate())
+}
+
+/// The evidence is in transcripts, which can lag only behind a bulk download.
+fn skip_without_transcript<T: Default>(result: Result<T>) -> Result<T> {
+    match result {
+        Err(Error::Document(cdg_core::Error::MissingTranscript(_))) => Ok(T::default()),
+        result => result,
     }
 }
 
 /// Advances `merged`, which contains both `sides`, past each write.
-fn remove_duplicates(
+pub fn remove_duplicates(
+    replica: &mut Replica,
+    sides: [&[DeltaId]; 2],
+    merged: &mut Frontier,
+) -> Result<()> {
+    skip_without_transcript(write_deletions(replica, sides, merged))
+}
+
+fn write_deletions(
     replica: &mut Replica,
     sides: [&[DeltaId]; 2],
     merged: &mut Frontier,

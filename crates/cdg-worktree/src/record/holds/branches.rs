@@ -10,7 +10,7 @@ use cdg_graph::Frontier;
 
 use super::candidates::list_candidates;
 use super::causes::read_cause;
-use super::continuation::continue_creation;
+use super::continuation::continue_insertions;
 use super::gate::{PlannedHold, Reason, ScanFacts};
 use super::paths::{ChangedPaths, remove_collision_suffix};
 use super::remainders::remove_line_remainders;
@@ -209,7 +209,7 @@ impl Recorder<'_> {
         let (paths, mut base) = (list_paths(&updates), group.base.clone());
         if let Some(earlier) = earlier
             && let Some(continuation) =
-                continue_creation(self.replica.get_document(), &base, earlier, &updates)?
+                continue_insertions(self.replica.get_document(), &base, earlier, &updates)?
         {
             (base, updates) = continuation;
         }

@@ -13,6 +13,7 @@ use super::paths::ChangedPaths;
 use crate::diff::diff_lines;
 use crate::disk::content::FileContent;
 use crate::error::Result;
+use crate::record::duplicates::{has_repeated_recordings, remove_duplicates};
 use crate::record::state::{ShownHold, add_tips};
 use crate::record::{Recorder, read_content};
 use cdg_client::holds::{
@@ -124,8 +125,9 @@ impl Recorder<'_> {
     fn update_hold(&mut self, hold: &ShownHold, target: &Frontier) -> Result<Option<ShownHold>> {
         let mut next = hold.clone();
         if !(hold.is_copied && self.has_gained_changes(hold, target)?) {
-            self.remove_held_duplicates(&hold.branch, target)?;
+            // In this order, because merging `target` into the hold would revive a file that it removes.
             next = self.repeat_removals(hold, target)?;
+            self.remove_held_duplicates(&next.branch, target)?;
             let document = self.replica.get_document();
             next.tip = document.get_head(&next.branch)?;
             let version = add_tips(target, [&next]);
@@ -186,6 +188,8 @@ impl Recorder<'_> {
         if !document.list_unmerged_git_changes(target, &tip)?.is_empty() {
             return Ok(());
         }
+        // The hold may delete one of two recordings of a line, of which `target` keeps the other.
+        let has_duplicates = has_repeated_recordings(document, [&tip, target])?;
         let result = self.replica.use_branch(held_branch, |replica| {
             replica.write_batch(|transaction, _| {
                 (transaction.merge_branch(&branch)).map_err(|error| Some(error.into()))?;
@@ -198,14 +202,23 @@ impl Recorder<'_> {
                 });
                 // The head of the branch may be ahead of `target`.
                 let is_known = |parent| tip.contains(parent) || target.contains(parent);
-                match has_deletion && runs[0].header.parents.iter().all(is_known) {
+                match (has_deletion || has_duplicates)
+                    && runs[0].header.parents.iter().all(is_known)
+                {
                     true => Ok(()),
                     // An error discards the transaction.
                     false => Err(None::<cdg_client::Error>),
                 }
             })
         });
-        result.or_else(|error| error.map_or(Ok(()), |error| Err(error.into())))
+        match result {
+            Ok(_) if has_duplicates => self.replica.use_branch(held_branch, |replica| {
+                let mut merged = replica.get_head()?;
+                remove_duplicates(replica, [&tip, target], &mut merged)
+            }),
+            Ok(_) | Err(None) => Ok(()),
+            Err(Some(error)) => Err(error.into()),
+        }
     }
 
     /// Warns about each hold that `target` newly accepts, although it was closed concurrently.

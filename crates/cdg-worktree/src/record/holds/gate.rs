@@ -363,8 +363,10 @@ impl Recorder<'_> {
         let (mut decision, changes) = (Decision::default(), list_file_changes(update));
         for &change in &changes {
             protection.returns_to_baseline = returns_to_baseline(update, change, &baselines);
-            protection.is_held = (candidate.earlier_hold.as_ref())
-                .is_some_and(|hold| hold.changes.contains(&change));
+            // A removal would also publish each deletion that the file's hold has.
+            protection.is_held = (candidate.earlier_hold.as_ref()).is_some_and(|hold| {
+                hold.changes.contains(&change) || change == FileChange::Removal
+            });
             let is_proven = match change {
                 FileChange::Rename | FileChange::Removal => update.is_path_proven,
                 FileChange::Creation => update.is_path_proven || candidate.is_proven,

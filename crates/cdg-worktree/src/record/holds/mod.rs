@@ -7,8 +7,8 @@
 //! | `reformatting` | exempts the received changes that a formatter has seen |
 //! | `causes` | keeps the cause of each hunk in both parts |
 //! | `branches` | opens, supersedes and ends held branches |
-//! | `continuation` | keeps the ID of a held file when its hold is superseded |
 //! | `remainders` | finds what the branch has inserted into lines that a hold deletes |
+//! | `continuation` | keeps held files and text when their hold is superseded |
 //! | `checkout` | selects the holds that a checkout shows |
 
 mod branches;

@@ -79,6 +79,9 @@ impl Workflow {
         let mut files = old_files.clone();
         files.insert(path.to_owned(), text.to_owned());
         self.save_file(index, path, text, description);
+        if let Some(git_texts) = self.expectations[index].git_texts.get(path) {
+            self.ledger.accept_rewritten_blocks(index, git_texts, text);
+        }
         self.expectations[index].accept_files(&old_files, &files)
     }
 
@@ -189,9 +192,7 @@ impl Workflow {
         // A directory may undo its own changes, and remove committed text, by any means.
         for line in removed {
             let record = self.ledger.get_record(&line);
-            let is_committed = line.starts_with("base") || line.starts_with("upstream");
-            let is_unmoved = record.movers.iter().all(|&mover| mover == index);
-            record.is_removable |= (record.author == Some(index) || is_committed) && is_unmoved;
+            record.is_removable |= record.is_unprotected(&line, index);
         }
         let is_new_file = self.expectations[index].vacated_paths.contains(&path);
         let files = read_files(&self.checkouts[index]);
@@ -274,6 +275,16 @@ impl Workflow {
             self.create_file_at(index, &path);
         }
         let expectation = &mut self.expectations[index];
+        // If no scan has seen a stale save at its path, the renamed file is a new one with copied text.
+        for line in text
+            .lines()
+            .filter(|line| expectation.rewritten_lines.contains(*line))
+        {
+            let record = self.ledger.get_record(line);
+            let count = std::mem::take(&mut record.rewrite_count);
+            record.copy_count += count;
+            record.unlinked_count += count;
+        }
         let lines = expectation.renamed_lines.entry(path.clone()).or_default();
         lines.extend(text.lines().map(str::to_owned));
         expectation.vacated_paths.insert(path);

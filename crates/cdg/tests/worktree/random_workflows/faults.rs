@@ -61,7 +61,20 @@ impl Workflow {
             self.log_step(index, format!("copied to {name}"));
             self.checkouts[index].run_shell(&format!("cp -a . ../{name}"));
             (self.checkouts).push(self.checkouts[index].get_sibling(&name));
-            self.expectations.push(self.expectations[index].clone());
+            // On `main`, the owner knows of other followers from the start.
+            if self.may_git_have_written {
+                self.announcement_route = vec![self.expectations.len(), index];
+            }
+            let mut expectation = self.expectations[index].clone();
+            // The copy holds a pending rename. If the original then loses the renamed file, it records
+            // the file at the old path as an edit, so the hold shows those lines in both files.
+            let files = read_files(&self.checkouts[index]);
+            let texts = (expectation.renamed_lines.keys()).filter_map(|path| files.get(path));
+            for line in texts.flat_map(|text| text.lines()) {
+                self.ledger.get_record(line).rewrite_count += 1;
+                expectation.rewritten_lines.insert(line.to_owned());
+            }
+            self.expectations.push(expectation);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use cdg_diff::diff_text_lines;
 use rand::prelude::*;
 
 use super::Workflow;
@@ -82,10 +83,13 @@ impl Workflow {
             agent
                 .with_shell(&self.log.len().to_string(), command)
                 .run_call(|| run_script(command));
-            let old_counts = count_lines(&old_files);
-            for (line, count) in count_lines(&read_files(&checkout)) {
-                self.ledger.get_record(&line).has_ambiguous_cause |=
-                    old_counts.get(&line) < Some(&count);
+            for (path, text) in read_files(&checkout) {
+                let old_text = old_files.get(&path).map_or("", String::as_str);
+                for block in diff_text_lines(old_text, &text) {
+                    for line in text[block.new].lines() {
+                        self.ledger.get_record(line).has_ambiguous_cause = true;
+                    }
+                }
             }
         } else {
             self.log_step(index, command);
@@ -134,6 +138,12 @@ impl Workflow {
             let lines = texts.flat_map(|(_, text)| text.lines().map(str::to_owned));
             expectation.revivable_lines.extend(lines);
         }
+        for (path, text) in &files {
+            if let Some(old) = old_files.get(path).filter(|old| *old != text) {
+                let texts = expectation.git_texts.entry(path.clone());
+                texts.or_insert([old.clone(), String::new()])[1].clone_from(text);
+            }
+        }
         let [removed_lines, added_lines] = expectation.accept_files(old_files, &files);
         self.log_line_changes(index, &removed_lines, &added_lines);
         // If git restores the old path of a renamed file, the new file is a copy.
@@ -146,7 +156,14 @@ impl Workflow {
             }
         }
         for line in &removed_lines {
-            self.ledger.get_record(line).is_discarded = true;
+            let record = self.ledger.get_record(line);
+            record.is_discarded = true;
+            // If no scan has seen the new path of a renamed file, only the rename has removed it.
+            let mut renamed_lines = self.expectations[index].renamed_lines.values();
+            let is_renamed = renamed_lines.any(|lines| lines.contains(line));
+            // A directory's own text is protected only while it knows of another follower.
+            let is_alone = self.announcement_route.last() == Some(&index);
+            record.is_removable |= record.is_unprotected(line, index) && (is_renamed || is_alone);
         }
         (self.ledger).accept_refilled_paths(&files, &mut self.expectations[index]);
     }

@@ -18,6 +18,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
+use cdg_diff::diff_text_lines;
 use rand::prelude::*;
 
 use crate::fixture::Checkout;
@@ -51,6 +52,15 @@ pub struct LineRecord {
     pub has_ambiguous_cause: bool,
 }
 
+impl LineRecord {
+    /// Returns whether `line` is committed text or that of checkout `index`, and no other has moved it.
+    pub fn is_unprotected(&self, line: &str, index: usize) -> bool {
+        let is_committed = line.starts_with("base") || line.starts_with("upstream");
+        (self.author == Some(index) || is_committed)
+            && self.movers.iter().all(|&mover| mover == index)
+    }
+}
+
 pub struct Ledger {
     random: StdRng,
     lines: BTreeMap<String, LineRecord>,
@@ -71,6 +81,8 @@ pub struct Expectation {
     pub revivable_lines: BTreeSet<String>,
     /// The lines that a stale save has written again here. Its hold shows them beside any other copy.
     pub rewritten_lines: BTreeSet<String>,
+    /// The text of each file before and after the git commands that have changed it since the last sync.
+    pub git_texts: BTreeMap<String, [String; 2]>,
     /// The lines of each file that was renamed since the last sync, by its old path.
     pub renamed_lines: BTreeMap<String, BTreeSet<String>>,
 }
@@ -190,11 +202,10 @@ impl Ledger {
         // A conflict that revives a file may be resolved before the other checkouts see it.
         // The file returns as it was last recorded, so with any lines that were deleted since.
         for &path in conflicted_paths {
-            let is_revived = expectation.vacated_paths.contains(path);
-            for line in files.get(path).into_iter().flat_map(|text| text.lines()) {
-                let record = self.get_record(line);
-                record.is_restorable |= is_revived || record.has_removed_file;
-            }
+            let lines = files.get(path).into_iter().flat_map(|text| text.lines());
+            let is_revived = expectation.vacated_paths.contains(path)
+                || (lines.clone()).any(|line| self.get_record(line).has_removed_file);
+            lines.for_each(|line| self.get_record(line).is_restorable |= is_revived);
         }
         for (line, &count) in &actual {
             let (record, known_count) = (self.get_record(line), expectation.counts.get(line));
@@ -231,6 +242,26 @@ impl Ledger {
         }
         expectation.counts.extend(actual);
         expectation.renamed_lines.clear();
+        expectation.git_texts.clear();
+    }
+
+    /// Notes that checkout `index` has saved `text` over the second of `git_texts`. If no scan has seen
+    /// git's text, a block that both git and the save changed has the evidence of an edit.
+    pub fn accept_rewritten_blocks(&mut self, index: usize, git_texts: &[String; 2], text: &str) {
+        let [old, git_text] = git_texts;
+        let list_blocks = |new: &str| {
+            let blocks = diff_text_lines(old, new).into_iter();
+            Vec::from_iter(blocks.map(|block| (block.old, new[block.new].to_owned())))
+        };
+        let git_blocks = list_blocks(git_text);
+        for block in list_blocks(text) {
+            for line in old[block.0.clone()].lines() {
+                let record = self.get_record(line);
+                record.is_removable |= !git_blocks.contains(&block)
+                    && !git_text.contains(line)
+                    && record.is_unprotected(line, index);
+            }
+        }
     }
 
     /// If `files` have related text at the old path of a renamed file, no scan may have seen that path empty.

@@ -89,6 +89,8 @@ struct Workflow {
     /// Git's first write separates the checkouts, so some seeds postpone it.
     is_git_enabled: bool,
     may_git_have_written: bool,
+    /// The checkouts that must sync, in this order, before the last of them knows that its copy follows it.
+    announcement_route: Vec<usize>,
     log: Vec<String>,
 }
 
@@ -143,6 +145,7 @@ impl Workflow {
             checkouts,
             is_git_enabled: false,
             may_git_have_written: false,
+            announcement_route: Vec::new(),
             log: Vec::new(),
         }
     }
@@ -241,6 +244,9 @@ impl Workflow {
             self.may_git_have_written || result["branch"] == "main",
             "left the branch without a git command: {result}"
         );
+        if self.announcement_route.first() == Some(&index) {
+            self.announcement_route.remove(0);
+        }
         let holds = result["holds"].as_array().unwrap().iter();
         let holds = Vec::from_iter(holds.map(|hold| format!("{} {}", hold["id"], hold["paths"])));
         let (branch, checkout) = (&result["branch"], &result["checkout"]);

@@ -5,7 +5,7 @@ use cdg_testkit::Cluster;
 use super::history::History;
 use super::{can_restart, run_history};
 use crate::fixture::{BINARY, Checkout};
-use crate::holds::resolve_holds;
+use crate::holds::{assert_hold, resolve_holds};
 use crate::owners::{create_origin, create_pair, sync_all};
 
 const PROMPT: &str = "Add the discount";
@@ -159,13 +159,144 @@ fn an_edit_of_a_held_file_continues_it_although_a_teammate_has_accepted_it() {
 }
 
 #[test]
+fn the_removal_of_a_file_does_not_publish_its_held_deletion() {
+    let (_cluster, origin) = create_origin();
+    let [owner, guest] = create_pair(&origin, "removal");
+    guest.run_shell("cp -a . ../copy; echo other > ../copy/notes.txt");
+    let copy = guest.get_sibling("copy");
+    copy.run_steps("cdg sync; rm notes.txt");
+    assert_hold(&copy, &owner, false);
+}
+
+#[test]
+fn a_held_deletion_also_applies_to_a_copys_recording_of_the_line() {
+    let (_cluster, origin) = create_origin();
+    // Random actor IDs select the recording that stays.
+    for index in 0..6 {
+        let checkouts = create_pair(&origin, &index.to_string());
+        let [owner, guest] = &checkouts;
+        let expected = guest.read_file("tax.py");
+        insert_agent_line(owner);
+        owner.run_steps(&format!("cp -a . ../copy-{index}; cdg sync"));
+        guest.run_steps("cdg sync; sed -i /DISCOUNT/d tax.py; cdg sync");
+        (owner.get_sibling(&format!("copy-{index}"))).run_steps("cdg status; cdg sync");
+        sync_all(&checkouts);
+        assert_eq!(guest.read_file("tax.py"), expected);
+        assert_hold(guest, owner, index % 2 == 0);
+    }
+}
+
+#[test]
+fn an_edit_of_held_text_continues_it_although_a_teammate_has_accepted_it() {
+    let (_cluster, origin) = create_origin();
+    for index in 0..4 {
+        let checkouts = create_pair(&origin, &index.to_string());
+        let [owner, guest] = &checkouts;
+        guest.run_steps("printf 'one\\ntwo\\n' > tax.py; cdg sync");
+        owner.run_steps("cdg sync; cdg resolve tax.py; cdg sync");
+        guest.run_steps("sed -i '1i zero' tax.py; cdg status");
+        sync_all(&checkouts);
+        assert_eq!(guest.read_file("tax.py"), "zero\none\ntwo\n");
+        resolve_holds(guest, true);
+        sync_all(&checkouts);
+        assert_eq!(owner.read_file("tax.py"), "zero\none\ntwo\n");
+    }
+}
+
+#[test]
+fn a_line_that_is_pasted_into_a_file_with_a_hold_before_its_cut_keeps_its_prompt() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "paste");
+    let [owner, guest] = &checkouts;
+    insert_agent_line(owner);
+    owner.run_shell("echo received >> notes.txt");
+    sync_all(&checkouts);
+    guest.run_steps(
+        "sed -i /received/d notes.txt; cdg status
+         sed -i \"1i $(grep DISCOUNT tax.py)\" notes.txt; cdg status; sed -i /DISCOUNT/d tax.py",
+    );
+    assert_agent_line(guest, "notes.txt");
+}
+
+#[test]
+fn a_line_that_only_a_hold_has_keeps_its_prompt_when_it_moves() {
+    let (_cluster, origin) = create_origin();
+    let [_, guest] = &create_pair(&origin, "cut");
+    guest.run_steps("printf 'one\\nRATE = 90 + two\\n' > tax.py; cdg status");
+    insert_agent_line(guest);
+    assert!(!guest.run_cdg("show HEAD:tax.py").contains("DISCOUNT"));
+    guest.run_shell("grep DISCOUNT tax.py > moved.py; sed -i /DISCOUNT/d tax.py");
+    assert_agent_line(guest, "moved.py");
+}
+
+#[test]
+fn a_restored_line_keeps_its_prompt_when_its_hold_moves_to_another_branch() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "departure");
+    let [owner, guest] = &checkouts;
+    insert_agent_line(owner);
+    sync_all(&checkouts);
+    let buffer = guest.read_file("tax.py");
+    owner.run_shell("mv tax.py moved.py; echo 'import moved' > tax.py");
+    sync_all(&checkouts);
+    guest.write_file("tax.py", buffer);
+    guest.run_steps("cdg status; git checkout -q origin/topic -- notes.txt; cdg sync");
+    assert_ne!(guest.get_branch(), "main");
+    assert_agent_line(guest, "tax.py");
+}
+
+#[test]
+fn a_held_removal_survives_the_deletion_of_a_copys_duplicates() {
+    let (_cluster, origin) = create_origin();
+    let [owner, _] = create_pair(&origin, "removal");
+    insert_agent_line(&owner);
+    owner.run_steps("cp -a . ../copy; echo later >> tax.py; cdg sync");
+    let copy = owner.get_sibling("copy");
+    copy.run_steps("rm tax.py; cdg status");
+    assert_hold(&copy, &owner, true);
+}
+
+#[test]
+fn a_held_file_that_a_copy_has_edited_is_united_with_the_originals() {
+    let (_cluster, origin) = create_origin();
+    // Random actor IDs select the file that stays.
+    for index in 0..4 {
+        let [owner, _] = create_pair(&origin, &index.to_string());
+        owner.run_shell(&format!(
+            "seq 3 > a.txt; sleep 0.02; cp -a . ../copy-{index}"
+        ));
+        let copy = owner.get_sibling(&format!("copy-{index}"));
+        copy.run_steps("cdg sync; echo 4 >> a.txt; cdg sync");
+        let checkouts = [owner, copy];
+        sync_all(&checkouts);
+        assert_eq!(checkouts[1].run_shell("cat a.txt*"), "1\n2\n3\n4\n");
+        resolve_holds(&checkouts[1], true);
+        sync_all(&checkouts);
+        assert_eq!(checkouts[0].run_shell("cat a.txt*"), "1\n2\n3\n4\n");
+    }
+}
+
+/// The expected failure of `copy_gives_held_text_to_call`.
+#[test]
+#[should_panic(expected = "tool: Bash")]
+fn held_text_keeps_its_cause_in_a_copy() {
+    let (_cluster, origin) = create_origin();
+    let [_, guest] = create_pair(&origin, "cause");
+    guest.run_steps("echo 'typed_line of_a_person' > tax.py; cdg status");
+    (guest.start_agent("claude"))
+        .run_shell("call", "sed -i '/typed_line of_a_person/a appended' tax.py");
+    guest.run_shell("cp -a . ../copy");
+    guest.get_sibling("copy").assert_unexplained("tax.py:1:1");
+}
+
+#[test]
 fn seeds_that_found_bugs_pass() {
     // Without user namespaces a seed has other steps.
     if !can_restart() {
         return;
     }
     let cluster = Cluster::start(BINARY, 1).unwrap();
-    for seed in [18, 2021, 2024, 2032, 2172, 2196] {
+    for seed in [18, 2021, 2024, 2032, 2172, 2196, 10425, 10643] {
         let history = History { seed, steps: None };
         if let Err(failure) = run_history(&cluster.get_endpoint(), &history, true) {
             panic!("{failure}");
