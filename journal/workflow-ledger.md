@@ -148,11 +148,77 @@ Of the next 229 seeds, from 2000, 13 failed:
 | 2077, 2187, 2208 | Lost | The ledger's fault. A fork's edit was merged into a file whose removal was held, and it expected the line on disk. |
 | 2172 | Resurrected | In a copy. Not diagnosed. |
 | 2032, 2109, 2196, 2227 | Doubled | Not diagnosed. The first two follow a rename. |
+| 11254 | A stash labelled the cut of an unscanned move as git's | A removal and an insertion in one scan are a move |
 | 2024, 2041, 2155, 2199 | Not linked | Not diagnosed |
 
 The ledger itself was wrong four more times. Each report concerned a conflict or a hold that the user saw: a dropped half of a move doubles the line,
 git can create a file anew beside one that a conflict revives, a revived file has its last recorded lines, and an agent's git command does cause what it restores.
 A hook that looped forever after the move of a filtered file was seen once, and not again after the old rules for private moves were deleted.
 
-It still makes no edit within a line; the [gate's model](gate.md) does. It allows any checkout's stale save to remove committed text, and it checks a moved line
-for loss only on the disk that moved it.
+## Shrinking, and the second audit
+
+A step now starts at a recorded position of the seed's random stream, so any subset of steps can be replayed, and no seed has changed.
+The shrinker removes runs of steps while the same check fails. It reduced twelve seeds from up to 40 steps to between 3 and 10, in 7 minutes on 8 shared cores.
+
+Four seeds on four threads, single runs on a busy machine, with the directories in `/dev/shm`:
+
+| Setting | CPU per seed |
+| --- | --- |
+| None | 5.3 s |
+| Transparent huge pages off | 5.1 s |
+| Four cores, by `taskset` | 3.9 s |
+| Both | 3.7 s |
+
+One seed starts about 450 programs, and two thirds of the time is the kernel's. The affinity helps because each `cdg` sizes its thread pools by it.
+The cluster takes under 6%, so sharing it further gains nothing. Wall time was lost elsewhere, to [reads of `/proc/locks`](paused-processes.md).
+
+| Seeds | Cause | Invariant that the fix restores |
+| --- | --- | --- |
+| 2172 | A copy's hold was compared with the branch by path | A hold ends by itself only if the branch has its change |
+| 11221 | Deleting duplicates merged the branch into a held removal, which revived the file | The same |
+| 10466 | Removing a file published its held truncation | A later change of held lines is held |
+| 10103 | A rename hid git's baseline from the gate | Git changes no teammate's file |
+| 2196, 10601 | A superseding hold wrote again what a teammate had just accepted | A file or line on disk is written once in all holds |
+| 10425, 11285 | A hold and a copy's recording of the same line or file were never reconciled | A hold is reconciled like any local change |
+| 1065 | Bases were selected before renames | A base belongs to a file |
+| 2024, 2041, 2199 | A renamed file whose path was refilled became a copy without origins | Text keeps its origin while its inode does |
+| 18, 10643, 10744, 1035, 11018 | The index of origins described the base or a path, where the text was in a hold or another file | The index numbers the lines of the version that it names |
+
+**Wrong guesses.** The misplaced line of a copied function was blamed on two diffs that differ. They were equal; the rule that the first copy of each line stays was wrong.
+Keeping the later copy wherever it has an extra line can form a cycle among three recordings, which would delete all, so the rank is the line's offset in its own delta.
+The first reconciliation of a hold wrote at a version that its branch lacked, and failed three syncs in 270 seeds.
+
+**Seeds 45 and 1010** passed in both runs that were made. Their dependence on timing is not explained.
+
+The audit narrowed these allowances:
+
+| Before | Now |
+| --- | --- |
+| Accepting an insertion or dropping a deletion allowed a double, and any later resurrection on every disk | A double only if an action wrote the line again. A dropped deletion returns once, on the disks that removed it. |
+| A line that a power loss removed could return any number of times, and be doubled | It returns once |
+| A stale save could remove own or committed text that a teammate had moved | It cannot |
+| No disk was checked for a line that two checkouts moved | One must have it at the end |
+
+New seeds then reached twins, for which the ledger now accepts the outcome of the other twin:
+
+| Seeds | History | Its twin |
+| --- | --- | --- |
+| 2032, 2109, 2227 | A rename, and related text at the old path, before a scan | An editor's backup: the lines are copies |
+| 10035 | An unscanned rename, then `git stash -u` and `pop`, which replace both inodes | A copy, and git's change of the old path |
+| 2155, 11013 | A stale save of text that the same directory moved, or a rename of a stale save | A person's copy, which is new text |
+| 10098, 10142, 10785 | A hold shows a line that a stale save, git or a copy's original also wrote elsewhere | Two writes |
+| 10278, 10747 | An unscanned rename, then `git clean` | `rm` of own or committed text |
+| 10419 | An unlabelled git command, and a save in the same block | An edit of own text |
+| 11108, 11465 | The same command in an owner that has not heard of any follower | An edit by a lone directory |
+| 12053 | A copy discards a pending line, which its original then shares | A teammate writes it |
+| 10481 | A deletion and a removal in one scan, and a conflict that revives the file | The removal alone |
+
+| Seeds | Build | Finished | Failed |
+| --- | --- | --- | --- |
+| 10000.. | First fixes | 143 | 5 |
+| 10150.., 10200.. | The same, with 2196 | 151 | 2 |
+| 10400.. | The same | 399 | 10 |
+| 11000.. | With the first reconciliation of holds | 277 | 10 |
+| 11400.. | With the second | 96 | 1 |
+
+It still makes no edit within a line; the [gate's model](gate.md) does. It allows any checkout's stale save to remove committed text.

@@ -410,9 +410,9 @@ impl Search<'_> {
             (LineEvent::Deleted, LineStatus::Changed | LineStatus::Explained) if is_recent => {
                 MIN_MOVED_SIZE
             }
-            // A merge can reorder the lines that git took out of the file.
+            // A merge can reorder the lines that git took out of the file, and a stash can carry a move.
             (LineEvent::Shelved, LineStatus::Changed | LineStatus::CheckedOut)
-                if is_recent && self.is_same_file(source) =>
+                if is_recent && (self.is_same_file(source) || source.time_ms == self.time_ms) =>
             {
                 MIN_MOVED_SIZE
             }

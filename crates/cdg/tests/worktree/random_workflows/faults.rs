@@ -1,5 +1,6 @@
 //! Kills, network cuts, copies and power losses.
 
+use std::collections::BTreeSet;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use cdg_testkit::LinkState;
 use rand::prelude::*;
 
 use super::Workflow;
-use super::ledger::read_files;
+use super::ledger::{count_lines, read_files};
 use crate::fixture::BINARY;
 
 const MAX_CHECKOUT_COUNT: usize = 4;
@@ -61,7 +62,7 @@ impl Workflow {
             self.log_step(index, format!("copied to {name}"));
             self.checkouts[index].run_shell(&format!("cp -a . ../{name}"));
             (self.checkouts).push(self.checkouts[index].get_sibling(&name));
-            // On `main`, the owner knows of other followers from the start.
+            // On `main`, the owner knows of other followers from its next sync.
             if self.may_git_have_written {
                 self.announcement_route = vec![self.expectations.len(), index];
             }
@@ -74,6 +75,15 @@ impl Workflow {
                 self.ledger.get_record(line).rewrite_count += 1;
                 expectation.rewritten_lines.insert(line.to_owned());
             }
+            let mut lines = BTreeSet::from_iter(count_lines(&files).into_keys());
+            lines.retain(|line| {
+                let seen = self
+                    .expectations
+                    .iter()
+                    .filter(|other| other.has_seen_line(line));
+                seen.count() == 1
+            });
+            expectation.pending_lines = lines;
             self.expectations.push(expectation);
         }
     }

@@ -12,8 +12,10 @@
 //! | restore a line once | a power loss or a dropped hold had removed it from this disk |
 //! | add or remove a line | `cdg resolve` accepted a hold that did so, or dropped one that added it |
 //! | show a line once more | an action wrote it once more |
+//! | treat a rename as a copy | its old path was refilled, or git replaced both files, before a sync |
+//! | remove a line that git removed | it is unprotected, and a save, a rename or a lone directory leaves the same evidence |
 //!
-//! So a git command, a power loss, or a stale save of another directory's change is never a reason.
+//! So a git command alone, a power loss, or a stale save of another directory's change is never a reason.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -81,6 +83,8 @@ pub struct Expectation {
     pub revivable_lines: BTreeSet<String>,
     /// The lines that a stale save has written again here. Its hold shows them beside any other copy.
     pub rewritten_lines: BTreeSet<String>,
+    /// In a copy, the lines that only its original had. That records them too, whatever the copy does.
+    pub pending_lines: BTreeSet<String>,
     /// The text of each file before and after the git commands that have changed it since the last sync.
     pub git_texts: BTreeMap<String, [String; 2]>,
     /// The lines of each file that was renamed since the last sync, by its old path.
@@ -129,6 +133,10 @@ impl Expectation {
             counts: count_lines(files),
             ..Self::default()
         }
+    }
+
+    pub fn has_seen_line(&self, line: &str) -> bool {
+        self.counts.contains_key(line)
     }
 
     pub fn add_line(&mut self, line: &str) {
@@ -210,7 +218,9 @@ impl Ledger {
         for (line, &count) in &actual {
             let (record, known_count) = (self.get_record(line), expectation.counts.get(line));
             let is_revivable = expectation.revivable_lines.contains(line);
-            let is_returning = expectation.returning_lines.remove(line) || is_revivable;
+            let is_returning = expectation.returning_lines.remove(line)
+                || is_revivable
+                || (known_count == Some(&0) && expectation.pending_lines.remove(line));
             let is_rewritten = expectation.rewritten_lines.contains(line);
             let max_count = 1 + record.copy_count + usize::from(is_revivable || is_rewritten);
             assert!(

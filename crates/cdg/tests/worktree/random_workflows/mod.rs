@@ -89,7 +89,7 @@ struct Workflow {
     /// Git's first write separates the checkouts, so some seeds postpone it.
     is_git_enabled: bool,
     may_git_have_written: bool,
-    /// The checkouts that must sync, in this order, before the last of them knows that its copy follows it.
+    /// The checkouts that must sync, in this order, before the last of them knows that another follows it.
     announcement_route: Vec<usize>,
     log: Vec<String>,
 }
@@ -145,7 +145,7 @@ impl Workflow {
             checkouts,
             is_git_enabled: false,
             may_git_have_written: false,
-            announcement_route: Vec::new(),
+            announcement_route: vec![0],
             log: Vec::new(),
         }
     }

@@ -276,6 +276,19 @@ fn a_held_file_that_a_copy_has_edited_is_united_with_the_originals() {
     }
 }
 
+#[test]
+fn an_unscanned_move_keeps_its_prompt_through_a_stash() {
+    let (_cluster, origin) = create_origin();
+    let checkouts = create_pair(&origin, "stash");
+    insert_agent_line(&checkouts[0]);
+    sync_all(&checkouts);
+    checkouts[0].run_shell(
+        "sed -i \"1i $(grep DISCOUNT tax.py)\" notes.txt; sed -i /DISCOUNT/d tax.py
+         git stash -qu; git stash pop -q",
+    );
+    assert_agent_line(&checkouts[0], "notes.txt");
+}
+
 /// The expected failure of `copy_gives_held_text_to_call`.
 #[test]
 #[should_panic(expected = "tool: Bash")]
@@ -301,5 +314,19 @@ fn seeds_that_found_bugs_pass() {
         if let Err(failure) = run_history(&cluster.get_endpoint(), &history, true) {
             panic!("{failure}");
         }
+    }
+}
+
+/// The expected failure of `removed_file_returns_in_copy`.
+#[test]
+fn a_removed_file_stays_removed_in_a_copy() {
+    if can_restart() {
+        let (cluster, history) = (
+            Cluster::start(BINARY, 1).unwrap(),
+            History::parse("11151:0@37,6@59,8@65,12@77,14@81,17@89,40@192"),
+        );
+        let failure = run_history(&cluster.get_endpoint(), &history, true).err();
+        let failure = failure.expect("the seed passes; is the bug fixed?");
+        assert!(failure.reason.starts_with("resurrected: "), "{failure}");
     }
 }
