@@ -29,6 +29,8 @@ use crate::error::{Error, IoContext, Result};
 const LOG_SUFFIX: &str = "-wal";
 const SHARED_MEMORY_SUFFIX: &str = "-shm";
 const NEXT_EXTENSION: &str = "next";
+/// An operation that each new copy blocks too is blocked by another connection of its own process.
+const MAX_COPY_COUNT: u32 = 3;
 
 #[derive(Clone, Copy)]
 pub struct Schema {
@@ -183,6 +185,7 @@ impl DatabaseFiles {
         mut attempt: impl FnMut(&str) -> Result<T>,
     ) -> Result<T> {
         let (mut generation, mut start_time) = (self.read_generation()?, Instant::now());
+        let mut copy_count = 0;
         loop {
             let result = attempt(&generation);
             lease.iter().try_for_each(|lease| lease.check())?;
@@ -192,6 +195,10 @@ impl DatabaseFiles {
             } else if !result.as_ref().is_err_and(is_blocked) {
                 return result;
             } else if start_time.elapsed() >= LEASE_TIMEOUT {
+                if copy_count == MAX_COPY_COUNT {
+                    return result;
+                }
+                copy_count += 1;
                 match &mut lease {
                     Some(lease) => self.start_generation(lease)?,
                     None => self.replace_generation(&generation)?,
@@ -474,6 +481,19 @@ mod tests {
         };
         writer.run_transaction(write).unwrap();
         assert_eq!(list_numbers(&writer), "1");
+    }
+
+    #[test]
+    fn an_operation_that_blocks_itself_fails() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = DatabaseFiles(directory.path().join("test.sqlite"));
+        let result = files.run_unblocked(None, |generation| {
+            let [(first, _), (second, _)] =
+                [(); 2].map(|()| files.connect(generation, SCHEMA).unwrap());
+            first.connection.execute_batch("BEGIN EXCLUSIVE")?;
+            Ok(second.connection.execute_batch("BEGIN EXCLUSIVE")?)
+        });
+        assert!(result.is_err_and(|error| is_blocked(&error)));
     }
 
     #[test]
