@@ -11,7 +11,7 @@ the edit.
 # redacted = { duration_s = 2, failure = 'got False$' }
 # staged = { duration_s = 2, failure = 'got False$' }
 # staged_stash = { duration_s = 2, failure = 'got False$' }
-# untracked = { duration_s = 2, failure = 'got False$' }
+# untracked = { duration_s = 2 }
 # ///
 
 import sys

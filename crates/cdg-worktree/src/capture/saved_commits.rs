@@ -6,10 +6,12 @@ use super::Capture;
 use super::disk_state::DiskState;
 use super::index_editor::IndexEditor;
 use super::spool::SavedCommit;
+use crate::admission::Reason;
+use crate::admission::state::AdmissionState;
 use crate::disk::content::FileChange;
 use crate::disk::index::IndexEntry;
 use crate::error::Result;
-use crate::git::{GitBlob, MovementKind, RepositoryChange, TreeEntry};
+use crate::git::{GitBlob, GitSnapshot, MovementKind, RepositoryChange, TreeEntry};
 
 /// Lists the new commits that have taken files from the disk, and then the new stashes, oldest first.
 /// Each says whether it is a stash.
@@ -29,6 +31,59 @@ fn list_new_commits(change: &RepositoryChange<'_>) -> Result<Vec<(String, bool)>
 }
 
 impl Capture {
+    /// Adds the untracked files of new stashes to the list, unless they are known to be public. When git
+    /// writes them again, their birth time no longer shows whether they are new.
+    pub(super) fn list_stashed_files(
+        &self,
+        admission: &mut AdmissionState,
+        snapshots: [&GitSnapshot; 2],
+    ) -> Result<()> {
+        let changes = (self.get_checkout().into_iter())
+            .flat_map(|repository| repository.list_repository_changes(snapshots));
+        for change in changes {
+            for stash in change.new.list_new_stashes(change.old) {
+                for path in self.list_unknown_files(&change, stash, admission)? {
+                    let message = format!(
+                        "{path} is not recorded, because git stashed it before a scan; after `git stash pop`, `cdg add` records it"
+                    );
+                    self.database.add_warning(&message, 1)?;
+                    admission.listed_paths.insert(path, Reason::PredatesScan);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the untracked files of `stash` that no scan has seen, and whose content is not committed.
+    fn list_unknown_files(
+        &self,
+        RepositoryChange { repository, .. }: &RepositoryChange<'_>,
+        stash: &str,
+        admission: &AdmissionState,
+    ) -> Result<BTreeSet<String>> {
+        let [head, _, untracked] = &repository.list_parents(stash)?[..] else {
+            return Ok(BTreeSet::new());
+        };
+        let committed_entries = repository.list_tree(head, &[])?.into_iter();
+        let committed_objects = BTreeSet::from_iter(committed_entries.map(|entry| entry.object));
+        let (seen, mut index) = (self.load_seen_files()?, IndexEditor::new(&self.database));
+        let mut paths = BTreeSet::new();
+        for entry in repository.list_tree(untracked, &[])? {
+            let path = repository.add_prefix(&entry.path);
+            let is_known = committed_objects.contains(&entry.object)
+                || admission.listed_paths.contains_key(&path)
+                || admission.named_paths.contains_key(&path)
+                || seen.public_files.contains_key(&path)
+                || index.get_entry(&path)?.is_some();
+            paths.extend((!is_known).then_some(path));
+        }
+        let candidates = paths.iter().map(|path| (path.clone(), false));
+        for path in self.select_ignored_paths(candidates.collect())? {
+            paths.remove(&path);
+        }
+        Ok(paths)
+    }
+
     /// Lists each new commit and stash with those of its files that no scan has seen. `git_files` are
     /// what git has written, and the file index must still be that of the previous scan.
     pub(super) fn list_saved_commits(

@@ -160,7 +160,11 @@ impl Capture {
         let mut is_complete = !matches!(scope, Scope::Paths(_)) || new_git != known_git;
         for attempt_count in 1.. {
             let rules = self.refresh_rules()?;
-            let (start_time, admission) = (ScanTime::read_clock(), self.load_admission_state()?);
+            let (start_time, mut admission) =
+                (ScanTime::read_clock(), self.load_admission_state()?);
+            if old_git.is_some() && new_git != known_git {
+                self.list_stashed_files(&mut admission, [&known_git, &new_git])?;
+            }
             let scope = if is_complete {
                 self.widen_scope(scope)?
             } else {

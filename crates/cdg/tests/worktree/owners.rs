@@ -524,7 +524,7 @@ fn an_edit_that_git_saves_before_any_scan_keeps_its_cause() {
     let (_cluster, origin) = create_origin();
     for (index, (path, saving_command, restoring_command)) in [
         ("notes.txt", "git stash -q", "git stash pop -q"),
-        ("added.txt", "git stash -qu", "git stash pop -q"),
+        ("notes.txt", "git stash -qu", "git stash pop -q"),
         ("notes.txt", "git stash -q; git stash pop -q", ":"),
         (
             "notes.txt",

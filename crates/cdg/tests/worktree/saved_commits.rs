@@ -60,6 +60,20 @@ fn the_branch_of_a_stash_has_no_private_file() {
 }
 
 #[test]
+fn a_file_that_is_stashed_before_a_scan_is_recorded_only_when_it_is_named() {
+    for restore in ["cdg status; git stash pop -q", "git stash apply -q"] {
+        let checkout = Checkout::create_repository();
+        checkout.write_file("older.txt", PLAINTEXT);
+        checkout.init_thread();
+        checkout.run_steps(&format!("mv older.txt moved.txt; git stash -qu; {restore}"));
+        assert!(checkout.run_cdg("status").contains("moved.txt is not"));
+        assert_not_stored(&checkout);
+        checkout.run_cdg("add moved.txt");
+        assert_eq!(checkout.run_cdg("show HEAD:moved.txt"), PLAINTEXT);
+    }
+}
+
+#[test]
 fn a_committed_edit_that_is_replaced_has_a_branch() {
     for (name, replacement) in [
         ("edit", "sed -i /marker/d tax.py; echo later >> tax.py"),
