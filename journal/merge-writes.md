@@ -16,7 +16,7 @@ of the changes are made twice, so it is far denser than real work. A history has
 | This design, seeds from 1,000,000, before the last fix | 100,000 | 22 | 26.2% |
 | This design, seeds from 2,000,000 | 100,000 | 20 | 26.1% |
 
-The target of no violation is missed; see [the open bug](bugs/rare_merge_histories_lose_edits.md). Each new range of seeds has shown new, rarer kinds.
+This design missed the target of no violation; [revivals](revival.md) continue it. Each new range of seeds has shown new, rarer kinds.
 
 The ledger was corrected about as often as the engine. It permits what git also does: a deletion applies to an equal line that a merge has united with the
 deleted one, and a line that both sides have may stay. A user who ends a conflict accepts its text. After git has hidden a line, a recreated file gets one
@@ -27,7 +27,7 @@ so hid the reported loss, which only its own script then showed.
 
 | Option | Outcome |
 | --- | --- |
-| An operation that revives characters | Not built. It needs a new format and new snapshots. It would remove the copies within a file, but not those between two files or the guessed bases, which most remaining violations involve. |
+| An operation that revives characters | [Built later](revival.md). It needs a new format and new snapshots. It would remove the copies within a file, but not those between two files or the guessed bases, which most remaining violations involve. |
 | Record, for each duplicate, the copy that stays | Rejected on paper. Released merges lack it, and git's changes would still need the comparison of texts. |
 | A recursive base, as git computes for several ancestors | Rejected on paper. Directories that sync continuously would recurse through their whole history. A union is trusted outside its own conflicts instead. |
 | Recognize a merge's removal by its low actor | Not enough. It does not name the file that stays, and 1 in 256 released actors is low. The actor only ranks writes. |

@@ -74,6 +74,8 @@ impl ConflictFinder<'_> {
                         || writes.iter().any(|(_, path)| *path == file.entry.path)
                 })
         };
+        // Replicas receive several records in different orders.
+        let sides = Frontier::from_iter(sides.iter().copied());
         let mut edits = sides.to_vec();
         edits.retain(|&side| !conflict.deltas.contains(&side) || changes_path(side));
         if edits.len() < 2 || (edits.len() == sides.len() && conflict.deltas.len() > 1) {
@@ -224,32 +226,30 @@ impl ConflictFinder<'_> {
     /// copied from different versions of another file.
     pub(super) fn find_type_conflict(self, record: &FileRecord) -> Option<Vec<DeltaId>> {
         let writes = record.mode.list_writes(&self.index.graph, self.clock);
-        let is_by_merges = writes.iter().all(|(id, _)| id.actor < MIN_USER_ACTOR);
-        let sides = match self.find_competing_writes(&record.mode) {
-            Some(sides)
-                if is_by_merges || writes.iter().any(|(_, mode)| *mode == FileMode::Symlink) =>
-            {
-                sides
-            }
-            None if is_by_merges && writes.len() > 1 && self.has_crossed_writes(&record.mode) => {
-                self.list_write_ids(&record.mode)
-            }
-            _ => return None,
-        };
+        let is_conflict = writes.iter().all(|(id, _)| id.actor < MIN_USER_ACTOR)
+            || writes.iter().any(|(_, mode)| *mode == FileMode::Symlink);
+        let sides = (self
+            .find_competing_writes(&record.mode)
+            .filter(|_| is_conflict))
+        .or_else(|| self.find_crossed_writes(&record.mode))?;
         (!self.has_later_change(record, &sides)).then_some(sides)
     }
 
-    /// Returns whether each causally maximal write of `register` is concurrent with a user's write of another
-    /// value. Each merge may then have kept a value that the other's user had just overwritten.
-    fn has_crossed_writes<T: PartialEq>(self, register: &Register<T>) -> bool {
+    /// Returns the causally maximal writes of `register` if each is a merge's, and lacks a user's write of
+    /// another value. Each merge may then have kept a value that the other's user had just overwritten.
+    fn find_crossed_writes<T: PartialEq>(self, register: &Register<T>) -> Option<Vec<DeltaId>> {
         let graph = &self.index.graph;
-        (register.list_writes(graph, self.clock).iter()).all(|(id, value)| {
-            (register.list_past_writes(graph, self.clock)).any(|(other, other_value)| {
-                other.actor >= MIN_USER_ACTOR
-                    && other_value != value
-                    && !graph.is_ancestor(*other, *id)
-            })
-        })
+        let writes = register.list_writes(graph, self.clock);
+        let is_crossed = writes.len() > 1
+            && writes.iter().all(|(id, value)| {
+                id.actor < MIN_USER_ACTOR
+                    && (register.list_past_writes(graph, self.clock)).any(|(other, other_value)| {
+                        other.actor >= MIN_USER_ACTOR
+                            && other_value != value
+                            && !graph.is_ancestor(*other, *id)
+                    })
+            });
+        is_crossed.then(|| self.list_write_ids(register))
     }
 
     fn has_later_change(self, record: &FileRecord, deltas: &[DeltaId]) -> bool {
@@ -303,7 +303,9 @@ impl ConflictFinder<'_> {
             [
                 (
                     ConflictKind::Rename,
-                    self.find_competing_writes(&record.path).filter(is_listed),
+                    (self.find_competing_writes(&record.path))
+                        .or_else(|| self.find_crossed_writes(&record.path))
+                        .filter(is_listed),
                 ),
                 (ConflictKind::EditRemove, edit_remove),
                 (ConflictKind::Binary, binary),

@@ -70,6 +70,8 @@ struct Part {
     indexes: Range<u32>,
     /// The number of visible characters before it.
     offset: u32,
+    /// The index of its first character in the content of the weave.
+    content_start: u32,
     insertion: Option<DeltaId>,
     deleters: SmallVec<[DeltaId; 2]>,
 }
@@ -92,6 +94,7 @@ fn list_parts<'a>(fragment: &'a Fragment<'_>) -> impl Iterator<Item = Part> + 'a
             Part {
                 indexes: index..index + length,
                 offset: fragment.offset + index * u32::from(fragment.deleters.is_empty()),
+                content_start: fragment.content_start + index,
                 insertion,
                 deleters: deleters.collect(),
             }
@@ -231,6 +234,7 @@ impl RootIndex {
                 offset,
                 insertion,
                 mut deleters,
+                ..
             } in list_parts(&fragment)
             {
                 let start = if fragment.span.is_typed {
@@ -367,14 +371,22 @@ impl<S: Source> Document<S> {
     }
 }
 
+/// A merge's deletion of a duplicate, and a concurrent deletion.
+pub(super) struct CrossedDeletions {
+    /// The visible text between the two copies.
+    pub range: Range<u32>,
+    pub deletions: [DeltaId; 2],
+    /// If no user has deleted the duplicate, so that no copy is left, its range of the weave's content.
+    pub lost_content: Option<Range<u32>>,
+}
+
 /// Finds where a merge has deleted one of two insertions at one position as a duplicate, while a writer who saw both
-/// deleted the other, or a user who saw only the duplicate deleted that. Returns
-/// the visible text between them, with those two deletions.
+/// deleted the other, or a user who saw only the duplicate deleted that.
 pub(super) fn list_crossed_deletions(
     index: &Index,
     (file, weave): (&FileRecord, &mut Weave),
     clock: Clock,
-) -> Result<Vec<(Range<u32>, [DeltaId; 2])>> {
+) -> Result<Vec<CrossedDeletions>> {
     let (graph, mut parts, mut crossings) = (&index.graph, Vec::new(), Vec::new());
     weave.visit_fragments(graph, clock, |fragment| {
         parts.extend(list_parts(&fragment));
@@ -432,11 +444,16 @@ pub(super) fn list_crossed_deletions(
                 let pairs = other_deletions
                     .chain(missed_deletions)
                     .map(|&id| [deletion, id]);
-                crossings.extend(
-                    pairs
-                        .filter(|&pair| are_concurrent(graph, pair))
-                        .map(|pair| (range.clone(), pair)),
-                );
+                crossings.extend(pairs.filter(|&pair| are_concurrent(graph, pair)).map(
+                    |deletions| CrossedDeletions {
+                        range: range.clone(),
+                        deletions,
+                        lost_content: (user_deletions.is_empty()).then(|| {
+                            duplicate.content_start
+                                ..duplicate.content_start + duplicate.indexes.len() as u32
+                        }),
+                    },
+                ));
             }
         }
     }

@@ -83,3 +83,12 @@ fn histories_that_once_violated_the_ledger_keep_every_edit() {
         Vec::from_iter(seeds.filter(|&seed| run_history(&History::generate(seed)).is_err()));
     assert!(seeds.is_empty(), "\n{}", describe_failures(&seeds));
 }
+
+/// An open bug, described in `journal/bugs/rare_merge_histories_lose_edits.md`.
+#[test]
+#[should_panic(expected = "violate the ledger")]
+fn the_known_rare_histories_keep_every_edit() {
+    let mut seeds = vec![5003500, 5012874, 5035942, 5063222, 5087227];
+    seeds.retain(|&seed| run_history(&History::generate(seed)).is_err());
+    assert!(seeds.is_empty(), "the seeds {seeds:?} violate the ledger");
+}

@@ -150,6 +150,20 @@ impl Observation {
             .count()
     }
 
+    /// Returns whether the merged text of one overlap has `line` twice.
+    pub fn has_repetition_in_conflict(&self, line: &str) -> bool {
+        let mut texts = self
+            .conflicts
+            .iter()
+            .filter_map(|conflict| conflict.texts.first());
+        texts.any(|text| {
+            text.split_inclusive('\n')
+                .filter(|other| *other == line)
+                .count()
+                > 1
+        })
+    }
+
     pub fn is_in_conflict(&self, deviation: &Deviation) -> bool {
         !self.select_conflicts(deviation).is_empty()
     }

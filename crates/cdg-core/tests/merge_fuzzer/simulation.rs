@@ -317,7 +317,9 @@ impl Simulation {
         // Another user's deletion of the lines between two accepted copies makes them adjacent.
         for line in new.list_lines().filter(|line| new.count_line(line) > 1) {
             let deviation = Deviation::Mixed(line.repeat(2));
-            if old.is_in_conflict(&deviation) && !new.is_in_conflict(&deviation) {
+            if (old.is_in_conflict(&deviation) && !new.is_in_conflict(&deviation))
+                || (old.has_repetition_in_conflict(line) && !new.has_repetition_in_conflict(line))
+            {
                 self.ledger.known_lines.insert(line.repeat(2));
                 repeated_words.extend(list_words(line));
             }
@@ -593,6 +595,7 @@ impl Simulation {
         // Each side may have undone only the change that the other shows. Both then still have its result.
         for deviation in self.list_deviations(head, &result) {
             if let Deviation::Overridden(register, value) = &deviation
+                && !result.is_in_conflict(&deviation)
                 && sides.iter().all(|side| {
                     let mut registers = side.files.iter().flat_map(File::list_registers);
                     !side.is_in_conflict(&deviation)

@@ -70,6 +70,38 @@ impl Version<'_> {
         }
     }
 
+    /// Of the recorded `sides` of `conflict`, the latest ones name a side only if they change its path or `file`.
+    fn name_recorded_sides(&self, conflict: Conflict, file: &File, sides: &[DeltaId]) -> Conflict {
+        let changes_path = |id: DeltaId| {
+            let changed_file = match &self.model.deltas[&id].header.operation {
+                Operation::CreateFile { .. } => Some(cdg_delta::FileId::Created(id)),
+                Operation::Comment { .. } => None,
+                operation => operation.get_file(),
+            };
+            changed_file.is_some_and(|changed_file| {
+                let paths = self.list_writes(changed_file, get_written_path);
+                changed_file == file.id || paths.iter().any(|(_, path)| *path == conflict.path)
+            })
+        };
+        let sides = BTreeSet::from_iter(sides.iter().copied());
+        let edits = Vec::from_iter(
+            sides
+                .iter()
+                .copied()
+                .filter(|&id| !conflict.deltas.contains(&id) || changes_path(id)),
+        );
+        if edits.len() < 2 || (edits.len() == sides.len() && conflict.deltas.len() > 1) {
+            return conflict;
+        }
+        Conflict {
+            messages: self
+                .create_conflict(conflict.kind, &conflict.path, &edits)
+                .messages,
+            edits,
+            ..conflict
+        }
+    }
+
     fn find_concurrent_changes(
         &self,
         writes: &[DeltaId],
@@ -84,17 +116,20 @@ impl Version<'_> {
         (!changes.is_empty()).then(|| [writes, &changes].concat())
     }
 
-    /// Returns the merges that have written the mode last, if each lacks a user's write of another mode.
-    fn find_crossed_modes(&self, file: &File) -> Option<Vec<DeltaId>> {
-        let writes = self.list_writes(file.id, get_written_mode);
-        let is_crossed = |&(id, mode): &(DeltaId, FileMode)| {
-            let is_other_mode = |operation: &Operation| {
-                get_written_mode(operation).is_some_and(|other| other != mode)
-            };
-            let mut others = self.list_file_deltas(file.id, is_other_mode).into_iter();
+    /// Returns the merges that have written a register last, if each lacks a user's write of another value.
+    fn find_crossed_writes<T: PartialEq>(
+        &self,
+        file: &File,
+        get_value: fn(&Operation) -> Option<T>,
+    ) -> Option<Vec<DeltaId>> {
+        let writes = self.list_writes(file.id, get_value);
+        let is_crossed = |(id, value): &(DeltaId, T)| {
+            let is_other_value =
+                |operation: &Operation| get_value(operation).is_some_and(|other| other != *value);
+            let mut others = self.list_file_deltas(file.id, is_other_value).into_iter();
             id.actor.0 >> 56 == 0
                 && others
-                    .any(|other| other.actor.0 >> 56 != 0 && !self.model.is_ancestor(other, id))
+                    .any(|other| other.actor.0 >> 56 != 0 && !self.model.is_ancestor(other, *id))
         };
         (writes.len() > 1 && writes.iter().all(is_crossed))
             .then(|| writes.iter().map(|write| write.0).collect())
@@ -124,7 +159,7 @@ impl Version<'_> {
             replaced_removals,
             modes
                 .and_then(find_competing_writes)
-                .or_else(|| self.find_crossed_modes(file)),
+                .or_else(|| self.find_crossed_writes(file, get_written_mode)),
         ];
         let edit_remove = candidates
             .into_iter()
@@ -156,7 +191,8 @@ impl Version<'_> {
         let candidates = [
             (
                 ConflictKind::Rename,
-                find_competing_writes(self.list_writes(file.id, get_written_path)),
+                find_competing_writes(self.list_writes(file.id, get_written_path))
+                    .or_else(|| self.find_crossed_writes(file, get_written_path)),
             ),
             (ConflictKind::EditRemove, find_recorded(0).or(edit_remove)),
             (
@@ -169,7 +205,18 @@ impl Version<'_> {
         let create_conflict = |(kind, sides): (_, Option<Vec<_>>)| {
             sides
                 .filter(|sides| !self.is_resolved(file, sides))
-                .map(|sides| self.create_conflict(kind, path, &sides))
+                .map(|sides| {
+                    let conflict = self.create_conflict(kind, path, &sides);
+                    let recorded = match kind {
+                        ConflictKind::EditRemove => find_recorded(0),
+                        ConflictKind::Binary => find_recorded(1),
+                        _ => None,
+                    };
+                    match recorded {
+                        Some(_) => self.name_recorded_sides(conflict, file, &sides),
+                        None => conflict,
+                    }
+                })
         };
         candidates.into_iter().filter_map(create_conflict).collect()
     }
@@ -208,7 +255,11 @@ impl Version<'_> {
                         .all(|file| files.values().any(|other| other.id == file.id))
             };
             if sides.len() > 1 && !resolutions.any(has_seen_collision) {
-                conflicts.push(self.create_conflict(ConflictKind::PathCollision, path, &sides));
+                let mut conflict = self.create_conflict(ConflictKind::PathCollision, path, &sides);
+                if conflict.deltas.len() == 1 {
+                    conflict.edits = Vec::from_iter(BTreeSet::from_iter(sides));
+                }
+                conflicts.push(conflict);
             }
         }
         conflicts.sort_by_key(|conflict| (conflict.path.clone(), conflict.kind));

@@ -1,4 +1,4 @@
-//! Finds text of which concurrent merges have each deleted another copy, so that none is left.
+//! Finds text of which a merge and a concurrent writer have each deleted another copy, so that none is left.
 //!
 //! That is a conflict. No side of a later merge shows the text, so that merge revives one copy.
 
@@ -13,6 +13,8 @@ use super::later_edits::list_edits;
 use crate::Result;
 use crate::index::Index;
 use crate::query::characters::visit_indexed_fragments;
+use crate::query::copies::list_crossed_deletions;
+use crate::query::join_ranges;
 use crate::query::merge_sides::{are_concurrent, has_common_descendant};
 
 /// A character that only merges have deleted.
@@ -43,13 +45,11 @@ fn list_roots(
     })
 }
 
-/// Returns whether two concurrent merges in `clock` have edited `file`.
-pub(super) fn has_concurrent_merges(index: &Index, file: FileId, clock: Clock) -> bool {
-    let merges = (index.files.find_record(file).into_iter())
+/// Returns whether a merge in `clock` has edited `file`.
+pub(super) fn has_editing_merge(index: &Index, file: FileId, clock: Clock) -> bool {
+    let mut merges = (index.files.find_record(file).into_iter())
         .flat_map(|record| index.list_editing_merges(record));
-    // They are in the order of their arrival, which has ancestors first.
-    let merges = Vec::from_iter(merges.filter(|&id| index.graph.includes(clock, id)));
-    (merges.windows(2)).any(|pair| !index.graph.is_ancestor(pair[0], pair[1]))
+    merges.any(|id| index.graph.includes(clock, id))
 }
 
 /// Returns the sorted positions of the first copy of each such character of `file` at `clock`, and their text.
@@ -61,8 +61,7 @@ pub(super) fn find_lost_text(
 ) -> Result<(Vec<Range<u32>>, String)> {
     let (graph, mut position) = (&index.graph, 0);
     let record = index.files.find_record(file);
-    let Some(record) = record.filter(|record| has_concurrent_merges(index, record.id, clock))
-    else {
+    let Some(record) = record.filter(|record| has_editing_merge(index, record.id, clock)) else {
         return Ok(Default::default());
     };
     let (mut copies, mut merge_writes) = (FxHashMap::<_, Vec<_>>::default(), FxHashMap::default());
@@ -92,9 +91,25 @@ pub(super) fn find_lost_text(
     let is_open = |pair: [DeltaId; 2]| {
         are_concurrent(graph, pair) && !has_common_descendant(graph, &pair, &resolutions)
     };
+    // Equal insertions have no common origin.
+    let mut crossings = list_crossed_deletions(index, (record, weave), clock)?;
+    crossings.retain(|crossing| is_open(crossing.deletions));
+    let mut lost_content = Vec::from_iter(
+        crossings
+            .into_iter()
+            .filter_map(|crossing| crossing.lost_content),
+    );
+    join_ranges(&mut lost_content);
     copies.retain(|_, copies| {
-        let mut others = copies[1..].iter().flat_map(|copy| &copy.deletions);
-        others.any(|&other| (copies[0].deletions.iter()).any(|&first| is_open([first, other])))
+        let (first, mut others) = (
+            &copies[0],
+            copies[1..].iter().flat_map(|copy| &copy.deletions),
+        );
+        let next_range = lost_content
+            .get(lost_content.partition_point(|range| range.end <= first.content_index));
+        next_range.is_some_and(|range| range.start <= first.content_index)
+            || others
+                .any(|&other| (first.deletions.iter()).any(|&deletion| is_open([deletion, other])))
     });
     if !copies.is_empty() {
         visit_indexed_fragments(weave, graph, clock, |fragment, first_index| {
@@ -116,6 +131,6 @@ pub(super) fn find_lost_text(
             .iter()
             .map(|copy| copy.position..copy.position + 1),
     );
-    crate::query::join_ranges(&mut positions);
+    join_ranges(&mut positions);
     Ok((positions, weave.read_content(content)?))
 }

@@ -20,7 +20,7 @@ use super::excerpts::{
 };
 use super::later_edits::list_revivals;
 use super::line_counts::LineEvidence;
-use super::lost_text::has_concurrent_merges;
+use super::lost_text::has_editing_merge;
 use super::merge_edits::MergeEdit;
 use super::mismatches::{Decision, MergeTexts, SharedLine, TextHistory};
 use super::overlap_finder::{Overlap, find_nearest_effects, list_merge_edits};
@@ -345,7 +345,7 @@ impl FileChecker<'_> {
                     .sum::<i64>();
             // With `evidence`, the window is the whole file, as the missing lines require.
             if self.characters.is_none()
-                && (evidence.is_some() || has_concurrent_merges(self.index, self.file, self.clock))
+                && (evidence.is_some() || has_editing_merge(self.index, self.file, self.clock))
             {
                 let file = (self.file, &mut *self.weave);
                 self.characters = Some(CharacterMap::read(

@@ -107,7 +107,12 @@ impl FileReader<'_> {
                 .chain(replaced_files.list_removals(span));
             deletions.map(move |(range, deletion)| (range, [copy, deletion]))
         });
-        let mut pairs = list_crossed_deletions(index, (record, self.get_weave()), clock)?;
+        let crossings = list_crossed_deletions(index, (record, self.get_weave()), clock)?;
+        let mut pairs = Vec::from_iter(
+            crossings
+                .into_iter()
+                .map(|crossing| (crossing.range, crossing.deletions)),
+        );
         pairs.extend(roots.list_double_copies(&index.graph));
         pairs.extend(matches.filter(|(_, pair)| are_concurrent(&index.graph, *pair)));
         Ok(pairs)
