@@ -204,14 +204,17 @@ New seeds then reached twins, for which the ledger now accepts the outcome of th
 | Seeds | History | Its twin |
 | --- | --- | --- |
 | 2032, 2109, 2227 | A rename, and related text at the old path, before a scan | An editor's backup: the lines are copies |
-| 10035 | An unscanned rename, then `git stash -u` and `pop`, which replace both inodes | A copy, and git's change of the old path |
 | 2155, 11013 | A stale save of text that the same directory moved, or a rename of a stale save | A person's copy, which is new text |
 | 10098, 10142, 10785 | A hold shows a line that a stale save, git or a copy's original also wrote elsewhere | Two writes |
 | 10278, 10747 | An unscanned rename, then `git clean` | `rm` of own or committed text |
 | 10419 | An unlabelled git command, and a save in the same block | An edit of own text |
 | 11108, 11465 | The same command in an owner that has not heard of any follower | An edit by a lone directory |
 | 12053 | A copy discards a pending line, which its original then shares | A teammate writes it |
+| 13070 | A copy renames two files and reuses one path, with no inode as evidence | `cp`, and a rewrite |
+| 13089 | An unlabelled git command refills a path that its directory has vacated | A new file |
 | 10481 | A deletion and a removal in one scan, and a conflict that revives the file | The removal alone |
+
+The allowance for seed 10035, an unscanned rename before `git stash -u` and `pop`, is no twin. It stands for [an open bug](bugs/stashed_rename_becomes_copy.md).
 
 | Seeds | Build | Finished | Failed |
 | --- | --- | --- | --- |
@@ -220,5 +223,10 @@ New seeds then reached twins, for which the ledger now accepts the outcome of th
 | 10400.. | The same | 399 | 10 |
 | 11000.. | With the first reconciliation of holds | 277 | 10 |
 | 11400.. | With the second | 96 | 1 |
+| 12000.. | With removals repeated first | 174 | 1 |
+| 13000.. | The code of 4f2633cf | 204 | 2 |
+
+Each failure is in one of the tables above, or open: [11179](bugs/copy_gives_held_text_to_call.md) and [11151](bugs/removed_file_returns_in_copy.md). Seeds 10055, 10760 and 11149
+passed on a later build, without a diagnosis of their own. Seed 11018 still failed in one of two runs after its fix.
 
 It still makes no edit within a line; the [gate's model](gate.md) does. It allows any checkout's stale save to remove committed text.

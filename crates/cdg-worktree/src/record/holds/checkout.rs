@@ -203,7 +203,7 @@ impl Recorder<'_> {
                 // The head of the branch may be ahead of `target`.
                 let is_known = |parent| tip.contains(parent) || target.contains(parent);
                 match (has_deletion || has_duplicates)
-                    && runs[0].header.parents.iter().all(is_known)
+                    && (runs.first()).is_some_and(|run| run.header.parents.iter().all(is_known))
                 {
                     true => Ok(()),
                     // An error discards the transaction.

@@ -83,7 +83,7 @@ impl Workflow {
                     .filter(|other| other.has_seen_line(line));
                 seen.count() == 1
             });
-            expectation.pending_lines = lines;
+            (expectation.pending_lines, expectation.has_new_inodes) = (lines, true);
             self.expectations.push(expectation);
         }
     }

@@ -139,6 +139,13 @@ impl Workflow {
             expectation.revivable_lines.extend(lines);
         }
         for (path, text) in &files {
+            // As after a stale save, a file at a path that this directory has vacated is a new one.
+            if !old_files.contains_key(path) && expectation.vacated_paths.contains(path) {
+                for line in text.lines() {
+                    let record = self.ledger.get_record(line);
+                    record.copy_count = record.copy_count.max(1);
+                }
+            }
             if let Some(old) = old_files.get(path).filter(|old| *old != text) {
                 let texts = expectation.git_texts.entry(path.clone());
                 texts.or_insert([old.clone(), String::new()])[1].clone_from(text);

@@ -83,6 +83,8 @@ pub struct Expectation {
     pub revivable_lines: BTreeSet<String>,
     /// The lines that a stale save has written again here. Its hold shows them beside any other copy.
     pub rewritten_lines: BTreeSet<String>,
+    /// Whether this is a copy that has not synced yet, so that no inode proves a rename.
+    pub has_new_inodes: bool,
     /// In a copy, the lines that only its original had. That records them too, whatever the copy does.
     pub pending_lines: BTreeSet<String>,
     /// The text of each file before and after the git commands that have changed it since the last sync.
@@ -253,6 +255,7 @@ impl Ledger {
         expectation.counts.extend(actual);
         expectation.renamed_lines.clear();
         expectation.git_texts.clear();
+        expectation.has_new_inodes = false;
     }
 
     /// Notes that checkout `index` has saved `text` over the second of `git_texts`. If no scan has seen
