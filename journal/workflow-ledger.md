@@ -225,8 +225,10 @@ The allowance for seed 10035, an unscanned rename before `git stash -u` and `pop
 | 11400.. | With the second | 96 | 1 |
 | 12000.. | With removals repeated first | 174 | 1 |
 | 13000.. | The code of 4f2633cf | 204 | 2 |
+| 14000.. | The code of 7d07137d | 158 | 1 |
 
-Each failure is in one of the tables above, or open: [11179](bugs/copy_gives_held_text_to_call.md) and [11151](bugs/removed_file_returns_in_copy.md). Seeds 10055, 10760 and 11149
+Seed 14046 repeats, and is not diagnosed. A removed file returns on a disk with a watcher, probably by a conflict that the ledger misses, since it reads only
+those of `cdg sync`. Each other failure is in one of the tables above, or open: [11179](bugs/copy_gives_held_text_to_call.md) and [11151](bugs/removed_file_returns_in_copy.md). Seeds 10055, 10760 and 11149
 passed on a later build, without a diagnosis of their own. Seed 11018 still failed in one of two runs after its fix.
 
 It still makes no edit within a line; the [gate's model](gate.md) does. It allows any checkout's stale save to remove committed text.
