@@ -112,7 +112,7 @@ pub enum Cause {
     },
     #[error(
         "{later_address} belongs to a restore of the cluster at {earlier_address}, and both are \
-         running, so this new store syncs with neither: stop the nodes that are no longer used, or \
+         running, so this store syncs with neither: stop the nodes that are no longer used, or \
          remove them from CDG_SERVER"
     )]
     ConflictingRestores {

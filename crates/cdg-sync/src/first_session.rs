@@ -1,6 +1,6 @@
-//! Delays the first session of a store until the driver has approved its cluster.
+//! Delays a session until the driver has approved its cluster.
 //!
-//! A store without a timeline cannot tell a cluster from the restore that has replaced it. So the
+//! A store cannot tell a cluster from the restore that has replaced it. So the
 //! session stores nothing, not even an acknowledgement, while another configured server may run that
 //! other cluster. The members are requested in the session's first flight, so the usual case, in which
 //! all configured servers are members, needs no further round trip or connection.
@@ -15,11 +15,13 @@ use super::socket::Socket;
 const MEMBERS_REQUEST_ID: u64 = 0;
 const MEMBERS_REQUEST: &[u8] = br#""get_members""#;
 
-/// The cluster with which a store without a timeline has opened a session.
+/// The cluster with which a store has opened a session.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UnapprovedCluster {
     pub address: String,
     pub identity: ClusterIdentity,
+    /// `None` if the store has not synced with any cluster.
+    pub store_timeline: Option<u64>,
     /// The response to the administrative request `get_members`, unless that was refused.
     pub members: Option<Bytes>,
 }
@@ -28,11 +30,12 @@ pub struct FirstSession {
     /// The identity in the `Opened` frame, and that frame.
     opened: Option<(ClusterIdentity, ServerFrame)>,
     members: Option<Option<Bytes>>,
+    store_timeline: Option<u64>,
     pub approval: Option<Result<(), SyncError>>,
 }
 
 impl FirstSession {
-    pub fn start(socket: &mut Socket) -> Self {
+    pub fn start(socket: &mut Socket, store_timeline: Option<u64>) -> Self {
         socket.send_frame(&ClientFrame::Request {
             id: MEMBERS_REQUEST_ID,
             request: Request::Admin(Bytes::from_static(MEMBERS_REQUEST)),
@@ -40,6 +43,7 @@ impl FirstSession {
         Self {
             opened: None,
             members: None,
+            store_timeline,
             approval: None,
         }
     }
@@ -48,6 +52,7 @@ impl FirstSession {
         Some(UnapprovedCluster {
             identity: self.opened.as_ref()?.0,
             members: self.members.clone().filter(|_| self.approval.is_none())?,
+            store_timeline: self.store_timeline,
             address: socket.address.clone(),
         })
     }

@@ -184,6 +184,8 @@ pub struct SyncClient {
     may_adopt_cluster: bool,
     accepted_restore: Option<u64>,
     requires_cluster_approval: bool,
+    /// The approval is required only while the store has no cluster.
+    has_only_members: bool,
     piece_bytes: usize,
     /// The incomplete items of the last session, for the next one to continue.
     reassembly: Reassembly,
@@ -220,6 +222,7 @@ impl SyncClient {
             may_adopt_cluster: false,
             accepted_restore: None,
             requires_cluster_approval: false,
+            has_only_members: false,
             piece_bytes: config.piece_bytes.clamp(1, MAX_PIECE_BYTES),
             reassembly: Reassembly::default(),
             blob_download: BlobDownload::default(),
@@ -288,9 +291,10 @@ impl SyncClient {
         self.accepted_restore = Some(timeline);
     }
 
-    /// Makes each session of a store that has no cluster yet wait for [`Self::set_cluster_approval`].
-    pub fn require_cluster_approval(&mut self) {
-        self.requires_cluster_approval = true;
+    /// Makes each session wait for [`Self::set_cluster_approval`], unless the store has a cluster and the
+    /// configuration is known to have only its members.
+    pub fn require_cluster_approval(&mut self, has_only_members: bool) {
+        (self.requires_cluster_approval, self.has_only_members) = (true, has_only_members);
     }
 
     pub fn get_unapproved_cluster(&self) -> Option<UnapprovedCluster> {
@@ -550,8 +554,12 @@ impl SyncClient {
             inbox.reassembly = std::mem::take(&mut self.reassembly);
             inbox.resume_blobs(std::mem::take(&mut self.blob_download));
             let mut session = Session::open(socket, self.thread.clone(), inbox, self.piece_bytes);
-            if self.requires_cluster_approval && state.cluster == ExpectedCluster::Any {
-                session.first_session = Some(FirstSession::start(&mut session.socket));
+            let is_new_store = state.cluster == ExpectedCluster::Any;
+            if self.requires_cluster_approval && (is_new_store || !self.has_only_members) {
+                session.first_session = Some(FirstSession::start(
+                    &mut session.socket,
+                    (!is_new_store).then_some(state.timeline),
+                ));
             }
             session.may_adopt_cluster = self.may_adopt_cluster;
             session.accepted_restore = self.accepted_restore;

@@ -1,11 +1,11 @@
-//! Approves the cluster of a store's first session.
+//! Approves the cluster of a session.
 //!
-//! Invariant: a store takes its first acknowledgement only if no configured server answers for another
-//! running restore of that cluster. Old nodes beside their restore, and a cluster beside a test restore,
-//! look the same, so the store refuses both clusters.
+//! Invariant: a store takes an acknowledgement only if no configured server answers for a later running
+//! restore of that cluster or, if the store is new, for any other. Old nodes beside their restore, and a
+//! cluster beside a test restore, look the same, so the store refuses both clusters.
 //!
 //! Members are not asked, because a cluster stops by itself when a later restore answers at the address
-//! of one. Any other server is, but a silent one delays only one sync in each [`SILENCE_MEMORY`].
+//! of one. Any other server is, but a silent one delays only one sync in each [`MARKER_LIFETIME`].
 
 use std::fs;
 use std::path::PathBuf;
@@ -22,26 +22,27 @@ use super::status::{STATUS_TIMEOUT, Status, create_client, fetch_status};
 use super::{Cause, ServerConfig, SyncError};
 use crate::get_config_directory;
 
-const SILENCE_MEMORY: Duration = Duration::from_secs(600);
+const MARKER_LIFETIME: Duration = Duration::from_secs(600);
 const SILENCE_DIRECTORY: &str = "silent-servers";
+const MEMBERS_DIRECTORY: &str = "member-lists";
 
-/// A file whose modification time says when a server last failed to answer. It is a cache.
-struct SilenceMarker(Option<PathBuf>);
+/// A file whose modification time says when a fact about some addresses was last observed. It is a cache.
+struct Marker(Option<PathBuf>);
 
-impl SilenceMarker {
-    fn new(address: &str) -> Self {
-        let name = blake3::hash(address.as_bytes()).to_hex();
-        Self(get_config_directory().map(|path| path.join(SILENCE_DIRECTORY).join(&name[..16])))
+impl Marker {
+    fn new(directory: &str, addresses: &str) -> Self {
+        let name = blake3::hash(addresses.as_bytes()).to_hex();
+        Self(get_config_directory().map(|path| path.join(directory).join(&name[..16])))
     }
 
     fn is_recent(&self) -> bool {
         let time = (self.0.as_ref()).and_then(|path| path.metadata().ok()?.modified().ok());
-        time.is_some_and(|time| time.elapsed().is_ok_and(|age| age < SILENCE_MEMORY))
+        time.is_some_and(|time| time.elapsed().is_ok_and(|age| age < MARKER_LIFETIME))
     }
 
-    fn save(&self, is_silent: bool) {
+    fn save(&self, is_true: bool) {
         let Some(path) = &self.0 else { return };
-        if !is_silent {
+        if !is_true {
             fs::remove_file(path).ok();
         } else if (path.parent()).is_some_and(|parent| fs::create_dir_all(parent).is_ok()) {
             fs::write(path, "\n").ok();
@@ -64,7 +65,17 @@ impl PendingCheck {
             let is_conflict = |status: &Status| {
                 status.cluster_id == self.cluster.identity.id
                     && is_other_restore(status.restore_id, self.restore_id)
-                    && (is_superseded(self.restore_id, status.restore_id) || status.has_majority())
+                    && match self.cluster.store_timeline.is_none() {
+                        true => {
+                            is_superseded(self.restore_id, status.restore_id)
+                                || status.has_majority()
+                        }
+                        // It never returns to an earlier restore.
+                        false => {
+                            !is_superseded(status.restore_id, self.restore_id)
+                                && status.has_majority()
+                        }
+                    }
             };
             if let Some(status) = status.filter(is_conflict) {
                 let mut addresses = [self.cluster.address.clone(), server];
@@ -86,11 +97,14 @@ pub(super) struct ClusterCheck {
     config: ServerConfig,
     waker: Arc<Waker>,
     pending: Option<PendingCheck>,
+    /// Whether every configured server has been a member of one cluster, so that there is nobody to ask.
+    pub has_only_members: bool,
 }
 
 impl ClusterCheck {
     pub fn new(config: ServerConfig, waker: Arc<Waker>) -> Self {
         Self {
+            has_only_members: Marker::new(MEMBERS_DIRECTORY, &config.servers.join(",")).is_recent(),
             config,
             waker,
             pending: None,
@@ -99,6 +113,12 @@ impl ClusterCheck {
 
     /// Starts or continues the check of `cluster`. The waker is called when there may be a result.
     pub fn poll_result(&mut self, cluster: UnapprovedCluster) -> Option<Result<(), SyncError>> {
+        // The session itself decides whether a store moves to another restore.
+        if (cluster.store_timeline)
+            .is_some_and(|timeline| is_other_restore(cluster.identity.timeline, timeline))
+        {
+            return Some(Ok(()));
+        }
         let is_same_cluster = |check: &mut PendingCheck| check.cluster.identity == cluster.identity;
         let mut check = match self.pending.take_if(is_same_cluster) {
             Some(check) => check,
@@ -112,16 +132,18 @@ impl ClusterCheck {
         result
     }
 
-    fn start_check(&self, cluster: UnapprovedCluster) -> Result<PendingCheck, SyncError> {
+    fn start_check(&mut self, cluster: UnapprovedCluster) -> Result<PendingCheck, SyncError> {
         let members = cluster.members.as_ref();
         let own_status = members.and_then(|json| serde_json::from_slice::<Status>(json).ok());
         let is_member = |server: &String| {
             *server == cluster.address
                 || (own_status.as_ref()).is_some_and(|status| status.has_member(server))
         };
+        self.has_only_members = self.config.servers.iter().all(is_member);
+        Marker::new(MEMBERS_DIRECTORY, &self.config.servers.join(",")).save(self.has_only_members);
         let ((sender, answers), mut awaited_servers) = (channel(), Vec::new());
         for server in (self.config.servers.iter()).filter(|server| !is_member(server)) {
-            let marker = SilenceMarker::new(server);
+            let marker = Marker::new(SILENCE_DIRECTORY, server);
             let was_silent = marker.is_recent();
             awaited_servers.extend((!was_silent).then(|| server.clone()));
             let (config, server) = (self.config.clone(), server.clone());

@@ -79,17 +79,19 @@ impl SyncDriver {
             thread,
             rand::random(),
         ));
-        if config.servers.len() > 1 {
-            client.require_cluster_approval();
-        }
         let restore_check = RestoreCheck::new(config.clone());
         let network = Network::new(config.clone())?;
         let (waker, shared) = (network.get_waker(), Arc::<Mutex<SharedState>>::default());
+        let has_other_servers = config.servers.len() > 1;
+        let cluster_check = ClusterCheck::new(config, waker.clone());
+        if has_other_servers {
+            client.require_cluster_approval(cluster_check.has_only_members);
+        }
         let worker = Worker {
             client,
             network,
             restore_check,
-            cluster_check: ClusterCheck::new(config, waker.clone()),
+            cluster_check,
             store: Box::new(store),
             shared: shared.clone(),
             callbacks: HashMap::new(),
@@ -315,6 +317,7 @@ impl Worker {
                 && let Some(approval) = self.cluster_check.poll_result(cluster)
             {
                 self.client.set_cluster_approval(approval);
+                (self.client).require_cluster_approval(self.cluster_check.has_only_members);
                 self.client.advance(now_ms, &mut *self.store);
             }
             self.publish_status();
