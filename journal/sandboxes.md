@@ -28,3 +28,7 @@ The host refuses an upload with a redaction. That also blocks the store's later 
 
 A file with the ambient cause, which the recorder would read at each scan, was rejected: it has no position in the spool, so a late recorder
 could not tell which changes preceded the command.
+
+The first version had three faults that an independent test found. A killed `cdg run` stayed the `inferred` cause of later edits, so it now
+holds a lock, and its call is abandoned without one. A nested run was ambiguous with the outer one, so it names that. A quoted command
+line in place of a program was recorded with its arguments, so the program must exist first.

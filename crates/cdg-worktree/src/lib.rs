@@ -21,6 +21,7 @@ mod blob_collection;
 mod capture;
 mod cause;
 mod clock;
+mod command_locks;
 pub mod diff;
 mod digest;
 mod discovery;

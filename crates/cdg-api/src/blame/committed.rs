@@ -50,6 +50,15 @@ struct GitBlame<'a> {
 }
 
 pub(super) fn select_project(checkout: &GitCheckout, options: &BlameOptions<'_>) -> Result<String> {
+    if options.project.is_none()
+        && let Ok(layout) = cdg_worktree::Layout::discover(&checkout.root)
+    {
+        return Ok(layout
+            .get_thread()
+            .parse::<ThreadName>()?
+            .get_project()
+            .to_owned());
+    }
     Ok(options.project.map_or_else(
         || find_project(&checkout.root),
         |project| Ok(project.to_owned()),
@@ -125,6 +134,15 @@ pub fn list_prompts_in_clone(
     range: &LineRange,
     options: &BlameOptions<'_>,
 ) -> Result<Vec<PromptView>> {
+    if checkout
+        .run_git(&["rev-parse", "--is-shallow-repository"])?
+        .trim()
+        == "true"
+    {
+        (options.warn)(
+            "this clone is shallow, so prompts may be missing; run `git fetch --unshallow`",
+        );
+    }
     let (blame, _) = trace_in_clone(checkout, config, &range.first.path, options, |text| {
         range.find_characters(text)
     })?;

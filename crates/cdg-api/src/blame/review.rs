@@ -34,6 +34,9 @@ pub struct Review {
     /// In the order of their first hunks.
     pub prompts: Vec<PromptView>,
     pub coverage: Coverage,
+    /// The project that was searched, and whether it has no indexed thread, as when its name is wrong.
+    pub project: String,
+    pub is_project_empty: bool,
 }
 
 #[derive(Serialize)]
@@ -165,6 +168,8 @@ pub fn review_commits(
         files,
         prompts: prompts.prompts,
         coverage: tracer.coverage,
+        project,
+        is_project_empty: tracer.is_project_empty,
     })
 }
 

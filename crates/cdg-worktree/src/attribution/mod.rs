@@ -266,9 +266,19 @@ impl FileEvidence<'_> {
             Vec::from_iter(self.calls.iter().filter(|call| {
                 call.candidate.execution != Execution::Finished || is_reformatted()
             }));
-        if calls.iter().any(|call| !call.candidate.is_enclosing) {
-            calls.retain(|call| !call.candidate.is_enclosing);
-        }
+        let get_priority = |call: &Evidence<'_>| {
+            let Candidate {
+                is_enclosing,
+                completion,
+                ..
+            } = *call.candidate;
+            (
+                !is_enclosing,
+                !is_enclosing || completion != Completion::Abandoned,
+            )
+        };
+        let max_priority = calls.iter().map(|call| get_priority(call)).max();
+        calls.retain(|call| Some(get_priority(call)) == max_priority);
         let is_confirmed = |call: &Evidence<'_>| call.candidate.execution == Execution::Confirmed;
         // `None` rules a call out: an edit call that has run has written only what it states.
         let compute_rank = |call: &Evidence<'_>| match call.words {

@@ -5,10 +5,16 @@ use cdg_graph::DeltaId;
 use super::delivery::deliver_event;
 use super::event::{Conversation, EventKind, HookEvent, ToolCall};
 use crate::agents::Agent;
+use crate::command_locks::CommandLock;
 use crate::error::Result;
 use crate::layout::Layout;
 
+/// Lists the IDs of the commands around a process, separated by spaces.
+const OUTER_COMMANDS_VARIABLE: &str = "CDG_OUTER_COMMANDS";
+
+/// Keep it until the call's end is recorded. Without that end, dropping it abandons the call.
 pub struct CommandCall {
+    _lock: CommandLock,
     layout: Layout,
     event: HookEvent,
     call: ToolCall,
@@ -25,7 +31,9 @@ impl CommandCall {
             subagent: None,
             author: Some(cdg_client::get_default_author()),
         };
+        let outer_commands = std::env::var(OUTER_COMMANDS_VARIABLE).unwrap_or_default();
         let call = Self {
+            _lock: CommandLock::acquire(&layout, &id)?,
             layout,
             event: HookEvent {
                 parent_message: Some(parent),
@@ -34,6 +42,10 @@ impl CommandCall {
             call: ToolCall {
                 id,
                 is_enclosing: true,
+                outer_commands: outer_commands
+                    .split_whitespace()
+                    .map(str::to_owned)
+                    .collect(),
                 ..ToolCall::default()
             },
             text: format!("cdg run\nprogram: {program}"),
@@ -42,7 +54,17 @@ impl CommandCall {
         Ok(call)
     }
 
-    pub fn finish(self) -> Result<()> {
+    /// Returns the name and the value of a variable that the command must get.
+    pub fn format_variable(&self) -> (&'static str, String) {
+        let ids = [
+            &self.call.outer_commands[..],
+            std::slice::from_ref(&self.call.id),
+        ]
+        .concat();
+        (OUTER_COMMANDS_VARIABLE, ids.join(" "))
+    }
+
+    pub fn finish(&self) -> Result<()> {
         self.send_event(EventKind::ToolEnd)
     }
 

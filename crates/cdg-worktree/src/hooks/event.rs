@@ -118,6 +118,9 @@ pub struct ToolCall {
     /// other call may be, because it can be an agent whose hooks report those calls.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_enclosing: bool,
+    /// The IDs of the enclosing calls inside which this one runs.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub outer_commands: Vec<String>,
     /// The text of the command shows that it cannot write a file.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_read_only: bool,

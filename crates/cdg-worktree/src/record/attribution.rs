@@ -9,6 +9,7 @@ pub(super) use crate::attribution::Attribution;
 use crate::attribution::{Candidate, Completion, Execution, count_edit_texts};
 use crate::capture::spool::{CallInput, SpoolEntry};
 use crate::cause::Cause;
+use crate::command_locks::CommandLock;
 use crate::digest::compute_digest;
 use crate::error::Result;
 use crate::hooks::event::{EventKind, ToolEffect};
@@ -154,6 +155,17 @@ impl Recorder<'_> {
         time_ms: u64,
         later: &[SpoolEntry],
     ) -> Result<Completion> {
+        if open.call.is_enclosing
+            && open.find_end(later).is_none()
+            && matches!(open.phase, CallPhase::Running)
+        {
+            return Ok(
+                match CommandLock::is_held(self.capture.get_layout(), &open.call.id)? {
+                    true => Completion::Completed,
+                    false => Completion::Abandoned,
+                },
+            );
+        }
         let may_complete = match (open.phase, open.find_end(later).map(|event| &event.kind)) {
             _ if open.has_completed() => return Ok(Completion::Completed),
             (_, Some(EventKind::ToolEnd(_))) => return Ok(Completion::Completed),
@@ -173,7 +185,7 @@ impl Recorder<'_> {
             .capture
             .get_database()
             .list_changed_paths(entry.sequence)?;
-        let mut candidates = Vec::new();
+        let (mut candidates, mut outer_messages) = (Vec::new(), Vec::new());
         for open in &self.state.sessions.open_calls {
             if open.call.effect == ToolEffect::SpawnsSubagent || open.is_expired(entry.time_ms) {
                 continue;
@@ -185,6 +197,12 @@ impl Recorder<'_> {
             let completion = self.get_completion(open, entry.time_ms, later)?;
             if completion == Completion::Abandoned {
                 execution = Execution::Doubtful;
+            }
+            if completion == Completion::Completed {
+                let calls = self.state.sessions.open_calls.iter();
+                let outer_calls =
+                    calls.filter(|other| open.call.outer_commands.contains(&other.call.id));
+                outer_messages.extend(outer_calls.map(|other| other.message));
             }
             let is_shell = open.call.effect == ToolEffect::WritesAnyPath;
             let has_earlier_change = open.is_start_unscanned
@@ -218,6 +236,7 @@ impl Recorder<'_> {
                 input,
             });
         }
+        candidates.retain(|candidate| !outer_messages.contains(&candidate.message));
         Ok(candidates)
     }
 }

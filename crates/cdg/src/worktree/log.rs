@@ -66,6 +66,9 @@ fn print_range_prompts(arguments: &LogArguments, range: &str) -> Result<()> {
     arguments
         .format
         .print_result(&HashMap::from([("prompts", &prompts)]), |printer| {
+            if prompts.is_empty() {
+                printer.print_line("No recorded prompt is behind these lines.")?;
+            }
             for view in &prompts {
                 let certainty = format_certainty(view.certainty);
                 if arguments.oneline {

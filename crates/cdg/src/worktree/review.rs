@@ -128,7 +128,14 @@ fn print_markdown(printer: &mut Printer, review: &Review) -> io::Result<()> {
         format_count(review.files.len(), "changed file")
     ))?;
     printer.print_line("")?;
-    if let Some(warning) = review.coverage.format_warning() {
+    let project = format_code_span(&review.project);
+    let empty_warning = review
+        .is_project_empty
+        .then(|| format!("project {project} has no indexed threads"));
+    for warning in empty_warning
+        .into_iter()
+        .chain(review.coverage.format_warning())
+    {
         printer.print_line(format!("Warning: {warning}."))?;
         printer.print_line("")?;
     }

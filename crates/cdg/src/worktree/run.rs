@@ -52,12 +52,25 @@ pub fn run_linked_command(arguments: RunArguments) -> Result<ExitCode> {
     drop(worktree);
 
     let program = Path::new(&arguments.command[0]);
+    // A misplaced assignment or a quoted command line is no program, and can hold a secret.
+    let mut directories = Vec::from_iter(std::env::split_paths(
+        &std::env::var_os("PATH").unwrap_or_default(),
+    ));
+    if program.as_os_str().as_encoded_bytes().contains(&b'/') {
+        directories = vec![".".into()];
+    }
+    ensure!(
+        directories
+            .iter()
+            .any(|directory| directory.join(program).is_file()),
+        "cannot run {program:?}: no such program"
+    );
     let name = program.file_name().unwrap_or_default().to_string_lossy();
     let call = CommandCall::start(layout, &name, cause)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    let status = runtime.block_on(run_process(&arguments.command, cause));
+    let status = runtime.block_on(run_process(&arguments.command, cause, &call));
     call.finish()?;
     let status = status.with_context(|| format!("cannot run {program:?}"))?;
     let mut worktree = super::open_recorded_worktree()?;
@@ -73,13 +86,18 @@ pub fn run_linked_command(arguments: RunArguments) -> Result<ExitCode> {
 }
 
 /// Passes on each signal that would end this process, so that the command's last edits are recorded.
-async fn run_process(command: &[OsString], cause: DeltaId) -> std::io::Result<ExitStatus> {
+async fn run_process(
+    command: &[OsString],
+    cause: DeltaId,
+    call: &CommandCall,
+) -> std::io::Result<ExitStatus> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut hangup = signal(SignalKind::hangup())?;
     let mut child = tokio::process::Command::new(&command[0])
         .args(&command[1..])
         .env(PARENT_MESSAGE_VARIABLE, cause.to_string())
+        .envs([call.format_variable()])
         .spawn()?;
     loop {
         let number = tokio::select! {

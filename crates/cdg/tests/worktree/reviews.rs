@@ -139,3 +139,17 @@ fn a_range_lists_the_prompts_of_its_present_and_earlier_text() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn the_project_is_that_of_the_thread_and_an_empty_one_is_reported() {
+    let (cluster, upstream) = start_project(1);
+    let mut task = run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    wait_until_indexed(&upstream);
+    task.endpoint = Some(cluster.get_endpoint());
+    assert_eq!(
+        list_values(&task.run_json("review HEAD~1")["prompts"], "text"),
+        ["add retry"]
+    );
+    let markdown = task.run_cdg("review HEAD~1 --project fork --format markdown");
+    assert!(markdown.contains("has no indexed threads"), "{markdown}");
+}

@@ -201,3 +201,35 @@ fn a_delegated_token_clones_and_uploads_blobs_but_cannot_redact() {
         expected
     );
 }
+
+#[test]
+fn a_killed_or_outer_command_is_not_the_cause() {
+    let sandbox = Checkout::create_thread();
+    let cause = submit_task(&sandbox);
+    assert!(
+        !create_run(&sandbox, &cause, "kill -9 $PPID")
+            .status()
+            .unwrap()
+            .success()
+    );
+    sandbox.write_file("person.txt", "typed\n");
+    assert_eq!(sandbox.get_blame("person.txt:1:1")["certainty"], "unknown");
+    let script = format!(
+        "echo outer > outer.txt; {BINARY} run -- touch inner.txt; {BINARY} run -- cp outer.txt inner.txt"
+    );
+    assert!(
+        create_run(&sandbox, &cause, &script)
+            .status()
+            .unwrap()
+            .success()
+    );
+    for (path, program) in [("outer.txt", "sh"), ("inner.txt", "cp")] {
+        let blame = sandbox.get_blame(&format!("{path}:1:1"));
+        assert_eq!(
+            blame["messages"][0]["text"],
+            format!("cdg run\nprogram: {program}")
+        );
+    }
+    sandbox.run_failing(&format!("run --cause {cause} -- KEY=hunter2 sh"));
+    assert!(!sandbox.run_cdg("log").contains("hunter2"));
+}
