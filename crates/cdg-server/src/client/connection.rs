@@ -272,6 +272,10 @@ impl Connection {
             link.mark_verified(&context.slots.links);
         }
         let is_queueable = self.link.is_none() && hello.version >= Version::V4;
+        // Each node polls the tokens through a permanent connection, which must not displace a client.
+        if grant.identity.is_node() {
+            self.slot.lock().take_if(|_| self.is_admitted());
+        }
         if !self.is_admitted() {
             // Nodes have this role too, so a full node does not stop the others from verifying tokens.
             let is_admin = grant.identity.has_role(ALL_PROJECTS, AccessRole::Admin);
