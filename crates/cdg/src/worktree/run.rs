@@ -1,5 +1,6 @@
 //! `cdg run`.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
@@ -14,6 +15,8 @@ use cdg_worktree::hooks::CommandCall;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::sync::TransferArguments;
+
+const MAX_REPORTED_COUNT: usize = 10;
 
 #[derive(clap::Args)]
 pub struct RunArguments {
@@ -49,6 +52,7 @@ pub fn run_linked_command(arguments: RunArguments) -> Result<ExitCode> {
         "thread {:?} has no message {cause}; the launcher must sync after it writes the message",
         layout.get_thread()
     );
+    let earlier_omissions = list_omissions(&mut worktree)?;
     drop(worktree);
 
     let program = Path::new(&arguments.command[0]);
@@ -79,10 +83,36 @@ pub fn run_linked_command(arguments: RunArguments) -> Result<ExitCode> {
             format!("the command ended with {status}, and its edits are saved, but not uploaded")
         })?;
     }
+    let mut omissions = list_omissions(&mut worktree)?;
+    omissions.retain(|omission| !earlier_omissions.contains(omission));
+    ensure!(
+        omissions.is_empty(),
+        "the command ended with {status}, but others will not see all of its edits; see `cdg status`: {}",
+        Vec::from_iter(omissions.into_iter().take(MAX_REPORTED_COUNT)).join("; ")
+    );
     let code = status
         .code()
         .unwrap_or_else(|| 128 + status.signal().unwrap_or_default());
     Ok(ExitCode::from(code as u8))
+}
+
+/// Describes each file that is not recorded, quarantined or held.
+fn list_omissions(worktree: &mut Worktree) -> Result<BTreeSet<String>> {
+    let mut omissions = BTreeSet::from_iter(
+        worktree
+            .list_unrecorded_files()?
+            .iter()
+            .map(ToString::to_string),
+    );
+    let quarantined_paths = worktree.list_quarantined_paths()?.into_iter();
+    omissions.extend(quarantined_paths.map(|path| format!("{path} is quarantined")));
+    let holds = worktree.list_holds()?.into_iter();
+    omissions.extend(
+        holds
+            .flat_map(|hold| hold.paths)
+            .map(|path| format!("a change of {path} is held")),
+    );
+    Ok(omissions)
 }
 
 /// Passes on each signal that would end this process, so that the command's last edits are recorded.

@@ -233,3 +233,25 @@ fn a_killed_or_outer_command_is_not_the_cause() {
     sandbox.run_failing(&format!("run --cause {cause} -- KEY=hunter2 sh"));
     assert!(!sandbox.run_cdg("log").contains("hunter2"));
 }
+
+#[test]
+fn a_command_fails_if_one_of_its_files_is_not_recorded() {
+    let sandbox = Checkout::create_thread();
+    let cause = submit_task(&sandbox);
+    let output = create_run(
+        &sandbox,
+        &cause,
+        "git init -q vendor; echo text > vendor/a.txt",
+    )
+    .output()
+    .unwrap();
+    assert!(
+        !output.status.success() && String::from_utf8(output.stderr).unwrap().contains("vendor")
+    );
+    assert!(
+        create_run(&sandbox, &cause, "touch new.txt")
+            .status()
+            .unwrap()
+            .success()
+    );
+}
