@@ -52,6 +52,13 @@ pub fn run_linked_command(arguments: RunArguments) -> Result<ExitCode> {
         "thread {:?} has no message {cause}; the launcher must sync after it writes the message",
         layout.get_thread()
     );
+    if let Ok((root, _)) = cdg_worktree::find_checkout(".".as_ref()) {
+        ensure!(
+            root == layout.get_root() || !root.starts_with(layout.get_root()),
+            "{root:?} is another git checkout inside the recorded directory; run this in {:?}, or in a directory of `cdg fork`",
+            layout.get_root()
+        );
+    }
     let earlier_omissions = list_omissions(&mut worktree)?;
     drop(worktree);
 
@@ -123,7 +130,11 @@ async fn run_process(
 ) -> std::io::Result<ExitStatus> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    let mut hangup = signal(SignalKind::hangup())?;
+    // SAFETY: ignoring a signal installs no handler.
+    let is_under_nohup = unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) } == libc::SIG_IGN;
+    let mut hangup = (!is_under_nohup)
+        .then(|| signal(SignalKind::hangup()))
+        .transpose()?;
     let mut child = tokio::process::Command::new(&command[0])
         .args(&command[1..])
         .env(PARENT_MESSAGE_VARIABLE, cause.to_string())
@@ -135,7 +146,7 @@ async fn run_process(
             // A terminal sends it to the command too.
             _ = interrupt.recv() => if has_terminal() { continue } else { libc::SIGINT },
             _ = terminate.recv() => libc::SIGTERM,
-            _ = hangup.recv() => libc::SIGHUP,
+            Some(()) = async { hangup.as_mut()?.recv().await } => libc::SIGHUP,
         };
         if let Some(id) = child.id() {
             // SAFETY: the call takes no pointer, and `child` has not been reaped, so `id` is still its own.

@@ -255,3 +255,19 @@ fn a_command_fails_if_one_of_its_files_is_not_recorded() {
             .success()
     );
 }
+
+#[test]
+fn a_command_keeps_nohup_and_is_refused_in_a_nested_checkout() {
+    let mut sandbox = Checkout::create_thread();
+    let cause = submit_task(&sandbox);
+    sandbox.run_shell(&format!(
+        "nohup {BINARY} run --cause {cause} -- sh -c 'kill -HUP $PPID $$; sleep 0.2'"
+    ));
+    sandbox.run_git("worktree add -q nested");
+    sandbox.root.push("nested");
+    assert!(
+        sandbox
+            .run_failing(&format!("run --cause {cause} -- true"))
+            .contains("another git checkout")
+    );
+}
