@@ -210,7 +210,7 @@ impl Redactor<'_> {
         let min_bytes = *FINGERPRINT_TEXT_BYTES.start();
         ensure!(
             text.len() >= min_bytes,
-            "the text has {} bytes, and a fingerprint needs {min_bytes}; \
+            "the text has {} bytes, and a fingerprint needs {min_bytes} or more; \
              an unsynced copy stays until you repeat the command after its upload",
             text.len()
         );
