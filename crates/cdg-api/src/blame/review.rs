@@ -16,7 +16,7 @@ use super::committed::{
     select_project,
 };
 use super::git_history::{
-    Finding, GitCheckout, GitFile, HistoryTracer, list_positions, list_shortened_lines,
+    Finding, GitCheckout, GitFile, HistoryTracer, Position, list_positions, list_shortened_lines,
 };
 use super::options::BlameOptions;
 use super::prompts::{PromptList, PromptView};
@@ -56,7 +56,7 @@ pub struct HunkReview {
     pub line_count: usize,
     pub removed_line_count: usize,
     pub prompts: Vec<HunkPrompt>,
-    /// Whether no recorded edit explains a change other than of whitespace.
+    /// Whether no recorded edit explains one of its changes.
     pub has_unrecorded_text: bool,
 }
 
@@ -95,6 +95,8 @@ pub fn review_commits(
             project.clone(),
         ))
     };
+    let commits = checkout.run_git(&["rev-list", &format!("{base}..{head}")])?;
+    let commits = BTreeSet::from_iter(commits.lines().map(str::to_owned));
     let mut files = list_changed_files(checkout, &base, &head)?;
     let group_length = files.len().div_ceil(THREAD_COUNT).max(1);
     let pool = rayon::ThreadPoolBuilder::new()
@@ -105,7 +107,7 @@ pub fn review_commits(
             let mut tracer = open_tracer()?;
             let hunks = group
                 .iter_mut()
-                .map(|file| trace_file(checkout, &mut tracer, [&base, &head], file));
+                .map(|file| trace_file(checkout, &mut tracer, [&base, &head], &commits, file));
             Ok((
                 hunks.collect::<Result<Vec<_>>>()?,
                 tracer.coverage,
@@ -210,6 +212,7 @@ fn trace_file(
     checkout: &GitCheckout,
     tracer: &mut HistoryTracer,
     [base, head]: [&str; 2],
+    commits: &BTreeSet<String>,
     review: &mut FileReview,
 ) -> Result<Vec<TracedHunk>> {
     if matches!(review.status, "deleted" | "submodule") {
@@ -234,13 +237,31 @@ fn trace_file(
     let is_inserted = |offset: usize| {
         let index = replacements.partition_point(|change| change.new.end <= offset);
         (replacements.get(index)).is_some_and(|change| change.new.start <= offset)
-            && !text[offset..].starts_with(char::is_whitespace)
     };
-    // The first character of a shortened line stands for its deletion.
-    let mut positions = list_positions(&text);
-    positions.retain(|&((line, column), offset)| {
-        is_inserted(offset) || (column == 0 && shortened_lines.contains(&line))
-    });
+    let [old_lines, lines] =
+        [&old_text, &text].map(|text| Vec::from_iter(text.split_inclusive('\n')));
+    let (hunks, characters) = (diff_lines(&old_lines, &lines), list_positions(&text));
+    let select_lines = |positions: &[(Position, usize)], hunk: &Replacement| {
+        let [start, end] = [hunk.new.start, hunk.new.end]
+            .map(|index| positions.partition_point(|&((line, _), _)| line < index));
+        start..end
+    };
+    let mut positions = Vec::new();
+    for hunk in &hunks {
+        let (characters, start) = (
+            characters[select_lines(&characters, hunk)].iter(),
+            positions.len(),
+        );
+        // The first character of a shortened line stands for its deletion.
+        positions.extend(characters.clone().filter(|&&((line, column), offset)| {
+            (is_inserted(offset) && !text[offset..].starts_with(char::is_whitespace))
+                || (column == 0 && shortened_lines.contains(&line))
+        }));
+        // Whitespace counts only in a hunk that changes nothing else, such as an indentation.
+        if positions.len() == start {
+            positions.extend(characters.filter(|&&(_, offset)| is_inserted(offset)));
+        }
+    }
     let mut findings = tracer.trace_positions(
         file,
         &text,
@@ -249,21 +270,20 @@ fn trace_file(
             .map(|&(position, _)| Some(position))
             .collect(),
     )?;
-    for (finding, &((line, _), offset)) in findings.iter_mut().zip(&positions) {
+    for (finding, &(_, offset)) in findings.iter_mut().zip(&positions) {
         if !is_inserted(offset) {
             finding.links.clear();
         }
-        // An earlier deletion may precede the base.
-        finding
-            .line_deletion
-            .take_if(|_| !shortened_lines.contains(&line));
+        // A deletion may precede the base.
+        (finding.line_deletion).take_if(|deletion| {
+            deletion
+                .commit
+                .as_ref()
+                .is_none_or(|commit| !commits.contains(commit))
+        });
     }
-    let [old_lines, lines] =
-        [&old_text, &text].map(|text| Vec::from_iter(text.split_inclusive('\n')));
-    let hunks = diff_lines(&old_lines, &lines).into_iter().map(|hunk| {
-        let [start, end] = [hunk.new.start, hunk.new.end]
-            .map(|index| positions.partition_point(|&((line, _), _)| line < index));
-        (hunk, findings[start..end].to_vec())
-    });
-    Ok(hunks.collect())
+    Ok(Vec::from_iter(hunks.into_iter().map(|hunk| {
+        let findings = findings[select_lines(&positions, &hunk)].to_vec();
+        (hunk, findings)
+    })))
 }
