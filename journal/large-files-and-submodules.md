@@ -31,6 +31,15 @@ Labels run once for each repository. A submodule is what git's *index* says, bec
 could otherwise name a private nested repository. One that is not checked out has no index entries, as in a sparse checkout; without that, `git submodule deinit`
 or a new worktree would remove its files everywhere. A wrong guess: the first checkout of a fork wrote a submodule's encrypted files unconverted, because git cannot run in a directory that does not exist yet.
 
+Another wrong guess: that the current index is enough. Git leaves a submodule's files in place at a commit that lacks it, or lacks its `ignore` setting, and they were then
+recorded without its rules. Both facts are now retained in `cdg-submodules.json` in the common git directory.
+
+| Option | Result |
+| --- | --- |
+| Keep recording a former submodule under its own rules | Built only for forks, whose files do not move with the checkout's index. In a checkout, `git rm --cached` may be meant to make it private, and another repository may take its path. |
+| Retain the facts in each directory's database | Not built. A fork or worktree that is created at the older commit would lack them. |
+| **List a former submodule, and treat it like one that is not checked out** | Built. A value in `.gitmodules` cannot reset `ignore`, because it may be that of an older commit. |
+
 ## Unscanned commits
 
 Recording a commit's file on the directory's own branch would be wrong after `git add -p`: the disk never had that content, so recorded text would be deleted and inserted

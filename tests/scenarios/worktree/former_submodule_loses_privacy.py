@@ -5,8 +5,8 @@ The argument selects what protects the text. --control checks out a commit that 
 """
 
 # /// cases
-# hidden = { duration_s = 2, failure = "got .*library/settings" }
-# filtered = { duration_s = 2, failure = "got .*library/settings" }
+# hidden = { duration_s = 2 }
+# filtered = { duration_s = 2 }
 # ///
 
 import sys

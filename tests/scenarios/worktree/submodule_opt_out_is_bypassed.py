@@ -6,8 +6,8 @@ fork: the setting follows the import, and a later fork edits the submodule.
 """
 
 # /// cases
-# older_commit = { duration_s = 2, failure = "got .*library/app.py" }
-# fork = { duration_s = 2, failure = "got .*library/app.py" }
+# older_commit = { duration_s = 2 }
+# fork = { duration_s = 2 }
 # ///
 
 import sys

@@ -17,7 +17,7 @@ use crate::disk::content::FileContent;
 use crate::disk::ignore_rules::{IGNORE_FILE_NAME, IgnoreRules, update_ignore_texts};
 use crate::disk::{is_recordable_path, list_ancestors, split_path};
 use crate::error::{IoContext, Result};
-use crate::git::{Conversion, ConversionReport, Settings};
+use crate::git::{Conversion, ConversionReport, Settings, is_in_submodule};
 use crate::layout::LeaseKind;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -88,6 +88,9 @@ impl Capture {
         let Some(listing) = listing else {
             return Ok(rules);
         };
+        if let Some(repository) = &self.repository {
+            repository.retain_submodules()?;
+        }
         let mut index = IndexEditor::new(&self.database);
         for path in &listing.absent_paths {
             if index.get_entry(path)?.is_some() {
@@ -203,7 +206,10 @@ impl Capture {
     }
 
     fn is_skipped(&self, rules: &FileRules, path: &str) -> Result<bool> {
-        if !is_recordable_path(path) || rules.hidden_paths.contains(path) {
+        if !is_recordable_path(path)
+            || rules.hidden_paths.contains(path)
+            || is_in_submodule(path, rules.settings.list_excluded_submodules())
+        {
             return Ok(true);
         }
         let mut index = IndexEditor::new(&self.database);

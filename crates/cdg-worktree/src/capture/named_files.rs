@@ -16,6 +16,7 @@ use crate::disk::index::{DirectoryRecord, IndexEntry};
 use crate::disk::scan::Scope;
 use crate::disk::{is_recordable_path, is_within_path, join_path, split_path};
 use crate::error::{IoContext, Result};
+use crate::git::is_in_submodule;
 use crate::layout::LeaseKind;
 
 /// The paths that `cdg add` has exempted from the ignore rules.
@@ -250,6 +251,9 @@ impl Capture {
                 return Err(Error::other(
                     "git hides its changes, by skip-worktree or assume-unchanged",
                 ));
+            }
+            if is_in_submodule(path, rules.settings.list_excluded_submodules()) {
+                return Err(Error::other("it is in a submodule that is not recorded"));
             }
             let (directory, name) = split_path(path);
             let handle = (root.open_descendant(directory, false)?).ok_or(ErrorKind::NotFound)?;

@@ -1,4 +1,4 @@
-//! The submodules of a git checkout that are not checked out or not recorded. The thread's files there
+//! The submodules that are not checked out or not recorded. The thread's files there
 //! are not on this disk, so they have no index entries.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,9 +10,15 @@ use crate::error::Result;
 use crate::git::{Settings, is_in_submodule};
 
 impl Capture {
-    /// Lists the path of each submodule, and whether it is recorded. In a fork, each is an ordinary directory.
+    /// Lists the path of each submodule, and whether it is recorded. In a fork, each is an ordinary
+    /// directory unless it is excluded.
     pub(super) fn list_submodule_states(&self, settings: &Settings) -> BTreeMap<String, bool> {
-        (self.get_checkout()).map_or_else(BTreeMap::new, |_| settings.list_submodule_states())
+        match self.get_checkout() {
+            Some(_) => settings.list_submodule_states(),
+            None => BTreeMap::from_iter(
+                (settings.list_excluded_submodules()).map(|path| (path.clone(), false)),
+            ),
+        }
     }
 
     pub(super) fn is_recorded_submodule(&self, path: &str) -> Result<bool> {
@@ -89,10 +95,13 @@ impl Capture {
 
     /// Adds a warning, and returns `true`, if `path` is in a nested checkout that is not recorded.
     pub fn report_nested_checkout(&self, path: &str) -> Result<bool> {
-        let root = self.layout.get_root();
+        let (root, settings) = (self.layout.get_root(), self.get_settings()?);
+        let excluded_paths =
+            Vec::from_iter(settings.list_excluded_submodules().map(String::as_str));
         for directory in list_ancestors(path).skip(1) {
-            if root.join(directory).join(".git").exists()
-                && !self.is_recorded_submodule(directory)?
+            if excluded_paths.contains(&directory)
+                || (root.join(directory).join(".git").exists()
+                    && !self.is_recorded_submodule(directory)?)
             {
                 let message = format!(
                     "an agent's edits in the nested checkout {directory} are not recorded; run `cdg init` there"

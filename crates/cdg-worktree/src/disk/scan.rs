@@ -24,8 +24,7 @@ use crate::error::{IoContext, Result};
 /// About 1,500 files. Starting a thread for fewer costs a hook more than it saves.
 const INDEX_BYTES_PER_THREAD: usize = 100_000;
 const MAX_RETAINED_FILE_BYTES: usize = 256 << 10;
-const NESTED_CHECKOUT_REASON: &str =
-    "it is another checkout, or a submodule that git ignores; run `cdg init` there";
+const NESTED_CHECKOUT_REASON: &str = "it is another checkout, or a submodule that git has ignored or no longer tracks; run `cdg init` there";
 const CHANGED_MOUNT_REASON: &str =
     "a file system was mounted or unmounted there; `cdg add` records the removal of its files";
 

@@ -118,6 +118,12 @@ impl Settings {
         )
     }
 
+    /// Lists the paths of the submodules for which [`Submodule::is_excluded`] is true.
+    pub fn list_excluded_submodules(&self) -> impl Iterator<Item = &String> {
+        let submodules = self.submodules.iter().map(|(submodule, _)| submodule);
+        submodules.filter_map(|submodule| submodule.is_excluded().then_some(&submodule.path))
+    }
+
     /// As [`Repository::open_submodules`], but starts no process.
     pub fn open_submodules(&self, outermost: &Repository) -> Vec<Repository> {
         let submodules = self
@@ -189,6 +195,7 @@ impl Settings {
             own_files.into_iter().chain([
                 repository.get_common_directory().join("config"),
                 repository.root.join(MODULES_FILE_NAME),
+                repository.get_retained_path(),
             ])
         });
         compute_fingerprint(

@@ -169,6 +169,89 @@ fn a_submodule_that_git_ignores_or_that_has_its_own_thread_is_not_recorded() {
 }
 
 #[test]
+fn a_submodule_that_leaves_the_index_is_listed_until_it_returns() {
+    for (leave_command, return_command) in [
+        ("git rm -q --cached library", "git reset -q"),
+        ("git switch -qc older HEAD~1", "git switch -q main"),
+    ] {
+        let (_cluster, origin) = create_superproject();
+        origin.run_shell("git -C library update-index --skip-worktree a.txt");
+        origin.init_thread();
+        let fork = origin.create_fork("fork");
+        let script = format!("echo {PLAINTEXT} >> library/a.txt; echo edit >> library/inner/a.txt");
+        origin.run_steps(&format!(
+            "{leave_command}; {script}; ! cdg add library/a.txt"
+        ));
+        let status = origin.run_json("status");
+        assert_eq!(status["unrecorded_files"][0]["path"], "library", "{status}");
+        assert_eq!(origin.run_cdg("show HEAD:library/inner/a.txt"), "inner\n");
+        fork.run_steps(&format!("{script}; cdg status"));
+        assert_eq!(
+            fork.run_cdg("show HEAD:library/inner/a.txt"),
+            "inner\nedit\n"
+        );
+        origin.run_steps(&format!("{return_command}; cdg status"));
+        assert_eq!(origin.read_file("library/inner/a.txt"), "inner\nedit\n");
+        assert_eq!(
+            origin.run_cdg("show HEAD:library/inner/a.txt"),
+            "inner\nedit\n"
+        );
+        assert_not_stored(&origin);
+    }
+}
+
+#[test]
+fn the_files_of_a_removed_submodule_are_recorded_as_removed() {
+    let (_cluster, origin) = create_superproject();
+    origin.init_thread();
+    origin.run_steps("git rm -qf library; git commit -qm remove; cdg status");
+    let paths = list_recorded_paths(&origin);
+    assert_eq!(paths, [".gitmodules", "notes.txt", "tax.py"]);
+}
+
+#[test]
+fn an_ignore_setting_stays_in_force_until_the_configuration_resets_it() {
+    let (_cluster, origin) = create_superproject();
+    origin.run_shell(
+        "for value in none dirty; do
+           git config -f .gitmodules submodule.library.ignore $value; git commit -qam $value
+         done",
+    );
+    origin.init_thread();
+    origin.run_steps(
+        "git switch -qc older HEAD~1; echo edit | tee -a notes.txt >> library/a.txt; cdg status",
+    );
+    let paths = list_recorded_paths(&origin);
+    assert_eq!(paths, [".gitmodules", "notes.txt", "tax.py"]);
+    origin.run_steps("git config submodule.library.ignore none; cdg status");
+    assert!(
+        origin
+            .run_cdg("show HEAD:library/a.txt")
+            .ends_with("edit\n")
+    );
+}
+
+#[test]
+fn a_fork_follows_a_later_exclusion_of_a_submodule() {
+    for script in [
+        "git config submodule.library.ignore dirty",
+        "cd library; cdg init --thread shop/library",
+    ] {
+        let (_cluster, origin) = create_superproject();
+        origin.init_thread();
+        let fork = origin.create_fork("fork");
+        origin.run_steps(script);
+        fork.start_agent("claude")
+            .run_edit("t1", "library/a.txt", "3", PLAINTEXT);
+        fork.run_steps(&format!("echo {PLAINTEXT} > library/inner/new.txt"));
+        let status = fork.run_json("status");
+        assert_eq!(status["unrecorded_files"][0]["path"], "library", "{status}");
+        assert_eq!(fork.run_cdg("show HEAD:library/a.txt"), "1\n2\n3\n4\n5\n");
+        assert_not_stored(&origin);
+    }
+}
+
+#[test]
 fn an_export_names_the_files_of_submodules_that_it_omits() {
     let (_cluster, origin) = create_superproject();
     origin.init_thread();
