@@ -1,11 +1,8 @@
 # A submodule that is checked out again lacks a file of the thread
-- Status: open
-- Kind: wrong answers
-- Known issue: After `git submodule deinit --force`, a scan and `git submodule update --init`, a file of the thread that the submodule's commit lacks stays missing from the disk until it changes again. `cdg status` and `cdg sync` report no difference
-- Advice: Commit such files in the submodule before `git submodule deinit`
+- Status: fixed
 - Scripts: `returned_submodule_lacks_file`
 - Finder: a model that tested leases, revivals, submodules and holds without reading their code
 - Symptom: A teammate's new file was on the branch, but not on disk, not held and not listed. Their next edit of it wrote it again. Without the scan in between, its removal is reported.
-- Cause: Not confirmed in the code. The file seems to remain marked as not checked out when the submodule returns.
-- Fix: None yet. The invariant is that each difference between the disk and the branch is recorded, held, written or listed.
-- Test: the scenario, an expected failure
+- Cause: The files of a submodule that is not checked out lose their index entries. A checkout compared only versions, so nothing wrote those that git did not restore.
+- Fix: Each difference between the disk and the branch is recorded, held, written or listed. The paths are retained, and a checkout writes the missing ones once their submodule is recorded again.
+- Test: the scenario, and `a_submodule_that_is_checked_out_again_gets_the_files_that_its_commit_lacks`

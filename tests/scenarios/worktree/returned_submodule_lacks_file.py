@@ -5,7 +5,7 @@ A teammate has created the file, so git does not restore it. --control omits the
 """
 
 # /// cases
-# default = { duration_s = 3, failure = "got on_disk=False on_branch=True in_status=False" }
+# default = { duration_s = 3 }
 # ///
 
 from support.case import IS_CONTROL, run_check

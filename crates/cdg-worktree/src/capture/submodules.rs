@@ -5,9 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Capture;
 use super::index_editor::IndexEditor;
-use crate::disk::{is_within_path, list_ancestors};
+use crate::disk::{is_within_path, join_path, list_ancestors};
 use crate::error::Result;
 use crate::git::{Settings, is_in_submodule};
+
+/// The paths that have lost their index entries with their submodule, until they are on disk again.
+const ABSENT_PATHS_KEY: &str = "absent_submodule_paths";
 
 impl Capture {
     /// Lists the path of each submodule, and whether it is recorded. In a fork, each is an ordinary
@@ -39,17 +42,45 @@ impl Capture {
         if absent_paths.is_empty() {
             return Ok(());
         }
+        let mut removed_paths = Vec::new();
         for directory in self.database.list_directories()? {
             if absent_paths
                 .iter()
                 .any(|path| is_within_path(&directory, path))
             {
                 let record = index.get_directory(&directory)?;
+                removed_paths.extend(record.files.keys().map(|name| join_path(&directory, name)));
                 record.files.clear();
                 record.fingerprint = Default::default();
             }
         }
-        Ok(())
+        self.database
+            .run_transaction(|| self.add_paths(ABSENT_PATHS_KEY, removed_paths))
+    }
+
+    /// Lists the files that are missing from a submodule that is recorded again, among those for which
+    /// `has_file` is true. Git restores only the files of the submodule's commit.
+    pub fn list_missing_submodule_files(
+        &self,
+        mut has_file: impl FnMut(&str) -> Result<bool>,
+    ) -> Result<Vec<String>> {
+        let absent_paths = self.load_paths(ABSENT_PATHS_KEY)?;
+        if absent_paths.is_empty() {
+            return Ok(Vec::new());
+        }
+        let states = self.get_settings()?.list_submodule_states();
+        let (mut missing_paths, mut resolved_paths) = (Vec::new(), Vec::new());
+        for path in absent_paths {
+            let innermost = (states.iter()).rfind(|(root, _)| is_in_submodule(&path, [*root]));
+            if innermost.is_some_and(|(_, is_recorded)| *is_recorded) {
+                match !self.has_file(&path) && has_file(&path)? {
+                    true => missing_paths.push(path),
+                    false => resolved_paths.push(path),
+                }
+            }
+        }
+        self.remove_paths(ABSENT_PATHS_KEY, &resolved_paths)?;
+        Ok(missing_paths)
     }
 
     /// Returns those of `paths` that a checkout must not write. Git clones a submodule only into an empty directory.

@@ -133,6 +133,9 @@ impl Recorder<'_> {
             return Ok(CheckoutReport::default());
         };
         let mut paths = self.list_outdated_paths(&target)?;
+        let document = self.replica.get_document();
+        let has_file = |path: &str| Ok(document.find_file(&target, path)?.is_some());
+        paths.extend(self.capture.list_missing_submodule_files(has_file)?);
         let markers = self.plan_markers(&target)?;
         paths.extend(markers.keys().cloned());
         let hold_count = self.state.holds.len();

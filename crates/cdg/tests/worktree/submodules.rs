@@ -136,6 +136,28 @@ fn an_edit_waits_until_its_submodule_is_checked_out() {
 }
 
 #[test]
+fn a_submodule_that_is_checked_out_again_gets_the_files_that_its_commit_lacks() {
+    for actor_index in [0, 1] {
+        let (_cluster, origin) = create_superproject();
+        let checkouts = create_pair(&origin, "--recurse-submodules");
+        let (actor, other) = (&checkouts[actor_index], &checkouts[1 - actor_index]);
+        other.write_file("library/inner/new.txt", "new\n");
+        sync_all(&checkouts);
+        actor.run_steps("git submodule deinit -q -f library; cdg sync");
+        actor.run_git("submodule update -q --init --recursive");
+        sync_all(&checkouts);
+        for checkout in &checkouts {
+            assert_eq!(checkout.read_file("library/inner/new.txt"), "new\n");
+        }
+        actor.run_shell("rm library/inner/new.txt");
+        sync_all(&checkouts);
+        // The removal of a teammate's file is held, and no checkout writes the file again.
+        assert!(!actor.root.join("library/inner/new.txt").exists());
+        assert_eq!(actor.list_holds().len(), 1);
+    }
+}
+
+#[test]
 fn a_worktree_without_its_submodules_removes_none_of_their_files() {
     let (_cluster, origin) = create_superproject();
     origin.init_thread();
