@@ -56,6 +56,13 @@ The simulator found three problems in the first version, in 16 of 1,000 seeds an
   what they would see had nothing been forced, so no protocol can prevent this loss. The documented fault model already counts an ignored
   node as the one bad disk, and the simulator's disasters now do so where a node was excluded from a quorum.
 
+A model that did not write that allowance reviewed it. The evidence is equal, and the fault model predates it. But the outcome is a loss after the
+failure of one disk, so it is [an open bug](bugs/excluded_nodes_accept_lost_writes.md). With four nodes, the returning nodes acknowledged a write on the earlier timeline in all
+four variants that were tried, and the cluster later discarded it. One such history with three nodes lost nothing.
+
+The allowance also removes the fault, where it could excuse only the later writes. A trial that kept the fault and excused those passed 1,500 seeds from 1000,
+including the checks of earlier writes, timelines and liveness. It did not count how many seeds had such a loss, and is not committed.
+
 ## Fault runs
 
 The simulator passed 20,000 seeds from 30522619536036, with 18,223 restarts beside a dead node, 24,391 wiped or rolled-back disks, 17,485 power losses

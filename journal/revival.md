@@ -88,3 +88,13 @@ git/git's 5,051 clean files, 0 of rust-lang/cargo's 521 and 0 of psf/requests' 4
 - Counting a revival as evidence that both sides have had a line, even where git had deleted it again. That dropped the line.
 - Counting all text of a removed file as deleted lines. An edit of one of them in the other side became a conflict.
 - Applying a user's deletion to all text that git had written with that origin. A pulled commit that equals an undone edit became a conflict.
+
+## Review of the last allowances
+
+A model that wrote none of them switched each off alone. Only its own seed then failed among the pinned ones, and the model read the shrunk history.
+
+| Allowance | Seed | Verdict |
+| --- | --- | --- |
+| `KeepRepetition` | 3491559 | An error of the ledger. A user ended a conflict and kept both copies, and a later merge keeps them. |
+| `has_repetition_in_conflict` | 4047221 | Accepted. Two users inserted the line, and a user edited the conflict that showed both copies. Nothing is lost. That edit only split the conflict, and a received deletion ended the part with a copy, so nobody chose explicitly to keep both. |
+| A merge's value in conflict is no user's write | 4076531 | An error of the ledger. The last rename of each side's user gave the path that the merge chose. |

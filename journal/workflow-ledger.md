@@ -227,8 +227,42 @@ The allowance for seed 10035, an unscanned rename before `git stash -u` and `pop
 | 13000.. | The code of 4f2633cf | 204 | 2 |
 | 14000.. | The code of 7d07137d | 158 | 1 |
 
-Seed 14046 repeats, and is not diagnosed. A removed file returns on a disk with a watcher, probably by a conflict that the ledger misses, since it reads only
-those of `cdg sync`. Each other failure is in one of the tables above, or open: [11179](bugs/copy_gives_held_text_to_call.md) and [11151](bugs/removed_file_returns_in_copy.md). Seeds 10055, 10760 and 11149
-passed on a later build, without a diagnosis of their own. Seed 11018 still failed in one of two runs after its fix.
+Seeds 14046 and 11018 are [reviewed below](#review-of-the-allowances).
+Each other failure is in one of the tables above, or open: [11179](bugs/copy_gives_held_text_to_call.md) and [11151](bugs/removed_file_returns_in_copy.md). Seeds 10055, 10760 and 11149
+passed on a later build, without a diagnosis of their own.
 
 It still makes no edit within a line; the [gate's model](gate.md) does. It allows any checkout's stale save to remove committed text.
+
+## Review of the allowances
+
+A model that wrote none of them switched each allowance off alone, on a652ecd2, replayed its seed, and read the history. It also ran short scripts
+for the histories that an allowance covers beyond its seed, most of them on 7d07137d. Four allowances stand for open bugs, so **the ledger does not yet pass without exemptions**.
+
+| Allowance | Seed | Verdict |
+| --- | --- | --- |
+| `announcement_route` | 11108, 11465 | **Hides [a loss](bugs/discard_reaches_new_follower.md).** The copy of 11108 had not announced itself when git ran, which is a twin. The allowance also covers a guest that had. |
+| `is_renamed` | 10278 | **Hides [a loss](bugs/cleaned_rename_removes_shared_file.md).** A true twin of `rm`, but the outcome is silent. The seed needs this allowance or the previous one, and 10747 passes without this one. |
+| `accept_rewritten_blocks` | 10419 | A true twin of a stale save of own text, with a silent outcome. It stands for [an open bug](bugs/rewritten_discard_is_shared.md), whose kind is `other` although the ledger reports a loss. |
+| `has_new_inodes` | 13070 | **Hides [a missed rename](bugs/second_rename_in_copy_misplaces_edit.md).** No twin. |
+| `rewritten_lines` | 10098 | Accepted. The disk shows its own stale save beside a revived file, with a hold and a conflict. |
+| A dropped deletion adds copies | 10142 | Accepted. `git stash` wrote the line in one file, and the user's drop restored it in another. |
+| `pending_lines` | 12053 | Accepted. The original wrote the line, and the copy receives it once. |
+| A copy's pending rename | 10785 | Accepted. The copy's hold has one line, and an accepted hold of the original the other. Both a hold and a conflict are listed. |
+| A renamed stale save | 11013 | Accepted as a twin of `cp`; it only inserts. In six scripts that scanned before the rename, the text stayed held. |
+| Git refills a vacated path | 13089 | Accepted. The shrunk history has a removal, a new file and a concurrent edit, which conflict. Five scripts that only restored the file got a hold. |
+| `has_ambiguous_cause` by diff | 10292 | An error of the test. The call's git command did write the line, whose count was unchanged. |
+| Lines of a revived file | 10481 | Accepted by reading only: the file has a conflict. The seed passed three runs without the allowance. |
+
+Several allowances are wider than their twins, which can hide other bugs. None was narrowed in this review.
+
+- A `copy_count` above 0 also ends the check for resurrection, on every disk and for good. Four of these allowances raise it.
+- `rewritten_lines` never expires.
+- `is_renamed` and `accept_rewritten_blocks` last until the next sync, although a hook or a watcher may have scanned. The latter covers labelled commands too. Scripts for those cases lost nothing.
+
+**Seed 14046 is an error of the ledger,** and still fails. It shrinks to `14046:5@56,14@107,15@112,17@122,18@127,19@129,22@155,25@167,29@192,30@199,40@258`,
+which depends on a watcher's timing. A teammate's edit revives a removed file on the watcher's disk, and an agent there edits it before the next `cdg sync`.
+A script of those steps showed `edit_remove` from the revival until that edit. The ledger reads conflicts only from `cdg sync`, so it misses this one.
+It should also read those of a watched checkout before each action there.
+
+**Seed 11018 is [a bug](bugs/stale_save_after_concurrent_rename_loses_prompt.md).** It failed in 1 of 31 runs, too rarely for the shrinker. In the kept checkout,
+the unlinked lines were those that were concurrent with the rename. Ten scripts in which the line preceded the rename kept its prompt; with a concurrent line, all ten lost it.

@@ -299,3 +299,30 @@ fn slow_voter_does_not_delay_commits() {
     }
     assert!(cluster.get_time() - start_time < SECOND / 2);
 }
+
+/// The expected failure of `excluded_nodes_accept_lost_writes`. Only one disk is lost.
+#[test]
+#[should_panic(expected = "key later is lost")]
+fn nodes_that_a_forced_recovery_excluded_acknowledge_no_lost_write() {
+    let (mut cluster, [excluded, intact, emptied], witnesses) = start_witnessed_group(4, 0);
+    for node in [excluded, witnesses[0]] {
+        cluster.stop_node(node, StopMode::PowerLoss);
+    }
+    cluster.run_for(3 * SECOND);
+    cluster.force_recovery(intact);
+    write_to_leader(&mut cluster, &[intact, emptied], KEY);
+    cluster.run_for(3 * SECOND);
+
+    cluster.stop_node(intact, StopMode::Reboot);
+    restart_with_disk(&mut cluster, emptied, SimulatedDisk::default());
+    cluster.start_node(excluded);
+    cluster.start_node(witnesses[0]);
+    cluster.run_for(15 * SECOND);
+    let mut acknowledged_keys = vec![KEY];
+    if let Some(&leader) = list_leaders(&mut cluster).first()
+        && write_key(&mut cluster, leader, "later")
+    {
+        acknowledged_keys.push("later");
+    }
+    assert_recovers_with_keys(&mut cluster, &acknowledged_keys);
+}
