@@ -7,8 +7,8 @@ With --control the person replaces a word instead.
 """
 
 # /// cases
-# indent = { duration_s = 5, failure = 'got \[.SHORTEN.\]' }
-# move = { duration_s = 5, failure = 'got \[.SHORTEN.\]' }
+# indent = { duration_s = 5 }
+# move = { duration_s = 5 }
 # ///
 
 import sys

@@ -7,7 +7,7 @@ The control uses a plain subdirectory.
 """
 
 # /// cases
-# existing = { duration_s = 2, failure = 'got status 0 and no recorded file' }
+# existing = { duration_s = 2 }
 # repository = { duration_s = 2 }
 # worktree = { duration_s = 2 }
 # ///

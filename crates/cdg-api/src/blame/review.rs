@@ -270,16 +270,21 @@ fn trace_file(
             .map(|&(position, _)| Some(position))
             .collect(),
     )?;
-    for (finding, &(_, offset)) in findings.iter_mut().zip(&positions) {
+    let remove_whitespace = |line: &str| String::from_iter(line.split_whitespace());
+    let base_lines = BTreeSet::from_iter(old_lines.iter().map(|line| remove_whitespace(line)));
+    let is_in_base = Vec::from_iter(
+        lines
+            .iter()
+            .map(|line| base_lines.contains(&remove_whitespace(line))),
+    );
+    for (finding, &((line, _), offset)) in findings.iter_mut().zip(&positions) {
         if !is_inserted(offset) {
             finding.links.clear();
         }
-        // A deletion may precede the base.
-        (finding.line_deletion).take_if(|deletion| {
-            deletion
-                .commit
-                .as_ref()
-                .is_none_or(|commit| !commits.contains(commit))
+        // A deletion precedes the base if its commit does, or if the base already has its result.
+        finding.line_deletion.take_if(|deletion| {
+            (deletion.commit.as_ref()).is_none_or(|commit| !commits.contains(commit))
+                || (!shortened_lines.contains(&line) && is_in_base[line])
         });
     }
     Ok(Vec::from_iter(hunks.into_iter().map(|hunk| {

@@ -1,10 +1,12 @@
 //! `cdg run`.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ffi::OsString;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{ExitCode, ExitStatus};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use cdg_client::PARENT_MESSAGE_VARIABLE;
@@ -16,6 +18,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::sync::TransferArguments;
 
+/// The kernel stamps files with the time of its last tick.
+const FILE_CLOCK_LAG: Duration = Duration::from_millis(10);
 const MAX_REPORTED_COUNT: usize = 10;
 
 #[derive(clap::Args)]
@@ -78,6 +82,7 @@ pub fn run_linked_command(arguments: RunArguments) -> Result<ExitCode> {
     );
     let name = program.file_name().unwrap_or_default().to_string_lossy();
     let call = CommandCall::start(layout, &name, cause)?;
+    let start_time = SystemTime::now() - FILE_CLOCK_LAG;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
@@ -91,11 +96,14 @@ pub fn run_linked_command(arguments: RunArguments) -> Result<ExitCode> {
         })?;
     }
     let mut omissions = list_omissions(&mut worktree)?;
-    omissions.retain(|omission| !earlier_omissions.contains(omission));
+    let root = worktree.get_layout().get_root();
+    omissions.retain(|path, _| {
+        !earlier_omissions.contains_key(path) || has_changed(&root.join(path), start_time)
+    });
     ensure!(
         omissions.is_empty(),
         "the command ended with {status}, but others will not see all of its edits; see `cdg status`: {}",
-        Vec::from_iter(omissions.into_iter().take(MAX_REPORTED_COUNT)).join("; ")
+        Vec::from_iter(omissions.into_values().take(MAX_REPORTED_COUNT)).join("; ")
     );
     let code = status
         .code()
@@ -103,23 +111,43 @@ pub fn run_linked_command(arguments: RunArguments) -> Result<ExitCode> {
     Ok(ExitCode::from(code as u8))
 }
 
-/// Describes each file that is not recorded, quarantined or held.
-fn list_omissions(worktree: &mut Worktree) -> Result<BTreeSet<String>> {
-    let mut omissions = BTreeSet::from_iter(
-        worktree
-            .list_unrecorded_files()?
-            .iter()
-            .map(ToString::to_string),
-    );
+/// Lists each path that is not recorded, quarantined or held, with a description.
+fn list_omissions(worktree: &mut Worktree) -> Result<BTreeMap<String, String>> {
+    let files = worktree.list_unrecorded_files()?.into_iter();
+    let mut omissions =
+        BTreeMap::from_iter(files.map(|file| (file.path.clone(), file.to_string())));
     let quarantined_paths = worktree.list_quarantined_paths()?.into_iter();
-    omissions.extend(quarantined_paths.map(|path| format!("{path} is quarantined")));
-    let holds = worktree.list_holds()?.into_iter();
-    omissions.extend(
-        holds
-            .flat_map(|hold| hold.paths)
-            .map(|path| format!("a change of {path} is held")),
-    );
+    omissions
+        .extend(quarantined_paths.map(|path| (path.clone(), format!("{path} is quarantined"))));
+    let held_paths = worktree
+        .list_holds()?
+        .into_iter()
+        .flat_map(|hold| hold.paths);
+    omissions.extend(held_paths.map(|path| (path.clone(), format!("a change of {path} is held"))));
     Ok(omissions)
+}
+
+/// Returns whether `path`, or anything in it apart from git's files, may have changed after `time`.
+fn has_changed(path: &Path, time: SystemTime) -> bool {
+    let inspect_path = || {
+        let metadata = path.symlink_metadata()?;
+        let change_time = Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32);
+        if UNIX_EPOCH + change_time > time {
+            return Ok(true);
+        }
+        for entry in (metadata.is_dir().then(|| path.read_dir()).transpose()?)
+            .into_iter()
+            .flatten()
+        {
+            let entry = entry?;
+            if entry.file_name() != ".git" && has_changed(&entry.path(), time) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    };
+    inspect_path()
+        .unwrap_or_else(|error: std::io::Error| error.kind() != std::io::ErrorKind::NotFound)
 }
 
 /// Passes on each signal that would end this process, so that the command's last edits are recorded.
