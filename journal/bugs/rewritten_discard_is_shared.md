@@ -1,6 +1,6 @@
 # An unlabelled discard of one's own lines is shared if they are written again before a scan
 - Status: open
-- Kind: other
+- Kind: data loss
 - Known issue: If `git clean` or `git restore -p` removes your own shared lines, and you write the same lines or file again before a scan, the other directories get the result as an ordinary edit
 - Advice: `cdg restore --source REVISION PATH` brings the earlier text back
 - Scripts: `rewritten_discard_is_shared`
