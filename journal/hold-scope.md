@@ -17,6 +17,11 @@ without a label reached the other directories. A cloned machine stayed the owner
 No evidence shows that every older buffer is closed, so any end is a choice. Protection lasts while the thread's store does: 14 days after its last use,
 and longer while it is unacknowledged. Without an end, every line that a teammate ever wrote would need a proof. A store that cannot be read holds the edit.
 
+A thread's first scan was exempt at first, which [published held changes](bugs/new_thread_accepts_held_change.md). The gate alone does not fix that:
+the import lacks uncommitted received text, so its deletion is no change, and an accepted deletion of committed text would be held again. So the thread first
+records the published version of each held file, and a file that equals the previous thread's published version undoes nothing. A first version
+lost held removals of files, which later scans allow; the first scan now holds them.
+
 ## Whose change a merged fork is
 
 A directory that merges a fork has asked for its text, and the fork's branch keeps it. Treating it as local would bring back

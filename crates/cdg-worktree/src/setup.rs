@@ -101,15 +101,19 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
         worktree.continue_conversations(previous)?;
         worktree.inherit_quarantine(previous)?;
         let earlier_files = previous.open_recorder()?.list_earlier_files()?;
+        let held_bases = previous.open_recorder()?.read_held_bases(&earlier_files)?;
         worktree
             .open_recorder()?
-            .inherit_protection(earlier_files)?;
+            .inherit_protection(previous.get_layout(), earlier_files)?;
         worktree.capture.inherit_ignore_rules(&previous.capture)?;
         worktree.capture.inherit_marked_files(&previous.capture)?;
         if !is_new {
             worktree
                 .capture
                 .note_untracked_files(Some(&previous.capture))?;
+        }
+        if has_only_import(&mut worktree, commit.as_deref())? {
+            worktree.open_recorder()?.record_held_bases(held_bases)?;
         }
     }
     worktree.open_recorder()?.verify_index()?;
@@ -129,6 +133,14 @@ pub fn init_worktree(start: &Path, thread: &str) -> Result<(Worktree, InitOutcom
             changed_count,
         },
     ))
+}
+
+/// Returns whether the thread's files are still those of its import of `commit`, as after an interrupted `init`.
+fn has_only_import(worktree: &mut Worktree, commit: Option<&str>) -> Result<bool> {
+    let (import, imported_commit) = worktree.find_first_import()?.unzip();
+    let (import, head) = (Vec::from_iter(import), worktree.replica.get_head()?);
+    Ok(imported_commit.as_deref() == commit
+        && (worktree.get_document().list_changed_files(&import, &head)?).is_empty())
 }
 
 /// Returns the repository's thread `name` if `directory` was on it, if an interrupted `init` left it empty,

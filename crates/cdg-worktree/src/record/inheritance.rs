@@ -3,6 +3,9 @@
 //! An editor's buffer outlives `cdg init`, whereas the new thread imports the files without their
 //! history. So that thread lists, for each path, the earlier threads that have received a change of it.
 //! The gate reads those histories from their own stores, which redactions reach, until they are pruned.
+//!
+//! The gate also decides the first scan. A file that equals the previous thread's published version
+//! undoes nothing there, because the gate of that thread has already accepted it.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,14 +15,19 @@ use cdg_delta::FileId;
 use cdg_gate::Segment;
 use serde::{Deserialize, Serialize};
 
-use super::Recorder;
+use super::changes::{DiskChanges, Origin};
 use super::provenance::Provenance;
 use super::state::{Inheritance, RecorderState};
+use super::{Recorder, read_content};
+use crate::capture::index_editor::IndexEditor;
+use crate::clock::get_time_ms;
 use crate::diff::read_segments;
+use crate::disk::content::{FileChange, FileContent};
+use crate::disk::index::IndexEntry;
 use crate::error::Result;
 use crate::file_update::FileUpdate;
 use crate::json::{decode_json, encode_json};
-use crate::layout::Layout;
+use crate::layout::{Layout, LeaseKind};
 
 /// A path at which an earlier thread has a received change.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,9 +84,53 @@ impl Recorder<'_> {
         Ok(files)
     }
 
-    /// Protects `files` from the end of the next complete recording, which brings this thread to the
-    /// state in which the previous one has left the disk.
-    pub fn inherit_protection(&mut self, mut files: EarlierFiles) -> Result<()> {
+    /// Returns the published version of each held file whose hold has a path in `files`, sorted by path.
+    pub fn read_held_bases(&mut self, files: &EarlierFiles) -> Result<Vec<FileChange>> {
+        let holds = (self.state.holds.iter()).filter(|hold| {
+            !hold.is_hidden && hold.paths.iter().any(|path| files.contains_key(path))
+        });
+        let mut bases = Vec::new();
+        for path in BTreeSet::from_iter(holds.flat_map(|hold| hold.paths.iter().cloned())) {
+            let base = self.state.get_base(&path);
+            let content = read_content(self.replica.get_document(), base, &path)?;
+            bases.push(FileChange { path, content });
+        }
+        Ok(bases)
+    }
+
+    /// Records `bases`, the result of [`Self::read_held_bases`] in the previous thread. The imported commit
+    /// may lack their received changes. The next scan then reports each held change to the gate again.
+    pub fn record_held_bases(&mut self, bases: Vec<FileChange>) -> Result<()> {
+        if bases.is_empty() {
+            return Ok(());
+        }
+        // The index comes first, so that a repeated `init` cannot find recorded bases that it lacks.
+        let (layout, database) = (self.capture.get_layout(), self.capture.get_database());
+        let lease = layout.acquire_lease(LeaseKind::Scan)?;
+        database.run_transaction(|| {
+            let mut index = IndexEditor::new(database);
+            for FileChange { path, content } in &bases {
+                let Some(content) = content else {
+                    index.forget_entry(path)?;
+                    continue;
+                };
+                let entry = IndexEntry {
+                    is_forced: index.get_entry(path)?.is_some_and(|entry| entry.is_forced),
+                    ..IndexEntry::new(content)
+                };
+                index.insert_entry(path, entry)?;
+            }
+            index.save()
+        })?;
+        drop(lease);
+        let time_ms = get_time_ms();
+        let attribution = self.create_attribution(time_ms);
+        let origin = Origin::Disk(&DiskChanges::new(&attribution));
+        self.record_changes(bases, &origin, time_ms)
+    }
+
+    /// Protects `files`, which the thread with the layout `previous` has listed.
+    pub fn inherit_protection(&mut self, previous: &Layout, mut files: EarlierFiles) -> Result<()> {
         let (layout, store) = (self.capture.get_layout(), self.replica.get_store());
         let keys = files.values().flatten().map(|file| file.thread_key.clone());
         let mut stored_keys = BTreeSet::new();
@@ -104,6 +156,7 @@ impl Recorder<'_> {
         let mut batch = Batch::default();
         batch.metadata.extend(entries);
         self.state.inheritance = Inheritance::Pending;
+        self.state.previous_thread_key = Some(previous.get_local_thread().get_key().to_owned());
         self.state.add_to_batch(layout, &mut batch);
         store.commit_unsynced(batch)?;
         Ok(())
@@ -112,7 +165,10 @@ impl Recorder<'_> {
     /// Call this after a complete scan has been recorded.
     pub fn activate_inheritance(&mut self) -> Result<()> {
         if self.state.inheritance == Inheritance::Pending {
-            self.update_state(|state| state.inheritance = Inheritance::Active(state.base.clone()))?;
+            self.update_state(|state| {
+                state.inheritance = Inheritance::Active(state.base.clone());
+                state.previous_thread_key = None;
+            })?;
         }
         Ok(())
     }
@@ -124,8 +180,11 @@ impl Recorder<'_> {
         file: Option<FileId>,
     ) -> Result<BTreeSet<EarlierFile>> {
         let mut files = BTreeSet::new();
-        let Inheritance::Active(version) = &self.state.inheritance else {
-            return Ok(files);
+        let version = match &self.state.inheritance {
+            Inheritance::Active(version) => version,
+            Inheritance::Pending if self.state.previous_thread_key.is_some() => &self.state.base,
+            // Without `previous_thread_key`, published changes cannot be distinguished from new ones.
+            Inheritance::Pending | Inheritance::None => return Ok(files),
         };
         let first_entry = file.map(|file| self.replica.get_document().find_entry(version, file));
         let first_entry = first_entry.transpose()?.flatten();
@@ -197,6 +256,33 @@ impl EarlierThread {
 pub struct EarlierThreads(BTreeMap<String, Option<EarlierThread>>);
 
 impl EarlierThreads {
+    fn open_thread(&mut self, layout: &Layout, key: &str) -> Result<Option<&mut EarlierThread>> {
+        let thread = match self.0.entry(key.to_owned()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(EarlierThread::open(layout, key)?),
+        };
+        Ok(thread.as_mut())
+    }
+
+    /// Returns whether the thread with `key` has published each of `files`. `None` is an absent file.
+    pub fn has_published_files<'a>(
+        &mut self,
+        layout: &Layout,
+        key: &str,
+        files: impl Iterator<Item = (&'a str, Option<&'a FileContent>)>,
+    ) -> Result<bool> {
+        let Some(EarlierThread { replica, state, .. }) = self.open_thread(layout, key)? else {
+            return Ok(false);
+        };
+        for (path, content) in files {
+            if read_content(replica.get_document(), state.get_base(path), path)?.as_ref() != content
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     pub fn read_changes(
         &mut self,
         layout: &Layout,
@@ -204,11 +290,7 @@ impl EarlierThreads {
     ) -> Result<InheritedChanges> {
         let mut changes = InheritedChanges::default();
         for EarlierFile { thread_key, path } in files {
-            let thread = match self.0.entry(thread_key.clone()) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(EarlierThread::open(layout, thread_key)?),
-            };
-            if let Some(thread) = thread {
+            if let Some(thread) = self.open_thread(layout, thread_key)? {
                 thread.add_changes(path, &mut changes)?;
             }
         }

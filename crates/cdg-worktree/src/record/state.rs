@@ -27,6 +27,9 @@ pub struct RecorderState {
     /// The version from which cdg created the directory. No buffer predates it, so it is not received.
     pub start_version: Frontier,
     pub inheritance: Inheritance,
+    /// The key of the thread that the directory has left, while `inheritance` is pending.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub previous_thread_key: Option<String>,
     /// The number of `holds` that are in the log beside this state, and not yet in the state itself.
     #[serde(skip)]
     logged_hold_count: usize,

@@ -115,6 +115,8 @@ struct GateContext<'a> {
     facts: &'a ScanFacts<'a>,
     provenance: Provenance,
     earlier_threads: EarlierThreads,
+    /// The new content of each changed file, by path.
+    saved_files: BTreeMap<&'a str, &'a FileContent>,
     /// Empty unless another directory follows the branch.
     baseline_files: BTreeMap<String, BaselineFile>,
     /// `None` unless another directory follows the branch, and git may have committed a merge.
@@ -178,7 +180,7 @@ impl Recorder<'_> {
     fn load_gate_context<'a>(
         &mut self,
         base: &'a Frontier,
-        candidates: &[Candidate],
+        candidates: &'a [Candidate],
         facts: &'a ScanFacts<'a>,
     ) -> Result<GateContext<'a>> {
         let updates = candidates.iter().map(|candidate| &candidate.update);
@@ -198,6 +200,8 @@ impl Recorder<'_> {
             }
         }
         let (layout, document) = (self.capture.get_layout(), self.replica.get_document());
+        let saved_files = updates.clone().filter_map(|update| update.new.as_ref());
+        let saved_files = saved_files.map(|(path, content)| (path.as_str(), content));
         let claimed_paths = updates.filter_map(get_claimed_path);
         let mut vacating_deltas =
             BTreeMap::from_iter(claimed_paths.map(|path| (path.clone(), Vec::new())));
@@ -211,6 +215,7 @@ impl Recorder<'_> {
         Ok(GateContext {
             provenance: Provenance::load(document, layout, &self.state, base)?,
             earlier_threads: EarlierThreads::default(),
+            saved_files: saved_files.collect(),
             base,
             facts,
             baseline_files,
@@ -280,11 +285,25 @@ impl Recorder<'_> {
         context: &mut GateContext<'_>,
     ) -> Result<Option<InheritedChanges>> {
         let is_proven = candidate.is_proven && candidate.earlier_hold.is_none();
-        if is_proven || !context.provenance.protects_requested {
+        // In a thread's first scan, a removal that the previous thread has not published is held there.
+        let is_first_scan =
+            self.state.previous_thread_key.is_some() && context.facts.source_commits.is_empty();
+        if is_proven || !(context.provenance.protects_requested || is_first_scan) {
             return Ok(Some(InheritedChanges::default()));
         }
         let files = self.select_earlier_files(&candidate.update, file)?;
-        match (context.earlier_threads).read_changes(self.capture.get_layout(), &files) {
+        let (layout, threads) = (self.capture.get_layout(), &mut context.earlier_threads);
+        let saved_files = (candidate.update.list_paths())
+            .map(|path| (path, context.saved_files.get(path).copied()));
+        let is_published = (self.state.previous_thread_key.as_ref())
+            .filter(|_| !files.is_empty())
+            .map_or(Ok(false), |key| {
+                threads.has_published_files(layout, key, saved_files)
+            });
+        match is_published.and_then(|is_published| match is_published {
+            true => Ok(InheritedChanges::default()),
+            false => threads.read_changes(layout, &files),
+        }) {
             Ok(changes) => Ok(Some(changes)),
             Err(error) => {
                 let message = format!("cannot read an earlier thread: {}", error.format_chain());
