@@ -16,10 +16,8 @@ def send_pipelined(replica, requests):
 
     def write_requests():
         for method, parameters in requests:
-            print(
-                json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}),
-                file=replica.process.stdin,
-            )
+            request = {"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}
+            replica.process.stdin.write(json.dumps(request).encode() + b"\n")
         replica.process.stdin.flush()
 
     threading.Thread(target=write_requests, daemon=True).start()

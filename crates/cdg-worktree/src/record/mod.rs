@@ -18,6 +18,7 @@ mod checkout_rules;
 mod commits;
 mod duplicates;
 mod files;
+mod held_bases;
 mod holds;
 mod identity;
 mod inheritance;
