@@ -316,6 +316,16 @@ impl Authenticator {
             .map_err(|error| create_retry_refusal(error.to_string()))
     }
 
+    /// Spreads a new token at once, because an outage of the shard may precede the members' next poll.
+    pub async fn propagate_new_token(self: &Arc<Self>) {
+        if let Err(error) = self
+            .call_members(|_, client| token_quorum::refresh_members(client))
+            .await
+        {
+            tracing::debug!(%error, "failed to announce a new token");
+        }
+    }
+
     /// Returns `None` unless this process has read the records from the shard.
     pub fn copy_tokens(&self, has_records: bool) -> Option<TokenCopy> {
         let cache = self.cache.read();

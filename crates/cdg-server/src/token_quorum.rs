@@ -55,3 +55,12 @@ pub(crate) fn propagate_revocations(client: &mut AdminClient) -> Result<(), Sync
         )),
     }
 }
+
+/// Makes each reachable member read the token shard, so that any majority of them can confirm its tokens.
+/// A member that does not answer reads it by itself later.
+pub(crate) fn refresh_members(client: &mut AdminClient) -> Result<(), SyncError> {
+    for node_id in list_reachable_members(&client.read_members()?).0 {
+        client.refresh_tokens(node_id).ok();
+    }
+    Ok(())
+}

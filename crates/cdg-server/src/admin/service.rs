@@ -131,6 +131,9 @@ impl AdminService {
             }
             AdminRequest::PutToken(record) => {
                 self.write_tokens(tokens::create_put_batch(&record)).await?;
+                if self.inbox.call_node(|node| node.get_version()).await? >= Version::V4 {
+                    self.authenticator.propagate_new_token().await;
+                }
                 tracing::info!(
                     user,
                     token_id = record.hash.get_id(),
