@@ -23,3 +23,16 @@ They were compared on paper.
 - **Every node polls shard 0,** twice a second, also without user tokens. That is how it learns of a rotation.
 - **A restore from an old directory creates a new token.** Keeping that directory's would revive a replaced one.
 - **Suspension stays for the tokens of earlier releases,** whose backups still lack the evidence.
+
+## Members that miss a rotation
+
+A paused member kept the replaced token for as long as shard 0 had no host. The token cannot both work without a quorum and end without
+an answer from a member, so one of the two had to change.
+
+| Option | Outcome |
+| --- | --- |
+| Treat it like a user token: accept it only within 5 s of a confirmation by shard 0 or a majority | Not built. `status` and `force-recover` are needed exactly when neither exists, so the replaced token would keep those, and a restarted node would refuse every sync during an outage of shard 0. |
+| Only exchange generations between members | It passes the scenario, but two paused nodes that reach nobody else still serve their threads. |
+| The command succeeds only when every member has stored the generation; members also exchange it | Chosen, as for the cluster secret and the cluster version. A rotation beside a dead node takes effect on all others, and then fails with that node's address. |
+
+Only the node token may announce a generation. Otherwise the replaced token could plant a higher one on a stale node, which would spread it.

@@ -158,10 +158,7 @@ impl Authenticator {
             client_config,
             cluster_hash: ClusterHash::compute(&config.get_cluster_id().0),
             restore_id: u64::from_le_bytes(config.restore_id.0),
-            admin_token: CurrentAdminToken::new(AdminTokenRecord {
-                generation: config.admin_token_generation,
-                hash: config.admin_token_hash,
-            }),
+            admin_token: CurrentAdminToken::load(config)?,
             node_token_hashes: node_tokens
                 .iter()
                 .map(|token| TokenHash::compute(token))
@@ -308,6 +305,51 @@ impl Authenticator {
         }
     }
 
+    /// Spreads the latest administrator token among the reachable members while the token shard has no host.
+    pub async fn exchange_admin_records_periodically(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+            let verified_time = self.cache.read().verified_time;
+            if verified_time.is_none_or(|time| time.elapsed() >= CONFIRMATION_AGE)
+                && let Err(error) = self.call_members(Self::exchange_admin_records).await
+            {
+                tracing::debug!(%error, "failed to exchange the administrator token's generation");
+            }
+        }
+    }
+
+    fn exchange_admin_records(&self, client: &mut AdminClient) -> Result<(), SyncError> {
+        for node_id in token_quorum::list_reachable_members(&client.read_members()?).0 {
+            // A member that does not answer is asked again in the next round.
+            if let Ok(record) = client.exchange_admin_record(node_id, self.admin_token.get_record())
+            {
+                self.adopt_admin_record(record);
+            }
+        }
+        Ok(())
+    }
+
+    /// A failed write leaves the record in memory. It is reported to the rotation by its own request.
+    fn adopt_admin_record(&self, record: AdminTokenRecord) {
+        if let Err(error) = self.admin_token.adopt_record(record) {
+            tracing::warn!(%error, "failed to store the administrator token's generation");
+        }
+    }
+
+    /// Returns this node's record, which is durable and not older than `record`.
+    pub async fn store_admin_record(
+        self: &Arc<Self>,
+        record: AdminTokenRecord,
+    ) -> Result<AdminTokenRecord, Refusal> {
+        let authenticator = self.clone();
+        let result = run_blocking(move || {
+            (authenticator.admin_token.adopt_record(record))
+                .map_err(|error| SyncError::Unavailable(error.to_string().into()))
+        });
+        (result.await).map_err(|error| create_retry_refusal(error.to_string()))?;
+        Ok(self.admin_token.get_record())
+    }
+
     /// Returns once no majority of the members can confirm a token that is revoked in the shard.
     pub async fn propagate_revocations(self: &Arc<Self>) -> Result<(), Refusal> {
         let result = self.call_members(|_, client| token_quorum::propagate_revocations(client));
@@ -435,7 +477,7 @@ impl Authenticator {
         };
         let records = (!is_current).then(|| client.list_tokens()).transpose()?;
         if !is_current && let Some(record) = client.read_admin_record()? {
-            self.admin_token.adopt_record(record);
+            self.adopt_admin_record(record);
         }
         let mut cache = self.cache.write();
         match records {

@@ -195,6 +195,7 @@ pub fn run_server(
     }
     client_runtime.spawn(threads.evict_periodically());
     client_runtime.spawn(authenticator.clone().confirm_periodically());
+    client_runtime.spawn(authenticator.clone().exchange_admin_records_periodically());
     client_runtime.spawn(authenticator.refresh_periodically());
 
     let stop_node = async {

@@ -12,7 +12,7 @@ use crate::admin::AdminClient;
 use crate::tokens::{TokenCopy, TokenVersion};
 
 /// Returns the reachable members, the size of a majority, and the number of all members.
-fn list_reachable_members(status: &ClusterStatus) -> (Vec<NodeId>, usize, usize) {
+pub(crate) fn list_reachable_members(status: &ClusterStatus) -> (Vec<NodeId>, usize, usize) {
     let members = (status.nodes.iter()).filter(|node| node.state != MemberState::NoReplicas);
     let reachable = members.clone().filter(|node| node.is_reachable);
     let member_count = members.count();

@@ -26,6 +26,7 @@ pub struct RequestChannel {
     refusal: Option<Refusal>,
     last_error: Option<SyncError>,
     may_reconnect: bool,
+    refusing_restore_id: Option<u64>,
 }
 
 impl RequestChannel {
@@ -43,12 +44,18 @@ impl RequestChannel {
             refusal: None,
             last_error: None,
             may_reconnect: true,
+            refusing_restore_id: None,
         }
     }
 
     /// Makes a batch fail as soon as a connection does.
     pub fn disable_reconnection(&mut self) {
         self.may_reconnect = false;
+    }
+
+    /// Returns the restore that the last failed connection's node has named when it refused the token.
+    pub fn get_refusing_restore_id(&self) -> Option<u64> {
+        self.refusing_restore_id
     }
 
     /// Replaces the previous batch.
@@ -100,6 +107,7 @@ impl RequestChannel {
                 .values_mut()
                 .for_each(|(_, is_sent)| *is_sent = false);
             self.refusal = None;
+            self.refusing_restore_id = self.socket.as_ref().and_then(|socket| socket.restore_id);
             match self
                 .dialer
                 .handle_failure(&mut self.transport, self.socket.take(), failure)

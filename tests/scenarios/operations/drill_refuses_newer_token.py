@@ -2,7 +2,8 @@
 
 The token is newer than the drill's backup. The client dials a random server first, so it syncs 40
 times. --control runs the drill at an address that the client does not list. Without `drill`,
-the operator omits --drill.
+the operator omits --drill. That is the twin of `known_store_stays_with_old_cluster new_token`, so
+every sync must name both clusters, and succeed once the test restore has stopped.
 """
 
 # /// cases
@@ -29,7 +30,14 @@ def compute_results():
     if not IS_CONTROL:
         variables["CDG_SERVER"] += f",{drill.addresses[1]}"
     results = {str(cluster.read_messages(THREAD, "alice", variables)) for _ in range(40)}
-    return {str(["first"])}, results
+    if IS_CONTROL or "drill" in sys.argv:
+        return {str(["first"])}, results
+    conflict = f"{drill.addresses[1]} belongs to a restore of the cluster at {cluster.addresses[1]}"
+    drill.kill_nodes()
+    return ([True], ["first"]), (
+        [conflict in result for result in results],
+        cluster.read_messages(THREAD, "alice", variables),
+    )
 
 
 run_comparison(compute_results)

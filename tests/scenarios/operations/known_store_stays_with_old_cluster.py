@@ -9,7 +9,7 @@ new_token: the stores use a token that is newer than the backup.
 
 # /// cases
 # default = { duration_s = 8 }
-# new_token = { duration_s = 8, failure = 'got .*store-' }
+# new_token = { duration_s = 8 }
 # ///
 
 import signal

@@ -36,7 +36,8 @@ def compute_results():
     result = cluster.run_command(
         "cluster", "rotate-admin-token", "--cluster-dir", cluster.directory
     )
-    assert result.returncode == 0, result.stderr
+    is_unconfirmed = f"members at {second.address} have not confirmed" in result.stderr
+    assert is_unconfirmed == IS_PARTITIONED == (result.returncode != 0), result.stderr
     token = (cluster.directory / "admin.token").read_text().strip()
     for node, text in old_configs.items():
         if not IS_PARTITIONED and node is not first:

@@ -2,7 +2,8 @@
 //!
 //! Invariant: a store takes an acknowledgement only if no configured server answers for a later running
 //! restore of that cluster or, if the store is new, for any other. Old nodes beside their restore, and a
-//! cluster beside a test restore, look the same, so the store refuses both clusters.
+//! cluster beside a test restore, look the same, so the store refuses both clusters. A restore
+//! that is older than the store's token gives no status, but it names itself when it refuses the token.
 //!
 //! Members are not asked, because a cluster stops by itself when a later restore answers at the address
 //! of one. Any other server is, but a silent one delays only one sync in each [`MARKER_LIFETIME`].
@@ -50,17 +51,26 @@ impl Marker {
     }
 }
 
+enum Answer {
+    Status(Status),
+    /// A node refuses an unknown token only after a read of the token shard, so its restore is running.
+    TokenRefusal {
+        restore_id: u64,
+    },
+    None,
+}
+
 struct PendingCheck {
     cluster: UnapprovedCluster,
     restore_id: u64,
     /// The servers whose answers the approval waits for.
     awaited_servers: Vec<String>,
-    answers: Receiver<(String, Option<Status>)>,
+    answers: Receiver<(String, Answer)>,
 }
 
 impl PendingCheck {
     fn poll_result(&mut self) -> Option<Result<(), SyncError>> {
-        for (server, status) in self.answers.try_iter() {
+        for (server, answer) in self.answers.try_iter() {
             self.awaited_servers.retain(|other| *other != server);
             let is_conflict = |status: &Status| {
                 status.cluster_id == self.cluster.identity.id
@@ -77,9 +87,16 @@ impl PendingCheck {
                         }
                     }
             };
-            if let Some(status) = status.filter(is_conflict) {
+            let conflicting_id = match answer {
+                Answer::Status(status) => is_conflict(&status).then_some(status.restore_id),
+                Answer::TokenRefusal { restore_id } => {
+                    is_superseded(self.restore_id, restore_id).then_some(restore_id)
+                }
+                Answer::None => None,
+            };
+            if let Some(restore_id) = conflicting_id {
                 let mut addresses = [self.cluster.address.clone(), server];
-                if is_superseded(status.restore_id, self.restore_id) {
+                if is_superseded(restore_id, self.restore_id) {
                     addresses.reverse();
                 }
                 let [earlier_address, later_address] = addresses;
@@ -152,13 +169,18 @@ impl ClusterCheck {
                 let result =
                     create_client(config, &server, STATUS_TIMEOUT).and_then(|mut client| {
                         client.disable_reconnection();
-                        fetch_status(client)
+                        match (fetch_status(&mut client), client.get_refusing_restore_id()) {
+                            (Err(SyncError::Unauthorized(_)), Some(restore_id)) => {
+                                Ok(Answer::TokenRefusal { restore_id })
+                            }
+                            (result, _) => result.map(Answer::Status),
+                        }
                     });
                 // A server that refuses the connection causes no delay.
                 let is_silent = matches!(&result, Err(SyncError::Unavailable(cause))
                     if !matches!(cause, Cause::Connection { .. }));
                 marker.save(is_silent);
-                sender.send((server, result.ok())).ok();
+                sender.send((server, result.unwrap_or(Answer::None))).ok();
                 waker.wake().ok();
             };
             (Builder::new().name("cdg-status".into()).spawn(send_answer)).map_err(|error| {

@@ -39,6 +39,11 @@ impl RequestClient {
         self.channel.disable_reconnection();
     }
 
+    /// See [`RequestChannel::get_refusing_restore_id`].
+    pub(super) fn get_refusing_restore_id(&self) -> Option<u64> {
+        self.channel.get_refusing_restore_id()
+    }
+
     pub fn send_admin(&mut self, payload: Bytes) -> Result<Bytes, SyncError> {
         Ok(self.send_admin_batch([payload])?.remove(0))
     }

@@ -56,7 +56,7 @@ fn is_cluster_stopped(config: &ServerConfig, timeline: u64) -> bool {
         let (config, sender) = (config.clone(), sender.clone());
         let send_answer = move || {
             let status = create_client(config, &server, STATUS_TIMEOUT)
-                .and_then(fetch_status)
+                .and_then(|mut client| fetch_status(&mut client))
                 .ok();
             sender.send((server, status)).ok()
         };

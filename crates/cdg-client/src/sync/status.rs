@@ -46,7 +46,7 @@ pub(super) fn create_client(
     RequestClient::new(config, timeout)
 }
 
-pub(super) fn fetch_status(mut client: RequestClient) -> Result<Status, SyncError> {
+pub(super) fn fetch_status(client: &mut RequestClient) -> Result<Status, SyncError> {
     let response = client.send_admin(Bytes::from_static(STATUS_REQUEST))?;
     serde_json::from_slice(&response).map_err(SyncError::from_protocol_violation)
 }

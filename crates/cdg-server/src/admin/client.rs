@@ -9,6 +9,7 @@ use cdg_client::sync::{RequestClient, ServerConfig};
 use cdg_host::store::{WriteBatch, WriteOperation};
 use cdg_index::{Answer, Query};
 use cdg_node::{ClusterStatus, MembershipChange, NodeId, ShardId};
+use cdg_replication::MemberState;
 use cdg_sync::SyncError;
 use cdg_wire::Identity;
 use serde::de::DeserializeOwned;
@@ -179,6 +180,27 @@ impl AdminClient {
             secret,
             self.exchange_json(&request)?,
         ))
+    }
+
+    /// Makes every member store `record`. Returns the addresses of those that have not confirmed it.
+    pub fn announce_admin_record(
+        &mut self,
+        record: AdminTokenRecord,
+    ) -> Result<Vec<String>, SyncError> {
+        let mut members = self.read_membership()?.nodes;
+        members.retain(|member| {
+            member.state != MemberState::NoReplicas
+                && !(member.is_reachable && self.exchange_admin_record(member.id, record).is_ok())
+        });
+        Ok(members.into_iter().map(|member| member.address).collect())
+    }
+
+    pub(crate) fn exchange_admin_record(
+        &mut self,
+        node_id: NodeId,
+        record: AdminTokenRecord,
+    ) -> Result<AdminTokenRecord, SyncError> {
+        self.exchange_json(&AdminRequest::ExchangeAdminRecord { node_id, record })
     }
 
     /// Returns the administrator token of the highest generation, if there has been a rotation.

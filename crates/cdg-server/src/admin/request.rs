@@ -45,6 +45,11 @@ pub(crate) enum AdminRequest {
     /// Makes that member read the token shard.
     RefreshTokens(NodeId),
     PutAdminToken(AdminTokenRecord),
+    /// Makes the member `node_id` store `record`, and returns its latest one. It needs the node token.
+    ExchangeAdminRecord {
+        node_id: NodeId,
+        record: AdminTokenRecord,
+    },
     Scan(ScanRequest),
     /// Returns the status on the membership leader, after a quorum has confirmed its leadership.
     ReadMembership,

@@ -109,7 +109,16 @@ impl AdminService {
                 .refresh_cache()
                 .await
                 .and_then(encode_json),
+            AdminRequest::ExchangeAdminRecord { .. } if !identity.is_node() => {
+                Err(Refusal::Unauthorized(format!(
+                    "user {user:?} is no node, so it cannot announce an administrator token"
+                )))
+            }
+            AdminRequest::ExchangeAdminRecord { node_id, record } if node_id == self.node_id => {
+                encode_json(self.authenticator.store_admin_record(record).await?)
+            }
             AdminRequest::CheckConfiguredToken { node_id, .. }
+            | AdminRequest::ExchangeAdminRecord { node_id, .. }
             | AdminRequest::ReadTokenCopy { node_id, .. }
             | AdminRequest::RefreshTokens(node_id) => {
                 let address = (self.inbox)

@@ -58,13 +58,22 @@ pub fn rotate_admin_token(arguments: AdminTokenArguments) -> Result<()> {
     );
     directory.write_admin_token(&token)?;
     println!(
-        "The new token is in {}. Each running node refuses the old one within about a second.\n\
-         Set these keys in the cdg.toml of every node, so that it knows the token after a restart without a quorum:\n\
+        "The new token is in {}.\n\
+         Set these keys in the cdg.toml of every node, so that it knows the token after the loss of its disk:\n\
          admin_token_hash = {}\nadmin_token_generation = {}",
         directory.get_admin_token_path().display(),
         serde_json::to_string(&record.hash)?,
         record.generation
     );
+    let addresses = (client.announce_admin_record(record))
+        .context("the new token is stored, but no member has confirmed it; repeat this command")?;
+    ensure!(
+        addresses.is_empty(),
+        "the new token is stored, but the members at {} have not confirmed it, and accept the old one \
+         until they reach another member; start or remove them, and repeat this command",
+        addresses.join(", ")
+    );
+    println!("Every member refuses the old token.");
     Ok(())
 }
 

@@ -1,0 +1,68 @@
+"""A store uploads again what nodes that a forced recovery had excluded have acknowledged.
+
+Node 1 and the witness stop. The operator forces recovery on nodes 2 and 3. Then node 2 stops, and
+node 3 gets the disk that it had before, while node 1 and the witness return. They acknowledge a
+message on the earlier timeline, which the cluster discards when node 2 returns.
+
+twin: nobody forces recovery. The three running nodes have the same disks as above, and must
+acknowledge the message and keep it.
+empty: node 3 gets an empty disk.
+"""
+
+# /// cases
+# default = { duration_s = 20 }
+# twin = { duration_s = 15 }
+# empty = { duration_s = 20 }
+# "twin empty" = { duration_s = 15 }
+# ///
+
+import shutil
+import sys
+import time
+
+from support.case import IS_CONTROL, ROOT, run_comparison
+from support.local_cluster import Cluster
+
+THREAD = "web/task"
+IS_FORCED = "twin" not in sys.argv and not IS_CONTROL
+
+
+def stop_machines(cluster, *node_ids):
+    cluster.kill_nodes(*node_ids)
+    for node_id in node_ids:
+        cluster.remove_restart_marker(node_id)
+
+
+def compute_results():
+    cluster = Cluster(shard_count=1)
+    cluster.add_witness()
+    cluster.write_messages(THREAD, ["first"], "alice")
+    time.sleep(1)  # The third voter has the message too.
+    stop_machines(cluster, 1, 3, 4)
+    data_directory = cluster.directory / "node-3/data"
+    shutil.copytree(data_directory, ROOT / "old-disk")
+    expected_texts = {"first", "later"}
+    if IS_FORCED:
+        cluster.start_nodes(3)
+        time.sleep(3)  # Nodes 1 and 4 count as silent.
+        cluster.run_command("cluster", "force-recover", "--accept-data-loss")
+        cluster.write_messages(THREAD, ["forced"], "bob")
+        expected_texts.add("forced")
+        stop_machines(cluster, 3)
+    stop_machines(cluster, 2)
+    shutil.rmtree(data_directory)
+    if "empty" not in sys.argv:
+        shutil.copytree(ROOT / "old-disk", data_directory)
+    cluster.start_nodes(1, 3, 4)
+    with cluster.open_replica(THREAD, "alice") as replica:
+        replica.call_method("append_message", role="user", text="later")
+        replica.call_method("sync", timeout_ms=60_000)
+
+    cluster.start_nodes(2)
+    cluster.require_health()
+    is_kept = "later" in cluster.read_messages(THREAD)
+    cluster.read_messages(THREAD, "alice")
+    return (not IS_FORCED, expected_texts), (is_kept, set(cluster.read_messages(THREAD)))
+
+
+run_comparison(compute_results)
