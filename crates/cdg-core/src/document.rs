@@ -8,6 +8,7 @@ use cdg_graph::{Clock, DeltaId, Frontier, Graph};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::cache::{ExternalIds, IndexPages, Loader, WeaveCache};
+use crate::head_view::HeadViewUsage;
 use crate::index::{Index, RunNumber};
 use crate::options::Options;
 use crate::tree::{FileState, Tree};
@@ -30,6 +31,7 @@ pub struct Document<S> {
     pub(crate) tree: Tree,
     pub(crate) loader: Loader<S>,
     pub(crate) weaves: WeaveCache,
+    pub(crate) head_view: HeadViewUsage,
     /// The first run that [`Self::prepare_merges`] has not examined.
     pub(crate) next_unprepared_run: RunNumber,
     /// The files whose queued runs [`Self::prepare_merges`] resolves when it has no other work.
@@ -54,6 +56,7 @@ impl<S: Source> Document<S> {
             tree: Tree::default(),
             loader: Loader::new(source, options),
             weaves: WeaveCache::default(),
+            head_view: HeadViewUsage::default(),
             next_unprepared_run: RunNumber::default(),
             resolvable_files: BTreeSet::new(),
             external_ids: None,

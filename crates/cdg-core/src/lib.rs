@@ -9,6 +9,7 @@
 //! | `checkpoint` | the index as bytes, so that a new process need not ingest old headers |
 //! | `tree` | the visible files and their paths at one version |
 //! | `cache` | decoded chunks and merged files, under a memory budget |
+//! | `head_view` | the merge of another machine, for reads until this document has merged |
 //! | `query` | every read |
 //! | `write` | [`Transaction`], which validates writes and turns them into runs |
 //!
@@ -18,6 +19,7 @@ mod cache;
 mod checkpoint;
 mod document;
 mod error;
+mod head_view;
 mod index;
 mod memory;
 mod options;
@@ -32,6 +34,7 @@ pub use cdg_text::{BlockSource, Snapshot};
 pub use document::Document;
 pub use error::SourceError;
 pub use error::{Error, ErrorKind, Result};
+pub use head_view::{ENGINE_VERSION, HeadView, HeadViewBuilder, HeadViewKey, HeadViewStatus};
 pub use memory::MemorySource;
 pub use options::Options;
 pub use query::{

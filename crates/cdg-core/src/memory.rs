@@ -1,6 +1,7 @@
 //! An in-memory [`Source`] for tests, benchmarks and the simulator.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cdg_delta::{BlobId, Chunk, Run, SeriesTable};
@@ -8,7 +9,7 @@ use cdg_graph::{DeltaId, Graph};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    BlockSource, Commit, Document, Error, ErrorKind, Options, Result, Source, SourceError,
+    BlockSource, Commit, Document, Error, ErrorKind, HeadView, Options, Result, Source, SourceError,
 };
 
 /// Keeps chunks as they were added. The document masks redacted text when it reads them.
@@ -19,6 +20,7 @@ pub struct MemorySource {
     chunk_indexes: BTreeMap<DeltaId, usize>,
     blobs: FxHashMap<BlobId, Bytes>,
     snapshots: FxHashMap<String, Vec<Bytes>>,
+    pub head_view: Option<Arc<HeadView>>,
 }
 
 /// Lists, for each actor, the first delta of `series` that `graph` lacks.
@@ -76,6 +78,10 @@ impl Source for MemorySource {
 
     fn read_blob(&mut self, blob: BlobId) -> Result<Option<Bytes>, SourceError> {
         Ok(self.blobs.get(&blob).cloned())
+    }
+
+    fn get_head_view(&self) -> Option<Arc<HeadView>> {
+        self.head_view.clone()
     }
 
     fn open_snapshot(&mut self, name: &str) -> Option<Box<dyn BlockSource>> {

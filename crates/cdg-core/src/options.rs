@@ -12,6 +12,8 @@ pub struct Options {
     pub snapshot_interval: u64,
     /// Whether stored snapshots are used. Verification turns this off to replay every delta.
     pub reads_snapshots: bool,
+    /// Whether text and provenance may come from a head view until the document has merged them.
+    pub reads_head_views: bool,
     /// The most characters that the history of one file may insert. The default is the maximum.
     pub max_history_length: u32,
 }
@@ -23,6 +25,7 @@ impl Default for Options {
             is_parallel: true,
             snapshot_interval: 1024,
             reads_snapshots: true,
+            reads_head_views: true,
             max_history_length: cdg_text::MAX_CONTENT_LENGTH,
         }
     }

@@ -1,10 +1,13 @@
 //! The storage interface of a [`crate::Document`].
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cdg_delta::{BlobId, BlobRange, Chunk};
 use cdg_graph::DeltaId;
 use cdg_text::{BlockSource, Snapshot};
 
+use crate::HeadView;
 use crate::error::SourceError;
 
 /// Stored chunks, blobs and snapshots. Only the thread that calls the document calls the source.
@@ -31,6 +34,16 @@ pub trait Source {
     /// Lists the redacted ranges of `blob`, including those that no delta of this thread names.
     fn list_blob_ranges(&mut self, _blob: BlobId) -> Result<Vec<BlobRange>, SourceError> {
         Ok(Vec::new())
+    }
+
+    /// Returns the latest head view on which two nodes agree.
+    fn get_head_view(&self) -> Option<Arc<HeadView>> {
+        None
+    }
+
+    /// Returns whether the present download has a head view, or will probably get one.
+    fn is_head_view_expected(&self) -> bool {
+        false
     }
 
     /// Returns the blocks last written as `name`. A missing or damaged block causes a rebuild.

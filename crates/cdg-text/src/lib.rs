@@ -17,6 +17,7 @@
 //! | `tree` | the pieces, counted at the selected version |
 //! | `block` | the packed form of a leaf, in memory or in a snapshot |
 //! | `content` | the inserted text, in pages |
+//! | `view` | reads before the merge, through the result of another machine |
 
 mod block;
 mod bulk;
@@ -33,12 +34,14 @@ mod storage;
 mod stretches;
 mod text_page;
 mod tree;
+mod view;
 mod weave;
 
 pub use content::MAX_CONTENT_LENGTH;
 pub use queue::SpliceRun;
 pub use read::{CancelledDeletion, Deleter, Fragment, Span, TextChange};
 pub use storage::{BlockSource, DamagedSnapshot, Snapshot};
+pub use view::{FileView, ViewEncoder, ViewReader};
 pub use weave::Weave;
 
 type Result<T> = std::result::Result<T, DamagedSnapshot>;

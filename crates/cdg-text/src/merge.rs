@@ -54,7 +54,11 @@ impl Weave {
         if self.has_unmerged_runs() {
             self.extend_open_layer(graph)?;
             self.merge_layers(graph, self.plan_queue(graph))?;
+            self.queue.release_merged_runs();
             self.close_layer();
+        }
+        if self.view.is_some() {
+            self.detach_view(graph)?;
         }
         Ok(())
     }
@@ -79,13 +83,18 @@ impl Weave {
     /// Adds the queued runs to a layer that stays open for later runs.
     pub fn resolve_queued_runs(&mut self, graph: &Graph) -> Result<()> {
         if self.layer.is_some() {
-            return self.extend_open_layer(graph);
+            self.extend_open_layer(graph)?;
+        } else {
+            self.queue.planned_edit_count = self.queue.edit_count;
+            let layers = self.plan_queue(graph);
+            // Without a bulk layer, these may be the first few forks of a storm, which must not be merged in place.
+            if layers.iter().any(|(_, is_bulk)| *is_bulk) {
+                self.merge_layers(graph, layers)?;
+            }
         }
-        self.queue.planned_edit_count = self.queue.edit_count;
-        let layers = self.plan_queue(graph);
-        // Without a bulk layer, these may be the first few forks of a storm, which must not be merged in place.
-        if layers.iter().any(|(_, is_bulk)| *is_bulk) {
-            self.merge_layers(graph, layers)?;
+        // A view finds the characters of an open layer through their runs.
+        if self.layer.is_none() {
+            self.queue.release_merged_runs();
         }
         Ok(())
     }

@@ -28,11 +28,12 @@ pub struct SpliceRun {
 }
 
 pub struct QueuedRun {
+    pub actor: ActorId,
     pub sequences: Range<u32>,
     pub content: Range<u32>,
     /// The tags start here in the queue's buffer, and the operands follow them.
     edits_start: usize,
-    tag_count: u32,
+    pub tag_count: u32,
     operand_bytes: u32,
     /// The next run of the segment.
     next: u32,
@@ -104,6 +105,7 @@ impl RunQueue {
         reserve_gradually(&mut self.runs, 1);
         reserve_gradually(&mut self.edits, tags.len() + operands.len());
         self.runs.push(QueuedRun {
+            actor: id.actor,
             sequences: id.sequence..end_sequence,
             content,
             edits_start: self.edits.len(),
@@ -151,19 +153,30 @@ impl RunQueue {
         });
     }
 
+    /// Lists the runs in content order. They include those of an open layer, and maybe other merged ones.
+    pub fn list_runs(&self) -> &[QueuedRun] {
+        &self.runs
+    }
+
+    /// Lists the runs of an unmerged `segment` with their indexes.
+    #[inline]
+    pub fn list_segment_runs(&self, segment: &Segment) -> impl Iterator<Item = (u32, &QueuedRun)> {
+        let find_run = |index: u32| Some((index, self.runs.get(index as usize)?));
+        std::iter::successors(find_run(segment.first_run), move |(_, run)| {
+            find_run(run.next)
+        })
+    }
+
+    #[inline]
+    pub fn list_edits(&self, run: &QueuedRun) -> Edits<'_> {
+        let (tags, operands) = self.edits[run.edits_start..].split_at(run.tag_count as usize);
+        Edits::new(tags, &operands[..run.operand_bytes as usize])
+    }
+
     #[inline]
     fn compose_segment(&self, index: usize, file_length: u32, buffers: &mut PatchBuffers) {
         let segment = &self.segments[index];
-        let runs = std::iter::successors(self.runs.get(segment.first_run as usize), |run| {
-            self.runs.get(run.next as usize)
-        });
-        let runs = runs.map(|run| {
-            let (tags, operands) = self.edits[run.edits_start..].split_at(run.tag_count as usize);
-            (
-                run,
-                Edits::new(tags, &operands[..run.operand_bytes as usize]),
-            )
-        });
+        let runs = (self.list_segment_runs(segment)).map(|(_, run)| (run, self.list_edits(run)));
         (buffers.composer).compose(segment.id, runs, file_length, &mut buffers.patch);
     }
 
@@ -203,9 +216,16 @@ impl RunQueue {
         &mut buffers.patch
     }
 
-    pub fn remove_merged_segments(&mut self) {
+    /// Frees the queue if all its segments are merged.
+    pub fn release_merged_runs(&mut self) {
         if self.edit_count == 0 {
             *self = Self::default();
+        }
+    }
+
+    pub fn remove_merged_segments(&mut self) {
+        if self.edit_count == 0 {
+            self.planned_edit_count = 0;
         }
         self.segments.retain(|segment| segment.first_run != NO_RUN);
         let actors = self

@@ -210,6 +210,7 @@ impl Weave {
             invalid_deltas,
             delta_count,
             source_bytes,
+            view: None,
         })
     }
 }

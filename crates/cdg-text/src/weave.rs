@@ -10,6 +10,7 @@ use crate::queue::RunQueue;
 use crate::storage::Storage;
 use crate::stretches::MAX_STRETCH_LENGTH;
 use crate::tree::{PieceTree, Requester};
+use crate::view::AttachedView;
 use crate::{Result, SpliceRun};
 
 /// The size of a piece in a packed block.
@@ -33,6 +34,7 @@ pub struct Weave {
     pub(crate) delta_count: u64,
     /// The heap size of the snapshot's source.
     pub(crate) source_bytes: usize,
+    pub(crate) view: Option<Box<AttachedView>>,
 }
 
 impl Weave {
@@ -50,6 +52,7 @@ impl Weave {
             invalid_deltas: Vec::new(),
             delta_count: 0,
             source_bytes: 0,
+            view: None,
         }
     }
 
@@ -165,6 +168,7 @@ impl Weave {
                 .layer
                 .as_ref()
                 .map_or(0, |layer| layer.get_memory_bytes())
+            + self.view.as_ref().map_or(0, |view| view.get_memory_bytes())
             + self.source_bytes
     }
 

@@ -35,6 +35,8 @@ impl<S: Source> Document<S> {
         let try_read = |document: &mut Self| {
             let mut cached = document.take_weave(state)?;
             document.queue_needed_runs(std::slice::from_mut(&mut cached), clocks)?;
+            document.update_head_view();
+            document.attach_head_view(cached.file, &mut cached.weave);
             match read(&document.index, &mut cached.weave, &mut cached.offsets) {
                 Err(error @ Error::DamagedSnapshot(_)) => Err(error),
                 result => {
@@ -61,7 +63,11 @@ impl<S: Source> Document<S> {
         read: impl Fn(&Index, &FileState, &mut Weave, &mut OffsetCache) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         let mut results: Vec<_> = states.iter().map(|_| None).collect();
-        self.visit_weave_groups(states, clocks, |document, group| {
+        self.visit_weave_groups(states, clocks, |document, mut group| {
+            document.update_head_view();
+            for (_, cached) in &mut group {
+                document.attach_head_view(cached.file, &mut cached.weave);
+            }
             let (index, is_parallel) = (&document.index, document.is_parallel_group(&group));
             let outputs = map_items(group, is_parallel, |(file_index, mut cached)| {
                 let CachedWeave { weave, offsets, .. } = &mut *cached;
@@ -130,8 +136,10 @@ impl<S: Source> Document<S> {
                 result => result?,
             }
             let mut weaves = Vec::from_iter(order[start..].iter().copied().zip(weaves));
+            // Each moment for which the largest merges wait lets their head view arrive.
+            let is_view_expected = self.is_head_view_expected();
             weaves.sort_by_cached_key(|(_, cached)| {
-                let sign = if cached.weave.has_unmerged_runs() {
+                let sign = if cached.weave.has_unmerged_runs() && !is_view_expected {
                     1
                 } else {
                     -1

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cdg_graph::{Clock, DeltaId};
-use cdg_text::Weave;
+use cdg_text::{ViewReader, Weave};
 
 use crate::cache::CauseTable;
 pub use crate::cache::OriginSpan;
@@ -31,11 +31,11 @@ impl FileReader<'_> {
     }
 
     pub fn get_length(&mut self) -> Result<u32> {
-        Ok(self.weave.get_length(&self.index.graph, self.clock)?)
+        Ok(self.create_view_reader()?.get_length()?)
     }
 
     pub fn read_text(&mut self) -> Result<String> {
-        Ok(self.weave.read_text(&self.index.graph, self.clock)?)
+        Ok(self.create_view_reader()?.read_text()?)
     }
 
     /// Visits the provenance of the characters in `range`, in order. Spans need not be maximal.
@@ -45,9 +45,7 @@ impl FileReader<'_> {
         mut visit: impl FnMut(OriginSpan),
     ) -> Result<()> {
         let causes = CauseTable::new(self.index, self.state, range.len());
-        Ok(self.weave.visit_spans(
-            &self.index.graph,
-            self.clock,
+        Ok(self.create_view_reader()?.visit_spans(
             range,
             #[inline(always)]
             |span| causes.visit_origins(span, &mut visit),
@@ -56,15 +54,22 @@ impl FileReader<'_> {
 
     /// Does what [`Self::read_text`] and [`Self::visit_spans`] do for the whole file, in one pass.
     pub fn read_with_spans(&mut self, mut visit: impl FnMut(OriginSpan)) -> Result<String> {
-        let range = 0..self.get_length()?;
-        let causes = CauseTable::new(self.index, self.state, range.len());
-        Ok(self.weave.read_with_spans(
-            &self.index.graph,
-            self.clock,
-            range,
+        let causes = CauseTable::new(self.index, self.state, self.get_length()? as usize);
+        Ok(self.create_view_reader()?.read_with_spans(
             #[inline(always)]
             |span| causes.visit_origins(span, &mut visit),
         )?)
+    }
+
+    fn create_view_reader(&mut self) -> Result<ViewReader<'_>> {
+        Ok(self
+            .weave
+            .create_view_reader(&self.index.graph, self.clock)?)
+    }
+
+    /// Makes all later reads use this replica's own merge, and not a head view.
+    pub(super) fn merge_runs(&mut self) -> Result<()> {
+        Ok(self.weave.merge_runs(&self.index.graph)?)
     }
 
     pub(super) fn build_offset_map(&mut self, unit: Unit) -> Result<OffsetMap> {

@@ -148,6 +148,7 @@ fn extend_span(span: &mut OriginSpan, next: &mut OriginSpan) {
 
 fn hash_text_file(reader: &mut FileReader<'_>) -> Result<[u8; 32]> {
     let mut hasher = RecordHasher::default();
+    reader.merge_runs()?;
     hasher.write_bytes(reader.read_text()?);
     let mut pending = None;
     let length = reader.get_length()?;

@@ -21,10 +21,13 @@ impl OffsetCache {
         clock: Clock,
         unit: Unit,
     ) -> Result<OffsetMap, DamagedSnapshot> {
+        let mut reader = weave.create_view_reader(graph, clock)?;
         if unit == Unit::Scalar {
-            return weave
-                .get_length(graph, clock)
-                .map(OffsetMap::from_scalar_count);
+            return reader.get_length().map(OffsetMap::from_scalar_count);
+        }
+        // A cached map would outlive a view that turns out to be wrong.
+        if reader.has_view() {
+            return Ok(OffsetMap::from_text(&reader.read_text()?, unit));
         }
         let map = match self.0.take().filter(|(_, map)| map.unit == unit) {
             Some((cached_clock, map)) if cached_clock == clock => map,

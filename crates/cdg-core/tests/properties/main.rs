@@ -3,6 +3,7 @@
 //! `CDG_SEED` sets the first seed and `CDG_SEED_COUNT` the number of seeds.
 
 mod generator;
+mod head_views;
 mod model;
 mod model_comments;
 mod model_conflicts;

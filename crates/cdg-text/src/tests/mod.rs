@@ -4,6 +4,7 @@
 mod model;
 mod selections;
 mod snapshots;
+mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
