@@ -50,6 +50,35 @@ pub struct BlobPiece {
     decoded_bytes: u32,
 }
 
+/// Consecutive bytes of a compressed piece. `part = piece_hash:16 varint(piece_bytes) byte*`
+pub struct PiecePart<'a> {
+    /// A redaction between two parts changes it.
+    pub piece_hash: [u8; 16],
+    pub piece_bytes: u32,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> PiecePart<'a> {
+    /// Returns the encoded part of `piece` that [`BlobOperation::GetPart`] names.
+    pub fn encode(piece: &[u8], offset: u32, max_bytes: u32) -> Bytes {
+        let mut output = blake3::hash(piece).as_bytes()[..16].to_vec();
+        write_varint(&mut output, piece.len() as u64);
+        output.extend(piece.iter().skip(offset as usize).take(max_bytes as usize));
+        output.into()
+    }
+
+    pub fn decode(content: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(content);
+        let (piece_hash, piece_bytes) = (reader.read_array()?, reader.read_u32()?);
+        check_limit("piece bytes", piece_bytes as usize, MAX_ENCODED_PIECE_BYTES)?;
+        Ok(Self {
+            piece_hash,
+            piece_bytes,
+            bytes: reader.get_remaining(),
+        })
+    }
+}
+
 /// Erases `ranges` of `blob`, or the whole blob if there are none.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlobRedaction {
@@ -84,6 +113,14 @@ pub enum BlobOperation {
     Get {
         id: BlobId,
         index: u32,
+        max_bytes: u32,
+    },
+    /// Reads a piece like [`Self::Get`], but the result's content is a [`PiecePart`] with at most `max_bytes`
+    /// of the compressed piece, from `offset` on. Version 4.
+    GetPart {
+        id: BlobId,
+        index: u32,
+        offset: u32,
         max_bytes: u32,
     },
     /// Records a redaction in `shard`, or in all shards. The blob's shard also erases the content.
@@ -326,7 +363,8 @@ impl BlobOperation {
             | Self::Put { id, .. }
             | Self::Finish { id, .. }
             | Self::Certify { id, .. }
-            | Self::Get { id, .. } => Some(*id),
+            | Self::Get { id, .. }
+            | Self::GetPart { id, .. } => Some(*id),
             _ => None,
         }
     }
@@ -344,6 +382,7 @@ impl BlobOperation {
             self.get_inner(),
             Self::Check { .. }
                 | Self::Get { .. }
+                | Self::GetPart { .. }
                 | Self::ListRedactions { .. }
                 | Self::AwaitMigration
                 | Self::GetUnmigrated { .. }
@@ -353,7 +392,9 @@ impl BlobOperation {
     /// Returns the most content that the result can hold.
     pub fn get_max_result_bytes(&self) -> usize {
         match self.get_inner() {
-            Self::Get { max_bytes, .. } => MAX_ENCODED_PIECE_BYTES.min(*max_bytes as usize),
+            Self::Get { max_bytes, .. } | Self::GetPart { max_bytes, .. } => {
+                MAX_ENCODED_PIECE_BYTES.min(*max_bytes as usize)
+            }
             Self::GetUnmigrated { .. } => MAX_ENCODED_PIECE_BYTES,
             Self::ListRedactions { .. } => REDACTION_PAGE_BYTES,
             _ => 0,
@@ -409,6 +450,15 @@ impl BlobOperation {
             } => {
                 write_head(5, id);
                 write_numbers(output, [*index, *max_bytes]);
+            }
+            Self::GetPart {
+                id,
+                index,
+                offset,
+                max_bytes,
+            } => {
+                write_head(11, id);
+                write_numbers(output, [*index, *offset, *max_bytes]);
             }
             Self::Redact { redaction, shard } => {
                 output.push(6);
@@ -507,6 +557,12 @@ impl BlobOperation {
             8 => Self::AwaitMigration,
             9 => Self::Discard {
                 id: read_id(reader)?,
+            },
+            11 => Self::GetPart {
+                id: read_id(reader)?,
+                index: read_piece_count(reader)?,
+                offset: reader.read_u32()?,
+                max_bytes: reader.read_u32()?,
             },
             16 => Self::GetUnmigrated {
                 id: read_id(reader)?,

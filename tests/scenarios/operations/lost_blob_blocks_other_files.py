@@ -5,7 +5,7 @@ That writer then edits a text file. With --control, the blob has no redaction, s
 """
 
 # /// cases
-# default = { duration_s = 6, failure = 'got .*is not in the local store' }
+# default = { duration_s = 6 }
 # ///
 
 from support.case import IS_CONTROL, ROOT, run_comparison
@@ -37,11 +37,16 @@ def compute_results():
         "new": cluster.run_command("clone", THREAD, ROOT / "new", check=False),
     }
     expected_text = bob.read_file("notes.txt")
-    return {}, {
+    failures = {
         name: result.stderr
         for name, result in results.items()
         if Directory(name).read_file("notes.txt") != expected_text
+        or ("did not write key.bin" in result.stdout) == IS_CONTROL
     }
+    # A file that was not written is not taken for a deletion.
+    cluster.run_command("sync", cwd=ROOT / "new")
+    bob.run_shell("cdg sync")
+    return ({}, True), (failures, (ROOT / "bob/key.bin").exists())
 
 
 run_comparison(compute_results)

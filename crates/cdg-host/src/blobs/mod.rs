@@ -280,6 +280,7 @@ fn is_transfer(operation: &BlobOperation) -> bool {
         | BlobOperation::Finish { .. }
         | BlobOperation::Certify { .. }
         | BlobOperation::Get { .. }
+        | BlobOperation::GetPart { .. }
         | BlobOperation::GetUnmigrated { .. }
         | BlobOperation::ListRedactions { .. }
         | BlobOperation::AwaitMigration => true,

@@ -95,6 +95,7 @@ impl BlobService {
             | BlobOperation::Finish { id, .. }
             | BlobOperation::Certify { id, .. }
             | BlobOperation::Get { id, .. }
+            | BlobOperation::GetPart { id, .. }
             | BlobOperation::Discard { id } => {
                 (select_shard(get_blob_shard(id, shard_count)), false)
             }

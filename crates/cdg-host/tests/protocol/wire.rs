@@ -167,6 +167,12 @@ fn list_client_frames() -> Vec<ClientFrame> {
                     index: 1,
                     max_bytes: 2,
                 },
+                BlobOperation::GetPart {
+                    id: BLOB,
+                    index: 1,
+                    offset: 3,
+                    max_bytes: 2,
+                },
                 BlobOperation::Redact {
                     redaction: create_blob_redaction(),
                     shard: Some(3),

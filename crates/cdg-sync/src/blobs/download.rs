@@ -17,6 +17,7 @@ use cdg_wire::blobs::{
 use cdg_wire::{BLOB_PIECE_BYTES, BlobKind, BlobOperation, BlobResult, Request, Response};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::parts::PartDownload;
 use super::{create_result_error, read_manifest_part};
 use crate::{MemoryStore, ReplicaStore, SyncError};
 
@@ -107,6 +108,7 @@ pub struct BlobDownload {
     /// Those of the missing and interrupted blobs that have several pieces.
     large: FxHashSet<BlobId>,
     operations: VecDeque<BlobOperation>,
+    pub(super) parts: PartDownload,
     /// Blobs that the cluster lacked, and that wait for the state of its migration.
     absent: Vec<BlobId>,
     completed: Vec<(BlobId, Option<Bytes>)>,
@@ -123,7 +125,7 @@ pub fn download_blob(
     let (mut download, store) = (BlobDownload::default(), &mut MemoryStore::default());
     download.unchecked.push((BlobKind::File, id, PIECE_BYTES));
     download.find_missing(store)?;
-    while let operations = collect_batch(BLOB_PIECE_BYTES, || download.take_operation())
+    while let operations = collect_batch(BLOB_PIECE_BYTES, || download.take_operation(false))
         && !operations.is_empty()
     {
         let request = Request::Blobs {
@@ -161,11 +163,13 @@ impl BlobDownload {
 
     /// Returns the download of the next session, which keeps the received pieces.
     pub fn into_interrupted(mut self) -> Self {
+        let parts = self.parts.into_interrupted(!self.missing.is_empty());
         self.missing.retain(|_, blob| !blob.pieces.is_empty());
         self.interrupted.extend(self.missing);
         Self {
             interrupted: self.interrupted,
             large: self.large,
+            parts,
             completed: self.completed,
             ..Self::default()
         }
@@ -209,8 +213,10 @@ impl BlobDownload {
         Ok(download)
     }
 
-    pub(super) fn take_operation(&mut self) -> Option<BlobOperation> {
-        self.operations.pop_front()
+    /// `has_parts` says that the node knows [`BlobOperation::GetPart`].
+    pub(super) fn take_operation(&mut self, has_parts: bool) -> Option<BlobOperation> {
+        let operation = self.operations.pop_front()?;
+        Some(self.parts.limit_operation(operation, has_parts))
     }
 
     pub(super) fn mark_redacted(&mut self, id: &BlobId) {
@@ -296,9 +302,9 @@ impl BlobDownload {
         result: BlobResult,
     ) -> Result<(), SyncError> {
         let (id, index) = match operation {
-            BlobOperation::Get { id, index, .. } | BlobOperation::GetUnmigrated { id, index } => {
-                (id, index)
-            }
+            BlobOperation::Get { id, index, .. }
+            | BlobOperation::GetPart { id, index, .. }
+            | BlobOperation::GetUnmigrated { id, index } => (id, index),
             BlobOperation::ListRedactions { blob: Some(id), .. } => (id, 0),
             _ => {
                 let lookup = match result {
@@ -348,6 +354,11 @@ impl BlobDownload {
                     self.operations
                         .extend(indexes.map(|index| create_request(index, PIECE_BYTES)));
                 }
+                let content = match content {
+                    Ok(content) => (self.parts.add_content(&operation, content))
+                        .map_err(SyncError::from_protocol_violation)?,
+                    content => content,
+                };
                 match content {
                     Ok(compressed) => {
                         let piece = decompress_piece(&compressed)

@@ -5,6 +5,7 @@
 //! memory: the socket's backpressure sets the rate.
 
 mod download;
+mod parts;
 mod redaction_check;
 mod upload;
 
@@ -206,7 +207,11 @@ impl BlobPipeline {
         let was_uploading = !transfers.upload.is_finished();
         for (purpose, window_bytes, batch_bytes) in [
             (Purpose::RedactionCheck, usize::MAX, BLOB_PIECE_BYTES),
-            (Purpose::Download, DOWNLOAD_WINDOW_BYTES, BLOB_PIECE_BYTES),
+            (
+                Purpose::Download,
+                DOWNLOAD_WINDOW_BYTES,
+                transfers.download.parts.response_bytes,
+            ),
             (
                 Purpose::Upload,
                 UPLOAD_WINDOW_BYTES,
@@ -229,7 +234,9 @@ impl BlobPipeline {
                             None
                         }
                         Purpose::RedactionCheck => transfers.redaction_check.take_operation(),
-                        Purpose::Download => transfers.download.take_operation(),
+                        Purpose::Download => transfers
+                            .download
+                            .take_operation(socket.version >= Version::V4),
                         // Further content would only be refused too, and sent twice.
                         Purpose::Upload if !window.retries.is_empty() => None,
                         Purpose::Upload => transfers

@@ -47,6 +47,10 @@ pub enum WriteError {
         "its submodule is not checked out, or not recorded here; `git submodule update --init` checks it out"
     )]
     AbsentSubmodule,
+    #[error(
+        "the store lacks its content; if `cdg sync` does not download it, the cluster has lost it, and a checkout that has the file must sync"
+    )]
+    MissingContent,
     #[error("it has conflict markers; remove them, or run `cdg resolve`")]
     Marked,
     #[error("{0}")]

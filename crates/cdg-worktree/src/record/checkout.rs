@@ -451,7 +451,9 @@ impl Recorder<'_> {
         let (document, target) = (self.replica.get_document(), progress.version);
         let (mut writes, mut byte_count) = (Vec::new(), 0);
         while byte_count < MAX_BATCH_BYTES && !paths.is_empty() {
-            for (path, content) in read_next_contents(document, target, paths)? {
+            for (path, content) in
+                read_next_contents(document, target, paths, &mut progress.report)?
+            {
                 let content = (progress.quarantined_contents.remove(path)).unwrap_or(content);
                 let mut write = FileWrite::new(path, progress.index.get_entry(path)?, content);
                 if write.expected.is_none() {
@@ -630,12 +632,22 @@ impl Recorder<'_> {
     }
 }
 
-/// Consumes a group of `paths`, and reads those of them that are files in `version`.
+/// Consumes a group of `paths`, and reads those of them that are files in `version`. A file whose blob
+/// the store lacks is blocked in `report`, so that it delays no other file.
 fn read_next_contents<'a>(
     document: &mut Document,
     version: &Frontier,
     paths: &mut &[&'a String],
+    report: &mut CheckoutReport,
 ) -> Result<Vec<(&'a str, FileContent)>> {
+    let mut read_stored_content =
+        |document: &mut Document, path: &'a str| match read_content(document, version, path) {
+            Err(error) if error.is_missing_blob() => {
+                report.block_file(path, &WriteError::MissingContent);
+                Ok(None)
+            }
+            result => result.map(|content| Some((path, content?))),
+        };
     let (mut contents, mut edited_paths, mut modes) = (Vec::new(), Vec::new(), Vec::new());
     let mut blob_bytes = 0;
     while edited_paths.len() < MAX_GROUP_FILE_COUNT
@@ -648,17 +660,22 @@ fn read_next_contents<'a>(
                 modes.push(entry.mode);
             }
             _ => {
-                if let Some(content) = read_content(document, version, path)? {
+                if let Some((path, content)) = read_stored_content(document, path)? {
                     blob_bytes += content.bytes.len();
-                    contents.push((path.as_str(), content));
+                    contents.push((path, content));
                 }
             }
         }
     }
-    let texts = document
-        .read_files(version, &edited_paths)?
-        .into_iter()
-        .zip(modes);
+    let texts = match document.read_files(version, &edited_paths) {
+        Err(cdg_core::Error::MissingBlob(_)) => {
+            for path in edited_paths {
+                contents.extend(read_stored_content(document, path)?);
+            }
+            return Ok(contents);
+        }
+        texts => texts?.into_iter().zip(modes),
+    };
     contents.extend(
         edited_paths
             .into_iter()

@@ -222,7 +222,7 @@ impl BlobStorage<'_> {
         };
         let is_refused = match operation {
             _ if self.read_record(id)?.is_final() => false,
-            BlobOperation::Get { .. } => true,
+            BlobOperation::Get { .. } | BlobOperation::GetPart { .. } => true,
             BlobOperation::Check {
                 kind: BlobKind::ManifestPart,
                 ..

@@ -358,6 +358,21 @@ impl<'a> BlobStorage<'a> {
                 index,
                 max_bytes,
             } => self.get_piece(id, index, max_bytes),
+            BlobOperation::GetPart {
+                id,
+                index,
+                offset,
+                max_bytes,
+            } => {
+                let mut result = self.get_piece(id, index, u32::MAX)?;
+                if let BlobResult::Piece {
+                    content: Ok(piece), ..
+                } = &mut result
+                {
+                    *piece = cdg_wire::blobs::PiecePart::encode(piece, offset, max_bytes);
+                }
+                Ok(result)
+            }
             BlobOperation::Redact { redaction, .. } => self.apply_redaction(&redaction),
             BlobOperation::ListRedactions { blob, after, .. } => {
                 let (redactions, next) =

@@ -297,9 +297,7 @@ fn every_sync_finishes_within_the_bounds_of_its_link() {
     }
 }
 
-/// An expected failure: see `journal/bugs/blob_piece_exceeds_connection.md`.
 #[test]
-#[should_panic(expected = "did not finish within an hour")]
 fn blob_download_finishes_although_no_connection_carries_a_whole_piece() {
     let mut cluster = start_cluster(0, |_| {});
     let (mut author, _) = create_store(cluster.get_random(), 1, true);
@@ -316,5 +314,16 @@ fn blob_download_finishes_although_no_connection_carries_a_whole_piece() {
         queue_ms: 100,
         outages: Outages::Resetting,
     };
-    run_sync(&mut cluster, slow_link, &mut MemoryStore::default());
+    let mut reader = MemoryStore::default();
+    run_sync(&mut cluster, slow_link, &mut reader);
+    let headers = author.list_blob_headers().unwrap();
+    let ids = Vec::from_iter(
+        headers
+            .iter()
+            .flat_map(|header| header.list_blobs().to_vec()),
+    );
+    assert!(!ids.is_empty());
+    for id in &ids {
+        assert!(reader.read_blob(id).unwrap() == author.read_blob(id).unwrap());
+    }
 }
