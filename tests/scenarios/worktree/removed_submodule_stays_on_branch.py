@@ -4,8 +4,8 @@ The argument selects the steps. --control omits the sync between them.
 """
 
 # /// cases
-# deinit = { duration_s = 2, failure = "got on_branch=True in_status=False" }
-# cached = { duration_s = 2, failure = "got on_branch=True in_status=False" }
+# deinit = { duration_s = 2 }
+# cached = { duration_s = 2 }
 # ///
 
 import sys

@@ -75,6 +75,10 @@ pub struct DiskState {
     /// `None` in a new database.
     pub(super) old_git: Option<GitSnapshot>,
     pub(super) new_git: GitSnapshot,
+    /// The sorted paths that had no index entry, and whose submodule git no longer has.
+    pub(super) former_submodule_paths: Vec<String>,
+    /// `None` if the scan has not examined them. Each has whether its removal is confirmed.
+    pub(super) departed_submodules: Option<BTreeMap<String, bool>>,
     pub(super) unscanned_commits: Option<UnscannedCommits>,
 }
 

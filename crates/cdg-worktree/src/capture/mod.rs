@@ -188,6 +188,7 @@ impl Capture {
         let restart_time_ms = self.find_restart_time_ms(&mount)?;
         let emptied_paths = self.extract_emptied_files(&mut state, restart_time_ms)?;
         let mut moves = self.find_proven_moves(&mut state)?;
+        self.add_removed_submodule_files(&mut state)?;
         let commits = self.list_new_commits(&state)?;
         let git_change = self.extract_git_change(&mut state, &moves)?;
         moves.duplicated_paths = self.list_duplicated_paths(&state, &moves)?;

@@ -224,6 +224,9 @@ impl Capture {
     pub fn add_path(&mut self, path: &str) -> Result<()> {
         let _lease = self.layout.acquire_lease(LeaseKind::Scan)?;
         let (root, rules) = (self.open_root()?, self.refresh_rules()?);
+        if self.confirm_submodule_removal(path)? {
+            return Ok(());
+        }
         let mut index = IndexEditor::new(&self.database);
         if root
             .open_descendant(path, false)

@@ -461,6 +461,7 @@ impl Capture {
     pub(super) fn save_index(&self, mut state: DiskState) -> Result<()> {
         self.save_admission(&mut state)?;
         self.save_hidden_edits(&mut state)?;
+        self.save_submodule_removals(&state)?;
         if state.is_complete {
             self.save_git_snapshot(&state.new_git)?;
             let old_counts = self.load_delay_counts()?;

@@ -90,7 +90,7 @@ impl GitSnapshot {
         }
     }
 
-    fn list_submodules(&self) -> impl DoubleEndedIterator<Item = &Submodule> {
+    pub(crate) fn list_submodules(&self) -> impl DoubleEndedIterator<Item = &Submodule> {
         self.submodules
             .iter()
             .flatten()

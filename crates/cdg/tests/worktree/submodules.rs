@@ -232,6 +232,67 @@ fn the_files_of_a_removed_submodule_are_recorded_as_removed() {
 }
 
 #[test]
+fn the_files_of_an_absent_submodule_are_removed_when_git_no_longer_has_it() {
+    let (_cluster, origin) = create_superproject();
+    origin.init_thread();
+    let has_file = |path: &str| list_recorded_paths(&origin).contains(&path.to_owned());
+    origin.run_steps("git -C library submodule deinit -q inner; cdg status");
+    assert!(has_file("library/inner/a.txt"));
+    origin.run_steps("git -C library rm -q inner; cdg sync");
+    assert!(!has_file("library/inner/a.txt") && !origin.root.join("library/inner").exists());
+    origin.run_steps(
+        "git submodule deinit -q -f library; cdg status
+         echo '<<<<<<<' >> .gitmodules; git add .gitmodules; cdg status",
+    );
+    assert!(has_file("library/a.txt"));
+    origin.run_steps("git checkout -q HEAD .gitmodules; git rm -q library; cdg status");
+    assert_eq!(
+        list_recorded_paths(&origin),
+        [".gitmodules", "notes.txt", "tax.py"]
+    );
+}
+
+#[test]
+fn a_guest_at_a_commit_without_its_absent_submodule_removes_no_file_of_the_owner() {
+    for (command, return_command) in [
+        ("git switch -q --detach HEAD~1", "git switch -q -"),
+        (
+            "git reset -q --hard HEAD~1",
+            "git reset -q --hard origin/main",
+        ),
+    ] {
+        let (_cluster, origin) = create_superproject();
+        let checkouts = create_pair(&origin, "");
+        let [owner, guest] = &checkouts;
+        for command in [command, return_command] {
+            guest.run_shell(command);
+            sync_all(&checkouts);
+            assert_eq!(
+                owner.read_file("library/inner/a.txt"),
+                "inner\n",
+                "{command}"
+            );
+            assert!(guest.list_holds().is_empty(), "{command}");
+        }
+    }
+}
+
+#[test]
+fn an_absent_submodule_that_leaves_with_head_is_listed_until_it_returns_or_is_added() {
+    let (_cluster, origin) = create_superproject();
+    origin.init_thread();
+    origin.run_steps("git submodule deinit -q -f library; cdg status; git switch -qc older HEAD~1");
+    let status = origin.run_json("status");
+    assert_eq!(status["unrecorded_files"][0]["path"], "library", "{status}");
+    origin.run_git("switch -q main");
+    assert_eq!(origin.run_json("status")["unrecorded_files"], json!([]));
+    assert_eq!(origin.run_cdg("show HEAD:library/inner/a.txt"), "inner\n");
+    origin.run_steps("git switch -q older; cdg status; cdg add library");
+    assert_eq!(list_recorded_paths(&origin), ["notes.txt", "tax.py"]);
+    assert_eq!(origin.run_json("status")["unrecorded_files"], json!([]));
+}
+
+#[test]
 fn an_ignore_setting_stays_in_force_until_the_configuration_resets_it() {
     let (_cluster, origin) = create_superproject();
     origin.run_shell(
