@@ -41,7 +41,7 @@ pub use login::{Login, get_config_directory};
 pub use maintenance::Maintenance;
 pub use origins::{
     Authorship, ThreadSource, TracedSpan, Uploaded, find_message_relayer, find_newest_character,
-    format_rename_id, trace_line_deletions, trace_stored_origins,
+    format_rename_id, trace_deletions, trace_line_deletions, trace_stored_origins,
 };
 pub use parent_message::{InvalidParentMessage, PARENT_MESSAGE_VARIABLE, find_parent_message};
 pub use replica::{Replica, TranscriptFetcher, WriteRequest, get_default_author};

@@ -230,8 +230,16 @@ pub fn trace_line_deletions(
     offset: u64,
     length: Option<u64>,
 ) -> cdg_core::Result<Vec<TracedSpan>> {
-    let thread = Arc::<str>::from(document.get_source().get_thread());
     let deletions = document.list_line_deletions(version, path, offset, length)?;
+    trace_deletions(document, &deletions)
+}
+
+/// Returns a span of length 0 for each of `deletions`.
+pub fn trace_deletions(
+    document: &mut cdg_core::Document<impl ThreadSource>,
+    deletions: &[LineDeletion],
+) -> cdg_core::Result<Vec<TracedSpan>> {
+    let thread = Arc::<str>::from(document.get_source().get_thread());
     let authors = document.load_run_authors(deletions.iter().map(|deletion| deletion.delta))?;
     let trace_deletion = |&LineDeletion {
                               file,

@@ -15,7 +15,7 @@ use cdg_graph::DeltaId;
 use imara_diff::{Algorithm, Diff, InternedInput};
 use rustc_hash::FxHashSet;
 
-use crate::record::{LineRecord, Segment, compute_fingerprint, compute_weight, hash_content};
+use crate::record::{Insertion, LineRecord, compute_fingerprint, compute_weight, hash_content};
 use crate::{Cause, FileRecord, IMPORT_AUTHOR, Query};
 
 const MAX_QUERY_LINE_COUNT: usize = 64;
@@ -58,6 +58,19 @@ pub struct LineLinks {
     pub columns: Vec<Vec<CharacterLink>>,
     /// The edits that deleted text from the line, and did not change it afterwards.
     pub deletion: Vec<CharacterLink>,
+    /// The index of the character at which `deletion` is shown.
+    pub deletion_column: usize,
+    /// Every edit that deleted text from the line, including those that precede the commit's parent.
+    pub shortenings: Vec<ShorteningLink>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ShorteningLink {
+    /// Its certainty is `unknown` if another thread fits as well.
+    pub link: CharacterLink,
+    /// The [`compute_fingerprint`] of each text that the line has had since. A file with one of those
+    /// lines already has the deletion.
+    pub result_fingerprints: Vec<u64>,
 }
 
 impl LineLinks {
@@ -442,7 +455,7 @@ impl Alignment<'_> {
     pub fn link_line(&self, line_index: usize) -> LineLinks {
         let line = self.lines.get(line_index).copied().unwrap_or_default();
         let mut claims = vec![BTreeMap::new(); line.chars().count()];
-        let mut deletion_claims = BTreeMap::new();
+        let (mut deletion_claims, mut deletion_columns) = (BTreeMap::new(), Vec::new());
         for (index, candidate) in self.candidates.iter().enumerate() {
             let Some(record) = candidate.get_line(line_index) else {
                 continue;
@@ -452,7 +465,8 @@ impl Alignment<'_> {
             let mut columns = line
                 .chars()
                 .enumerate()
-                .filter(|(_, character)| has_same_spacing || !character.is_whitespace());
+                .filter(|(_, character)| has_same_spacing || !character.is_whitespace())
+                .peekable();
             let mut offset = record.offset;
             for segment in &record.segments {
                 let count = if has_same_spacing {
@@ -462,35 +476,81 @@ impl Alignment<'_> {
                 };
                 for ((column, _), offset) in columns.by_ref().take(count).zip(offset..) {
                     claims[column].extend(
-                        self.create_link(candidate, segment, offset)
+                        self.create_link(candidate, segment.insertion, offset)
                             .map(|link| (index, link)),
                     );
                 }
                 if segment.length == 0 {
-                    let link = self.create_link(candidate, segment, record.offset);
+                    let link = self.create_link(candidate, segment.insertion, offset);
+                    deletion_columns
+                        .extend(columns.peek().map(|(column, _)| (&candidate.file, *column)));
                     deletion_claims.extend(link.map(|link| (index, link)));
                 }
                 offset += segment.length as u64;
             }
         }
-        LineLinks {
-            columns: claims
+        let columns = Vec::from_iter(
+            claims
                 .iter()
-                .map(|claims| self.select_links(line_index, claims))
-                .collect(),
-            deletion: self.select_links(line_index, &deletion_claims),
+                .map(|claims| self.select_links(line_index, claims)),
+        );
+        let deletion = self.select_links(line_index, &deletion_claims);
+        deletion_columns
+            .retain(|(file, _)| deletion.iter().any(|link| Arc::ptr_eq(&link.file, file)));
+        LineLinks {
+            shortenings: self.link_shortenings(line_index, columns.iter().chain([&deletion])),
+            columns,
+            deletion,
+            deletion_column: deletion_columns.first().map_or(0, |(_, column)| *column),
         }
+    }
+
+    /// Lists the shortenings of the line in the versions to which `links` lead.
+    fn link_shortenings<'a>(
+        &self,
+        line_index: usize,
+        links: impl Iterator<Item = &'a Vec<CharacterLink>> + Clone,
+    ) -> Vec<ShorteningLink> {
+        let mut shortenings = Vec::new();
+        for candidate in &self.candidates {
+            let is_own = |link: &CharacterLink| Arc::ptr_eq(&link.file, &candidate.file);
+            let own_links = links.clone().filter(|links| links.iter().any(is_own));
+            let (Some(record), Some(link_count)) = (
+                candidate.get_line(line_index),
+                own_links.map(Vec::len).min(),
+            ) else {
+                continue;
+            };
+            let all = &candidate.file.shortenings;
+            let later = &all[all.partition_point(|found| found.line_index < record.index)..];
+            for found in later
+                .iter()
+                .take_while(|found| found.line_index == record.index)
+            {
+                let Some(mut link) =
+                    self.create_link(candidate, Some(found.deletion), record.offset)
+                else {
+                    continue;
+                };
+                if link_count > 1 {
+                    link.cause.certainty = Certainty::Unknown;
+                }
+                shortenings.push(ShorteningLink {
+                    link,
+                    result_fingerprints: found.result_fingerprints.clone(),
+                });
+            }
+        }
+        shortenings
     }
 
     fn create_link(
         &self,
         candidate: &Candidate,
-        segment: &Segment,
+        insertion: Option<Insertion>,
         offset: u64,
     ) -> Option<CharacterLink> {
-        let insertion = segment
-            .insertion
-            .filter(|insertion| insertion.time_s <= self.time_s)?;
+        let insertion = insertion.filter(|insertion| insertion.time_s <= self.time_s)?;
         let mut cause = candidate.file.causes.get(insertion.cause_index)?.clone();
         // Equal content may have been typed again. Only the thread's record of the commit rules that out.
         if !(candidate.is_exact && candidate.is_recorded) {

@@ -3,14 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cdg_client::{TracedSpan, find_message_relayer, trace_line_deletions, trace_stored_origins};
+use cdg_client::{
+    TracedSpan, find_message_relayer, trace_deletions, trace_line_deletions, trace_stored_origins,
+};
 use cdg_core::{HistoryFilter, Message, Source};
 use cdg_delta::{Certainty, FileId, Operation, Role, RunHeader};
 use cdg_graph::{ActorId, DeltaId, Frontier};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::record::{
-    Insertion, LineRecord, Segment, compute_fingerprint, compute_weight, hash_content,
+    Insertion, LineRecord, Segment, Shortening, compute_fingerprint, compute_weight, hash_content,
 };
 use crate::source::Document;
 use crate::words::list_words;
@@ -54,12 +56,23 @@ struct BranchChanges {
     checkout_times_s: FxHashMap<FileId, u64>,
 }
 
+/// A version of a file that may have been committed.
+struct FileVersion {
+    version: Frontier,
+    path: Arc<str>,
+    checkout_time_s: u64,
+    /// The number of earlier records of commits.
+    commit_count: usize,
+}
+
+/// The fingerprints that the lines of each deletion have had in the versions of a file so far.
+type ResultFingerprints = FxHashMap<DeltaId, BTreeSet<u64>>;
+
 struct Extractor<'a, 'node> {
     document: &'a mut Document<'node>,
     thread: Arc<str>,
     content: ThreadContent,
-    /// For each file, the versions that may have been committed, with their paths and checkout times.
-    versions: BTreeMap<FileId, Vec<(Frontier, Arc<str>, u64)>>,
+    versions: BTreeMap<FileId, Vec<FileVersion>>,
     /// When git last wrote each file. A later version explains no older commit: it may have pulled
     /// that commit over a similar change of its own.
     checkout_times_s: FxHashMap<FileId, u64>,
@@ -141,9 +154,8 @@ impl Extractor<'_, '_> {
                 }
                 Operation::Git(record) => {
                     self.content.git_branches.extend(record.git_branch.clone());
-                    match header.is_commit_record() {
-                        true => self.commits.push((delta, record.commit.clone())),
-                        false => self.checkouts.push((delta, record.commit.clone())),
+                    if !header.is_commit_record() {
+                        self.checkouts.push((delta, record.commit.clone()));
                     }
                     is_checkpoint = true;
                 }
@@ -158,6 +170,11 @@ impl Extractor<'_, '_> {
             let branch = &header.branch;
             if is_checkpoint && let Some(changes) = branches.remove(branch) {
                 self.add_checkpoint(changes)?;
+            }
+            if let Operation::Git(record) = &header.operation
+                && header.is_commit_record()
+            {
+                self.commits.push((delta, record.commit.clone()));
             }
             if changed_file.is_some() || matches!(header.operation, Operation::Merge { .. }) {
                 let changes = branches
@@ -221,11 +238,15 @@ impl Extractor<'_, '_> {
                     .checkout_times_s
                     .get(&entry.file)
                     .or(self.checkout_times_s.get(&entry.file));
-                self.versions.entry(entry.file).or_default().push((
-                    version.clone(),
-                    entry.path,
-                    time_s.copied().unwrap_or(0),
-                ));
+                self.versions
+                    .entry(entry.file)
+                    .or_default()
+                    .push(FileVersion {
+                        version: version.clone(),
+                        path: entry.path,
+                        checkout_time_s: time_s.copied().unwrap_or(0),
+                        commit_count: self.commits.len(),
+                    });
             }
         }
         Ok(())
@@ -344,8 +365,17 @@ impl Extractor<'_, '_> {
         let versions = self.versions.remove(&file).unwrap_or_default();
         let step = versions.len().div_ceil(MAX_VERSIONS_PER_FILE).max(1);
         let (mut known_deltas, mut time_s) = (FxHashSet::default(), None);
-        for (version, path, checkout_time_s) in versions.into_iter().rev().step_by(step).rev() {
-            let record = self.read_file(file, version, path)?;
+        let mut results = ResultFingerprints::default();
+        for (index, version) in versions.iter().enumerate() {
+            let is_stored = (versions.len() - 1 - index).is_multiple_of(step);
+            // A committed version can be the base of a review, which needs its results.
+            if !is_stored && versions[index + 1].commit_count == version.commit_count {
+                continue;
+            }
+            let record = self.read_file(file, version, &mut results)?;
+            if !is_stored {
+                continue;
+            }
             let insertions = record.lines.iter().flat_map(LineRecord::list_insertions);
             let new_insertions =
                 insertions.filter(|insertion| known_deltas.insert(insertion.delta));
@@ -355,7 +385,7 @@ impl Extractor<'_, '_> {
                 .or(time_s);
             if let Some(time_s) = time_s.filter(|_| !record.lines.is_empty()) {
                 let commits = self.list_version_commits(&record.version);
-                let time_ms = time_s.max(checkout_time_s).saturating_mul(1000);
+                let time_ms = time_s.max(version.checkout_time_s).saturating_mul(1000);
                 self.content.files.push((record, commits, time_ms));
             }
         }
@@ -381,7 +411,13 @@ impl Extractor<'_, '_> {
         }
     }
 
-    fn read_file(&mut self, file: FileId, version: Frontier, path: Arc<str>) -> Result<FileRecord> {
+    fn read_file(
+        &mut self,
+        file: FileId,
+        version: &FileVersion,
+        results: &mut ResultFingerprints,
+    ) -> Result<FileRecord> {
+        let (version, path) = (version.version.clone(), version.path.clone());
         let text = self.document.read_file(&version, &path)?;
         let characters = self.document.list_characters(&version, &path, 0, None)?;
         let (mut cause_indexes, mut spans) = (FxHashMap::default(), Vec::new());
@@ -400,6 +436,27 @@ impl Extractor<'_, '_> {
                 self.read_insertion(&span, span.origin.character.delta, &mut cause_indexes)?;
             deletions.push((span.offset, deletion));
         }
+        let lines = build_lines(&text, spans, deletions);
+        let found = self.document.list_line_shortenings(&version, &path)?;
+        let (mut shortenings, mut listed_causes) = (Vec::new(), FxHashSet::default());
+        for span in trace_deletions(self.document, &found)? {
+            let delta = span.origin.character.delta;
+            let earlier_lines = &lines[..lines.partition_point(|line| line.offset <= span.offset)];
+            if let Some(line) = earlier_lines
+                .last()
+                .filter(|line| span.offset < line.get_end_offset())
+                && let Some(deletion) = self.read_insertion(&span, delta, &mut cause_indexes)?
+                && listed_causes.insert((line.index, deletion.cause_index))
+            {
+                let fingerprints = results.entry(delta).or_default();
+                fingerprints.insert(line.fingerprint);
+                shortenings.push(Shortening {
+                    line_index: line.index,
+                    deletion,
+                    result_fingerprints: fingerprints.iter().copied().collect(),
+                });
+            }
+        }
         let mut causes = Vec::from_iter(cause_indexes);
         causes.sort_by_key(|(_, index)| *index);
         Ok(FileRecord {
@@ -407,7 +464,8 @@ impl Extractor<'_, '_> {
             path,
             version: version.to_vec(),
             content_hash: hash_content(&text),
-            lines: build_lines(&text, spans, deletions),
+            lines,
+            shortenings,
             causes: causes.into_iter().map(|(cause, _)| cause).collect(),
         })
     }
@@ -473,27 +531,29 @@ fn build_lines(
     for (index, line) in text.split_inclusive('\n').enumerate() {
         let (mut characters, mut segments) = (line.chars(), Vec::new());
         let line_length = line.chars().count();
-        let mut remaining_length = line_length;
-        while remaining_length > 0
+        let (mut position, end) = (offset, offset + line_length as u64);
+        let mut deletion = deletions.next_if(|(start, _)| *start < end);
+        while position < end
             && let Some((span_length, insertion)) = spans.peek_mut()
         {
-            let length = remaining_length.min(*span_length);
+            let next = deletion.take_if(|(start, _)| *start <= position);
+            segments.extend(next.map(|(_, insertion)| Segment {
+                length: 0,
+                weight: 0,
+                insertion,
+            }));
+            let segment_end = deletion.map_or(end, |(start, _)| start);
+            let length = (*span_length).min((segment_end - position) as usize);
             let weight = compute_weight(characters.by_ref().take(length));
             segments.push(Segment {
                 length,
                 weight,
                 insertion: *insertion,
             });
-            remaining_length -= length;
+            position += length as u64;
             *span_length -= length;
             spans.next_if(|(length, _)| *length == 0);
         }
-        let deletion = deletions.next_if(|(start, _)| *start < offset + line_length as u64);
-        segments.extend(deletion.map(|(_, insertion)| Segment {
-            length: 0,
-            weight: 0,
-            insertion,
-        }));
         lines.push(LineRecord {
             index,
             offset,

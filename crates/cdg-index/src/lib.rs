@@ -18,12 +18,15 @@ mod storage;
 mod words;
 mod worker;
 
-pub use alignment::{Alignment, CharacterLink, CommitFile, LineLinks};
+pub use alignment::{Alignment, CharacterLink, CommitFile, LineLinks, ShorteningLink};
 pub use download::{SYNC_TIMEOUT, download_thread};
 pub use extraction::IMPORT_AUTHOR;
 pub use messages::{Backlog, WorkerInput, WorkerOutput};
 pub use query::{Answer, Coverage, Filter, MAX_RESULT_COUNT, Query, Scope};
-pub use record::{Cause, FileRecord, MessageRecord, ThreadRecord, VersionCommits, hash_content};
+pub use record::{
+    Cause, FileRecord, MessageRecord, ThreadRecord, VersionCommits, compute_fingerprint,
+    hash_content,
+};
 pub use worker::{clear_attempts, run_worker};
 
 #[derive(Debug, thiserror::Error)]

@@ -7,7 +7,7 @@ use cdg_host::{LogEntry, ThreadRevision};
 use cdg_wire::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Query, Result, Scope};
+use crate::{Query, Result, Scope};
 
 const LENGTH_BYTES: usize = 4;
 
@@ -31,7 +31,8 @@ pub enum WorkerInput {
 #[derive(Serialize, Deserialize)]
 pub enum WorkerOutput {
     /// The response to [`WorkerInput::Query`].
-    Answer(Box<Answer>),
+    /// The result of [`crate::Answer::encode`].
+    Answer(Vec<u8>),
     /// At most one is unanswered.
     ReadLog {
         thread: String,

@@ -128,11 +128,17 @@ impl Answer {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_allocvec(self).expect("answers are serializable")
+        let shortenings = Vec::from_iter(self.files.iter().map(|file| &file.shortenings));
+        postcard::to_allocvec(&(self, shortenings)).expect("answers are serializable")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        // The zero encodes an empty `commits` if the answer lacks that field, and is otherwise ignored.
-        Ok(postcard::from_bytes(&[bytes, &[0]].concat())?)
+        // The zeros encode the last two lists as empty if the answer lacks them, and are otherwise ignored.
+        let (mut answer, shortenings): (Self, Vec<_>) =
+            postcard::from_bytes(&[bytes, &[0, 0]].concat())?;
+        for (file, shortenings) in answer.files.iter_mut().zip(shortenings) {
+            file.shortenings = shortenings;
+        }
+        Ok(answer)
     }
 }

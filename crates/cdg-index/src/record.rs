@@ -53,6 +53,18 @@ pub struct FileRecord {
     /// The lines with text that the thread wrote or moved, and their neighbors, in ascending order.
     pub(crate) lines: Vec<LineRecord>,
     pub(crate) causes: Vec<Cause>,
+    /// In ascending order. They are encoded after the record, where release 0.3.1 ignores them.
+    #[serde(skip)]
+    pub(crate) shortenings: Vec<Shortening>,
+}
+
+/// A deletion of a part of a line, which need not be the line's last change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Shortening {
+    pub line_index: usize,
+    pub deletion: Insertion,
+    /// The fingerprints that the line has had since, up to this version.
+    pub result_fingerprints: Vec<u64>,
 }
 
 /// The git commits around the version of a [`FileRecord`].
@@ -84,7 +96,7 @@ pub(crate) struct LineRecord {
     pub fingerprint: u64,
     /// A hash of the line with its whitespace.
     pub spacing_hash: u32,
-    /// They cover the line. If its last change only deleted text, one of length 0 follows for that.
+    /// They cover the line. If its last change only deleted text, one of length 0 is at that position.
     pub segments: Vec<Segment>,
 }
 
@@ -138,6 +150,15 @@ impl FileRecord {
 }
 
 impl LineRecord {
+    pub fn get_end_offset(&self) -> u64 {
+        self.offset
+            + self
+                .segments
+                .iter()
+                .map(|segment| segment.length as u64)
+                .sum::<u64>()
+    }
+
     pub fn get_weight(&self) -> usize {
         self.segments.iter().map(|segment| segment.weight).sum()
     }
@@ -152,7 +173,7 @@ pub fn hash_content(text: &str) -> u64 {
 }
 
 /// Hashes `line` without its whitespace.
-pub(crate) fn compute_fingerprint(line: &str) -> u64 {
+pub fn compute_fingerprint(line: &str) -> u64 {
     hash_content(&line.replace(char::is_whitespace, ""))
 }
 

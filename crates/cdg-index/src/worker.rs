@@ -25,7 +25,7 @@ use crate::storage::Storage;
 use crate::{Answer, Error, Query, Result, Scope, WorkerInput, WorkerOutput};
 
 /// Its number is the version of the records and keys. Other versions are deleted and rebuilt.
-const STORAGE_DIRECTORY: &str = "records-2";
+const STORAGE_DIRECTORY: &str = "records-3";
 /// Holds a file for the thread that is being read, and for each that has crashed a worker.
 const ATTEMPT_DIRECTORY: &str = "attempts";
 const CRASH_RETRY_DELAY: Duration = Duration::from_secs(3600);
@@ -215,7 +215,7 @@ impl Worker {
             }
             WorkerInput::Query(scope, query) => {
                 let answer = self.run_query(&scope, &query)?;
-                return Ok(WorkerOutput::Answer(answer.into()).send_to_node()?);
+                return Ok(WorkerOutput::Answer(answer.encode()).send_to_node()?);
             }
             WorkerInput::ConfirmErasures(version) => {
                 *self.unconfirmed_version.lock() = Some(version);

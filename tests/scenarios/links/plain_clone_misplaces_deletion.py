@@ -4,7 +4,7 @@ The control runs blame in the thread's checkout.
 """
 
 # /// cases
-# default = { duration_s = 5, failure = 'got \(True, 1\)' }
+# default = { duration_s = 5 }
 # ///
 
 from support.case import IS_CONTROL, run_comparison

@@ -7,9 +7,9 @@ The control omits the second prompt.
 """
 
 # /// cases
-# edit = { duration_s = 5, failure = 'got \[.CHANGE.\]' }
+# edit = { duration_s = 5 }
 # move = { duration_s = 5 }
-# shorten = { duration_s = 5, failure = 'got \[.CHANGE.\]' }
+# shorten = { duration_s = 5 }
 # ///
 
 import sys

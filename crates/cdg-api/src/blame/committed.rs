@@ -238,6 +238,7 @@ fn find_last_finding(
                         finding.commit_rank,
                         time,
                         !is_deletion,
+                        finding.is_adjacent,
                     );
                     (
                         Reverse(order),
@@ -529,12 +530,8 @@ impl<'a> GitBlame<'a> {
         start_offset: u64,
         findings: Vec<Finding>,
     ) -> Result<Self> {
-        let keys = BTreeSet::from_iter(
-            findings
-                .iter()
-                .flat_map(Finding::list_links)
-                .map(get_message_key),
-        );
+        let links = findings.iter().flat_map(Finding::list_certain_links);
+        let keys = BTreeSet::from_iter(links.map(|(link, _)| get_message_key(link)));
         let messages = fetch_messages(&mut tracer, keys, options.warn)?;
         Ok(Self {
             web_url: options.web_url,

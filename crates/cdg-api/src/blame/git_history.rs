@@ -11,7 +11,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use cdg_delta::Certainty;
 use cdg_index::{
-    Answer, CharacterLink, CommitFile, Coverage, FileRecord, LineLinks, Query, VersionCommits,
+    Answer, CharacterLink, CommitFile, Coverage, FileRecord, LineLinks, Query, ShorteningLink,
+    VersionCommits,
 };
 use cdg_server::admin::AdminClient;
 use cdg_worktree::diff::{Replacement, diff_lines, diff_text};
@@ -129,18 +130,25 @@ pub struct Finding {
     pub links: Vec<CharacterLink>,
     /// The latest deletion of a part of the character's line, with its commit.
     pub line_deletion: Option<Box<Finding>>,
+    /// In a `line_deletion`: whether the deleted text was at this character.
+    pub is_adjacent: bool,
+    /// The deletions from the character's line, by the commit in which they were found. One character
+    /// of a line has those of a commit.
+    pub shortenings: Vec<(Option<String>, ShorteningLink)>,
 }
 
 impl Finding {
-    /// Lists the links of the character and of its line's deletion. One of several is `unknown`.
+    /// Lists the links of the character and of its line's deletions. One of several is `unknown`.
     pub fn list_certain_links(&self) -> impl Iterator<Item = (&CharacterLink, Certainty)> {
         let findings = [self].into_iter().chain(self.line_deletion.as_deref());
-        findings.flat_map(|finding| {
+        let links = findings.flat_map(|finding| {
             finding.links.iter().map(|link| match finding.links.len() {
                 1 => (link, link.cause.certainty),
                 _ => (link, Certainty::Unknown),
             })
-        })
+        });
+        let shortenings = self.shortenings.iter().map(|(_, found)| &found.link);
+        links.chain(shortenings.map(|link| (link, link.cause.certainty)))
     }
 
     pub fn list_links(&self) -> impl Iterator<Item = &CharacterLink> {
@@ -264,6 +272,17 @@ impl HistoryTracer {
         text: &str,
         positions: Vec<Option<Position>>,
     ) -> Result<Vec<Finding>> {
+        self.trace_selected_positions(file, text, positions, |_, _| true)
+    }
+
+    /// As [`Self::trace_positions`], but stops at a commit for which `is_selected(index, commit)` is false.
+    pub fn trace_selected_positions(
+        &mut self,
+        file: GitFile,
+        text: &str,
+        positions: Vec<Option<Position>>,
+        is_selected: impl Fn(usize, &str) -> bool,
+    ) -> Result<Vec<Finding>> {
         let mut findings = vec![Finding::default(); positions.len()];
         // Latest commit first, so that each commit is examined once.
         let mut queue = BTreeMap::new();
@@ -276,7 +295,14 @@ impl HistoryTracer {
             &mut queue,
         )?;
         let mut commit_rank = usize::MAX;
-        while let Some(((_, file), change)) = queue.pop_last() {
+        while let Some(((_, file), mut change)) = queue.pop_last() {
+            let commit = file.commit.as_deref().unwrap_or_default();
+            change
+                .positions
+                .retain(|(_, index)| is_selected(*index, commit));
+            if change.positions.is_empty() {
+                continue;
+            }
             commit_rank -= 1;
             for (_, index) in &change.positions {
                 let finding = &mut findings[*index];
@@ -295,7 +321,14 @@ impl HistoryTracer {
         if !self.coverage.missing_shards.is_empty() {
             let links = findings.iter_mut().flat_map(|finding| {
                 let deletions = finding.line_deletion.iter_mut();
-                (finding.links.iter_mut()).chain(deletions.flat_map(|deletion| &mut deletion.links))
+                (finding.links.iter_mut())
+                    .chain(deletions.flat_map(|deletion| &mut deletion.links))
+                    .chain(
+                        finding
+                            .shortenings
+                            .iter_mut()
+                            .map(|(_, found)| &mut found.link),
+                    )
             });
             for link in links.filter(|link| link.cause.certainty == Certainty::Inferred) {
                 link.cause.certainty = Certainty::Unknown;
@@ -427,7 +460,18 @@ impl HistoryTracer {
         }
         let (shortened_lines, mut unlinked) = (list_shortened_lines(&old_text, &text), Vec::new());
         for &((line, column), index) in &change.positions {
-            let (LineLinks { columns, deletion }, finding) = (&links[&line], &mut findings[index]);
+            let LineLinks {
+                columns,
+                deletion,
+                deletion_column,
+                shortenings,
+            } = links.get_mut(&line).expect("each blamed line is linked");
+            let finding = &mut findings[index];
+            finding.shortenings.extend(
+                shortenings
+                    .drain(..)
+                    .map(|found| (file.commit.clone(), found)),
+            );
             // Git's diff lacks the deletion if one commit has both the line and the edit that shortened it.
             let is_shortened = shortened_lines.contains(&line) || !deletion.is_empty();
             if finding.line_deletion.is_none() && is_shortened {
@@ -435,7 +479,8 @@ impl HistoryTracer {
                     commit: file.commit.clone(),
                     commit_rank: finding.commit_rank,
                     links: deletion.clone(),
-                    line_deletion: None,
+                    is_adjacent: column == *deletion_column,
+                    ..Finding::default()
                 }));
             }
             // A checkout may have added a carriage return to the line.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result};
 use cdg_client::sync::ServerConfig;
 use cdg_delta::Certainty;
-use cdg_index::Coverage;
+use cdg_index::{Coverage, compute_fingerprint};
 use cdg_server::admin::AdminClient;
 use cdg_worktree::diff::{Replacement, diff_lines, diff_text};
 use rayon::prelude::*;
@@ -68,8 +68,11 @@ pub struct HunkPrompt {
     pub certainty: Certainty,
 }
 
-/// A hunk, and the findings for its changed characters.
-type TracedHunk = (Replacement, Vec<Finding>);
+struct TracedHunk {
+    lines: Replacement,
+    findings: Vec<Finding>,
+    has_unrecorded_text: bool,
+}
 
 /// `range` is `BASE..HEAD`, `BASE...HEAD` or `BASE`. As in a pull request, the changes start at their merge base.
 pub fn review_commits(
@@ -132,12 +135,19 @@ pub fn review_commits(
     let findings = traced_files
         .iter()
         .flatten()
-        .flat_map(|(_, findings)| findings);
-    let keys = findings.flat_map(Finding::list_links).map(get_message_key);
+        .flat_map(|hunk| &hunk.findings);
+    let keys = findings
+        .flat_map(Finding::list_certain_links)
+        .map(|(link, _)| get_message_key(link));
     let messages = fetch_messages(&mut tracer, keys.collect(), options.warn)?;
     let mut prompts = PromptList::new(options.web_url);
     for (file, hunks) in files.iter_mut().zip(traced_files) {
-        for (lines, findings) in hunks {
+        for TracedHunk {
+            lines,
+            findings,
+            has_unrecorded_text,
+        } in hunks
+        {
             let links = findings.iter().flat_map(Finding::list_certain_links);
             let causes = BTreeSet::from_iter(
                 links.map(|(link, certainty)| (certainty, get_message_key(link))),
@@ -158,9 +168,7 @@ pub fn review_commits(
                         .into_iter()
                         .map(|(index, certainty)| HunkPrompt { index, certainty }),
                 ),
-                has_unrecorded_text: findings
-                    .iter()
-                    .any(|finding| finding.list_links().next().is_none()),
+                has_unrecorded_text,
             });
         }
     }
@@ -262,33 +270,80 @@ fn trace_file(
             positions.extend(characters.filter(|&&(_, offset)| is_inserted(offset)));
         }
     }
-    let mut findings = tracer.trace_positions(
+    // The other characters of a hunk lead to the earlier commits that have shortened their lines.
+    let mut kept_positions = Vec::new();
+    for hunk in &hunks {
+        let characters = characters[select_lines(&characters, hunk)].iter();
+        kept_positions.extend(characters.filter(|&&(_, offset)| {
+            !is_inserted(offset) && !text[offset..].starts_with(char::is_whitespace)
+        }));
+    }
+    let all_positions = || positions.iter().chain(&kept_positions);
+    let mut findings = tracer.trace_selected_positions(
         file,
         &text,
-        positions
-            .iter()
+        all_positions()
             .map(|&(position, _)| Some(position))
             .collect(),
+        |index, commit| index < positions.len() || commits.contains(commit),
     )?;
-    let remove_whitespace = |line: &str| String::from_iter(line.split_whitespace());
-    let base_lines = BTreeSet::from_iter(old_lines.iter().map(|line| remove_whitespace(line)));
+    let base_fingerprints = Vec::from_iter(old_lines.iter().copied().map(compute_fingerprint));
+    let changed_lines = hunks
+        .iter()
+        .flat_map(|hunk| &base_fingerprints[hunk.old.clone()]);
+    let changed_lines = BTreeSet::from_iter(changed_lines);
+    let base_lines = BTreeSet::from_iter(&base_fingerprints);
     let is_in_base = Vec::from_iter(
         lines
             .iter()
-            .map(|line| base_lines.contains(&remove_whitespace(line))),
+            .map(|line| base_lines.contains(&compute_fingerprint(line))),
     );
-    for (finding, &((line, _), offset)) in findings.iter_mut().zip(&positions) {
+    let is_in_range =
+        |commit: &Option<String>| commit.as_ref().is_some_and(|id| commits.contains(id));
+    let mut explained_deletions = BTreeSet::new();
+    for (finding, &((line, _), offset)) in findings.iter_mut().zip(all_positions()) {
         if !is_inserted(offset) {
             finding.links.clear();
         }
         // A deletion precedes the base if its commit does, or if the base already has its result.
+        let is_shortened = shortened_lines.contains(&line);
         finding.line_deletion.take_if(|deletion| {
-            (deletion.commit.as_ref()).is_none_or(|commit| !commits.contains(commit))
-                || (!shortened_lines.contains(&line) && is_in_base[line])
+            !is_in_range(&deletion.commit) || (!is_shortened && is_in_base[line])
         });
+        let source_lines = if is_shortened {
+            &changed_lines
+        } else {
+            &base_lines
+        };
+        finding.shortenings.retain(|(commit, found)| {
+            let mut results = found.result_fingerprints.iter();
+            is_in_range(commit) && !results.any(|result| source_lines.contains(result))
+        });
+        explained_deletions.extend(
+            finding
+                .shortenings
+                .iter()
+                .map(|(commit, _)| (line, commit.clone())),
+        );
     }
-    Ok(Vec::from_iter(hunks.into_iter().map(|hunk| {
-        let findings = findings[select_lines(&positions, &hunk)].to_vec();
-        (hunk, findings)
+    let is_unrecorded = |(finding, &((line, _), offset)): (&Finding, &(Position, usize))| {
+        let is_explained =
+            |deletion: &Finding| explained_deletions.contains(&(line, deletion.commit.clone()));
+        finding.list_links().next().is_none()
+            && (is_inserted(offset) || !finding.line_deletion.as_deref().is_some_and(is_explained))
+    };
+    let (findings, kept_findings) = findings.split_at(positions.len());
+    Ok(Vec::from_iter(hunks.iter().map(|hunk| {
+        let range = select_lines(&positions, hunk);
+        let (findings, positions) = (&findings[range.clone()], &positions[range]);
+        TracedHunk {
+            lines: hunk.clone(),
+            findings: [
+                findings,
+                &kept_findings[select_lines(&kept_positions, hunk)],
+            ]
+            .concat(),
+            has_unrecorded_text: findings.iter().zip(positions).any(is_unrecorded),
+        }
     })))
 }

@@ -159,7 +159,7 @@ impl Storage {
             ]);
             add_record(
                 "file",
-                encode_record(&(file, commits)),
+                encode_record(&(file, commits, &file.shortenings)),
                 (*time_ms, *time_ms),
                 Vec::from_iter(keys),
             )?;

@@ -290,8 +290,12 @@ impl Search<'_> {
                 TopDocs::with_limit(MAX_EXAMINED_FILE_COUNT).order_by_score(),
             ),
         )? {
-            let (file, commits): (FileRecord, VersionCommits) =
+            let (file, commits, shortenings): (FileRecord, VersionCommits, _) =
                 read_record(&self.searcher, address)?;
+            let file = FileRecord {
+                shortenings,
+                ..file
+            };
             let version_count = version_counts
                 .entry((file.thread.clone(), file.path.clone()))
                 .or_insert(0);

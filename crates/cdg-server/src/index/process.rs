@@ -178,7 +178,10 @@ async fn dispatch_outputs(
         let mut bytes = vec![0; output.read_u32().await? as usize];
         output.read_exact(&mut bytes).await?;
         match WorkerOutput::decode(&bytes).map_err(io::Error::other)? {
-            WorkerOutput::Answer(answer) => answers.try_send(answer).map_err(io::Error::other)?,
+            WorkerOutput::Answer(answer) => {
+                let answer = Answer::decode(&answer).map_err(io::Error::other)?;
+                answers.try_send(answer.into()).map_err(io::Error::other)?;
+            }
             WorkerOutput::Backlog(backlog) => *counters.index_backlog.lock() = backlog,
             WorkerOutput::ErasuresConfirmed(version) => {
                 *counters.index_erasure_version.lock() = Some(version)

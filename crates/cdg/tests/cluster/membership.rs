@@ -112,7 +112,7 @@ fn drained_node_erases_its_threads_from_the_project_index() {
     let directory = cluster.get_data_directory();
     let wait_for_prompt = |expects_prompt: bool| {
         wait_until("the index has the expected text", DEFAULT_TIMEOUT, || {
-            let matches = search_files(&directory.join("node-1/data/index/records-2"), &[PROMPT]);
+            let matches = search_files(&directory.join("node-1/data/index/records-3"), &[PROMPT]);
             (matches.is_empty() != expects_prompt).then_some(())
         })
         .unwrap()

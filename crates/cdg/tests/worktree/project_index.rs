@@ -638,7 +638,7 @@ fn the_index_obeys_erasures_and_survives_lost_and_damaged_nodes() {
     let wait_for_secret_count = |count: usize| {
         let has_count = |node| {
             search_files(
-                &cluster.get_node(node).data_dir.join("index/records-2"),
+                &cluster.get_node(node).data_dir.join("index/records-3"),
                 &secrets,
             )
             .len()
@@ -672,7 +672,7 @@ fn the_index_obeys_erasures_and_survives_lost_and_damaged_nodes() {
             cluster
                 .get_node(node)
                 .data_dir
-                .join("index/records-2/meta.json"),
+                .join("index/records-3/meta.json"),
             "{",
         )
         .unwrap();

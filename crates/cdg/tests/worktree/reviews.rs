@@ -76,6 +76,44 @@ fn a_plain_clone_maps_each_hunk_to_its_prompts() {
 }
 
 #[test]
+fn a_review_lists_every_deletion_from_a_line_since_its_base() {
+    const OTHER_LINES: &str = "first_statement()\nsecond_statement()\nthird_statement()\n";
+    let (_cluster, upstream) = start_project(1);
+    let line = "response = requests.get(url, stream=True, timeout=seconds, verify=True)\n";
+    upstream.write_file("client.py", format!("{line}{OTHER_LINES}"));
+    let mut commits = vec![upstream.commit_all()];
+    let task = run_task(&upstream, "shop/retry", "add retry", RETRY_SOURCE);
+    let agent = task.start_agent("claude");
+    let run_edit = |prompt: &str, old: &str, new: &str| {
+        agent.submit_prompt(prompt);
+        agent.run_edit(prompt, "client.py", old, new);
+    };
+    run_edit("stream", ", stream=True", "");
+    run_edit("rename", "requests", "session");
+    commits.push(task.commit_all());
+    run_edit("verify", ", verify=True", "");
+    let line = "response = session.get(url, timeout=seconds)\n";
+    run_edit(
+        "move",
+        &format!("{line}{OTHER_LINES}"),
+        &format!("{OTHER_LINES}{line}"),
+    );
+    run_edit("reply", "response", "reply");
+    task.commit_all();
+    task.run_cdg("sync");
+    wait_until_indexed(&upstream);
+    let list_prompts = |base: &str| {
+        let review = task.run_json(&format!("review {base}..HEAD"));
+        let mut prompts = list_values(&review["prompts"], "text");
+        prompts.retain(|prompt| ["stream", "verify"].contains(&prompt.as_str()));
+        prompts.sort();
+        prompts
+    };
+    assert_eq!(list_prompts(&commits[0]), ["stream", "verify"]);
+    assert_eq!(list_prompts(&commits[1]), ["verify"]);
+}
+
+#[test]
 fn prompts_and_paths_stay_text_in_markdown() {
     let (_cluster, upstream) = start_project(1);
     let prompt = "```\n````\n<img src=x> [link](http://example.invalid)\r~~~\n# @all\n[1]: http://example.invalid";

@@ -3,6 +3,7 @@
 //! Whitespace never counts, neither as inserted nor as deleted text.
 
 mod rewritten;
+mod shortenings;
 mod visible;
 
 use std::collections::BTreeSet;

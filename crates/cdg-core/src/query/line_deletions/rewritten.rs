@@ -17,7 +17,7 @@ use crate::index::Index;
 use crate::query::characters::visit_indexed_fragments;
 
 /// Bounds the search for the ends of a line, on each side of a deletion.
-const MAX_LINE_PIECE_COUNT: usize = 4096;
+pub(super) const MAX_LINE_PIECE_COUNT: usize = 4096;
 
 /// A line break, or consecutive other characters with one insertion and one deletion.
 struct Piece {
@@ -71,7 +71,24 @@ fn hash_origin(index: &Index, file: FileId, insertion: Option<DeltaId>, offset: 
     BuildHasherDefault::<DefaultHasher>::default().hash_one(key)
 }
 
-fn read_pieces(index: &Index, weave: &mut Weave, clock: Clock, file: FileId) -> Result<Vec<Piece>> {
+/// A line break or a character other than whitespace, visible or deleted.
+pub(super) struct Character {
+    /// That of the next visible character, if it is deleted.
+    pub offset: u32,
+    /// `None` for imported text.
+    pub insertion: Option<DeltaId>,
+    pub deletion: Option<DeltaId>,
+    /// `None` for a line break.
+    pub origin_hash: Option<u64>,
+}
+
+pub(super) fn visit_characters(
+    index: &Index,
+    weave: &mut Weave,
+    clock: Clock,
+    file: FileId,
+    mut visit: impl FnMut(Character),
+) -> Result<()> {
     let mut fragments = Vec::new();
     visit_indexed_fragments(weave, &index.graph, clock, |fragment, text_offset| {
         let deleter = (fragment.deleters.iter().copied()).min_by_key(|&Deleter { id, .. }| {
@@ -89,7 +106,7 @@ fn read_pieces(index: &Index, weave: &mut Weave, clock: Clock, file: FileId) -> 
         ));
     })?;
     let content = weave.read_content(fragments.iter().map(|fragment| fragment.2.clone()))?;
-    let (mut characters, mut pieces) = (content.chars(), Vec::<Piece>::new());
+    let mut characters = content.chars();
     for (offset, span, _, deleter, text_offset) in fragments {
         for (position, character) in (0..span.length).zip(&mut characters) {
             if character.is_whitespace() && character != '\n' {
@@ -101,28 +118,46 @@ fn read_pieces(index: &Index, weave: &mut Weave, clock: Clock, file: FileId) -> 
                 id.sequence = id.sequence.wrapping_add_signed(step * position as i32);
                 id
             });
-            let offset = offset + if deletion.is_none() { position } else { 0 };
-            let is_continued = pieces.last().is_some_and(|last| {
-                !last.is_line_break() && (last.insertion, last.deletion) == (insertion, deletion)
+            visit(Character {
+                offset: offset + if deletion.is_none() { position } else { 0 },
+                insertion,
+                deletion,
+                origin_hash: (character != '\n').then(|| {
+                    hash_origin(index, file, insertion, text_offset + position - typed_count)
+                }),
             });
-            if character == '\n' || !is_continued {
-                pieces.push(Piece {
-                    offset,
-                    count: 0,
-                    insertion,
-                    deletion,
-                    origin_hash: 0,
-                    last_offset: offset,
-                });
-            }
-            if let Some(piece) = pieces.last_mut().filter(|_| character != '\n') {
-                let hash =
-                    hash_origin(index, file, insertion, text_offset + position - typed_count);
-                piece.origin_hash = piece.origin_hash.wrapping_add(hash);
-                (piece.count, piece.last_offset) = (piece.count + 1, offset);
-            }
         }
     }
+    Ok(())
+}
+
+fn read_pieces(index: &Index, weave: &mut Weave, clock: Clock, file: FileId) -> Result<Vec<Piece>> {
+    let mut pieces = Vec::<Piece>::new();
+    visit_characters(index, weave, clock, file, |character| {
+        let Character {
+            offset,
+            insertion,
+            deletion,
+            origin_hash,
+        } = character;
+        let is_continued = pieces.last().is_some_and(|last| {
+            !last.is_line_break() && (last.insertion, last.deletion) == (insertion, deletion)
+        });
+        if origin_hash.is_none() || !is_continued {
+            pieces.push(Piece {
+                offset,
+                count: 0,
+                insertion,
+                deletion,
+                origin_hash: 0,
+                last_offset: offset,
+            });
+        }
+        if let (Some(piece), Some(hash)) = (pieces.last_mut(), origin_hash) {
+            piece.origin_hash = piece.origin_hash.wrapping_add(hash);
+            (piece.count, piece.last_offset) = (piece.count + 1, offset);
+        }
+    })?;
     Ok(pieces)
 }
 
@@ -130,7 +165,7 @@ fn sum_hashes<'a>(pieces: impl Iterator<Item = &'a Piece>) -> u64 {
     pieces.fold(0, |sum, piece| sum.wrapping_add(piece.origin_hash))
 }
 
-fn get_origin(index: &Index, insertion: DeltaId) -> Option<(FileId, DeltaId)> {
+pub(super) fn get_origin(index: &Index, insertion: DeltaId) -> Option<(FileId, DeltaId)> {
     let origin = index.get_attribution(insertion)?.origin.as_ref()?;
     Some((origin.file, origin.character.delta))
 }

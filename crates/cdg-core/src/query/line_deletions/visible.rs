@@ -43,7 +43,7 @@ pub(super) struct Line {
 }
 
 /// Returns the message that first wrote the text of `insertion`.
-fn get_first_writer(index: &Index, insertion: DeltaId) -> DeltaId {
+pub(super) fn get_first_writer(index: &Index, insertion: DeltaId) -> DeltaId {
     let origin = index
         .get_attribution(insertion)
         .and_then(|found| found.origin.as_ref());
