@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 
+use crate::monitor::read_intervals;
 use crate::report::{print_report, read_report};
 use crate::{fleet, storm};
 
@@ -12,6 +13,9 @@ pub struct Arguments {
     /// The report of every `storm --range` or `fleet --part` of one run
     #[arg(required = true)]
     reports: Vec<PathBuf>,
+    /// The output of `monitor` on the machine of a node during a storm; repeatable
+    #[arg(long)]
+    node: Vec<PathBuf>,
 }
 
 pub fn run_command(arguments: &Arguments) -> Result<()> {
@@ -35,7 +39,15 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         );
     }
     match reports[0]["benchmark"].as_str() {
-        Some(name @ "storm") => print_report(name, storm::combine_reports(&reports)?),
+        Some(name @ "storm") => {
+            let mut combined = storm::combine_reports(&reports)?;
+            if reports.iter().all(|report| !report["activity"].is_null()) {
+                let nodes = arguments.node.iter().map(|path| read_intervals(path));
+                combined["time"] =
+                    storm::describe_time(&reports, &nodes.collect::<Result<Vec<_>>>()?)?;
+            }
+            print_report(name, combined)
+        }
         Some(name @ "fleet") => print_report(name, fleet::combine_reports(&reports)?),
         _ => bail!("only storm and fleet reports can be combined"),
     }

@@ -19,9 +19,11 @@ mod live_replica;
 mod local_store;
 mod merge;
 mod model;
+mod monitor;
 #[cfg(feature = "peers")]
 mod peers;
 mod plot;
+mod raw_tcp;
 mod replay;
 mod report;
 mod scratch;
@@ -73,6 +75,10 @@ enum Command {
     /// Connect two new TUN devices by a slow or lossy link, until standard input closes
     #[cfg(target_os = "linux")]
     EmulateLink(link::Arguments),
+    /// Print what this machine's cores, network and disk do, until the process is ended
+    Monitor,
+    /// Measure the rate of plain TCP between machines
+    RawTcp(raw_tcp::Arguments),
     /// Join the reports of a storm or fleet that was split over machines
     Combine(combine::Arguments),
     /// Draw storm or fleet reports as an SVG chart
@@ -113,6 +119,8 @@ fn main() -> ExitCode {
         } => commands::measure_process(&sample_path, &command),
         #[cfg(target_os = "linux")]
         Command::EmulateLink(arguments) => link::run_command(&arguments),
+        Command::Monitor => monitor::run_command(),
+        Command::RawTcp(arguments) => raw_tcp::run_command(&arguments),
         Command::Plot(arguments) => plot::run_command(&arguments),
         Command::Combine(arguments) => combine::run_command(&arguments),
         #[cfg(feature = "peers")]

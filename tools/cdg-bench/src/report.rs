@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -16,6 +16,7 @@ pub struct Distribution {
     pub count: usize,
     pub min: f64,
     pub p50: f64,
+    pub p90: f64,
     pub p99: f64,
     pub max: f64,
 }
@@ -32,11 +33,12 @@ impl Distribution {
             });
             pair.map_or(0.0, |(value, _)| round_figure(value))
         };
-        let [min, p50, p99, max] = [0, 50, 99, 100].map(get_percentile);
+        let [min, p50, p90, p99, max] = [0, 50, 90, 99, 100].map(get_percentile);
         Self {
             count,
             min,
             p50,
+            p90,
             p99,
             max,
         }
@@ -58,6 +60,10 @@ pub fn round_figure(value: f64) -> f64 {
 
 pub fn to_milliseconds(duration: Duration) -> f64 {
     duration.as_nanos() as f64 / 1e6
+}
+
+pub fn get_unix_time_ms() -> f64 {
+    to_milliseconds(UNIX_EPOCH.elapsed().unwrap_or_default())
 }
 
 /// Returns the result of `operation` and its wall time in milliseconds.
@@ -104,6 +110,7 @@ mod tests {
                 count: 300,
                 min: 1.0,
                 p50: 150.0,
+                p90: 270.0,
                 p99: 297.0,
                 max: 300.0
             }

@@ -1,6 +1,10 @@
 //! Resource readings from the operating system. Those from `/proc` are `None` outside Linux.
 
 use std::num::NonZero;
+use std::path::Path;
+
+/// The unit of CPU times in `/proc`.
+pub const TICK_MS: f64 = 10.0;
 
 pub fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
@@ -50,11 +54,40 @@ fn read_clock_ms(clock: libc::clockid_t) -> f64 {
 }
 
 pub fn get_process_cpu_seconds(pid: u32) -> Option<f64> {
-    const TICKS_PER_SECOND: f64 = 100.0;
-    let text = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // `utime` and `stime` are the 12th and 13th fields after the parenthesized program name.
-    let fields = text.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    Some(fields.flat_map(str::parse::<f64>).sum::<f64>() / TICKS_PER_SECOND)
+    let status = read_task_status(Path::new(&format!("/proc/{pid}")))?;
+    Some(status.cpu_ticks as f64 * TICK_MS / 1e3)
+}
+
+/// A process or a thread.
+pub struct TaskStatus {
+    pub id: u32,
+    pub name: String,
+    pub state: char,
+    /// User and system time, in units of [`TICK_MS`].
+    pub cpu_ticks: u64,
+}
+
+/// Returns the running threads of a process, with the main thread first.
+pub fn list_threads(pid: u32) -> Vec<TaskStatus> {
+    (std::fs::read_dir(format!("/proc/{pid}/task"))
+        .into_iter()
+        .flatten())
+    .filter_map(|entry| read_task_status(&entry.ok()?.path()))
+    .collect()
+}
+
+fn read_task_status(directory: &Path) -> Option<TaskStatus> {
+    let text = std::fs::read_to_string(directory.join("stat")).ok()?;
+    let (start, end) = text.rsplit_once(") ")?;
+    let (id, name) = start.split_once(" (")?;
+    // `utime` and `stime` are the 12th and 13th fields after the parenthesized name.
+    let times = end.split_whitespace().skip(11).take(2);
+    Some(TaskStatus {
+        id: id.parse().ok()?,
+        name: name.to_owned(),
+        state: end.chars().next()?,
+        cpu_ticks: times.flat_map(str::parse::<u64>).sum(),
+    })
 }
 
 pub fn get_descriptor_count(pid: u32) -> Option<usize> {

@@ -144,6 +144,12 @@ fn run_split_benchmark(arguments: &str, parts: [&str; 2]) -> Value {
 fn storm_ranges_combine() {
     let report = run_split_benchmark(TINY_STORM, ["--range 0..1", "--range 1..3"]);
     assert_eq!(report["rejoin_ms"]["count"], 3);
+    if cfg!(target_os = "linux") {
+        let time = &report["time"];
+        assert_eq!(time["until_ms"], report["rejoin_ms"]["p90"]);
+        assert_eq!(time["last_machines"].as_array().unwrap().len(), 2);
+        assert!(time["replica_machines"]["page_faults_per_s"].is_number());
+    }
 }
 
 #[test]

@@ -3,7 +3,9 @@
 //! Preparation uploads the deep thread from one store, copies that store for each replica and
 //! saves the replica's backlog in the copy. Only the rejoin is timed.
 
+mod activity;
 mod barrier;
+mod breakdown;
 mod client;
 mod input;
 pub mod replica;
@@ -20,6 +22,8 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde_json::json;
 
+use self::activity::Sampler;
+pub use self::breakdown::describe_time;
 use self::input::{Parameters, StormInput};
 pub use self::summary::combine_reports;
 use self::summary::{Samples, summarize_samples};
@@ -113,7 +117,7 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         range.len(),
         &target.scratch,
     )?;
-    let (mut workers, preparation_ms) =
+    let ((mut workers, pids), preparation_ms) =
         measure_time(|| start_replicas(arguments, &target, &thread, &input, range.clone()))?;
     upload_backlogs(&target, &thread, &input, process_count..replica_count)?;
 
@@ -126,11 +130,15 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
         )?),
         (start_at, _) => start_at,
     };
+    let sampler = (cfg!(target_os = "linux") && arguments.range.is_some())
+        .then(|| Sampler::start(pids))
+        .transpose()?;
     start_rejoin(arguments, &target, &thread, start_at, &mut workers)?;
     let mut samples = Samples::new();
     for (index, worker) in range.zip(&mut workers) {
         samples.insert(index, worker.read_value(STEP_TIMEOUT)?);
     }
+    let activity = sampler.map(Sampler::finish).transpose()?;
     let nodes = target.describe_nodes()?;
     workers.truncate(arguments.state_hashes.unwrap_or(usize::MAX));
     verify_state_hashes(&mut workers, &description.state_hash, &mut samples)?;
@@ -151,6 +159,7 @@ pub fn run_command(arguments: &Arguments) -> Result<()> {
     report["start_at"] = json!(start_at);
     if arguments.range.is_some() {
         report["samples"] = json!(samples);
+        report["activity"] = json!(activity);
     }
     print_report("storm", report)
 }
@@ -185,14 +194,15 @@ fn prepare_template(
     save_snapshots(store)
 }
 
-/// Returns the replica processes of `range`, each with its store open and disconnected.
+/// Returns the replica processes of `range`, each with its store open and disconnected, and the
+/// IDs of the processes that hold those stores.
 fn start_replicas(
     arguments: &Arguments,
     target: &Target,
     thread: &str,
     input: &StormInput,
     range: Range<usize>,
-) -> Result<Vec<Worker>> {
+) -> Result<(Vec<Worker>, Vec<u32>)> {
     let template = target.scratch.join(TEMPLATE_DIRECTORY);
     prepare_template(target, thread, input, range.start == 0)?;
     let thread_count = (get_core_count() / range.len()).max(1);
@@ -226,10 +236,10 @@ fn start_replicas(
         worker.send_value(&input.description)?;
         workers.push(worker);
     }
-    workers
-        .iter_mut()
-        .try_for_each(|worker| worker.read_value(STEP_TIMEOUT))?;
-    Ok(workers)
+    let pids = (workers.iter_mut())
+        .map(|worker| worker.read_value(STEP_TIMEOUT))
+        .collect::<Result<_>>()?;
+    Ok((workers, pids))
 }
 
 /// Saves the offline work of the replicas `indexes` in the store in `directory`.

@@ -1,6 +1,6 @@
 //! One replica process of the storm.
 //!
-//! It receives the storm's description, and answers three times: when its store is open; with a
+//! It receives the storm's description, and answers three times: with the ID of the process that has opened its store; with a
 //! `Sample`, after it receives the start time and rejoins; and with its state hash and its peak
 //! memory, after it receives `null`.
 
@@ -62,7 +62,7 @@ pub fn run_worker(arguments: &Arguments) -> Result<()> {
         _ => Box::new(LibraryClient::open(&arguments.directory)?),
     };
     let pid = client.get_pid();
-    print_json_line(&())?;
+    print_json_line(&pid)?;
 
     let start: SystemTime = parent.read_value()?;
     std::thread::sleep(start.duration_since(SystemTime::now()).unwrap_or_default());

@@ -25,6 +25,7 @@ pub fn summarize_samples(description: &Description, samples: &Samples) -> Value 
         "rejoin_ms": summarize(|sample| sample.rejoin_ms),
         "ready_ms": summarize(|sample| sample.ready_ms),
         "acknowledged_ms": summarize(|sample| sample.acknowledged_ms),
+        "files_parts_ms": summarize(|sample| sample.downloaded_ms),
         "phase_ms": {
             "1_upload_and_download_files": summarize(|sample| sample.downloaded_ms),
             "2_merge_and_read": summarize(|sample| sample.read_ms - sample.downloaded_ms),
