@@ -84,7 +84,14 @@ impl<S: Source> Document<S> {
 
     /// Does what [`Self::ingest_series`] does for `chunk`, which need not have its transcript.
     pub fn ingest_chunk(&mut self, chunk: &Chunk) -> Result<u64> {
-        self.ingest_series(&chunk.decode_series().map_err(Error::InvalidChunk)?)
+        self.ingest_decoded_chunk(chunk, &chunk.decode_series().map_err(Error::InvalidChunk)?)
+    }
+
+    /// As [`Self::ingest_chunk`], if the caller has decoded the `series` of `chunk`.
+    pub fn ingest_decoded_chunk(&mut self, chunk: &Chunk, series: &SeriesTable) -> Result<u64> {
+        let delta_count = self.ingest_series(series)?;
+        self.loader.cache_splice_rows(chunk, series);
+        Ok(delta_count)
     }
 
     /// Adds runs that the source holds, and returns the number of new deltas. Known deltas are

@@ -49,6 +49,11 @@ pub trait Source {
     /// Returns the blocks last written as `name`. A missing or damaged block causes a rebuild.
     fn open_snapshot(&mut self, name: &str) -> Option<Box<dyn BlockSource>>;
 
+    /// Lists the names of all snapshots, or returns `None` if they are unknown or more than `max_count`.
+    fn list_snapshot_names(&mut self, _max_count: usize) -> Option<Vec<String>> {
+        None
+    }
+
     /// Replaces snapshots, which need not be durable. A source that holds more than
     /// `redaction_count` redactions must drop them, because they may contain redacted text.
     fn write_snapshots(

@@ -158,12 +158,7 @@ impl Chunk {
         verify_checksum(&chunk.bytes[..files_end])?;
         if chunk.has_transcript() || !chunk.is_transcript_separable() {
             verify_checksum(&chunk.bytes[files_end - CHECKSUM_BYTES..])?;
-            let byte_count = TranscriptColumns::measure_block(chunk.get_transcript_block()?)?;
-            if byte_count != chunk.get_decoded_transcript_bytes() {
-                return Err(DecodeError::Invalid(
-                    "transcript does not have its declared size",
-                ));
-            }
+            chunk.verify_transcript_size(chunk.get_transcript_block()?)?;
         }
         check_limit(
             "decompressed chunk size in bytes",
@@ -171,6 +166,15 @@ impl Chunk {
             MAX_CHUNK_BYTES,
         )?;
         Ok(chunk)
+    }
+
+    fn verify_transcript_size(&self, block: &[u8]) -> Result<(), DecodeError> {
+        match TranscriptColumns::measure_block(block)? == self.get_decoded_transcript_bytes() {
+            true => Ok(()),
+            false => Err(DecodeError::Invalid(
+                "transcript does not have its declared size",
+            )),
+        }
     }
 
     fn parse(bytes: Bytes) -> Result<Self, DecodeError> {
@@ -227,6 +231,13 @@ impl Chunk {
         self.bytes[0].max(BASE_FORMAT)
     }
 
+    /// Returns the length and the checksum of the files part, which rarely agree for two different ones.
+    pub fn get_fingerprint(&self) -> u64 {
+        let checksum = self.get_files_part().last_chunk();
+        let checksum = *checksum.expect("a files part ends with its checksum");
+        u64::from(self.files_end) << 32 | u64::from(u32::from_le_bytes(checksum))
+    }
+
     pub fn get_run_count(&self) -> usize {
         self.run_count as usize
     }
@@ -257,6 +268,11 @@ impl Chunk {
         self.get_decoded_transcript_bytes() >= MIN_SEPARATE_TRANSCRIPT_BYTES
     }
 
+    /// Returns whether the files part answers all but the reads of messages and times.
+    pub fn is_splittable(&self) -> bool {
+        self.is_transcript_separable() && !self.get_keystroke_block().is_empty()
+    }
+
     /// Returns the digest of a transcript that can be separated.
     pub fn get_transcript_digest(&self) -> Option<TranscriptDigest> {
         let descriptor = &self.bytes[..self.files_end as usize - CHECKSUM_BYTES];
@@ -270,9 +286,7 @@ impl Chunk {
     /// transcript is small, missing or needed for conflicts is returned as it is.
     pub fn split_transcript(&self) -> (Self, Option<Bytes>) {
         let mut files = self.clone();
-        let is_splittable =
-            self.is_transcript_separable() && !self.get_keystroke_block().is_empty();
-        let transcript = (self.has_transcript() && is_splittable)
+        let transcript = (self.has_transcript() && self.is_splittable())
             .then(|| files.bytes.split_off(self.files_end as usize));
         (files, transcript)
     }
@@ -283,6 +297,22 @@ impl Chunk {
         let chunk = Self::from_bytes([self.get_files_part(), transcript].concat().into())?;
         chunk.get_transcript_block()?;
         Ok(chunk)
+    }
+
+    /// Makes the checks of [`Self::attach_transcript`], without copying `transcript`.
+    pub fn verify_transcript(&self, transcript: &[u8]) -> Result<(), DecodeError> {
+        let files_part = self.get_files_part();
+        let byte_count = files_part.len() + transcript.len();
+        check_limit("chunk size in bytes", byte_count, MAX_CHUNK_BYTES)?;
+        let (block, checksum) =
+            (transcript.split_last_chunk()).ok_or(DecodeError::MissingTranscript)?;
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&files_part[files_part.len() - CHECKSUM_BYTES..]);
+        hasher.update(block);
+        if hasher.finalize() != u32::from_le_bytes(*checksum) {
+            return Err(DecodeError::Checksum);
+        }
+        self.verify_transcript_size(block)
     }
 
     /// Rebuilds the transcript from `runs`, which must have this chunk's boundaries. The files part

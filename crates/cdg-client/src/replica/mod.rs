@@ -117,7 +117,7 @@ impl Replica {
             let new = (self.get_store()).read_new_chunks(graph.get_delta_count(), &get_length)?;
             for chunk in new.chunks {
                 let table = chunk.decode_series().map_err(StoreError::InvalidChunk)?;
-                self.document.ingest_series(&table)?;
+                self.document.ingest_decoded_chunk(&chunk, &table)?;
                 self.checkpointer.new_series_count += table.iter().len();
                 observe(&table);
                 has_ingested = true;

@@ -12,7 +12,8 @@ use rustc_hash::FxHashMap;
 
 use super::Store;
 use super::actors::ActorState;
-use super::chunks::{ChunkEntry, ChunkRanges};
+use super::chunks::{ChunkEntry, ChunkRanges, Transcript};
+use super::data_files::Payload;
 use super::duplicates::DuplicateChecker;
 use super::error::{Result, StoreError};
 use super::joining::{group_chunks, join_chunks};
@@ -248,7 +249,7 @@ impl ChunkPlan {
         Ok(parts)
     }
 
-    fn attach_transcript(&mut self, store: &Store, id: DeltaId, transcript: &[u8]) -> Result<()> {
+    fn attach_transcript(&mut self, store: &Store, id: DeltaId, transcript: &Bytes) -> Result<()> {
         let holds_delta =
             |range: &SequenceRange| (range.get_first_id()..range.get_end_id()).contains(&id);
         let mut new_entries = self.new_entries.iter();
@@ -273,17 +274,26 @@ impl ChunkPlan {
         &self,
         store: &Store,
         entry: &ChunkEntry,
-        transcript: &[u8],
+        transcript: &Bytes,
     ) -> Result<Option<ChunkEntry>> {
         if !entry.is_pending() {
             return Ok(None);
         }
         let files_part = entry.read_chunk(&store.shared.files, false)?;
-        let chunk = match files_part.attach_transcript(transcript) {
+        match files_part.verify_transcript(transcript) {
             Err(DecodeError::Checksum) => return Ok(None),
-            result => result.and_then(|chunk| self.redact_chunk(chunk, entry.list_all_ranges())),
-        };
-        let chunk = chunk.map_err(StoreError::InvalidChunk)?;
+            result => result.map_err(StoreError::InvalidChunk)?,
+        }
+        let ranges = self.redactions.ranges.find_ranges(entry.list_all_ranges());
+        if ranges.is_empty() && files_part.is_splittable() {
+            return Ok(Some(ChunkEntry {
+                transcript: Transcript::Separate(Payload::Inline(transcript.clone())),
+                ..entry.clone()
+            }));
+        }
+        let chunk = (files_part.attach_transcript(transcript))
+            .and_then(|chunk| redact_chunk(chunk, &ranges))
+            .map_err(StoreError::InvalidChunk)?;
         let mut complete = entry.replace_chunk(&chunk);
         if chunk.split_transcript().0 == files_part {
             complete.files_part = entry.files_part.clone();

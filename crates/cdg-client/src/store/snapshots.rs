@@ -319,6 +319,14 @@ impl Store {
         Ok(names)
     }
 
+    /// As [`Self::list_snapshots`], but returns `None` after an error or more than `max_count` names.
+    pub(super) fn list_few_snapshots(&self, max_count: usize) -> Option<Vec<String>> {
+        let entries = ignore_not_found(fs::read_dir(self.get_snapshot_directory())).ok()?;
+        let entries = entries.into_iter().flatten().take(max_count + 1);
+        let names = entries.map(|entry| entry.ok()?.file_name().into_string().ok());
+        (names.collect::<Option<Vec<_>>>()).filter(|names| names.len() <= max_count)
+    }
+
     /// Removes all snapshot files, unless the store is read-only.
     pub fn remove_snapshots(&self) -> Result<()> {
         let directory = self.get_snapshot_directory();

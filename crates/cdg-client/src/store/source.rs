@@ -46,6 +46,10 @@ impl Source for Store {
         Store::open_snapshot(self, name)
     }
 
+    fn list_snapshot_names(&mut self, max_count: usize) -> Option<Vec<String>> {
+        self.list_few_snapshots(max_count)
+    }
+
     fn write_snapshots(
         &mut self,
         snapshots: Vec<(String, cdg_text::Snapshot)>,

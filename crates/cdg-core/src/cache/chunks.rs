@@ -8,6 +8,7 @@ use cdg_graph::DeltaId;
 use rustc_hash::FxHashMap;
 
 use super::lru::LruMap;
+use super::splice_rows::SpliceRowCache;
 use crate::{Error, Result, Source};
 
 /// The size of a cached chunk's allocations and map entries, without its runs.
@@ -179,6 +180,7 @@ pub(super) struct ChunkCache {
     next_key: u64,
     /// The chunk and the index of the run that was found last. Most reads are sequential.
     cursor: Option<(Arc<DecodedChunk>, usize)>,
+    splice_rows: SpliceRowCache,
     max_bytes: usize,
 }
 
@@ -189,6 +191,7 @@ impl ChunkCache {
             keys: BTreeMap::new(),
             next_key: 0,
             cursor: None,
+            splice_rows: SpliceRowCache::default(),
             max_bytes,
         }
     }
@@ -199,6 +202,11 @@ impl ChunkCache {
 
     pub fn insert_runs(&mut self, runs: Vec<Run>) {
         self.insert_content(Content::Runs(runs), ChunkPart::Transcript);
+    }
+
+    /// Notes the headers `table` of the ingested `chunk` for its first replay.
+    pub fn insert_splice_rows(&mut self, chunk: &Chunk, table: &SeriesTable) {
+        (self.splice_rows).insert_rows(chunk, table, self.max_bytes / 2);
     }
 
     fn insert_content(&mut self, content: Content, part: ChunkPart) -> Arc<DecodedChunk> {
@@ -241,6 +249,48 @@ impl ChunkCache {
         id: DeltaId,
         part: ChunkPart,
     ) -> Result<(&Arc<DecodedChunk>, usize)> {
+        let cursor = match self.find_cached_run(id, part) {
+            Some(cursor) => cursor,
+            None => {
+                self.decode_chunk(&source.read_chunk(id, part != ChunkPart::Files)?, id, part)?
+            }
+        };
+        let (chunk, run_index) = self.cursor.insert(cursor);
+        Ok((chunk, *run_index))
+    }
+
+    /// Returns the first ID, the delta count and the body of the stored run that holds the splice `id`.
+    #[inline]
+    pub fn find_splices(
+        &mut self,
+        source: &mut impl Source,
+        id: DeltaId,
+    ) -> Result<(DeltaId, u32, RunBody)> {
+        if let Some(run) = self.splice_rows.find_splices(id) {
+            return Ok(run);
+        }
+        let cursor = match self.find_cached_run(id, ChunkPart::Files) {
+            Some(cursor) => cursor,
+            None => {
+                let chunk = source.read_chunk(id, false)?;
+                (self.splice_rows.open_chunk(&chunk, id))
+                    .map_err(|cause| Error::CorruptChunk { delta: id, cause })?;
+                if let Some(run) = self.splice_rows.find_splices(id) {
+                    return Ok(run);
+                }
+                self.decode_chunk(&chunk, id, ChunkPart::Files)?
+            }
+        };
+        let (chunk, run_index) = self.cursor.insert(cursor);
+        Ok(chunk.get_body(*run_index))
+    }
+
+    #[inline]
+    fn find_cached_run(
+        &mut self,
+        id: DeltaId,
+        part: ChunkPart,
+    ) -> Option<(Arc<DecodedChunk>, usize)> {
         let cursor = self.cursor.take().filter(|(chunk, _)| chunk.has_part(part));
         let cursor = cursor.and_then(|(chunk, run_index)| {
             let run_index = match chunk.content.get_deltas(run_index + 1) {
@@ -249,19 +299,9 @@ impl ChunkCache {
             };
             Some((chunk, run_index))
         });
-        let cursor = match cursor.or_else(|| self.find_cached_run(id, part)) {
-            Some(cursor) => cursor,
-            None => self.decode_chunk(source, id, part)?,
-        };
-        let (chunk, run_index) = self.cursor.insert(cursor);
-        Ok((chunk, *run_index))
-    }
-
-    fn find_cached_run(
-        &mut self,
-        id: DeltaId,
-        part: ChunkPart,
-    ) -> Option<(Arc<DecodedChunk>, usize)> {
+        if cursor.is_some() {
+            return cursor;
+        }
         let (_, &key) = self.keys.range(..=id).next_back()?;
         let chunk = self.chunks.get(key).filter(|chunk| chunk.has_part(part))?;
         Some((chunk.clone(), chunk.find_run(id)?))
@@ -270,12 +310,11 @@ impl ChunkCache {
     #[inline(never)]
     fn decode_chunk(
         &mut self,
-        source: &mut impl Source,
+        chunk: &Chunk,
         delta: DeltaId,
         part: ChunkPart,
     ) -> Result<(Arc<DecodedChunk>, usize)> {
-        let chunk = source.read_chunk(delta, part != ChunkPart::Files)?;
-        let content = Content::decode(&chunk, part).map_err(|cause| match cause {
+        let content = Content::decode(chunk, part).map_err(|cause| match cause {
             DecodeError::MissingTranscript => Error::MissingTranscript(delta),
             cause => Error::CorruptChunk { delta, cause },
         })?;

@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 
 use bytes::Bytes;
-use cdg_delta::{BlobId, Run, RunBody, redact_blob};
+use cdg_delta::{BlobId, Chunk, Run, RunBody, SeriesTable, redact_blob};
 use cdg_graph::{ActorId, DeltaId};
 use cdg_text::SpliceRun;
 use rustc_hash::FxHashMap;
@@ -62,6 +62,10 @@ impl<S: Source> Loader<S> {
 
     pub fn cache_runs(&mut self, runs: Vec<Run>) {
         self.chunks.insert_runs(runs);
+    }
+
+    pub fn cache_splice_rows(&mut self, chunk: &Chunk, table: &SeriesTable) {
+        self.chunks.insert_splice_rows(chunk, table);
     }
 
     /// Frees the chunks that a replay has consumed, except the last one and up to `max_bytes`.
@@ -152,10 +156,7 @@ impl<S: Source> Loader<S> {
         id: DeltaId,
         end_sequence: u32,
     ) -> Result<SpliceRun> {
-        let (chunk, run_index) = self
-            .chunks
-            .find_run(&mut self.source, id, ChunkPart::Files)?;
-        let (stored_id, stored_count, body) = chunk.get_body(run_index);
+        let (stored_id, stored_count, body) = self.chunks.find_splices(&mut self.source, id)?;
         let mut body = redact_body(index, stored_id, stored_count, &body).unwrap_or(body);
         let count = end_sequence.min(stored_id.sequence + stored_count) - id.sequence;
         if count < stored_count {

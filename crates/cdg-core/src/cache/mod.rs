@@ -10,7 +10,10 @@ mod loader;
 mod lru;
 mod pending_external_ids;
 mod replay;
+mod snapshot_names;
 mod snapshots;
+mod splice_rows;
+mod sweep;
 mod weave_cache;
 mod weaves;
 

@@ -8,6 +8,7 @@ use cdg_delta::FileId;
 use cdg_graph::{Clock, DeltaId};
 use rustc_hash::FxHashMap;
 
+use super::snapshot_names::SnapshotNames;
 use super::weave_cache::CachedWeave;
 use crate::index::{Index, RunKind, RunNumber};
 use crate::{Document, MAIN_BRANCH, Result, Source};
@@ -28,11 +29,11 @@ const MIN_STREAMED_FILE_COUNT: usize = 64;
 const RUN_OVERHEAD_BYTES: usize = 128;
 
 /// The deltas of a record that a weave lacks, which are a suffix.
-struct MissingRun {
-    run: RunNumber,
-    weave_index: u32,
-    id: DeltaId,
-    end_sequence: u32,
+pub(super) struct MissingRun {
+    pub run: RunNumber,
+    pub weave_index: u32,
+    pub id: DeltaId,
+    pub end_sequence: u32,
 }
 
 impl CachedWeave {
@@ -70,19 +71,17 @@ impl CachedWeave {
         runs.filter(|run| run.id.sequence < run.end_sequence)
     }
 
-    /// Appends to `runs` the splices to merge for a read of the versions `clocks`.
-    fn select_needed_runs(
+    /// Lists the splices to merge for a read of the versions `clocks`, with the weave index 0.
+    pub(super) fn select_needed_runs(
         &mut self,
         index: &Index,
-        weave_index: u32,
         clocks: &[Clock],
-        runs: &mut Vec<MissingRun>,
-    ) {
+    ) -> Vec<MissingRun> {
         let Some(&new_clock) = clocks.iter().rfind(|&&clock| clock != self.last_clock) else {
-            return;
+            return Vec::new();
         };
         self.last_clock = new_clock;
-        let mut missing = Vec::from_iter(self.list_missing_runs(index, weave_index));
+        let mut missing = Vec::from_iter(self.list_missing_runs(index, 0));
         let missing_count = missing.len();
         // Reading the past, or another branch, must not pay for the runs outside its version.
         if self.deferral_count < MAX_DEFERRAL_COUNT
@@ -102,28 +101,19 @@ impl CachedWeave {
         self.has_unknown_deltas =
             self.has_unknown_deltas && !self.weave.is_within_graph(&index.graph);
         self.merge_count += u64::from(!missing.is_empty());
-        runs.extend(missing.into_iter().rev());
+        missing.reverse();
+        missing
     }
 }
 
 impl<S: Source> Document<S> {
-    /// Makes `weaves` complete for the versions `clocks`. After an error they must be dropped.
-    pub(super) fn queue_needed_runs(
-        &mut self,
-        weaves: &mut [Box<CachedWeave>],
-        clocks: &[Clock],
-    ) -> Result<()> {
-        let mut runs = Vec::new();
-        for (cached, weave_index) in weaves.iter_mut().zip(0..) {
-            cached.select_needed_runs(&self.index, weave_index, clocks, &mut runs);
-        }
-        self.queue_runs(weaves, runs)
-    }
-
-    fn queue_runs(
+    /// Adds `runs` to `weaves`, which are among the `file_count` files of a read. After an error the
+    /// weaves must be dropped.
+    pub(super) fn queue_runs(
         &mut self,
         weaves: &mut [Box<CachedWeave>],
         mut runs: Vec<MissingRun>,
+        file_count: usize,
     ) -> Result<()> {
         if runs.is_empty() {
             return Ok(());
@@ -180,7 +170,7 @@ impl<S: Source> Document<S> {
                     free_bytes += cached.unspilled_bytes;
                     self.spill_weave(cached)?;
                 }
-                if weaves.len() >= MIN_STREAMED_FILE_COUNT {
+                if file_count >= MIN_STREAMED_FILE_COUNT {
                     self.loader.evict_chunks(options.get_chunk_budget() / 4);
                 }
                 if free_bytes == 0 {
@@ -244,16 +234,17 @@ impl<S: Source> Document<S> {
         }
         self.next_unprepared_run = end;
         // The base text may not have arrived yet. The read that needs the file reports any error.
+        let (file_count, snapshot_names) = (files.len(), self.list_snapshot_names(files.len()));
         let weaves = files
             .into_iter()
-            .filter_map(|(file, splice)| self.take_edited_weave(file, splice));
+            .filter_map(|(file, splice)| self.take_edited_weave(file, splice, &snapshot_names));
         let mut weaves = Vec::from_iter(weaves);
         let runs = weaves
             .iter()
             .zip(0..)
             .flat_map(|(cached, index)| cached.list_missing_runs(&self.index, index));
         let runs = runs.filter(|run| run.run < end).collect();
-        self.queue_runs(&mut weaves, runs)?;
+        self.queue_runs(&mut weaves, runs, file_count)?;
         self.loader.evict_chunks(0);
         for mut cached in weaves {
             cached.merge_count = 0;
@@ -280,14 +271,19 @@ impl<S: Source> Document<S> {
     }
 
     /// Takes the weave of `file`, which the delta `splice` edits.
-    fn take_edited_weave(&mut self, file: FileId, splice: DeltaId) -> Option<Box<CachedWeave>> {
+    fn take_edited_weave(
+        &mut self,
+        file: FileId,
+        splice: DeltaId,
+        snapshot_names: &SnapshotNames,
+    ) -> Option<Box<CachedWeave>> {
         if let FileId::Created(_) = file {
-            return self.take_file_weave(file, None).ok();
+            return self.take_file_weave(file, None, snapshot_names).ok();
         }
         if self.tree.compute_state(file, &self.index).is_none() {
             self.check_out(&[splice]).ok()?;
         }
-        self.take_weave(&self.tree.compute_state(file, &self.index)?)
-            .ok()
+        let base = self.tree.compute_state(file, &self.index)?.base;
+        self.take_file_weave(file, base, snapshot_names).ok()
     }
 }

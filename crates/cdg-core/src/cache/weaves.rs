@@ -10,6 +10,8 @@ use cdg_text::Weave;
 
 use super::history_limit::skip_oversized_files;
 use super::map_items;
+use super::snapshot_names::SnapshotNames;
+use super::sweep::MIN_LOADED_BYTES;
 use super::weave_cache::{CachedWeave, WeaveCache};
 use crate::index::{FileRecord, Index};
 use crate::tree::{BaseText, FileState};
@@ -19,8 +21,8 @@ use crate::{Document, Error, Result, Source};
 /// Smaller weaves take less time to merge and read than waking other threads does.
 const MIN_PARALLEL_BYTES: usize = 256 << 10;
 
-/// About the size of a small file after its replay.
-const MIN_LOADED_BYTES: usize = 12 << 10;
+/// A read of more files than the cache holds keeps only the weaves from this size on, and those in use.
+const MIN_RETAINED_BYTES: usize = 64 << 10;
 const MAX_UNMEASURED_PAGE_COUNT: usize = 512;
 
 impl<S: Source> Document<S> {
@@ -34,7 +36,8 @@ impl<S: Source> Document<S> {
     ) -> Result<T> {
         let try_read = |document: &mut Self| {
             let mut cached = document.take_weave(state)?;
-            document.queue_needed_runs(std::slice::from_mut(&mut cached), clocks)?;
+            let runs = cached.select_needed_runs(&document.index, clocks);
+            document.queue_runs(std::slice::from_mut(&mut cached), runs, 1)?;
             document.update_head_view();
             document.attach_head_view(cached.file, &mut cached.weave);
             match read(&document.index, &mut cached.weave, &mut cached.offsets) {
@@ -63,6 +66,17 @@ impl<S: Source> Document<S> {
         read: impl Fn(&Index, &FileState, &mut Weave, &mut OffsetCache) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         let mut results: Vec<_> = states.iter().map(|_| None).collect();
+        let (options, files) = (self.options, &self.index.files);
+        let edited = (states.iter()).filter(|state| files.find_record(state.entry.file).is_some());
+        let exceeds_cache = edited.count() * MIN_LOADED_BYTES > options.get_weave_budget();
+        // Unedited files are cheap to reload, and a large tree of them would evict the rest.
+        let is_retained = |cached: &CachedWeave| {
+            cached.weave.get_delta_count() > 0
+                && (!exceeds_cache
+                    || cached.is_live()
+                    || cached.weave.get_total_bytes() >= MIN_RETAINED_BYTES
+                    || cached.needs_snapshot(options))
+        };
         self.visit_weave_groups(states, clocks, |document, mut group| {
             document.update_head_view();
             for (_, cached) in &mut group {
@@ -84,8 +98,7 @@ impl<S: Source> Document<S> {
                     continue;
                 }
                 results[file_index] = Some(result?);
-                // Unedited files are cheap to reload, and a large tree of them would evict the rest.
-                weaves.extend((cached.weave.get_delta_count() > 0).then_some(cached));
+                weaves.extend(is_retained(&cached).then_some(cached));
             }
             document.cache_weaves(weaves);
             Ok(true)
@@ -101,65 +114,6 @@ impl<S: Source> Document<S> {
             .zip(states)
             .map(complete_result)
             .collect()
-    }
-
-    /// Calls `visit` with groups of weaves that are complete for `clocks`, each after its index in
-    /// `states`, until it returns false. Returns whether it never did. The largest merges come first,
-    /// so that the others reuse their memory, and the largest other files last, so that they stay cached.
-    /// Files whose snapshots turn out to be damaged may be omitted.
-    pub(super) fn visit_weave_groups(
-        &mut self,
-        states: &[FileState],
-        clocks: &[Clock],
-        mut visit: impl FnMut(&mut Self, Vec<(usize, Box<CachedWeave>)>) -> Result<bool>,
-    ) -> Result<bool> {
-        // Files that were first edited at about the same time share their chunks.
-        let mut order = Vec::from_iter(0..states.len());
-        order.sort_by_cached_key(|&index| {
-            let record = self.index.files.find_record(states[index].entry.file)?;
-            record.splice_runs.get(0).copied()
-        });
-        let mut end = 0;
-        while end < states.len() {
-            let (start, mut weaves, mut loaded_bytes) = (end, Vec::new(), 0);
-            while end < states.len() && loaded_bytes <= self.options.get_weave_budget() {
-                let cached_bytes = self.weaves.get_byte_count();
-                let cached = self.take_weave(&states[order[end]])?;
-                if cached_bytes == self.weaves.get_byte_count() {
-                    loaded_bytes += cached.get_memory_bytes().max(MIN_LOADED_BYTES);
-                }
-                weaves.push(cached);
-                end += 1;
-            }
-            match self.queue_needed_runs(&mut weaves, clocks) {
-                Err(Error::DamagedSnapshot(_)) => continue,
-                result => result?,
-            }
-            let mut weaves = Vec::from_iter(order[start..].iter().copied().zip(weaves));
-            // Each moment for which the largest merges wait lets their head view arrive.
-            let is_view_expected = self.is_head_view_expected();
-            weaves.sort_by_cached_key(|(_, cached)| {
-                let sign = if cached.weave.has_unmerged_runs() && !is_view_expected {
-                    1
-                } else {
-                    -1
-                };
-                sign * cached.get_memory_bytes() as isize
-            });
-            let max_bytes = self.get_group_bytes();
-            while !weaves.is_empty() {
-                let mut byte_count = 0;
-                let fitting = weaves.iter().rev().take_while(|(_, cached)| {
-                    byte_count += cached.get_memory_bytes();
-                    byte_count <= max_bytes
-                });
-                let group = weaves.split_off(weaves.len() - fitting.count().max(1));
-                if !visit(self, group)? {
-                    return Ok(false);
-                }
-            }
-        }
-        Ok(true)
     }
 
     /// Returns the size of the weaves that are merged at one time. With one thread, each file reuses the
@@ -180,13 +134,14 @@ impl<S: Source> Document<S> {
 
     /// Takes a file's weave out of the cache, or loads it.
     pub(super) fn take_weave(&mut self, state: &FileState) -> Result<Box<CachedWeave>> {
-        self.take_file_weave(state.entry.file, state.base)
+        self.take_file_weave(state.entry.file, state.base, &SnapshotNames::default())
     }
 
     pub(super) fn take_file_weave(
         &mut self,
         file: FileId,
         base: Option<BaseText>,
+        snapshot_names: &SnapshotNames,
     ) -> Result<Box<CachedWeave>> {
         if let Some(cached) = self
             .weaves
@@ -195,7 +150,7 @@ impl<S: Source> Document<S> {
         {
             return Ok(cached);
         }
-        let weave = self.load_weave(file, base)?;
+        let weave = self.load_weave(file, base, snapshot_names)?;
         Ok(Box::new(CachedWeave {
             file,
             base,
@@ -211,9 +166,15 @@ impl<S: Source> Document<S> {
         }))
     }
 
-    fn load_weave(&mut self, file: FileId, base: Option<BaseText>) -> Result<Weave> {
+    fn load_weave(
+        &mut self,
+        file: FileId,
+        base: Option<BaseText>,
+        snapshot_names: &SnapshotNames,
+    ) -> Result<Weave> {
         if self.options.reads_snapshots
             && !self.damaged_snapshots.remove(&file)
+            && snapshot_names.may_contain(file)
             && let Some(weave) = self.load_snapshot(file, base)
         {
             return Ok(weave);

@@ -127,3 +127,33 @@ fn the_state_hash_reads_the_transcript_in_one_pass() {
     assert!(pass_count <= 2, "{pass_count} passes");
     assert_eq!(hash, fixture.document.compute_state_hash(&head).unwrap());
 }
+
+#[test]
+fn reading_more_small_files_than_fit_in_memory_decodes_each_chunk_once() {
+    const NEW_FILE_COUNT: usize = 30;
+    let mut fixture = Fixture::new();
+    let mut expected = vec![String::new()];
+    let result = fixture.write(|transaction| transaction.create_file("all", "", FileMode::Regular));
+    result.unwrap();
+    for round in 0..FORK_COUNT {
+        let paths = Vec::from_iter((0..NEW_FILE_COUNT).map(|index| format!("new/{round}/{index}")));
+        let result = fixture.write(|transaction| {
+            transaction.edit_file("all", &[(0, 0, "x")], Unit::Scalar)?;
+            (paths.iter()).try_for_each(|path| {
+                let text = path.repeat(100);
+                (transaction.create_file(path, &text, FileMode::Regular)).map(drop)
+            })
+        });
+        result.unwrap();
+        expected[0].push('x');
+        expected.extend(paths.iter().map(|path| path.repeat(100)));
+    }
+    let head = fixture.get_head();
+    let (mut texts, pass_count) = count_passes(&fixture, |document| {
+        document.map_files(&head, |reader| reader.read_text())
+    });
+    assert_eq!(pass_count, 1);
+    texts.sort();
+    expected.sort();
+    assert!(texts == expected);
+}
