@@ -24,8 +24,9 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
                 .handle_request(step, ShardRequest::Write { shard: 0, batch });
             for output in nodes[index].run_step() {
                 if let NodeOutput::SendPacket { peer, packet, .. } = output {
+                    let packet = packet.concat();
                     packets.extend((peer == 1).then(|| packet.clone()));
-                    nodes[peer as usize - 1].node.handle_packet(packet).unwrap();
+                    nodes[peer as usize - 1].node.handle_packet(packet.into()).unwrap();
                 }
             }
         }

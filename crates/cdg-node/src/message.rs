@@ -18,11 +18,11 @@ pub enum NodeOutput {
     },
     /// Close `connection` after its queued frames. Later frames from it are ignored.
     Close { connection: ConnectionId },
-    /// Loss, duplication and reordering are safe.
+    /// Deliver the concatenation of the parts in `packet`. Loss, duplication and reordering are safe.
     SendPacket {
         peer: NodeId,
         lane: Lane,
-        packet: Bytes,
+        packet: Vec<Bytes>,
     },
     /// Send `probe` behind the packets of [`Lane::Log`]. The peer's driver returns it at once with its
     /// own time, for [`Node::handle_echo`](crate::Node::handle_echo). Loss is safe.

@@ -9,11 +9,11 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::config::ELECTION_TICKS;
+use crate::format::VectoredBuffer;
 use crate::format::packet::Envelope;
 use crate::format::record::{Change, write_change};
 use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::membership::Membership;
-use crate::output::take_bytes;
 use crate::peers::Peers;
 use crate::replica_set::ReplicaSet;
 use crate::resume::ResumeTracker;
@@ -75,7 +75,7 @@ pub(crate) struct Context {
     pub transfer_end_tick: Option<u64>,
     /// Only the counters are maintained here.
     pub metrics: Metrics,
-    record: Vec<u8>,
+    record: VectoredBuffer,
     persisted_sequence: u64,
     /// The record with the latest change to the table of incarnations.
     incarnation_sequence: u64,
@@ -126,7 +126,7 @@ impl Context {
             lagging_nodes: BTreeMap::new(),
             transfer_end_tick: None,
             metrics: Metrics::default(),
-            record: Vec::new(),
+            record: VectoredBuffer::default(),
             persisted_sequence: 0,
             incarnation_sequence: 0,
             last_sync_ms: None,
@@ -225,7 +225,7 @@ impl Context {
     pub fn record_change(&mut self, group: GroupId, change: Change) -> u64 {
         let sequence = self.get_next_sequence();
         write_change(&mut self.record, group, change);
-        if self.record.len() >= TARGET_RECORD_BYTES {
+        if self.record.get_byte_count() >= TARGET_RECORD_BYTES {
             self.flush_record();
         }
         sequence
@@ -286,12 +286,13 @@ impl Context {
         if self.record.is_empty() {
             return;
         }
-        let (sequence, record) = (self.get_next_sequence(), take_bytes(&mut self.record));
+        let (sequence, byte_count) = (self.get_next_sequence(), self.record.get_byte_count());
         self.unsynced_records.push_back(UnsyncedRecord {
-            byte_count: record.len(),
+            byte_count,
             start_ms: self.time_ms,
         });
-        self.unsynced_bytes += record.len();
+        self.unsynced_bytes += byte_count;
+        let record = self.record.take_parts();
         self.outputs.push_back(Output::Persist { sequence, record });
     }
 }

@@ -6,22 +6,21 @@ use cdg_wire::Version;
 use crate::incarnation::Incarnation;
 use crate::{NodeId, ShardId};
 
-const MAX_REUSED_BUFFER_BYTES: usize = 256 << 10;
-
-/// The driver must handle outputs in the order in which it polls them.
+/// The driver must handle outputs in the order in which it polls them. A record or a packet is the
+/// concatenation of its parts, of which the large ones are the payloads' own buffers.
 #[derive(Debug)]
 pub enum Output {
     /// Append `record` to the node log, fsync it, then call `handle_persisted`. `sequence` counts
     /// from 1 at each open. A record may be delayed, but never dropped.
     Persist {
         sequence: u64,
-        record: Bytes,
+        record: Vec<Bytes>,
     },
     /// Deliver `packet` to `peer`. Loss, duplication and reordering are safe.
     Send {
         peer: NodeId,
         lane: Lane,
-        packet: Bytes,
+        packet: Vec<Bytes>,
     },
     /// Apply a committed payload. Payloads must be blind writes: after a shard transfer they are
     /// applied to a state that may already contain their effect, or that of later payloads.
@@ -150,16 +149,4 @@ pub struct Checkpoint {
     pub bytes: Bytes,
     /// To be added to the applied state first.
     pub journal_appends: Vec<JournalAppend>,
-}
-
-/// Empties `buffer` and returns its content. A small buffer is copied and kept, because growing a
-/// new one would copy its content several times.
-pub(crate) fn take_bytes(buffer: &mut Vec<u8>) -> Bytes {
-    if buffer.len() > MAX_REUSED_BUFFER_BYTES {
-        buffer.shrink_to_fit();
-        return std::mem::take(buffer).into();
-    }
-    let bytes = Bytes::copy_from_slice(buffer);
-    buffer.clear();
-    bytes
 }

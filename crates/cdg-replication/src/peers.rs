@@ -14,17 +14,21 @@ use std::mem;
 
 use cdg_wire::Version;
 
-use crate::config::{DEMOTION_TICKS, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_PEER_COUNT};
+use crate::config::{
+    DEMOTION_TICKS, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_PEER_COUNT, SUSPICION_TICKS,
+};
 use crate::format::packet::{
     Envelope, Header, Message, NodeVersions, Ping, write_envelope, write_header,
 };
+use crate::format::{MIN_SHARED_PAYLOAD_BYTES, VectoredBuffer};
 use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::latency::{LatencyWindow, NodeLatency};
 use crate::membership::Membership;
-use crate::output::take_bytes;
 use crate::{Condition, Conditions, Config, Lane, NodeId, Output};
 
 const TARGET_PACKET_BYTES: usize = 1 << 20;
+/// An entry of this size is part of a backlog, if the node has one. Live edits are smaller.
+const MIN_BACKLOG_ENTRY_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 struct Peer {
@@ -36,7 +40,21 @@ struct Peer {
     /// Set by the first accepted packet of the peer's current process.
     session: Option<Session>,
     /// The packet under construction for each lane; empty when there is none.
-    packets: [Vec<u8>; Lane::ALL.len()],
+    packets: [VectoredBuffer; Lane::ALL.len()],
+    /// Whether the peer has been sent a part of this node's current backlog.
+    is_receiving_backlog: bool,
+}
+
+impl Peer {
+    /// Ends the packet under construction, if there is one. `node` is the peer's ID.
+    fn take_packet(&mut self, node: NodeId, lane: Lane) -> Option<Output> {
+        let packet = &mut self.packets[lane as usize];
+        (!packet.is_empty()).then(|| Output::Send {
+            peer: node,
+            lane,
+            packet: packet.take_parts(),
+        })
+    }
 }
 
 #[derive(Default)]
@@ -46,6 +64,8 @@ struct Session {
     /// The version of this node's table that the peer has adopted.
     acknowledged_version: u64,
     conditions: Conditions,
+    /// Whether the peer is replicating a backlog to this node.
+    has_backlog: bool,
     /// Since when the peer has reported a stalled disk.
     stall_tick: Option<u64>,
     /// Since when the peer has reported a blocked recovery.
@@ -72,6 +92,7 @@ pub(crate) struct Peers {
     peers: BTreeMap<NodeId, Peer>,
     finished_packets: Vec<Output>,
     has_open_packets: bool,
+    has_backlog: bool,
     conditions: Conditions,
     versions: NodeVersions,
 }
@@ -87,6 +108,7 @@ impl Peers {
             peers: BTreeMap::new(),
             finished_packets: Vec::new(),
             has_open_packets: false,
+            has_backlog: false,
             conditions: Conditions::empty(),
             versions: NodeVersions {
                 active: config.version,
@@ -239,6 +261,31 @@ impl Peers {
         }
     }
 
+    /// See [`crate::Replication::set_backlog`].
+    pub fn set_backlog(&mut self, has_backlog: bool) {
+        if !mem::replace(&mut self.has_backlog, has_backlog) || has_backlog {
+            return;
+        }
+        self.finish_packets();
+        for node in self.list_nodes() {
+            let peer = self.peers.get_mut(&node).expect("the node is a peer");
+            if mem::take(&mut peer.is_receiving_backlog) {
+                // This header follows the backlog's last entry.
+                self.open_packet(node, Lane::Log);
+            }
+        }
+    }
+
+    /// Whether a reachable peer is replicating a backlog to this node.
+    pub fn is_receiving_backlog(&self) -> bool {
+        let has_backlog = |(&node, peer): (&NodeId, &Peer)| {
+            (peer.session.as_ref()).is_some_and(|session| session.has_backlog)
+                && self.tick - peer.last_received_tick < SUSPICION_TICKS
+                && self.is_reachable(node)
+        };
+        self.peers.iter().any(has_backlog)
+    }
+
     pub fn can_lead(&self, node: NodeId) -> bool {
         self.is_reachable(node) && !self.has_any_condition(node, Condition::REFUSES_LEADERSHIP)
     }
@@ -356,7 +403,7 @@ impl Peers {
         let session = peer.session.get_or_insert_default();
         session.adopted_version = session.adopted_version.max(header.table_version);
         session.acknowledged_version = session.acknowledged_version.max(header.adopted_version);
-        session.conditions = header.conditions;
+        (session.conditions, session.has_backlog) = (header.conditions, header.has_backlog);
         let is_stalled = header.conditions.contains(Condition::StalledDisk);
         session.stall_tick = is_stalled.then(|| session.stall_tick.unwrap_or(self.tick));
         let is_blocked = header.conditions.contains(Condition::BlockedRecovery);
@@ -376,17 +423,24 @@ impl Peers {
             return;
         }
         let lane = envelope.message.get_lane();
+        let payload_bytes = envelope.message.get_max_payload_bytes();
+        let needs_own_packet = payload_bytes >= MIN_SHARED_PAYLOAD_BYTES;
+        if needs_own_packet {
+            self.finish_packet(node, lane);
+        }
+        if self.has_backlog
+            && lane == Lane::Log
+            && payload_bytes >= MIN_BACKLOG_ENTRY_BYTES
+            && let Some(peer) = self.peers.get_mut(&node)
+        {
+            peer.is_receiving_backlog = true;
+        }
         let Some(packet) = self.open_packet(node, lane) else {
             return;
         };
         write_envelope(packet, envelope);
-        if packet.len() >= TARGET_PACKET_BYTES {
-            let packet = take_bytes(packet);
-            self.finished_packets.push(Output::Send {
-                peer: node,
-                lane,
-                packet,
-            });
+        if needs_own_packet || packet.get_byte_count() >= TARGET_PACKET_BYTES {
+            self.finish_packet(node, lane);
         }
     }
 
@@ -409,17 +463,14 @@ impl Peers {
             return;
         }
         for (&node, peer) in &mut self.peers {
-            for (lane, packet) in Lane::ALL.into_iter().zip(&mut peer.packets) {
-                if !packet.is_empty() {
-                    let packet = take_bytes(packet);
-                    self.finished_packets.push(Output::Send {
-                        peer: node,
-                        lane,
-                        packet,
-                    });
-                }
-            }
+            let packets = Lane::ALL.map(|lane| peer.take_packet(node, lane));
+            self.finished_packets.extend(packets.into_iter().flatten());
         }
+    }
+
+    fn finish_packet(&mut self, node: NodeId, lane: Lane) {
+        let peer = self.peers.get_mut(&node);
+        (self.finished_packets).extend(peer.and_then(|peer| peer.take_packet(node, lane)));
     }
 
     fn list_nodes(&self) -> Vec<NodeId> {
@@ -454,7 +505,7 @@ impl Peers {
     }
 
     /// Returns the packet under construction. One that stays without messages is a handshake.
-    fn open_packet(&mut self, node: NodeId, lane: Lane) -> Option<&mut Vec<u8>> {
+    fn open_packet(&mut self, node: NodeId, lane: Lane) -> Option<&mut VectoredBuffer> {
         let peer = self.peers.get_mut(&node)?;
         let packet = &mut peer.packets[lane as usize];
         if packet.is_empty() {
@@ -469,6 +520,7 @@ impl Peers {
                 incarnation: get_incarnation(sender),
                 receiver_incarnation: get_incarnation(node),
                 conditions: self.conditions,
+                has_backlog: peer.is_receiving_backlog,
                 adopted_version: session.map_or(0, |session| session.adopted_version),
                 table_version: self.table_version,
                 incarnations: if has_table {
@@ -477,7 +529,7 @@ impl Peers {
                     self.incarnations.clone()
                 },
             };
-            write_header(packet, &self.config, node, &header);
+            write_header(&mut packet.inline, &self.config, node, &header);
             self.has_open_packets = true;
         }
         Some(packet)

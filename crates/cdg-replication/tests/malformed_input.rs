@@ -61,9 +61,9 @@ impl TestNode {
         let (mut packets, mut needs_checkpoint) = (Vec::new(), false);
         while let Some(output) = self.replication.poll_output() {
             match output {
-                Output::Send { peer, packet, .. } => packets.push((peer, packet)),
+                Output::Send { peer, packet, .. } => packets.push((peer, packet.concat().into())),
                 Output::Persist { sequence, record } => {
-                    self.stored.push(record);
+                    self.stored.push(record.concat().into());
                     self.replication.handle_persisted(sequence);
                 }
                 Output::ReadChunk(request) => self

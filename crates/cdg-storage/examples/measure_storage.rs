@@ -75,7 +75,7 @@ fn main() -> Result<()> {
     let mut sequence = 0;
     print_latency("commit 8 KiB", || {
         sequence += 1;
-        storage.append_record(sequence, Bytes::from_static(&[1; 8192]));
+        storage.append_record(sequence, vec![Bytes::from_static(&[1; 8192])]);
         Ok(storage.run_jobs()?)
     })?;
     write_threads(&mut storage)?;

@@ -228,9 +228,10 @@ impl Storage {
         }
     }
 
-    /// Queues `record` for the next group commit. `sequence` must increase with each call.
-    pub fn append_record(&mut self, sequence: u64, record: Bytes) {
-        self.log.append_record(sequence, record);
+    /// Queues the record that consists of `parts` for the next group commit. `sequence` must increase
+    /// with each call.
+    pub fn append_record(&mut self, sequence: u64, parts: Vec<Bytes>) {
+        self.log.append_record(sequence, parts);
     }
 
     /// Returns whether the memtable or the log is full, the log holds data that must be erased, or

@@ -33,7 +33,7 @@ fn run_checkpoint(storage: &mut Storage) {
 
 fn write_entries(storage: &mut Storage, entry_count: u64) {
     for index in 0..entry_count {
-        storage.append_record(index, create_value(index));
+        storage.append_record(index, vec![create_value(index)]);
         storage
             .get_store()
             .put(0, create_key(index), create_value(index));
@@ -51,7 +51,7 @@ fn create_populated_disk() -> SimulatedDisk {
     write_entries(&mut storage, 30);
     run_checkpoint(&mut storage);
     for sequence in 0..RECORD_COUNT {
-        storage.append_record(sequence, create_key(sequence));
+        storage.append_record(sequence, vec![create_key(sequence)]);
         if sequence == RECORD_COUNT / 2 {
             storage.begin_checkpoint(2, Bytes::from_static(b"never flushed"));
         }
@@ -180,7 +180,7 @@ fn a_full_disk_stalls_writes_until_space_returns() {
     let disk = SimulatedDisk::default();
     let (mut storage, _) = open_storage(&disk).unwrap();
     let record = Bytes::from(vec![1; 1000]);
-    storage.append_record(1, record.clone());
+    storage.append_record(1, vec![record.clone()]);
     for is_full in [true, true, false] {
         disk.set_full(is_full);
         storage.handle_tick();
@@ -532,7 +532,7 @@ fn no_record_is_durable_before_the_format_version_that_it_needs() {
         let disk = SimulatedDisk::default();
         let (mut storage, _) = open_storage(&disk).unwrap();
         storage.raise_format_version(4);
-        storage.append_record(1, create_value(1));
+        storage.append_record(1, vec![create_value(1)]);
         disk.fail_after(operation_count);
         let is_finished = storage.run_jobs().is_ok();
         disk.crash(seed);

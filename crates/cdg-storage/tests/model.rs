@@ -147,7 +147,7 @@ impl Simulation {
         let index = self.operations.len();
         self.operations.push(operation);
         self.storage
-            .append_record(index as u64 + 1, encode_number(index));
+            .append_record(index as u64 + 1, vec![encode_number(index)]);
     }
 
     fn deliver_result(&mut self) {

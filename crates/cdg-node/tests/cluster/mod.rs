@@ -130,7 +130,7 @@ impl Cluster {
     fn process_output(&mut self, id: NodeId, output: NodeOutput) {
         match output {
             NodeOutput::SendPacket { peer, packet, .. } => match self.nodes.get_mut(&peer) {
-                Some(node) => node.handle_packet(packet).unwrap(),
+                Some(node) => node.handle_packet(packet.concat().into()).unwrap(),
                 None => self.get_node(id).handle_peer_disconnected(peer),
             },
             NodeOutput::SendProbe { .. } => {}

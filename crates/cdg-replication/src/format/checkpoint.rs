@@ -24,7 +24,7 @@ use super::fields::{
 };
 use super::group_base::GroupBase;
 use super::record::{Change, StoredNode, replay_record, write_change};
-use super::{VERSION, format1};
+use super::{VERSION, VectoredBuffer, format1};
 use crate::group::{ConsistencyBound, JournalRange, ReplicaLog, TransferProgress, TransferTarget};
 use crate::incarnation::IncarnationTable;
 use crate::membership::Membership;
@@ -33,13 +33,13 @@ use crate::{Config, GroupId, OpenError, ShardId};
 
 pub(crate) struct CheckpointWriter {
     output: Vec<u8>,
-    record: Vec<u8>,
+    record: VectoredBuffer,
     next_group: GroupId,
 }
 
 impl CheckpointWriter {
     pub fn new(config: &Config, incarnations: &IncarnationTable) -> Self {
-        let (mut output, mut record) = (vec![VERSION], Vec::new());
+        let (mut output, mut record) = (vec![VERSION], VectoredBuffer::default());
         write_identity(&mut output, config, config.node_id);
         for (&node, &incarnation) in incarnations {
             write_change(&mut record, 0, Change::Incarnation(node, incarnation));
@@ -74,7 +74,10 @@ impl CheckpointWriter {
     }
 
     pub fn finish(mut self) -> Bytes {
-        self.output.append(&mut self.record);
+        self.output.reserve_exact(self.record.get_byte_count());
+        for part in self.record.take_parts() {
+            self.output.extend_from_slice(&part);
+        }
         self.output.into()
     }
 }

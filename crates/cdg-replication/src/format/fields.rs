@@ -400,17 +400,14 @@ impl ControlEntry {
     }
 }
 
-pub(super) fn write_entry(output: &mut Vec<u8>, entry: &Entry) {
+pub(super) fn write_entry(buffer: &mut super::VectoredBuffer, entry: &Entry) {
     let is_control = !entry.context.is_empty();
-    write_varints(output, [entry.term, is_control.into()]);
-    write_bytes(
-        output,
-        if is_control {
-            &entry.context
-        } else {
-            &entry.data
-        },
-    );
+    write_varints(&mut buffer.inline, [entry.term, is_control.into()]);
+    buffer.write_payload(if is_control {
+        &entry.context
+    } else {
+        &entry.data
+    });
 }
 
 pub(super) fn read_entry(reader: &mut Reader, source: &Bytes, index: u64) -> DecodeResult<Entry> {

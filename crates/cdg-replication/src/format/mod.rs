@@ -11,9 +11,11 @@ pub(crate) mod packet;
 mod raft_message;
 pub(crate) mod record;
 pub(crate) mod resume_state;
+mod vectored_buffer;
 
 pub(crate) use fields::ControlEntry;
 pub(crate) use raft_message::Roles;
+pub(crate) use vectored_buffer::{MIN_SHARED_PAYLOAD_BYTES, VectoredBuffer};
 
 /// The first byte of every record and checkpoint, and of every packet of cluster version 3.
 const VERSION: u8 = 2;

@@ -8,8 +8,8 @@
 //! `identity` names the receiver. The header and the bodies list the fields of their types in
 //! declaration order. An optional value follows a flag, and a list follows its count.
 //!
-//! `version` is the sender's cluster version, but 2 stands for 3. The sender's latest version shares a
-//! field with its conditions, of which version 3 ignores the unknown bits.
+//! `version` is the sender's cluster version, but 2 stands for 3. The sender's latest version and its
+//! backlog flag share a field with its conditions, of which version 3 ignores the unknown bits.
 
 use std::sync::Arc;
 
@@ -19,7 +19,6 @@ use cdg_delta::binary::{Reader, write_bytes, write_varint};
 use cdg_wire::Version;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 
-use super::VERSION;
 use super::fields::{
     DecodeResult, read_address, read_bounded, read_counter, read_flag, read_history, read_identity,
     read_incarnation, read_journal_cursor, read_key_range, read_node, read_nodes, read_option,
@@ -27,6 +26,7 @@ use super::fields::{
     write_key_range, write_nodes, write_option, write_position, write_replica_set, write_varints,
 };
 use super::raft_message::{Roles, read_raft_message, validate_entry_position, write_raft_message};
+use super::{VERSION, VectoredBuffer};
 use crate::config::MAX_PEER_COUNT;
 use crate::history::History;
 use crate::incarnation::{Incarnation, IncarnationTable};
@@ -53,7 +53,8 @@ const DISK_USAGE: u8 = 12;
 
 /// The bits from here on hold the distance from version 3 to the sender's latest version.
 const LATEST_VERSION_SHIFT: u32 = 20;
-const _: () = assert!(Conditions::bit_width() <= LATEST_VERSION_SHIFT);
+const BACKLOG_SHIFT: u32 = LATEST_VERSION_SHIFT - 1;
+const _: () = assert!(Conditions::bit_width() <= BACKLOG_SHIFT);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct NodeVersions {
@@ -72,6 +73,8 @@ pub(crate) struct Header<'a> {
     /// The highest one that the sender knows.
     pub receiver_incarnation: Incarnation,
     pub conditions: Conditions,
+    /// Whether the sender is replicating a backlog of uploads to the receiver.
+    pub has_backlog: bool,
     /// The version of the receiver's table that the sender has adopted.
     pub adopted_version: u64,
     pub table_version: u64,
@@ -233,6 +236,18 @@ impl Message {
         }
     }
 
+    /// Returns the size of the largest payload that the message carries.
+    pub fn get_max_payload_bytes(&self) -> usize {
+        match self {
+            Self::Raft { message, .. } => {
+                let sizes = message.entries.iter().map(|entry| entry.data.len());
+                sizes.max().unwrap_or(0)
+            }
+            Self::Chunk(chunk) => chunk.payload.len(),
+            _ => 0,
+        }
+    }
+
     fn get_tag(&self) -> u8 {
         match self {
             Self::Raft { .. } => RAFT,
@@ -268,7 +283,8 @@ pub(crate) fn write_header(
     write_incarnation(output, header.incarnation);
     write_incarnation(output, header.receiver_incarnation);
     let version_bits = u64::from(header.versions.latest.0 - Version::V3.0) << LATEST_VERSION_SHIFT;
-    let flags = header.conditions.as_u64() | version_bits;
+    let backlog_bit = u64::from(header.has_backlog) << BACKLOG_SHIFT;
+    let flags = header.conditions.as_u64() | backlog_bit | version_bits;
     write_varints(output, [flags, header.adopted_version]);
     write_varints(
         output,
@@ -280,15 +296,15 @@ pub(crate) fn write_header(
     }
 }
 
-pub(crate) fn write_envelope(output: &mut Vec<u8>, envelope: &Envelope) {
-    let history = envelope.history.as_bytes();
+pub(crate) fn write_envelope(buffer: &mut VectoredBuffer, envelope: &Envelope) {
+    let (output, history) = (&mut buffer.inline, envelope.history.as_bytes());
     write_varint(output, envelope.group.into());
     output.push(2 * envelope.message.get_tag() + u8::from(!history.is_empty()));
     if !history.is_empty() {
         write_bytes(output, history);
     }
     match &envelope.message {
-        Message::Raft { message, roles } => write_raft_message(output, message, *roles),
+        Message::Raft { message, roles } => write_raft_message(buffer, message, *roles),
         Message::Query(query) => {
             write_varint(output, query.id);
             write_replica_set(output, &query.replicas);
@@ -320,8 +336,12 @@ pub(crate) fn write_envelope(output: &mut Vec<u8>, envelope: &Envelope) {
         Message::Chunk(chunk) => {
             write_varint(output, chunk.request_id);
             write_position(output, chunk.source_position);
-            write_bytes(output, &chunk.payload);
-            write_option(output, chunk.remainder.as_ref(), write_transfer_range);
+            buffer.write_payload(&chunk.payload);
+            write_option(
+                &mut buffer.inline,
+                chunk.remainder.as_ref(),
+                write_transfer_range,
+            );
         }
         Message::ChunkPoll { request_id: value }
         | Message::NoChunk { request_id: value }
@@ -417,6 +437,7 @@ fn read_header<'a>(reader: &mut Reader<'a>, active: Version) -> DecodeResult<Hea
         incarnation,
         receiver_incarnation,
         conditions: Conditions::from_u64_truncated(flags),
+        has_backlog: flags >> BACKLOG_SHIFT & 1 == 1,
         adopted_version: reader.read_varint()?,
         table_version: reader.read_varint()?,
         incarnations: (0..read_bounded(reader, "incarnation count", MAX_PEER_COUNT as u64)?)

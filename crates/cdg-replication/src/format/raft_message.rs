@@ -13,6 +13,7 @@ use cdg_delta::DecodeError;
 use cdg_delta::binary::{Reader, write_varint};
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 
+use super::VectoredBuffer;
 use super::fields::{DecodeResult, read_counter, read_entry, write_entry};
 use crate::config::MAX_APPEND_ENTRY_COUNT;
 use crate::replica_set::LogPosition;
@@ -44,7 +45,8 @@ pub(crate) struct Roles {
     pub is_for_witness: bool,
 }
 
-pub(super) fn write_raft_message(output: &mut Vec<u8>, message: &RaftMessage, roles: Roles) {
+pub(super) fn write_raft_message(buffer: &mut VectoredBuffer, message: &RaftMessage, roles: Roles) {
+    let output = &mut buffer.inline;
     let code = TYPES.iter().position(|&kind| kind == message.msg_type);
     let code = code.expect("proposals and reads are never forwarded") as u8;
     output.push(
@@ -74,7 +76,7 @@ pub(super) fn write_raft_message(output: &mut Vec<u8>, message: &RaftMessage, ro
     }
     output.extend_from_slice(&message.context);
     for entry in &message.entries {
-        write_entry(output, entry);
+        write_entry(buffer, entry);
     }
 }
 

@@ -16,7 +16,7 @@ use super::fields::{
     DecodeResult, read_counter, read_entry, read_incarnation, read_node, read_replica_set,
     write_entry, write_incarnation, write_replica_set, write_varints,
 };
-use super::{VERSION, format1};
+use super::{VERSION, VectoredBuffer, format1};
 use crate::group::{ConsistencyBound, JournalRange, ReplicaLog, TransferProgress};
 use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::replica_set::ReplicaSet;
@@ -84,8 +84,9 @@ pub(crate) struct StoredGroup {
     pub is_discarded: bool,
 }
 
-/// Appends `change` to `record`, which may be empty.
-pub(crate) fn write_change(record: &mut Vec<u8>, group: GroupId, change: Change) {
+/// Appends `change` to the record in `buffer`, which may be empty.
+pub(crate) fn write_change(buffer: &mut VectoredBuffer, group: GroupId, change: Change) {
+    let record = &mut buffer.inline;
     if record.is_empty() {
         record.push(VERSION);
     }
@@ -99,7 +100,7 @@ pub(crate) fn write_change(record: &mut Vec<u8>, group: GroupId, change: Change)
         }
         Change::Entry(entry) => {
             write_varints(record, [ENTRY, entry.index]);
-            write_entry(record, entry);
+            write_entry(buffer, entry);
         }
         Change::Discard => write_varint(record, DISCARD),
         Change::Incarnation(node, incarnation) => {

@@ -11,7 +11,7 @@ use raft::{GetEntriesContext, Raft, RaftState, Storage, StorageError};
 
 use crate::NodeId;
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, MAX_APPEND_BYTES};
-use crate::format::ControlEntry;
+use crate::format::{ControlEntry, MIN_SHARED_PAYLOAD_BYTES};
 use crate::history::History;
 use crate::replica_set::{LogPosition, ReplicaSet};
 
@@ -160,9 +160,13 @@ impl Storage for ReplicaLog {
             return Err(StorageError::Compacted.into());
         }
         let max_bytes = max_size.into().unwrap_or(u64::MAX);
-        let mut total_bytes = 0;
+        let mut total_bytes = 0u64;
         let entries = self.list_entries(low..high).take_while(|entry| {
-            total_bytes += get_memory_bytes(entry) as u64;
+            // A large entry fills its message, and so its packet.
+            total_bytes = total_bytes.saturating_add(match entry.data.len() {
+                MIN_SHARED_PAYLOAD_BYTES.. => max_bytes,
+                _ => get_memory_bytes(entry) as u64,
+            });
             entry.index == low || total_bytes <= max_bytes
         });
         Ok(entries.cloned().collect())

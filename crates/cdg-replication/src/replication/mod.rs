@@ -327,6 +327,17 @@ impl Replication {
         self.groups[shard as usize].is_replica()
     }
 
+    /// Sets whether uploads wait for this node. The followers that get their entries learn it, so that
+    /// their downloads do not delay the replication.
+    pub fn set_backlog(&mut self, has_backlog: bool) {
+        self.context.peers.set_backlog(has_backlog);
+    }
+
+    /// Whether a leader is replicating a backlog of uploads to this node.
+    pub fn is_receiving_backlog(&self) -> bool {
+        self.context.peers.is_receiving_backlog()
+    }
+
     /// Whether the driver should refuse new writes.
     pub fn is_overloaded(&self) -> bool {
         let pending_bytes = self

@@ -35,11 +35,15 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 const PADDING_INTERVAL: Duration = Duration::from_secs(2);
 
 enum Message {
-    Packet(Bytes),
+    Packet(Vec<Bytes>),
     Probe(Probe),
 }
 
 type QueuedMessage = (Message, OwnedSemaphorePermit);
+
+fn count_bytes(parts: &[Bytes]) -> usize {
+    parts.iter().map(Bytes::len).sum()
+}
 
 /// The node thread's handle to all outbound connections.
 pub(crate) struct PeerLinks {
@@ -64,7 +68,7 @@ impl PeerLinks {
     }
 
     /// Queues `packet` without blocking, or drops it when the queue is full.
-    pub fn send_packet(&mut self, peer: NodeId, address: &str, lane: Lane, packet: Bytes) {
+    pub fn send_packet(&mut self, peer: NodeId, address: &str, lane: Lane, packet: Vec<Bytes>) {
         self.send_message(peer, address, lane, Message::Packet(packet));
     }
 
@@ -83,7 +87,7 @@ impl PeerLinks {
         }
         let link = &self.links[&(peer, lane)];
         let byte_count = match &message {
-            Message::Packet(packet) => packet.len(),
+            Message::Packet(parts) => count_bytes(parts),
             Message::Probe(_) => size_of::<QueuedMessage>(),
         };
         match link.budget.try_reserve_bytes(byte_count) {
@@ -230,9 +234,10 @@ impl LinkTask {
             }
             for (message, _) in &self.batch {
                 match message {
-                    Message::Packet(packet) => {
-                        buffer.inline.extend((packet.len() as u32).to_be_bytes());
-                        buffer.shared.push((buffer.inline.len(), packet.clone()));
+                    Message::Packet(parts) => {
+                        (buffer.inline).extend((count_bytes(parts) as u32).to_be_bytes());
+                        let offset = buffer.inline.len();
+                        (buffer.shared).extend(parts.iter().map(|part| (offset, part.clone())));
                     }
                     Message::Probe(probe) => write_probe(&mut buffer.inline, probe),
                 }

@@ -16,12 +16,36 @@
 //! `header_crc` also covers the directory's random salt and the file number, so neither a stale
 //! disk block nor bytes chosen by a client can pass for a header.
 
+use std::convert::Infallible;
+
 use bytes::{Buf, Bytes};
 use cdg_delta::DecodeError;
-use cdg_delta::binary::{Reader, write_bytes};
+use cdg_delta::binary::{Reader, write_varint};
 
 pub(super) const HEADER_BYTES: usize = 20;
 const HEADER_FIELD_BYTES: usize = 16;
+
+/// The parts of one record.
+pub(super) type Record = Vec<Bytes>;
+
+pub(super) fn get_record_bytes(record: &Record) -> usize {
+    record.iter().map(Bytes::len).sum()
+}
+
+/// Passes the payload of the frame of `records` to `visit`, in order and without a copy.
+pub(super) fn visit_payload<E>(
+    records: &[Record],
+    mut visit: impl FnMut(&[u8]) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut length = Vec::new();
+    for record in records {
+        length.clear();
+        write_varint(&mut length, get_record_bytes(record) as u64);
+        visit(&length)?;
+        record.iter().try_for_each(|part| visit(part))?;
+    }
+    Ok(())
+}
 
 /// Encodes and decodes the frames of one file.
 #[derive(Clone, Copy)]
@@ -36,20 +60,22 @@ pub(super) struct FrameHeader {
 }
 
 impl FrameCodec {
-    /// Replaces `output` by the frame of `records` that starts at `offset`.
-    pub fn encode_frame(self, offset: u64, records: &[Bytes], output: &mut Vec<u8>) {
-        output.clear();
-        output.resize(HEADER_BYTES, 0);
-        for record in records {
-            write_bytes(output, record);
-        }
-        let (header, payload) = output.split_at_mut(HEADER_BYTES);
-        let payload_length = u32::try_from(payload.len()).expect("a batch is smaller than 4 GiB");
+    /// Returns the header of the frame of `records` that starts at `offset`, and the frame's end.
+    pub fn encode_header(self, offset: u64, records: &[Record]) -> ([u8; HEADER_BYTES], u64) {
+        let (mut hasher, mut payload_bytes) = (crc32fast::Hasher::new(), 0);
+        let Ok(()) = visit_payload::<Infallible>(records, |part| {
+            hasher.update(part);
+            payload_bytes += part.len();
+            Ok(())
+        });
+        let payload_length = u32::try_from(payload_bytes).expect("a batch is smaller than 4 GiB");
+        let mut header = [0; HEADER_BYTES];
         header[..8].copy_from_slice(&offset.to_le_bytes());
         header[8..12].copy_from_slice(&payload_length.to_le_bytes());
-        header[12..16].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+        header[12..16].copy_from_slice(&hasher.finalize().to_le_bytes());
         let (fields, header_crc) = header.split_at_mut(HEADER_FIELD_BYTES);
         header_crc.copy_from_slice(&self.compute_header_crc(fields));
+        (header, offset + (HEADER_BYTES + payload_bytes) as u64)
     }
 
     /// Returns the header at `offset` of the file `content`, if it is valid.

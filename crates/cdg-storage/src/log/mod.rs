@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use self::frame::FrameCodec;
+use self::frame::{FrameCodec, Record, get_record_bytes};
 use self::writer::LogWriter;
 use crate::config::StorageConfig;
 use crate::error::Result;
@@ -38,7 +38,7 @@ pub(crate) struct NodeLog {
 
 #[derive(Default)]
 struct Batch {
-    records: Vec<Bytes>,
+    records: Vec<Record>,
     byte_count: usize,
     last_sequence: Option<u64>,
     /// Set if the batch is the last of its file.
@@ -91,10 +91,11 @@ impl NodeLog {
         Ok((log, records))
     }
 
-    pub fn append_record(&mut self, sequence: u64, record: Bytes) {
-        self.bytes_since_rotation += record.len();
+    pub fn append_record(&mut self, sequence: u64, record: Record) {
+        let byte_count = get_record_bytes(&record);
+        self.bytes_since_rotation += byte_count;
         let batch = self.get_open_batch();
-        batch.byte_count += record.len();
+        batch.byte_count += byte_count;
         batch.last_sequence = Some(sequence);
         batch.records.push(record);
     }

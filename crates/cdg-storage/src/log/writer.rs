@@ -3,11 +3,12 @@
 use bytes::Bytes;
 
 use super::NextFile;
-use super::frame::{FrameCodec, HEADER_BYTES};
+use super::frame::{FrameCodec, HEADER_BYTES, Record, visit_payload};
 use crate::error::Result;
 use crate::file::{Directory, File, FileName};
 
-const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
+/// A large frame is written in steps of this size, through a buffer that stays in the processor's cache.
+const MAX_WRITE_BYTES: usize = 512 << 10;
 
 pub(super) struct LogWriter {
     file: File,
@@ -71,7 +72,9 @@ impl LogWriter {
         directory: &Directory,
         previous_end_offset: u64,
     ) -> Result<Self> {
-        self.append_frame(&[Bytes::copy_from_slice(&previous_end_offset.to_le_bytes())])?;
+        self.append_frame(&[vec![Bytes::copy_from_slice(
+            &previous_end_offset.to_le_bytes(),
+        )]])?;
         directory.sync_names()?;
         Ok(self)
     }
@@ -85,30 +88,39 @@ impl LogWriter {
     }
 
     /// Writes `records` as one frame and syncs it. After a write error, the call may be repeated.
-    pub fn append_frame(&mut self, records: &[Bytes]) -> Result<()> {
-        let offset = self.end_offset;
-        self.codec.encode_frame(offset, records, &mut self.buffer);
-        let frame_end = offset + self.buffer.len() as u64;
+    pub fn append_frame(&mut self, records: &[Record]) -> Result<()> {
+        let (file, buffer, mut offset) = (&self.file, &mut self.buffer, self.end_offset);
+        let (header, frame_end) = self.codec.encode_header(offset, records);
+        buffer.clear();
+        buffer.extend(header);
+        visit_payload(records, |mut bytes| {
+            while let Some(step) = bytes.split_off(..MAX_WRITE_BYTES - buffer.len()) {
+                buffer.extend_from_slice(step);
+                file.write_at(offset, buffer)?;
+                offset += MAX_WRITE_BYTES as u64;
+                buffer.clear();
+            }
+            buffer.extend_from_slice(bytes);
+            Ok(())
+        })?;
         let marker_end = frame_end + HEADER_BYTES as u64;
         let mut file_length = self.file_length;
         if marker_end > file_length {
             file_length = marker_end.next_multiple_of(self.extension_bytes as u64);
-            self.buffer.resize((file_length - offset) as usize, 0);
+            buffer.resize((file_length - offset) as usize, 0);
         }
-        self.file.write_at(offset, &self.buffer)?;
-        self.file.sync_data()?;
+        file.write_at(offset, buffer)?;
+        file.sync_data()?;
         self.file_length = file_length;
         self.end_offset = frame_end;
         self.write_sync_marker();
-        self.buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
         Ok(())
     }
 
     /// Records that all frames are synced. The frames are durable even if this write fails.
     pub fn write_sync_marker(&mut self) {
-        self.codec
-            .encode_frame(self.end_offset, &[], &mut self.buffer);
-        if let Err(error) = self.file.write_at(self.end_offset, &self.buffer) {
+        let (marker, _) = self.codec.encode_header(self.end_offset, &[]);
+        if let Err(error) = self.file.write_at(self.end_offset, &marker) {
             tracing::warn!(%error, "cannot write the sync marker");
         }
     }

@@ -316,6 +316,7 @@ impl Process {
                     network.send_to_client(scheduler, connection, SocketEvent::Closed);
                 }
                 NodeOutput::SendPacket { peer, lane, packet } => {
+                    let packet = packet.concat().into();
                     network.send_packet(scheduler, self.node_id, peer, lane, &packet);
                 }
                 NodeOutput::SendProbe { peer, probe } => {
